@@ -1,5 +1,5 @@
 """Importing this starts two nodes on a shared device, which a script can copy and put back."""
-from tools import *
+from power import *
 CONFIG, DISK, M[2:] = ("--config", DIR + "/cluster.toml"), "/dev/shm/disk", []
 def sh(command): return subprocess.run(command, shell=True, check=True, capture_output=True, text=True).stdout.strip()
 def device():                                                    # one for each machine, over the same file; it goes when we do
@@ -22,7 +22,7 @@ def revert(pieces):
     for start, data in pieces: os.pwrite(f, data, start)
 sh(f"truncate -s 1G {DISK}"); paths = [device() for _ in M]
 assert gw("init", DIR, "--allow-file-leases", "--device", paths[0], "--masters", "127.0.0.2", "--etcd", "127.0.0.2").returncode == 0
-text = open(CONFIG[1]).read().replace('fencing = "reservations"', 'fencing = "agent"').replace('fence_agent = ""', 'fence_agent = "false"')
+text = open(CONFIG[1]).read().replace('fencing = "reservations"', 'fencing = "agent"').replace('fence_agent = ""', write_agent("false"))
 text = text.replace("# machines =", "machines = { node-0 = {}, node-1 = {} } #")
 open(CONFIG[1], "w").write(text), os.makedirs(DIR + "/log")
 made = gw("format", *CONFIG); assert made.returncode == 0, made.stderr

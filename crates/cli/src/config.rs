@@ -7,7 +7,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use glockworks_cluster::AgentOptions;
+use glockworks_cluster::{AgentOptions, AgentSettings};
 use glockworks_disk::Fencing;
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +15,8 @@ use crate::ownership;
 use crate::size::Size;
 
 pub const FILE_NAME: &str = "cluster.toml";
+/// As `fence_agent`, the choice to do without one.
+pub const NO_AGENT: &str = "none";
 const SYSTEM_FOLDER: &str = "/etc/glockworks";
 
 // Below the range that the kernel hands out, and not the ports of a system's own etcd or NBD.
@@ -94,11 +96,20 @@ pub struct Device {
 }
 
 /// What `nodes.fence_agent` is told on its input.
-#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct FenceAgent {
     pub options: AgentOptions,
     pub machines: BTreeMap<String, AgentOptions>,
+    // `false` lets an agent for a switch stop a dead node's writes to a device that cannot. It has
+    // the risks of "none", and is for such a farm only. See journal/no-lock-leaves-a-machine-with-power.md.
+    pub cuts_power: bool,
+}
+
+impl Default for FenceAgent {
+    fn default() -> Self {
+        Self { options: AgentOptions::new(), machines: BTreeMap::new(), cuts_power: true }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -113,13 +124,10 @@ pub struct Masters {
 #[serde(deny_unknown_fields)]
 pub struct Nodes {
     pub memory: Size,
-    // An agent powers a fenced machine off, so that its programs cannot go on reading old pages.
-    // Without one, a machine that woke from a freeze showed one old page for up to 9 ms in three
-    // runs, and a large cache takes longer (journal/frozen-machine-stale-mapping.md). That gain was
-    // not measured with a real power controller. It is off because only the operator knows the
-    // command, and a broken agent holds the node's locks until an operator acts
-    // (journal/weak-reservations-late-write.md). Set it wherever machines can be powered off from
-    // afar. A device that fences weakly, or not at all, needs it.
+    // `init` leaves this empty, and `mount` then refuses to run, since only the operator knows the
+    // program. "none" lets a farm do without power control, and `up` writes it. That is not the
+    // default because programs on a failed machine can then read old data
+    // (journal/bugs/no-fence-agent.md). Choose it only where nothing can cut a machine's power.
     pub fence_agent: String,
     // The trace lets something outside check that no two nodes held conflicting modes: it showed a
     // planted double grant in the same millisecond (journal/planting-bugs-for-the-audit.md). It is
@@ -305,18 +313,58 @@ impl Config {
     }
 
     fn validate_fence_agent(&self) -> Result<()> {
-        let FenceAgent { options, machines } = &self.fence_agent;
+        let FenceAgent { options, machines, cuts_power } = &self.fence_agent;
         ensure!(
-            !self.relies_on_agent() || !(self.nodes.fence_agent.is_empty() || machines.is_empty()),
+            !self.relies_on_agent() || (self.agent().is_some() && !machines.is_empty()),
             "fencing by \"agent\" or \"weak-reservations\" needs fence_agent under [nodes], and \
              every node under [fence_agent.machines]"
+        );
+        ensure!(
+            *cuts_power || self.relies_on_agent(),
+            "this disk fences by itself, so an agent that cuts no power would add nothing; take \
+             out cuts_power, and name an agent that does or \"{NO_AGENT}\""
         );
         for (name, value) in machines.values().chain([options]).flatten() {
             ensure!(!format!("{name}{value}").contains('\n'), "the option {name} has a line break");
             // Others, such as `status`, would succeed and leave the machine running.
             let fences = name != "action" || ["off", "reboot"].contains(&value.as_str());
             ensure!(fences, "a fence agent's action must be \"off\" or \"reboot\"");
+            ensure!(
+                name != "method" || !value.eq_ignore_ascii_case("cycle"),
+                "with method = \"cycle\" a fence agent can report success before the power is \
+                 off; take that option out"
+            );
         }
+        Ok(())
+    }
+
+    pub fn agent(&self) -> Option<AgentSettings> {
+        let (program, given) = (&self.nodes.fence_agent, self.fence_agent.clone());
+        (!program.is_empty() && program != NO_AGENT).then(|| AgentSettings {
+            options: given.options,
+            machines: given.machines,
+            is_alone: self.relies_on_agent(),
+            cuts_power: given.cuts_power,
+            ..AgentSettings::new(program)
+        })
+    }
+
+    /// Only a node needs this, so the servers can be started first.
+    pub fn require_choice_of_agent(&self) -> Result<()> {
+        let (program, file) = (&self.nodes.fence_agent, self.path());
+        ensure!(
+            !program.is_empty(),
+            "{} names no fence agent; under [nodes], set fence_agent to a program that cuts a \
+             machine's power, such as \"fence_ipmilan\", or else to \"{NO_AGENT}\". With \
+             \"{NO_AGENT}\", programs on a failed machine can go on reading old data",
+            file.display()
+        );
+        ensure!(
+            !program.contains(char::is_whitespace),
+            "fence_agent in {} must be one program with no arguments, since an agent that is given \
+             any ignores what it is told; move them to options under [fence_agent]",
+            file.display()
+        );
         Ok(())
     }
 
@@ -400,6 +448,7 @@ impl Config {
                 &self.fence_agent.machines,
                 r#"{ render-01 = { plug = "1" } }"#
             ),
+            cuts_power = self.fence_agent.cuts_power,
             metrics = self.metrics.enabled,
             store_metrics = self.metrics.store_port,
             master_metrics = self.metrics.master_port,
@@ -512,8 +561,12 @@ mod tests {
         config.save().unwrap();
         assert_eq!(Config::load(&config.path()).unwrap(), config);
 
-        config.fence_agent.options = option("action", "status");
-        assert!(config.validate().is_err());
+        for (name, value) in [("action", "status"), ("method", "cycle")] {
+            config.fence_agent.options = option(name, value);
+            assert!(config.validate().unwrap_err().to_string().contains(name));
+        }
+        config.nodes.fence_agent = NO_AGENT.into();
+        assert!(config.validate().unwrap_err().to_string().contains("needs fence_agent"));
     }
 
     #[test]

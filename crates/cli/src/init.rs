@@ -32,6 +32,9 @@ pub struct Arguments {
     #[arg(long, value_name = "IPS", value_delimiter = ',', required = true)]
     #[arg(value_parser = ip_address)]
     etcd: Vec<IpAddr>,
+    /// The program that cuts a failed machine's power, or "none". No node mounts until one is chosen
+    #[arg(long, value_name = "PROGRAM")]
+    fence_agent: Option<String>,
     /// The volume's size
     #[arg(long, default_value = "1T")]
     size: Size,
@@ -61,6 +64,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     }
     config.tls = !no_tls;
     config.nodes.allow_file_leases = Some(arguments.allow_file_leases);
+    config.nodes.fence_agent = arguments.fence_agent.clone().unwrap_or_default();
     config.validate()?;
     ensure!(
         !config.path().exists(),
@@ -74,6 +78,9 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         false => "Copy it to every machine. Without TLS, anyone on the network can use the volume",
     };
     println!("Wrote {}. {next}.", config.path().display());
+    if let Err(refusal) = config.require_choice_of_agent() {
+        println!("No node can mount yet: {refusal}.");
+    }
     Ok(())
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use glockworks_cluster::{
     ClusterStatus, CommandAgent, Environment, EtcdSettings, EtcdStore, EtcdTls, MemberSettings,
-    OpenDisk, survey,
+    OpenDisk, Origin, survey,
 };
 use glockworks_disk::{DeviceClient, Disk, DiskError, StoreClient};
 use glockworks_format::{VolumeError, check_cluster, read_geometry};
@@ -120,21 +120,23 @@ impl Wiring {
             Rc::new(JournalRecovery),
         );
         environment.hindsight = self.config.device.is_some().then(Rc::default);
-        if !self.config.nodes.fence_agent.is_empty() {
-            let agent = CommandAgent {
-                command: self.config.nodes.fence_agent.clone(),
-                options: self.config.fence_agent.options.clone(),
-                machines: self.config.fence_agent.machines.clone(),
-                is_alone: self.config.relies_on_agent(),
-            };
+        let mut settings = MemberSettings::new(name, ip, slots);
+        if let Some(agent) = self.config.agent() {
             ensure!(
                 !agent.is_alone || agent.machines.contains_key(name),
                 "{name} could not be fenced; list it under [fence_agent.machines]"
             );
-            environment.fence_agent = Some(Rc::new(agent));
+            environment.fence_agent = Some(Rc::new(CommandAgent::new(agent)));
+            settings.origin = Some(Origin::new(boot()?));
         }
-        Ok((environment, MemberSettings::new(name, ip, slots)))
+        Ok((environment, settings))
     }
+}
+
+/// Half of the kernel's random name for this boot.
+fn boot() -> Result<u64> {
+    let name = procfs::sys::kernel::random::boot_id().context("cannot read the boot's id")?;
+    Ok(u128::from_str_radix(&name.replace('-', ""), 16)? as u64)
 }
 
 pub fn credentials(config: &Config) -> Result<Option<Credentials>> {

@@ -13,7 +13,7 @@ use crate::ledger::Use;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
     /// Preempt its key, and those of earlier survivors that did not finish. If the disk cannot
-    /// fence, the agent first powers their machines off.
+    /// fence, the agent first powers its machine off, and theirs must have been fenced.
     Preempt,
     /// See whether a notice is still unanswered, which would show the lease to be older.
     ReadNotice {

@@ -33,7 +33,7 @@ pub mod timing;
 mod trace;
 mod view;
 
-pub use agent::{AgentOptions, CommandAgent, FenceAgent};
+pub use agent::{AgentOptions, AgentRefusal, AgentSettings, CommandAgent, FenceAgent};
 pub use deadline::Deadline;
 pub use glockworks_lock::{
     Deferral, Incarnation, Kind, LockError, LockId, MasterId, Mode, Request, Tenure, Told, Wait,
@@ -53,4 +53,6 @@ pub use store::{
     replace_earlier_view,
 };
 pub use trace::{ModeTrace, TraceEvent, TraceFile};
-pub use view::{Cause, Era, MasterEntry, MemberEntry, MemberState, SHUNNED_SLOTS_MAX, View};
+pub use view::{
+    Cause, Era, MasterEntry, MemberEntry, MemberState, Origin, SHUNNED_SLOTS_MAX, View,
+};

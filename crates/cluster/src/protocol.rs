@@ -19,6 +19,7 @@ const MOST_MASTERS: usize = 1024;
 
 /// The first message to a master.
 #[derive(Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "a connection has only one")]
 pub enum Opening {
     Member {
         to: MasterId,

@@ -27,6 +27,7 @@ mod callers;
 mod durability;
 mod fuse;
 mod handles;
+mod leftovers;
 pub mod linux;
 pub mod machine;
 mod mount;
@@ -70,6 +71,13 @@ pub enum MountError {
     Supervisor(io::Error),
     #[error("the supervisor has died and cannot be replaced, so the node is not safe; mount again")]
     SupervisorGone,
+    #[error(
+        "the mount was aborted while it was in use, so its programs may read old data; the fence \
+         agent will cut this machine's power. Next time use `umount -f`, which empties the cache first"
+    )]
+    Aborted,
+    #[error(transparent)]
+    Agent(#[from] glockworks_cluster::AgentRefusal),
     #[error("cannot listen for signals: {0}")]
     Signals(io::Error),
     #[error(transparent)]

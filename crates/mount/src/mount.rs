@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::Duration;
 
+use glockworks_cluster::Origin;
 use glockworks_cluster::observer::Observer;
 use glockworks_fs::interface::{Operations, UpperCache};
 use glockworks_runtime::{now, sleep, timeout};
@@ -18,6 +19,7 @@ use crate::durability::exposure::Legacy;
 use crate::fuse::device::Device;
 use crate::fuse::doorstep::Doorstep;
 use crate::handles::locked_files::LockedFiles;
+use crate::leftovers::Leftovers;
 use crate::linux::machine::Linux;
 use crate::linux::own_mount::OwnMount;
 use crate::linux::{blocking, mount_table, procfs, starvation, tuning, users};
@@ -48,6 +50,7 @@ pub struct Mount {
     restrictions: Restrictions,
     on_mounted: fn(),
     device: Device,
+    pub(crate) leftovers: Rc<Leftovers>,
     own_mount: OwnMount,
     service: Service,
     dirty_bytes: u64,
@@ -64,6 +67,7 @@ impl Mount {
     pub async fn prepare(
         settings: MountSettings,
         ip: IpAddr,
+        origin: Option<Origin>,
         buffer_bytes: u64,
     ) -> Result<Self, MountError> {
         let MountSettings { mount_point, source, restrictions, on_mounted, supervisor_arguments } =
@@ -78,10 +82,19 @@ impl Mount {
         let mut lost = LockedFiles::left_at(&mount_point);
         // A connection's number is given out again only when nobody has a file open on it.
         let mounted = mount_table::connections().map_err(failed)?;
-        lost.retain(|(it, ..), _| predecessor == Some(*it) || !mounted.contains(it));
+        let is_elsewhere = |it: &u64| predecessor != Some(*it) && mounted.contains(it);
+        let are_holders_dead = lost.extract_if(|(it, ..), _| is_elsewhere(it)).count() == 0;
         if !lost.is_empty() {
             blocking::start(move || users::kill(&lost)).await;
         }
+        let leftovers = Leftovers::inherit(
+            &mount_point,
+            device.clone(),
+            origin,
+            predecessor.is_some(),
+            are_holders_dead,
+        );
+        let leftovers = Rc::new(leftovers.await.map_err(failed)?);
         mount_table::mount_privately("fusectl").map_err(MountError::Controls)?;
         let board = Board::create_file().map_err(MountError::Supervisor)?;
         let doorstep = Doorstep::open(&board).map_err(MountError::Supervisor)?;
@@ -89,15 +102,22 @@ impl Mount {
         let linux = Linux::of_a_daemon(device.clone(), doorstep);
         let own_mount = linux.own_mount();
         let machine: Rc<dyn Machine> = Rc::new(linux);
-        let link =
-            Link::start(Rc::clone(&machine), supervisor_arguments, device.clone(), board, ip)
-                .map_err(MountError::Supervisor)?;
+        let link = Link::start(
+            Rc::clone(&machine),
+            supervisor_arguments,
+            device.clone(),
+            board,
+            &leftovers.proof,
+            ip,
+        )
+        .map_err(MountError::Supervisor)?;
         Ok(Self {
             mount_point,
             source,
             restrictions,
             on_mounted,
             device,
+            leftovers,
             own_mount,
             service: Service::new(machine, link, buffer_bytes),
             dirty_bytes: buffer_bytes,
@@ -142,6 +162,10 @@ impl Mount {
         let served = self.served.as_mut().expect("it has just been mounted");
         let (mount_point, connection) = (self.mount_point.clone(), served.connection);
         let detach = async {
+            // An aborted mount stays where it is, to give errors.
+            if self.leftovers.has_unreachable_cache() {
+                return;
+            }
             let detach = move || mount_table::detach(&mount_point, connection);
             served.anchor = blocking::start(detach).await.ok().flatten();
         };
@@ -165,7 +189,9 @@ impl Mount {
 
     async fn end(mut self, end_mount: fn(&Path, u64) -> io::Result<()>) {
         if let Some(served) = self.served.take() {
-            self.service.purge_for_good().await;
+            if self.service.purge_for_good().await {
+                self.leftovers.proof.note_purge(&self.device);
+            }
             let _already_gone = end_mount(&self.mount_point, served.connection);
         }
         self.service.cache.link.dismiss();
@@ -178,6 +204,7 @@ impl Mount {
         let mut served =
             mount_table::mount(device, source, mount_point, *restrictions, *predecessor)?;
         let (connection, passes_syncs_on) = (served.connection, served.loop_device.is_some());
+        self.leftovers.note_mount(connection)?;
         self.service.take_over(&self.mount_point, connection, legacy);
         self.own_mount.attach(
             &self.mount_point,

@@ -8,9 +8,9 @@ use futures::future::LocalBoxFuture;
 use glockworks_cluster::{
     Environment, JoinError, Member, MemberSettings, RecordLocks, SHUNNED_SLOTS_MAX, Silences,
 };
-use glockworks_fs::interface::Error;
+use glockworks_fs::interface::{Error, Operations};
 use glockworks_fs::{Filesystem, StartError};
-use glockworks_runtime::{Tasks, now, sleep};
+use glockworks_runtime::{Tasks, now, sleep, timeout};
 use rustc_hash::FxHashSet;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -27,6 +27,8 @@ const SUSPICIOUS_STALL: Duration = Duration::from_millis(400);
 /// A stall that a starved program causes is no hang, and must be excused well before it is blamed.
 const EXCUSED_STALL: Duration = Duration::from_millis(1500);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// In an unmount, the kernel lets go of the mount just after it has ended the connection.
+const UNMOUNT_PATIENCE: Duration = Duration::from_secs(1);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug)]
@@ -61,11 +63,23 @@ async fn live(environment: &Environment, mut settings: NodeSettings) -> Result<(
     let stop = stop.shared();
 
     let buffer_bytes = settings.filesystem.memory_bytes / BUFFER_SHARE;
-    let mut mount =
-        Mount::prepare(settings.mount.clone(), settings.member.ip, buffer_bytes).await?;
+    let mut mount = Mount::prepare(
+        settings.mount.clone(),
+        settings.member.ip,
+        settings.member.origin,
+        buffer_bytes,
+    )
+    .await?;
     settings.member.sentry = mount.cache().link.sentry();
     mount.report_to(&environment.observer);
+    let leftovers = Rc::clone(&mount.leftovers);
+    let has_unreachable_cache = Rc::new(move || leftovers.has_unreachable_cache());
+    let environment = &Environment { has_unreachable_cache, ..environment.clone() };
     let serve = async {
+        settings.member.origin = mount.leftovers.origin();
+        if !is_fit_to_mount(environment, &settings.member, stop.clone()).await? {
+            return Ok(());
+        }
         loop {
             let node = Incarnation::begin(environment, &settings, &mount, stop.clone()).await?;
             let Some(node) = node else { return Ok(()) };
@@ -73,6 +87,7 @@ async fn live(environment: &Environment, mut settings: NodeSettings) -> Result<(
             relief.spawn(relieve_the_starved(filesystem.clone(), mount.cache()));
             match mount.serve(filesystem, &node, stop.clone()).await? {
                 Ended::Stopped => return Ok(()),
+                Ended::Fenced if node.was_aborted().await => return Err(MountError::Aborted),
                 Ended::Fenced => {
                     let reason = node.member.end_reason();
                     tracing::warn!(reason, "fenced; dropped every cache, and joining again");
@@ -95,6 +110,24 @@ async fn live(environment: &Environment, mut settings: NodeSettings) -> Result<(
         Err(_) => mount.fail().await,
     }
     outcome
+}
+
+/// Fails if this machine could not be fenced. False if the node was stopped first.
+async fn is_fit_to_mount(
+    environment: &Environment,
+    settings: &MemberSettings,
+    stop: impl Future<Output = ()> + Clone,
+) -> Result<bool, MountError> {
+    let Some(agent) = &environment.fence_agent else { return Ok(true) };
+    match Member::answer_for_predecessors(environment, settings, stop.clone()).await {
+        Err(JoinError::Stopped) => return Ok(false),
+        outcome => outcome?,
+    }
+    tokio::select! {
+        biased;
+        () = stop => Ok(false),
+        verdict = agent.try_out(&settings.name) => Ok(verdict.map(|()| true)?),
+    }
 }
 
 /// Runs for as long as its incarnation.
@@ -156,8 +189,12 @@ impl Incarnation {
             };
             let start = async {
                 Filesystem::fence_tools(&member).await?;
-                Filesystem::start(Rc::clone(&member), mount.upper_cache(), settings.filesystem)
-                    .await
+                let filesystem =
+                    Filesystem::start(Rc::clone(&member), mount.upper_cache(), settings.filesystem)
+                        .await?;
+                // Only now, so that it answers other nodes meanwhile.
+                member.outwait_own_fencing().await;
+                Ok(filesystem)
             };
             let started = tokio::select! {
                 biased;
@@ -189,6 +226,10 @@ impl Incarnation {
             sleep(RETRY_PAUSE).await;
         }
     }
+
+    async fn was_aborted(&self) -> bool {
+        timeout(UNMOUNT_PATIENCE, self.member.outwait_unreachable_cache()).await.is_err()
+    }
 }
 
 impl Membership for Incarnation {
@@ -209,6 +250,12 @@ impl Membership for Incarnation {
     }
 
     async fn leave(&self) -> Result<(), MountError> {
+        if self.was_aborted().await {
+            // A stop would give the locks back. They must stay until the machine has no power.
+            let synced = self.filesystem.sync_all().await;
+            self.member.give_up("its mount was aborted");
+            return Err(synced.map_or_else(MountError::Stop, |()| MountError::Aborted));
+        }
         self.filesystem.stop().await.map_err(MountError::Stop)
     }
 

@@ -137,9 +137,9 @@ impl Service {
     }
 
     /// Fails every call until the kernel's cache is empty. Nothing can be served afterwards.
-    pub(crate) async fn purge_for_good(&mut self) {
+    pub(crate) async fn purge_for_good(&mut self) -> bool {
         self.reader = None;
-        self.cache.link.purge_for_good(&self.cache.machine).await;
+        self.cache.link.purge_for_good(&self.cache.machine).await
     }
 
     /// Serves one incarnation, until it is fenced, or `stop` ends, or somebody unmounts. A clean

@@ -2,7 +2,7 @@
 """A farm's device is fenced only by the agent, which fails for now. A mount's three processes are killed together, and its locks rightly stay.
 Then `grow` is run on that machine. It joins under the machine's name and is taken for the mount's return, so the locks move and a mapping shows old data for good.
 Right (P132): a command spares nobody, and the locks stay until the agent succeeds."""
-from tools import *
+from power import *
 import socket
 def sh(command): return subprocess.run(command, shell=True, check=True, capture_output=True, text=True).stdout.strip()
 def device():                                                    # one for each machine; it goes when we do
@@ -10,7 +10,7 @@ def device():                                                    # one for each 
 def daemon(name, *words): subprocess.Popen([BIN, *words], stderr=open(f"{DIR}/log/{name}", "w"), env={**os.environ, "RIG_MARK": name})
 os.umask(0o22); sh("truncate -s 1G /dev/shm/disk"); path, config, other, host = device(), DIR + "/cluster.toml", DIR + "/other.toml", socket.gethostname()
 assert gw("init", DIR, "--allow-file-leases", "--device", path, "--masters", "127.0.0.2", "--etcd", "127.0.0.2").returncode == 0
-text = open(config).read().replace('fencing = "reservations"', 'fencing = "agent"').replace('fence_agent = ""', 'fence_agent = "false"')
+text = open(config).read().replace('fencing = "reservations"', 'fencing = "agent"').replace('fence_agent = ""', write_agent("false"))
 text = text.replace("# machines =", f'machines = {{ "{host}" = {{}}, other = {{}} }} #')
 open(config, "w").write(text), open(other, "w").write(text.replace(f'"{path}"', f'"{device()}"'))
 assert gw("format", "--config", config).returncode == 0

@@ -2,7 +2,7 @@
 """A farm has a fence agent that fails for now, and one machine has two mounts. The first mount's three processes are killed together, and its locks rightly stay.
 Then the second mount stalls past its lease, is fenced, and joins again. It names the first as its predecessor, so the locks move, and a mapping shows old data for good.
 Right: the locks stay until the agent succeeds."""
-from tools import *
+from power import *
 CONFIG, FIRST, SECOND = DIR + "/cluster.toml", "/dev/shm/first", "/dev/shm/second"
 
 
@@ -14,10 +14,7 @@ def mount(path):
 
 
 def main():
-    assert gw("down", DIR).returncode == 0
-    text = open(CONFIG).read()
-    with open(CONFIG, "w") as file: file.write(text.replace('fence_agent = ""', 'fence_agent = "false"'))
-    start(); first, second = mount(FIRST), mount(SECOND); save(M[0] + "/file", b"old")
+    use_agent("false"); first, second = mount(FIRST), mount(SECOND); save(M[0] + "/file", b"old")
     view = mmap.mmap(os.open(FIRST + "/file", os.O_RDONLY), 3, prot=mmap.PROT_READ); assert view[:3] == b"old"
     signal_all(first, signal.SIGSTOP), signal_all(first, signal.SIGKILL)
     signal_all(second, signal.SIGSTOP), time.sleep(14), signal_all(second, signal.SIGCONT)

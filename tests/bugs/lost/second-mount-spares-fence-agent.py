@@ -2,15 +2,12 @@
 """A farm has a fence agent, and one machine has the volume mounted twice, under one name and address. The first mount's three processes are killed together.
 The second mount is taken for the first one's return, so the locks move with no run of the agent, and a mapping shows old data for good.
 Right: the agent has run before another node can write."""
-from tools import *
-CONFIG, SECOND, POWERED_OFF = DIR + "/cluster.toml", "/dev/shm/second", "/dev/shm/powered-off"
+from power import *
+CONFIG, SECOND = DIR + "/cluster.toml", "/dev/shm/second"
 
 
 def main():
-    assert gw("down", DIR).returncode == 0
-    text = open(CONFIG).read(); assert 'fence_agent = ""' in text
-    with open(CONFIG, "w") as file: file.write(text.replace('fence_agent = ""', f'fence_agent = "touch {POWERED_OFF}"'))
-    start(), stop("node-0"); first = start_traced("node-0"); save(M[1] + "/scene", b"old")
+    use_agent(f"touch {POWERED_OFF}"), stop("node-0"); first = start_traced("node-0"); save(M[1] + "/scene", b"old")
     address = open(DIR + "/run/node-0.ip").read().strip(); os.mkdir(SECOND)
     subprocess.Popen([BIN, "mount", SECOND, "--read-only", "--name", "node-0", "--address", address, "--config", CONFIG], stderr=subprocess.DEVNULL)
     until(lambda: os.path.exists(SECOND + "/scene"))

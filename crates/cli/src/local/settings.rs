@@ -8,7 +8,9 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 
 use super::Service;
 use super::addresses::{Block, MAX_MASTERS, MAX_NODES};
-use crate::config::{Config, ETCD_PORT, HotPolicy, Local, MASTER_PORT, STORE_PORT, Store};
+use crate::config::{
+    Config, ETCD_PORT, HotPolicy, Local, MASTER_PORT, NO_AGENT, STORE_PORT, Store,
+};
 use crate::size::Size;
 
 #[derive(clap::Args)]
@@ -107,6 +109,10 @@ impl Settings {
         config.masters.memory = self.master_memory.unwrap_or(config.masters.memory);
         config.masters.hot_policy = self.hot_policy.unwrap_or(config.masters.hot_policy);
         config.nodes.memory = self.node_memory.unwrap_or(config.nodes.memory);
+        // Its nodes share one machine. A folder of version 0.1.0 does not say so yet.
+        if config.nodes.fence_agent.is_empty() {
+            config.nodes.fence_agent = NO_AGENT.into();
+        }
         config.nodes.trace |= self.trace;
         config.store.iter_mut().for_each(|store| store.lose_unflushed |= self.lose_unflushed);
         config.metrics.enabled |= self.metrics;

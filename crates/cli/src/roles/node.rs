@@ -65,6 +65,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         None => nix::unistd::gethostname()?.to_string_lossy().into_owned(),
     };
     crate::certify::check_name(&name)?;
+    config.require_choice_of_agent()?;
     ensure!(
         config.allows_file_leases() || !grants_file_leases()?,
         "this kernel grants file leases (F_SETLEASE), and each node could grant one on the same \

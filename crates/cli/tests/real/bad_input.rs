@@ -96,6 +96,9 @@ const CONFIGURATIONS: Table = &[
     ("printf '\\377' >cluster.toml; g status", "UTF-8"),
     ("echo '[nodes' >>cluster.toml; g status", "man 5 glockworks"),
     ("echo '[store]' >>cluster.toml; g status", "duplicate key"),
+    ("edit fence_agent '\"\"'; g mount mnt", "names no fence agent"),
+    ("edit fence_agent '\"fence_x -a b\"'; g mount mnt", "with no arguments"),
+    ("edit cuts_power false; g status", "take out cuts_power"),
     ("echo 'memroy = 1' >>cluster.toml; g status", "unknown field `memroy`"),
     ("edit cluster_id '\"studio\"'; g status", "32 hexadecimal digits"),
     ("edit tls yes; g status", "line 8"),
@@ -187,7 +190,11 @@ fn init(folder: &Path) {
     // Nothing ever listens at these addresses for long.
     let network = format!("127.255.{}", rand::random_range(220..240));
     let flags = format!("--size 4G --store {network}.1 --masters {network}.2 --etcd {network}.3");
-    Job::start(crate::farm::glockworks(&format!("init {flags}")).arg(folder)).succeeds();
+    Job::start(
+        crate::farm::glockworks(&format!("init --allow-file-leases --fence-agent none {flags}"))
+            .arg(folder),
+    )
+    .succeeds();
 }
 
 fn check(table: Table, cluster: Option<&Path>) {

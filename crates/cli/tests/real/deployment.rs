@@ -12,7 +12,7 @@ fn a_cluster_put_together_by_hand_works() {
     let folder = tempfile::tempdir().unwrap();
     let network = format!("127.255.{}", rand::random_range(240..255));
     let run = |words: &str| Job::start(glockworks(words).current_dir(&folder));
-    run(&format!("init . --size 4G --store {network}.1 --masters {network}.2 --etcd {network}.3"))
+    run(&format!("init . --allow-file-leases --size 4G --store {network}.1 --masters {network}.2 --etcd {network}.3"))
         .succeeds();
 
     // Before anything else, since the order must not matter.
@@ -36,6 +36,10 @@ fn a_cluster_put_together_by_hand_works() {
     assert!(run("mount a").fails().contains("does not exist"));
     let [a, b] = ["a", "b"].map(|name| folder.path().join(name));
     fs::create_dir(&a).and_then(|()| fs::create_dir(&b)).unwrap();
+    assert!(run("mount a").fails().contains("names no fence agent"));
+    let path = folder.path().join("cluster.toml");
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(&path, text.replace("fence_agent = \"\"", "fence_agent = \"none\"")).unwrap();
     assert!(run("mount a").fails().contains("glockworks format"));
     run("format").succeeds();
 
@@ -72,7 +76,7 @@ fn a_node_that_starts_before_its_network_waits_for_it() {
     let folder = tempfile::tempdir().unwrap();
     let script = r#"
         set -e
-        "$0" init . --allow-file-leases --store 192.0.2.1 --masters 192.0.2.1 --etcd 192.0.2.1
+        "$0" init . --fence-agent none --allow-file-leases --store 192.0.2.1 --masters 192.0.2.1 --etcd 192.0.2.1
         mkdir mnt
         timeout 60 "$0" mount mnt 2>log &
         trap 'cat log; kill $!' EXIT

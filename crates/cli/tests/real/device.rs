@@ -6,7 +6,7 @@ use std::process::Command;
 
 use nix::sys::signal::Signal;
 
-use crate::farm::{Job, eventually, glockworks, seconds, shell};
+use crate::farm::{Job, eventually, glockworks, mock_agent, seconds, shell};
 
 struct LoopDevice(String);
 
@@ -34,7 +34,8 @@ fn a_device_that_cannot_fence_works_only_with_an_agent() {
     edit("fencing = \"reservations\"", "fencing = \"agent\"");
     assert!(run("format").fails().contains("needs fence_agent"));
     // It never succeeds, so only the machine's return can free its locks.
-    edit("fence_agent = \"\"", "fence_agent = \"false\"");
+    let agent = mock_agent(folder.path(), "false");
+    edit("fence_agent = \"\"", &format!("fence_agent = {agent:?}"));
     edit("# machines =", "machines =");
     run("format").succeeds();
 

@@ -137,6 +137,18 @@ pub fn glockworks(words: &str) -> Command {
     command
 }
 
+/// Writes a fence agent that passes its trial, and runs the shell command `off` in place of cutting any power.
+pub fn mock_agent(folder: &std::path::Path, off: &str) -> String {
+    let script = format!(
+        "#!/bin/sh\ncase $(cat) in\n*=metadata*) echo '<resource-agent/>';;\n*=status*) ;;\n\
+         *) {off};;\nesac"
+    );
+    // Not written by this process: another test's child could keep it open, and so from being run.
+    let mut write = shell(r#"printf '%s\n' "$SCRIPT" >agent; chmod +x agent"#);
+    Job::start(write.env("SCRIPT", script).current_dir(folder)).succeeds();
+    folder.join("agent").to_str().unwrap().to_owned()
+}
+
 /// In the script, `$GLOCKWORKS` is the program.
 pub fn shell(script: &str) -> Command {
     let mut command = Command::new("bash");

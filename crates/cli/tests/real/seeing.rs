@@ -9,7 +9,7 @@ use nix::fcntl::{FcntlArg, fcntl};
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use serde_json::{Value, json};
 
-use crate::farm::{Farm, Job, eventually, seconds};
+use crate::farm::{Farm, Job, eventually, mock_agent, seconds};
 
 /// Each of the commands' three rounds of questions is given under 2 s.
 const COMMAND_LIMIT_SECONDS: u64 = 10;
@@ -55,7 +55,10 @@ fn a_chain_of_waits_leads_to_a_frozen_node_and_then_to_its_fencing() {
     let farm = Farm::start("--nodes 0");
     let mut config = farm.config();
     let go_on = farm.path("go-on");
-    config.nodes.fence_agent = format!("until test -e {}; do sleep 0.1; done", go_on.display());
+    config.nodes.fence_agent = mock_agent(
+        &farm.path(""),
+        &format!("until test -e {}; do sleep 0.1; done", go_on.display()),
+    );
     config.save().unwrap();
     farm.up("--nodes 3").succeeds();
     shell(&farm, 0, "mkdir shots && touch shots/frame.exr shots/queue elsewhere").succeeds();

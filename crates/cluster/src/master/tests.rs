@@ -47,6 +47,7 @@ impl Farm {
                     volume_slots: 99,
                     shunned_slots: Vec::new(),
                     has_mount: true,
+                    origin: None,
                     sentry: None,
                     predecessors: Vec::new(),
                 };

@@ -170,6 +170,7 @@ impl Core {
                 self.environment.observer.count(|totals| &mut totals.calls_hosted);
                 self.tasks.spawn(async move {
                     let body = Actor::Guest(from, number).awaits(work).await;
+                    core.outwait_unreachable_cache().await;
                     let body = Some(body).filter(|body| body.len() <= MAX_BODY_BYTES);
                     let roster_epoch = core.view.borrow().roster_epoch;
                     path.send(&core, from, CallFrame::Reply { number, roster_epoch, body });

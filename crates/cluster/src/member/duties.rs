@@ -27,7 +27,8 @@ pub struct Duties {
     fencings: RefCell<BTreeMap<Incarnation, bool>>,
     sweeping: Cell<bool>,
     pub swept: Cell<bool>,
-    abandoned: Cell<bool>,
+    /// The member is about to preempt its own key, so errors from the disk are expected.
+    pub abandoned: Cell<bool>,
     replays: Semaphore,
 }
 
@@ -44,11 +45,6 @@ impl Duties {
 
     pub fn recovered(&self) -> Vec<Incarnation> {
         self.fencings.borrow().iter().filter(|(_, done)| **done).map(|(&id, _)| id).collect()
-    }
-
-    /// The member is about to preempt its own key, so errors from the disk are expected.
-    pub fn abandon(&self) {
-        self.abandoned.set(true);
     }
 }
 
@@ -135,15 +131,15 @@ impl Core {
         let decided = self.view.borrow().quiet_since();
         match step {
             Step::Preempt => {
+                self.power_off_writers((victim, entry), displaced).await;
                 let keys = displaced.iter().chain([&victim]);
-                self.power_off_members(keys.clone().copied()).await;
                 try_join_all(keys.map(|key| self.disk.preempt(Key(key.0)))).await?;
             }
             Step::ReadNotice { slot } => {
                 let since = self.unanswered_since(victim, slot).await?;
                 return Ok(since.map_or(Finding::Nothing, Finding::UnansweredSince));
             }
-            Step::RunAgent { .. } => self.power_off_preempted(victim, entry).await,
+            Step::RunAgent { .. } => self.power_off_preempted((victim, entry), displaced).await,
             Step::Anchor { slot } => {
                 let checked = self.check_ledger(slot, decided).await?;
                 let usage = match checked.ledger.usage(slot) {
@@ -158,14 +154,7 @@ impl Core {
             }
             Step::WaitOutLease { until, .. } => {
                 sleep_until(until).await;
-                let own = (self.candidate.address.ip(), self.candidate.sentry);
-                let machine = entry.address.ip();
-                // A retry might never succeed, since a user can slow a purge down.
-                if let Some(sentry) = entry.sentry
-                    && let Err(error) = sentry.outwait(own, machine, LONGEST_PURGE).await
-                {
-                    tracing::warn!(node = entry.name, %error, "cannot wait for its pages to go");
-                }
+                self.outwait_purge(entry).await;
             }
             Step::Replay { slot } => self.replay(slot).await?,
             Step::Free { slot } => {
@@ -175,6 +164,17 @@ impl Core {
             Step::Done => {}
         }
         Ok(Finding::Nothing)
+    }
+
+    /// Ends when the member's machine is not known to be dropping pages.
+    pub(super) async fn outwait_purge(&self, entry: &MemberEntry) {
+        let own = (self.candidate.address.ip(), self.candidate.sentry);
+        // A retry might never succeed, since a user can slow a purge down.
+        if let Some(sentry) = entry.sentry
+            && let Err(error) = sentry.outwait(own, entry.address.ip(), LONGEST_PURGE).await
+        {
+            tracing::warn!(node = entry.name, %error, "cannot wait for its pages to go");
+        }
     }
 
     pub(super) async fn journals_in_use(&self) -> Result<Vec<u32>, Failure> {

@@ -16,7 +16,7 @@ use tokio::sync::Notify;
 
 use super::{
     Anchor, Calls, Core, Duties, Flushes, Health, Hindsight, Lease, Locks, Masters, Member,
-    Notices, Recovery, Register, predecessors,
+    Notices, Recovery, Register,
 };
 use crate::gauge::Grade;
 use crate::ledger::{self, Ledger, Use};
@@ -24,7 +24,7 @@ use crate::observer::Observer;
 use crate::protocol::Wish;
 use crate::timing::{ATTEMPT, Backoff, LEASE, NODE_SILENCE, PULSE};
 use crate::view::Candidate;
-use crate::{FenceAgent, ModeTrace, TraceEvent, View, ViewStore, read_view};
+use crate::{FenceAgent, ModeTrace, Origin, TraceEvent, View, ViewStore, read_view};
 
 /// Long enough for members that are gone to be found out, and their slots freed.
 const SLOT_PATIENCE: Duration = Duration::from_secs(25);
@@ -43,10 +43,7 @@ pub struct Environment {
     pub store: Rc<dyn ViewStore>,
     pub open_disk: OpenDisk,
     pub recovery: Rc<dyn Recovery>,
-    // `fence_agent` under `[nodes]` sets this, so that a fenced machine shows no old pages
-    // (journal/frozen-machine-stale-mapping.md). The gain was not measured with a real power
-    // controller. It is off because only the operator knows the command. Set it wherever machines
-    // can be powered off from afar.
+    /// `None` on a farm that has chosen to do without one.
     pub fence_agent: Option<Rc<dyn FenceAgent>>,
     // This notices a device that has gone back to an old copy, whose data nodes would otherwise
     // believe. The gain was not measured. It is off because it makes a renewal two round trips, and
@@ -63,7 +60,9 @@ pub struct Environment {
     /// When the last incarnation ended. If so, the next is not admitted until they have proved
     /// themselves, or a bad link would cost the farm one fencing after another.
     pub had_troubled_links: Rc<Cell<bool>>,
-    pub lineage: Rc<predecessors::Lineage>,
+    /// While this is true, the machine's kernel may have pages that nothing can take back. The member
+    /// then gives up no lock and answers no call.
+    pub has_unreachable_cache: Rc<dyn Fn() -> bool>,
 }
 
 impl Environment {
@@ -73,7 +72,7 @@ impl Environment {
         open_disk: OpenDisk,
         recovery: Rc<dyn Recovery>,
     ) -> Self {
-        let (observer, had_troubled_links, lineage) = Default::default();
+        let (observer, had_troubled_links) = Default::default();
         Self {
             network,
             store,
@@ -84,7 +83,14 @@ impl Environment {
             trace: None,
             observer,
             had_troubled_links,
-            lineage,
+            has_unreachable_cache: Rc::new(|| false),
+        }
+    }
+
+    /// An incarnation that has ended may have been running the fence agent.
+    pub(super) async fn outwait_agents(&self) {
+        if let Some(agent) = &self.fence_agent {
+            agent.outwait_runs(None).await;
         }
     }
 }
@@ -103,6 +109,8 @@ pub struct MemberSettings {
     pub has_mount: bool,
     /// Says how far its kernel has got with dropping those pages.
     pub sentry: Option<crate::Sentry>,
+    /// Its proof that earlier members have left nothing on its machine. Without one, it spares nobody.
+    pub origin: Option<Origin>,
     pub lease: Duration,
     pub locks: ClientSettings,
 }
@@ -116,6 +124,7 @@ impl MemberSettings {
             shunned_slots: Vec::new(),
             has_mount: true,
             sentry: None,
+            origin: None,
             lease: LEASE,
             locks: ClientSettings::default(),
         }
@@ -198,6 +207,38 @@ impl Member {
         }
     }
 
+    /// If the machine has members that are being fenced, joins for as long as that takes, to offer
+    /// its proof. Call before the agent is tried: a machine whose power controller has failed may not
+    /// mount, but its return must still free its locks.
+    pub async fn answer_for_predecessors(
+        environment: &Environment,
+        settings: &MemberSettings,
+        stop: impl Future<Output = ()>,
+    ) -> Result<(), JoinError> {
+        let mut stop = pin!(stop);
+        loop {
+            let view = tokio::select! {
+                biased;
+                () = &mut stop => return Err(JoinError::Stopped),
+                view = first_view(&*environment.store, &settings.name) => view,
+            };
+            if !view.has_to_fence(&settings.name, &view.predecessors_of(settings)) {
+                return Ok(());
+            }
+            let member = Self::join_unless(environment, settings.clone(), &mut stop).await?;
+            member.answer_calls_with_nothing();
+            let outcome = tokio::select! {
+                biased;
+                () = &mut stop => Err(JoinError::Stopped),
+                () = member.outwait_own_fencing() => Ok(()),
+            };
+            if member.end_reason().is_none() || outcome.is_err() {
+                member.leave().await;
+                return outcome;
+            }
+        }
+    }
+
     /// `None` if the incarnation ended before it had begun.
     async fn try_to_join(
         environment: &Environment,
@@ -205,6 +246,7 @@ impl Member {
         registered: &Cell<Option<(Rc<dyn Disk>, Key)>>,
     ) -> Result<Option<Self>, JoinError> {
         let began = now();
+        environment.outwait_agents().await;
         let view = first_view(&*environment.store, &settings.name).await;
         let disk = (environment.open_disk)().await?;
         if settings.slots > ledger::capacity(&*disk) {
@@ -221,9 +263,6 @@ impl Member {
 
         let lease_disk = open_for_lease(environment, &disk, Key(incarnation.0)).await?;
 
-        // Before it listens, since it could be given a predecessor's port.
-        let predecessors = predecessors::find(environment, settings, &view).await;
-        let predecessors = environment.lineage.extend(predecessors, incarnation);
         let listener =
             environment.network.listen(SocketAddr::new(settings.ip, 0), Service::Calls)?;
         let trace_modes = environment.trace.is_some();
@@ -237,7 +276,8 @@ impl Member {
                 shunned_slots: settings.shunned_slots.clone(),
                 has_mount: settings.has_mount,
                 sentry: settings.sentry,
-                predecessors,
+                origin: settings.origin,
+                predecessors: view.predecessors_of(settings),
             },
             environment: environment.clone(),
             disk,
@@ -298,7 +338,6 @@ impl Member {
         let Some(slot) = core.slot().filter(|_| !core.is_over()) else { return Ok(None) };
         member.slot = slot;
         environment.had_troubled_links.set(false);
-        environment.lineage.note_join();
         core.become_observed();
         let took_ms = began.elapsed().as_millis();
         tracing::info!(node = settings.name, member = incarnation.0, slot, took_ms, "joined");
@@ -415,7 +454,7 @@ impl Core {
         let record = self.write_own_record(slot, Use::Free).await.map_err(|it| it.to_string())?;
         self.trace(TraceEvent::Leave);
         // This also stops any replay that it had in hand, which then goes to another.
-        self.duties.abandon();
+        self.abandon_duties().await;
         self.disk.preempt(Key(self.incarnation.0)).await.map_err(|error| error.to_string())?;
         Ok(record.view.epoch)
     }

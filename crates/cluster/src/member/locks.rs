@@ -337,12 +337,15 @@ impl Core {
             while let Some((lock, from, to)) = next() {
                 let demoter = self.locks.demoter.borrow().clone();
                 let Some(work) = demoter.and_then(|demoter| demoter.demote(lock, from, to)) else {
+                    self.outwait_unreachable_cache().await;
                     self.drive(|client, now| client.demoted(lock, now));
                     continue;
                 };
                 let core = Rc::clone(&self);
                 self.tasks.spawn(async move {
-                    match Actor::Demote(lock).awaits(work).await {
+                    let outcome = Actor::Demote(lock).awaits(work).await;
+                    core.outwait_unreachable_cache().await;
+                    match outcome {
                         Ok(()) => drop(core.drive(|client, now| client.demoted(lock, now))),
                         Err(error) => core.give_up(&format!("it could not demote {lock}: {error}")),
                     }

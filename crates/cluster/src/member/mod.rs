@@ -21,7 +21,6 @@ mod masters;
 mod notices;
 mod peers;
 mod power;
-mod predecessors;
 mod records;
 
 use std::cell::{Cell, RefCell};
@@ -35,7 +34,7 @@ use glockworks_disk::{Disk, DiskError};
 use glockworks_lock::{
     ClientCounters, Incarnation, LockError, LockId, Mode, Request, Tenure, Told,
 };
-use glockworks_runtime::{Instant, Tasks};
+use glockworks_runtime::{Instant, Tasks, sleep};
 use tokio::sync::Notify;
 
 use self::anchor::Anchor;
@@ -57,6 +56,8 @@ pub use self::records::{RecordCall, RecordLocks};
 use crate::protocol::Wish;
 use crate::view::{Candidate, Update};
 use crate::{Cause, MemberState, TraceEvent, View};
+
+const UNREACHABLE_CACHE_POLL: Duration = Duration::from_millis(20);
 
 pub trait Demoter {
     /// Called for every loss of rights, after local holders have left and before the master is
@@ -155,6 +156,16 @@ impl Member {
             has_left
         };
         self.core.until(has_one_left).await;
+    }
+
+    /// Resolves when `member` has left the view. Until then it may answer from its caches.
+    pub async fn outwait_removal(&self, member: Incarnation) {
+        self.core.outwait_removals(&[member]).await;
+    }
+
+    /// Resolves when [`Environment::has_unreachable_cache`] is false.
+    pub async fn outwait_unreachable_cache(&self) {
+        self.core.outwait_unreachable_cache().await;
     }
 
     pub fn end_reason(&self) -> Option<String> {
@@ -366,6 +377,18 @@ impl Core {
     async fn until(&self, mut condition: impl FnMut() -> bool) {
         while !condition() {
             self.changed.notified().await;
+        }
+    }
+
+    async fn outwait_removals(&self, members: &[Incarnation]) {
+        self.until(|| !members.iter().any(|it| self.view.borrow().members.contains_key(it))).await;
+    }
+
+    /// Comes before a lock is given up or a call is answered, since either tells others that this
+    /// machine shows nothing old.
+    async fn outwait_unreachable_cache(&self) {
+        while (self.environment.has_unreachable_cache)() {
+            sleep(UNREACHABLE_CACHE_POLL).await;
         }
     }
 

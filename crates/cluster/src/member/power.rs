@@ -1,42 +1,62 @@
 //! When the fence agent is run. If there is one, no lock moves until it has succeeded, because a
-//! frozen machine shows its old pages when it wakes, and only the loss of power prevents that. If
-//! the disk cannot be trusted to fence, the agent also comes before the preempt.
+//! machine can show its old pages for as long as it has power. If the disk cannot be trusted to
+//! fence, the agent also comes before the preempt.
 //!
-//! A machine that has joined again is spared. It registered only after its earlier I/O had ended.
-//! Another mount that was there all along is no such return: see [`super::predecessors`].
+//! A machine is spared if it joins again with proof that nothing is left of the dead member: see
+//! [`Origin`](crate::Origin). It registers only after its earlier I/O has ended.
+//!
+//! No run may hit a machine that is back at work. So a dead member leaves the view only when every
+//! run against it has been reaped, and its machine serves nothing until then. That
+//! includes the runs of a *displaced* recoverer, which has to be fenced first. It died after its
+//! victim, so those waits make no cycle.
 
+use std::future::pending;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use glockworks_disk::Key;
 use glockworks_lock::Incarnation;
 use glockworks_runtime::{sleep, timeout};
 
-use super::Core;
 use super::duties::Failure;
+use super::{Core, Member};
 use crate::ledger::{Ledger, Use};
-use crate::timing::{ABANDONED, STORE_POLL};
+use crate::timing::{ABANDONED, PULSE, STORE_POLL};
 use crate::{Cause, FenceAgent, MemberEntry, MemberState};
 
-const AGENT_PATIENCE: Duration = Duration::from_secs(120);
-/// For a machine that is known to be running to join again, before it loses its power.
+/// For a machine that may be running to join again, once its kernel's cache is empty.
 const RESTART_PATIENCE: Duration = Duration::from_secs(3);
+
+impl Member {
+    /// Ends when no fence agent can be on its way to this machine, or this incarnation is over.
+    pub async fn outwait_own_fencing(&self) {
+        let (core, own) = (&self.core, &self.core.candidate);
+        let is_safe = || {
+            core.is_over()
+                || core.agent().is_none()
+                || !core.view.borrow().has_to_fence(&own.name, &own.predecessors)
+        };
+        if timeout(2 * RESTART_PATIENCE, core.until(is_safe)).await.is_err() {
+            tracing::warn!(node = own.name, "serving nothing while this machine is being fenced");
+            core.until(is_safe).await;
+        }
+    }
+}
 
 impl Core {
     fn agent(&self) -> Option<&dyn FenceAgent> {
         self.environment.fence_agent.as_deref()
     }
 
-    fn has_successor(&self, victim: Incarnation) -> bool {
-        self.view.borrow().live().any(|(_, other)| other.predecessors.contains(&victim))
-    }
-
     /// If the disk has fenced the member, returns only when its machine has no caches either.
     /// A command has left none, and its name is not that of a machine that the agent could find.
-    pub(super) async fn power_off_preempted(&self, victim: Incarnation, entry: &MemberEntry) {
-        if let Some(agent) = self.agent().filter(|agent| !agent.stops_writes() && entry.has_mount) {
-            let is_back = || self.has_successor(victim);
-            self.insist(agent, &entry.name, Some((victim, entry)), is_back).await;
+    pub(super) async fn power_off_preempted(
+        &self,
+        victim: (Incarnation, &MemberEntry),
+        displaced: &[Incarnation],
+    ) {
+        if let Some(agent) = self.agent().filter(|it| !it.stops_writes() && victim.1.has_mount) {
+            join(self.power_off(agent, victim), self.outwait_removals(displaced)).await;
         }
     }
 
@@ -46,30 +66,42 @@ impl Core {
         Ok(self.agent().is_some() && self.journals_in_use().await?.contains(&slot))
     }
 
-    /// If the disk cannot fence, returns only when none of these members can write.
-    pub(super) async fn power_off_members(&self, victims: impl Iterator<Item = Incarnation>) {
+    /// If the disk cannot fence, returns only when neither the victim nor the `displaced` can write.
+    pub(super) async fn power_off_writers(
+        &self,
+        victim: (Incarnation, &MemberEntry),
+        displaced: &[Incarnation],
+    ) {
         let Some(agent) = self.agent().filter(|agent| agent.stops_writes()) else { return };
         // No machine is powered off on the word of an old view.
         self.confirm_view().await;
-        let view = self.view();
-        let power_off = async |victim| {
-            // One that is no longer listed has left, or has been fenced.
-            let Some(entry) = view.members.get(&victim) else { return };
-            let is_back = || self.has_successor(victim);
-            match entry.state {
-                MemberState::Dead { cause: Cause::LeftDuringRebuild, .. } => return,
-                MemberState::Dead { cause: Cause::ProcessGone | Cause::GaveUp, .. } => {
-                    _ = timeout(RESTART_PATIENCE, self.until(is_back)).await;
-                }
-                MemberState::Dead { .. } | MemberState::Live => {}
-            }
-            self.insist(agent, &entry.name, Some((victim, entry)), is_back).await;
+        join(self.power_off(agent, victim), self.outwait_removals(displaced)).await;
+    }
+
+    async fn power_off(&self, agent: &dyn FenceAgent, victim: (Incarnation, &MemberEntry)) {
+        let (member, entry) = victim;
+        let is_spared = || self.view.borrow().successor_of(member).is_some();
+        let grace = async {
+            // By then it has heard of its end, and its sentry knows of the purge.
+            sleep(PULSE).await;
+            self.outwait_purge(entry).await;
+            sleep(RESTART_PATIENCE).await;
         };
-        join_all(victims.map(power_off)).await;
+        match entry.state {
+            MemberState::Dead { cause: Cause::LeftDuringRebuild, .. } => return,
+            // It has had its seconds to be heard.
+            MemberState::Dead { cause: Cause::Silent, .. } => {}
+            _ => tokio::select! {
+                biased;
+                () = self.until(is_spared) => {}
+                () = grace => {}
+            },
+        }
+        self.insist(agent, &entry.name, Some(victim), is_spared).await;
     }
 
     /// The same for the members of earlier eras. Nothing says where they ran, so this goes for
-    /// every listed machine that does not join the new era in good time.
+    /// every listed machine that does not join the new era in good time, with nothing left over.
     pub(super) async fn power_off_strangers(&self) -> Result<(), Failure> {
         let Some(agent) = self.agent() else { return Ok(()) };
         let ledger = Ledger::read(&*self.disk, self.candidate.volume_slots).await?;
@@ -81,7 +113,7 @@ impl Core {
             return Ok(());
         }
         let machines = agent.machines();
-        let is_in = |name: &str| self.view.borrow().live().any(|(_, entry)| entry.name == name);
+        let is_in = |name: &str| self.view.borrow().has_clean_mount_on(name);
         _ = timeout(ABANDONED, self.until(|| machines.iter().all(|name| is_in(name)))).await;
         join_all(machines.iter().map(|name| self.insist(agent, name, None, || is_in(name)))).await;
         if may_write {
@@ -91,28 +123,37 @@ impl Core {
         Ok(())
     }
 
+    /// For a member that is leaving, and so will not be fenced itself.
+    pub(super) async fn abandon_duties(&self) {
+        self.duties.abandoned.set(true);
+        self.announce();
+        self.environment.outwait_agents().await;
+    }
+
     async fn insist(
         &self,
         agent: &dyn FenceAgent,
         node: &str,
         member: Option<(Incarnation, &MemberEntry)>,
-        is_back: impl Fn() -> bool,
+        is_spared: impl Fn() -> bool,
     ) {
         let attempts = async {
             loop {
                 tracing::warn!(node, "running the fence agent");
-                let outcome = timeout(AGENT_PATIENCE, agent.fence(node, member)).await;
-                let Err(error) = outcome.unwrap_or_else(|late| Err(late.to_string())) else {
-                    return;
-                };
+                let Err(error) = agent.fence(node, member).await else { return };
                 tracing::error!(node, error, "the fence agent failed; trying again");
                 sleep(STORE_POLL).await;
             }
         };
         tokio::select! {
             biased;
-            () = self.until(is_back) => {}
-            () = attempts => {}
+            () = self.until(|| is_spared() || self.duties.abandoned.get()) => {}
+            () = attempts => return,
         }
+        agent.outwait_runs(Some(node)).await;
+        if self.duties.abandoned.get() {
+            pending::<()>().await;
+        }
+        tracing::info!(node, "its machine has joined again with proof, and keeps its power");
     }
 }

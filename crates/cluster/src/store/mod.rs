@@ -48,7 +48,7 @@ pub trait ViewStore {
 }
 
 /// Leads the stored value, and changes with the view's encoding.
-const ENCODING: u8 = 3;
+const ENCODING: u8 = 4;
 
 /// Ends within [`ATTEMPT`].
 pub async fn read_view(store: &dyn ViewStore) -> Result<Option<View>, StoreError> {

@@ -174,6 +174,7 @@ impl View {
             shunned_slots,
             has_mount,
             sentry,
+            origin,
             predecessors,
         } = candidate;
         self.roster_epoch = self.epoch;
@@ -185,6 +186,7 @@ impl View {
             shunned_slots,
             has_mount,
             sentry,
+            origin,
             predecessors,
             joined_epoch: self.epoch,
             slot: None,

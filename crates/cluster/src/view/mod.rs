@@ -3,6 +3,7 @@
 
 mod change;
 mod history;
+mod origin;
 mod shards;
 
 use std::collections::BTreeMap;
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use change::{Change, Draft};
 use history::History;
 pub(crate) use history::{Kinship, Mark, Update};
+pub use origin::Origin;
 
 /// One unbroken line of views. A new era begins when the line is lost: the view store is empty, or
 /// has gone back and then another way. It has no members, and gives out no slot until everything
@@ -67,13 +69,14 @@ pub(crate) struct Candidate {
     pub shunned_slots: Vec<u32>,
     pub has_mount: bool,
     pub sentry: Option<crate::Sentry>,
+    pub origin: Option<Origin>,
     pub predecessors: Vec<Incarnation>,
 }
 
 /// How many slots one member may refuse to be given.
 pub const SHUNNED_SLOTS_MAX: usize = 64;
 /// How many members one may say that it comes after.
-pub(crate) const PREDECESSORS_MAX: usize = 64;
+const PREDECESSORS_MAX: usize = 64;
 const LONGEST_LEASE: Duration = Duration::from_secs(3600);
 
 impl Candidate {
@@ -98,7 +101,9 @@ pub struct MemberEntry {
     /// If so, its machine's kernel caches pages of the volume.
     pub has_mount: bool,
     pub sentry: Option<crate::Sentry>,
-    /// Members of its name and machine that it found to have ended before it asked to join.
+    /// Only on a farm with a fence agent.
+    pub origin: Option<Origin>,
+    /// The earlier members of its machine that it answers for.
     pub predecessors: Vec<Incarnation>,
     pub joined_epoch: u64,
     /// Without one, a member takes no locks. It can still fence others, and so free a slot.

@@ -1,6 +1,7 @@
 //! Real masters and members on real sockets, with the disk and the view store in memory. Faults
 //! that need a network of their own, and the timings, are the simulator's to check.
 
+mod agents;
 mod calls;
 mod damage;
 mod etcd;

@@ -30,8 +30,8 @@ fn a_dead_members_lock_moves_after_the_preempt_the_agent_the_lease_and_the_repla
     run(async |rig| {
         let folder = tempfile::tempdir().unwrap();
         let note = folder.path().join("fenced");
-        let command = format!("echo $GLOCKWORKS_INCARNATION > {}", note.display());
-        let agent = Some(Rc::new(CommandAgent::new(command)) as _);
+        write_agent(folder.path(), "echo $GLOCKWORKS_INCARNATION >fenced");
+        let agent = Some(Rc::new(CommandAgent::new(agent_in(folder.path()))) as _);
         let survivor = rig.join_with(Environment { fence_agent: agent, ..rig.environment() });
         let (survivor, victim) = (survivor.await.unwrap(), rig.join().await);
         let (incarnation, slot, disk) = (victim.incarnation(), victim.slot(), victim.disk());

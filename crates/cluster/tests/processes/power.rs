@@ -5,13 +5,18 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use glockworks_cluster::*;
-use glockworks_runtime::sleep;
+use glockworks_runtime::{sleep, timeout};
 use tempfile::TempDir;
 
 use crate::damage::{WIPED, spoil_record};
 use crate::rig::*;
 
-/// Notes what it is told, and fails for as long as the file `broken` exists.
+const FIRST: Origin = Origin { boot: 1, lineage: 1, has_leftovers: false };
+const REBOOTED: Origin = Origin { boot: 2, lineage: 2, ..FIRST };
+const SIBLING: Origin = Origin { lineage: 2, ..FIRST };
+const RESTARTED_WITHOUT_PROOF: Origin = Origin { has_leftovers: true, ..SIBLING };
+
+/// Notes what it is told. It fails while the file `broken` exists, and a child of it hangs while `slow` does.
 struct Switch {
     folder: TempDir,
     is_alone: bool,
@@ -19,7 +24,11 @@ struct Switch {
 
 impl Switch {
     fn new() -> Self {
-        Self { folder: tempfile::tempdir().unwrap(), is_alone: true }
+        let folder = tempfile::tempdir().unwrap();
+        let script = "(echo $(cat) >>calls; while test -e slow; do sleep 0.05; done; echo >>ends)\n\
+                      test ! -e broken";
+        write_agent(folder.path(), script);
+        Self { folder, is_alone: true }
     }
 
     fn beside_reservations() -> Self {
@@ -27,22 +36,36 @@ impl Switch {
     }
 
     async fn join(&self, rig: &Rig, name: &str) -> Rc<Member> {
+        self.join_as(rig, name, FIRST).await
+    }
+
+    async fn join_as(&self, rig: &Rig, name: &str, origin: Origin) -> Rc<Member> {
         let option = |name: &str, value: &str| AgentOptions::from([(name.into(), value.into())]);
-        let agent = CommandAgent {
-            command: format!(
-                "cd {}; xargs >>calls; test ! -e broken",
-                self.folder.path().display()
-            ),
+        let agent = CommandAgent::new(AgentSettings {
             options: option("plug", "none"),
             machines: [("a".into(), option("plug", "1")), ("b".into(), option("plug", "2"))].into(),
             is_alone: self.is_alone,
-        };
+            ..agent_in(self.folder.path())
+        });
         let environment = Environment { fence_agent: Some(Rc::new(agent)), ..rig.environment() };
-        Member::join(&environment, MemberSettings::new(name, LOOPBACK, rig.slots)).await.unwrap()
+        let settings = MemberSettings::new(name, LOOPBACK, rig.slots);
+        let settings = MemberSettings { origin: Some(origin), ..settings };
+        Member::join(&environment, settings).await.unwrap()
     }
 
     fn break_down(&self) {
         fs::write(self.folder.path().join("broken"), "").unwrap();
+    }
+
+    fn slow_down(&self) {
+        fs::write(self.folder.path().join("slow"), "").unwrap();
+    }
+
+    /// Lets any run that is still there go on, and says whether one did.
+    async fn fires_late(&self) -> bool {
+        fs::remove_file(self.folder.path().join("slow")).unwrap();
+        sleep(Duration::from_secs(1)).await;
+        self.folder.path().join("ends").exists()
     }
 
     fn calls(&self) -> Vec<String> {
@@ -102,23 +125,28 @@ fn a_command_that_the_disk_has_fenced_needs_no_agent() {
 }
 
 #[test]
-fn a_machine_that_joins_again_needs_no_agent() {
-    a_return_replaces(Switch::new());
+fn a_machine_that_joins_again_with_proof_needs_no_agent() {
+    a_return_replaces(Switch::new(), FIRST);
 }
 
 #[test]
 fn nor_does_one_that_the_disk_has_fenced() {
-    a_return_replaces(Switch::beside_reservations());
+    a_return_replaces(Switch::beside_reservations(), FIRST);
 }
 
-fn a_return_replaces(switch: Switch) {
+#[test]
+fn a_new_boot_is_proof() {
+    a_return_replaces(Switch::new(), REBOOTED);
+}
+
+fn a_return_replaces(switch: Switch, origin: Origin) {
     run(async |rig| {
         switch.break_down();
         let (survivor, victim) = (switch.join(&rig, "a").await, switch.join(&rig, "b").await);
         drop(take(&victim, 1).await);
         drop(victim);
         switch.until_calls(1).await;
-        let _successor = switch.join(&rig, "b").await;
+        let _successor = switch.join_as(&rig, "b", origin).await;
         drop(take(&survivor, 1).await);
     });
 }
@@ -137,6 +165,68 @@ fn a_machine_that_joins_again_at_once_needs_no_agent_either() {
 }
 
 #[test]
+fn a_restart_without_proof_spares_nobody_and_may_not_serve() {
+    run(async |rig| {
+        let switch = Switch::beside_reservations();
+        switch.break_down();
+        let (survivor, victim) = (switch.join(&rig, "a").await, switch.join(&rig, "b").await);
+        let incarnation = victim.incarnation();
+        drop(take(&victim, 1).await);
+        drop(victim);
+        switch.until_calls(1).await;
+        let restarted = switch.join_as(&rig, "b", RESTARTED_WITHOUT_PROOF).await;
+        let calls = switch.calls().len();
+        assert!(timeout(Duration::from_secs(4), restarted.outwait_own_fencing()).await.is_err());
+        switch.until_calls(calls + 2).await;
+        assert_eq!(obstacle(&survivor, 1).await, Some(incarnation));
+    });
+}
+
+#[test]
+fn a_run_that_is_no_longer_wanted_has_ended_before_its_machine_may_serve() {
+    run(async |rig| {
+        let switch = Switch::beside_reservations();
+        switch.slow_down();
+        let (_survivor, victim) = (switch.join(&rig, "a").await, switch.join(&rig, "b").await);
+        drop(victim);
+        switch.until_calls(1).await;
+        switch.join(&rig, "b").await.outwait_own_fencing().await;
+        assert!(!switch.fires_late().await);
+    });
+}
+
+#[test]
+fn a_member_that_leaves_takes_its_run_with_it() {
+    run(async |rig| {
+        let switch = Switch::beside_reservations();
+        switch.slow_down();
+        let (survivor, victim) = (switch.join(&rig, "a").await, switch.join(&rig, "b").await);
+        drop(victim);
+        switch.until_calls(1).await;
+        survivor.leave().await;
+        assert!(!switch.fires_late().await);
+    });
+}
+
+#[test]
+fn a_machine_may_not_serve_until_the_member_that_was_fencing_it_has_been_fenced_too() {
+    run(async |rig| {
+        let switch = Switch::beside_reservations();
+        switch.break_down();
+        let (first, victim) = (switch.join(&rig, "a").await, switch.join(&rig, "b").await);
+        drop(victim);
+        switch.until_calls(1).await;
+        let displaced = first.incarnation();
+        drop(first);
+        let successor = switch.join(&rig, "b").await;
+        assert!(timeout(Duration::from_secs(8), successor.outwait_own_fencing()).await.is_err());
+        fs::remove_file(switch.folder.path().join("broken")).unwrap();
+        successor.outwait_own_fencing().await;
+        assert!(!successor.view().members.contains_key(&displaced));
+    });
+}
+
+#[test]
 fn a_second_mount_is_not_taken_for_the_first_ones_return() {
     a_sibling_spares_nobody(Switch::new());
 }
@@ -149,7 +239,7 @@ fn nor_is_it_if_the_disk_has_fenced() {
 fn a_sibling_spares_nobody(switch: Switch) {
     run(async |rig| {
         let (survivor, victim) = (switch.join(&rig, "a").await, switch.join(&rig, "b").await);
-        let _sibling = switch.join(&rig, "b").await;
+        let _sibling = switch.join_as(&rig, "b", SIBLING).await;
         drop(take(&victim, 1).await);
         drop(victim);
         drop(take(&survivor, 1).await);
@@ -179,6 +269,22 @@ fn a_new_era_runs(switch: Switch) {
         assert_eq!(switch.calls(), ["action=off nodename=b plug=2"]);
         assert_eq!(rig.replayed(), [0]);
     });
+}
+
+#[test]
+fn a_machine_that_joins_a_new_era_is_spared_only_if_it_has_no_leftovers() {
+    for (origin, calls) in [(REBOOTED, 0), (RESTARTED_WITHOUT_PROOF, 1)] {
+        run(async |mut rig| {
+            let switch = Switch::beside_reservations();
+            let stranger = switch.join(&rig, "b").await;
+            rig.masters.clear();
+            drop(stranger);
+            rig.store = MemoryStore::default();
+            rig.start_masters(3).await;
+            futures::join!(switch.join(&rig, "a"), switch.join_as(&rig, "b", origin));
+            assert_eq!(switch.calls(), vec!["action=off nodename=b plug=2"; calls]);
+        });
+    }
 }
 
 #[test]

@@ -2,6 +2,8 @@ use std::cell::RefCell;
 use std::error::Error;
 use std::future::ready;
 use std::net::{IpAddr, Ipv4Addr};
+use std::path::Path;
+use std::process::Command;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -125,6 +127,18 @@ impl Rig {
         slots.sort();
         slots
     }
+}
+
+/// A mock fence agent, which runs in `folder`.
+pub fn write_agent(folder: &Path, script: &str) {
+    // Not written by this process: another test's child could keep it open, and so from being run.
+    let write = r#"printf '#!/bin/sh\ncd "%s"\n%s\n' "$PWD" "$0" >agent; chmod +x agent"#;
+    let written = Command::new("sh").args(["-c", write, script]).current_dir(folder).status();
+    assert!(written.unwrap().success());
+}
+
+pub fn agent_in(folder: &Path) -> AgentSettings {
+    AgentSettings::new(folder.join("agent").to_str().unwrap())
 }
 
 pub fn inode(number: u64) -> LockId {

@@ -10,6 +10,7 @@
 //! A removal takes no such lock, so it is announced afterwards, and waits for every kernel: for a
 //! moment under its locks, and then without them until each node has answered or is out. The others
 //! are warned beforehand too, so that they look for themselves if the remover fails in between.
+//! With a fence agent, a node is out only when it has left the view, since until then it has power.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -104,10 +105,17 @@ impl Node {
         if child.is_directory() {
             self.storage.commit(Owner::Inode(parent)).await?;
         }
-        if is_known_elsewhere(locks, child) && !self.listeners().is_empty() {
+        if !is_known_elsewhere(locks, child) {
+            return Ok(());
+        }
+        let removed = Message::Removed(child.inode);
+        for (peer, _) in self.member.view().dead().filter(|&(id, _)| self.is_to_lose_power(id)) {
+            drop(self.tell_until_heard(peer, removed.encode(), Some(child.inode)));
+        }
+        if !self.listeners().is_empty() {
             // This node's kernel would otherwise go on showing a path after the others had stopped.
             let here = timeout(PATIENCE, self.upper.directory_removed(child.inode));
-            let there = self.tell_everyone(Message::Removed(child.inode), Some(child.inode));
+            let there = self.tell_everyone(removed, Some(child.inode));
             let _all = Box::pin(join(there, here)).await;
         }
         Ok(())
@@ -147,6 +155,12 @@ impl Node {
         others.map(|(id, _)| id).collect()
     }
 
+    /// For one that is dead.
+    fn is_to_lose_power(&self, peer: Incarnation) -> bool {
+        let view = self.member.view();
+        view.members.get(&peer).is_some_and(|entry| entry.has_mount && entry.origin.is_some())
+    }
+
     /// Returns the answers that came in time. The others are still owed, if the message has a `subject`.
     async fn tell_everyone(
         self: &Rc<Self>,
@@ -180,16 +194,22 @@ impl Node {
         self.listeners.owed.borrow_mut().extend(debt);
         let mut call = self.member.call(peer, message.clone());
         self.tasks.spawn(async move {
-            let mut pause = FIRST_RETRY_PAUSE;
+            let (mut hearer, mut pause) = (peer, FIRST_RETRY_PAUSE);
             loop {
                 match call.await {
                     Err(CallError::Broken | CallError::Rerouted) => sleep(pause).await,
+                    // Its machine loses its power, or else another node there answers for it.
+                    Err(CallError::PeerGone) if debt.is_some() && node.is_to_lose_power(hearer) => {
+                        node.member.outwait_removal(hearer).await;
+                        let Some(next) = node.member.view().successor_of(hearer) else { break };
+                        hearer = next;
+                    }
                     // The peer has not heard, and this node's end fails whoever waits.
                     Err(CallError::Fenced) => return,
                     outcome => break drop(outcome.map(|bytes| answered.send(bytes))),
                 }
                 pause = (pause * 2).min(PATIENCE / 4);
-                call = node.member.call(peer, message.clone());
+                call = node.member.call(hearer, message.clone());
             }
             node.listeners.slow.borrow_mut().remove(&peer);
             debt.inspect(|debt| _ = node.listeners.owed.borrow_mut().remove(debt));

@@ -7,6 +7,8 @@ use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::os::unix::fs::OpenOptionsExt;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::{Bytes, BytesMut};
 use glockworks_fs::interface::PAGE_BYTES;
@@ -23,7 +25,12 @@ const BUFFER_BYTES: usize = abi::LARGEST_WRITE_BYTES + 4096;
 
 /// The traits in [`crate::machine`] say what each message does, and which can block.
 #[derive(Clone)]
-pub struct Device(Arc<OwnedFd>);
+pub struct Device(Arc<Connection>);
+
+struct Connection {
+    descriptor: OwnedFd,
+    has_been_cut: AtomicBool,
+}
 
 impl Device {
     pub fn open() -> io::Result<Self> {
@@ -72,7 +79,7 @@ impl Device {
         // SAFETY: `writev` only reads our memory, and reports a bad address as an error.
         match Errno::result(unsafe { libc::writev(self.as_raw_fd(), parts.as_ptr(), 2) }) {
             Ok(_) | Err(Errno::EFAULT) => Ok(()),
-            Err(error) => Err(error),
+            Err(error) => Err(self.note(error)),
         }
     }
 
@@ -80,6 +87,19 @@ impl Device {
     pub fn is_connected(&self) -> bool {
         let mut device = [PollFd::new(self, PollFlags::empty())];
         poll(&mut device, Some(&Timespec::default())) != Ok(1)
+    }
+
+    /// Whether any message or read has failed because the connection has ended. It makes no call.
+    pub fn has_been_cut(&self) -> bool {
+        self.0.has_been_cut.load(SeqCst)
+    }
+
+    fn note(&self, error: Errno) -> Errno {
+        // That one is common, and says that the kernel has no such inode or request.
+        if error != Errno::ENOENT && !self.is_connected() {
+            self.0.has_been_cut.store(true, SeqCst);
+        }
+        error
     }
 
     pub fn prune(&self, node: u64) -> Result<(), Errno> {
@@ -96,25 +116,25 @@ impl Device {
         let length = size_of::<OutHeader>() + parts.iter().map(|part| part.len()).sum::<usize>();
         let header = OutHeader { length: length as u32, error, unique };
         let slices = [header.as_bytes(), parts[0], parts[1], parts[2]].map(IoSlice::new);
-        nix::sys::uio::writev(self, &slices).map(drop)
+        nix::sys::uio::writev(self, &slices).map(drop).map_err(|error| self.note(error))
     }
 }
 
 impl From<OwnedFd> for Device {
     fn from(descriptor: OwnedFd) -> Self {
-        Self(Arc::new(descriptor))
+        Self(Arc::new(Connection { descriptor, has_been_cut: AtomicBool::new(false) }))
     }
 }
 
 impl AsFd for Device {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.0.as_fd()
+        self.0.descriptor.as_fd()
     }
 }
 
 impl AsRawFd for Device {
     fn as_raw_fd(&self) -> RawFd {
-        self.0.as_raw_fd()
+        self.0.descriptor.as_raw_fd()
     }
 }
 
@@ -142,7 +162,7 @@ impl Reader {
             match error.raw_os_error().map_or(Errno::EIO, Errno::from_raw) {
                 // The caller was killed while we read its request.
                 Errno::ENOENT => {}
-                error => return Err(error),
+                error => return Err(self.device.get_ref().note(error)),
             }
         }
         // A request that nearly fills the buffer takes it along, which saves copying it.

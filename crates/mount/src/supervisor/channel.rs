@@ -117,23 +117,23 @@ where
     Ok((sender, receiver))
 }
 
-/// The device, the board, and the sentry's socket.
-pub fn send_descriptors(socket: &UnixStream, descriptors: [RawFd; 3]) -> io::Result<()> {
+/// The device, the board, the sentry's socket and the proof.
+pub fn send_descriptors(socket: &UnixStream, descriptors: [RawFd; 4]) -> io::Result<()> {
     let rights = [ControlMessage::ScmRights(&descriptors)];
     sendmsg::<()>(socket.as_raw_fd(), &[IoSlice::new(&[0])], &rights, MsgFlags::empty(), None)?;
     Ok(())
 }
 
 #[expect(unsafe_code, reason = "descriptors arrive as plain numbers")]
-pub fn receive_descriptors(socket: &UnixStream) -> io::Result<[OwnedFd; 3]> {
-    let (mut byte, mut room) = ([0], nix::cmsg_space!([RawFd; 3]));
+pub fn receive_descriptors(socket: &UnixStream) -> io::Result<[OwnedFd; 4]> {
+    let (mut byte, mut room) = ([0], nix::cmsg_space!([RawFd; 4]));
     let mut parts = [IoSliceMut::new(&mut byte)];
     let flags = MsgFlags::MSG_CMSG_CLOEXEC;
     let message = recvmsg::<()>(socket.as_raw_fd(), &mut parts, Some(&mut room), flags)?;
     let Some(ControlMessageOwned::ScmRights(descriptors)) = message.cmsgs()?.next() else {
         return Err(io::ErrorKind::InvalidData.into());
     };
-    let descriptors = <[RawFd; 3]>::try_from(descriptors).or(Err(io::ErrorKind::InvalidData))?;
+    let descriptors = <[RawFd; 4]>::try_from(descriptors).or(Err(io::ErrorKind::InvalidData))?;
     // SAFETY: the kernel has just made these descriptors for us, so nothing else owns them.
     Ok(descriptors.map(|descriptor| unsafe { OwnedFd::from_raw_fd(descriptor) }))
 }

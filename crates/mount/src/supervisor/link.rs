@@ -7,7 +7,7 @@ use std::fs::File;
 use std::io;
 use std::net::{IpAddr, UdpSocket};
 use std::ops::Range;
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::path::Path;
 use std::rc::Rc;
 use std::time::Duration;
@@ -20,7 +20,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 
 use super::board::{Board, Row};
 use super::channel::{self, Charge, Order, Passed, Report};
-use super::{Starting, ends, last_purge, reap, start_as};
+use super::{Proof, Starting, ends, last_purge, reap, start_as};
 use crate::fuse::device::Device;
 use crate::fuse::request::Request;
 use crate::machine::Machine;
@@ -62,6 +62,7 @@ pub(super) struct Starter {
     device: Device,
     board: File,
     sentry: (Sentry, UdpSocket),
+    proof: OwnedFd,
     latest: Cell<Option<Starting>>,
 }
 
@@ -70,7 +71,8 @@ impl Starter {
         let name = std::env::args_os().next().unwrap_or_default();
         let (process, socket) = start_as(&name, &self.arguments)?;
         drop(self.latest.replace(Some(process)).map(reap));
-        let descriptors = [self.device.as_fd(), self.board.as_fd(), self.sentry.1.as_fd()];
+        let descriptors =
+            [self.device.as_fd(), self.board.as_fd(), self.sentry.1.as_fd(), self.proof.as_fd()];
         channel::send_descriptors(&socket, descriptors.map(|it| it.as_raw_fd()))?;
         channel::open(socket)
     }
@@ -83,10 +85,12 @@ impl Link {
         arguments: Vec<OsString>,
         device: Device,
         board: File,
+        proof: &Proof,
         ip: IpAddr,
     ) -> io::Result<Self> {
         let (opened, sentry) = (Board::open(&board, machine)?, Sentry::bind(ip)?);
-        let starter = Starter { arguments, device, board, sentry, latest: Cell::new(None) };
+        let proof = proof.as_fd().try_clone_to_owned()?;
+        let starter = Starter { arguments, device, board, sentry, proof, latest: Cell::new(None) };
         let channel = starter.start()?;
         Ok(Self::over(opened, Some(starter), channel))
     }
@@ -346,9 +350,10 @@ impl Link {
     }
 
     /// Ends when the connection may be aborted, even if the supervisor is paused or has died.
-    pub async fn purge_for_good(&self, machine: &Rc<dyn Machine>) {
+    /// Returns whether every page has been dealt with.
+    pub async fn purge_for_good(&self, machine: &Rc<dyn Machine>) -> bool {
         self.dismiss();
-        last_purge::run(machine, &self.0.board).await;
+        last_purge::run(machine, &self.0.board).await.purge.is_done()
     }
 
     async fn ask(&self, order: Order) {

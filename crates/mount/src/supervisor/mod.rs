@@ -15,6 +15,7 @@ mod forcing;
 mod kept;
 mod last_purge;
 mod link;
+mod proof;
 mod purge;
 mod sentry;
 mod undertaker;
@@ -48,6 +49,7 @@ use self::cover::Cover;
 pub use self::ends::HIDDEN_END;
 pub use self::forcing::{abort_if_abandoned, empty_and_abort};
 pub use self::link::{Link, Listing};
+pub use self::proof::Proof;
 use self::undertaker::{Life, certain_life_of, life_of};
 use crate::MountError;
 use crate::fuse::background::BackgroundLimit;
@@ -122,7 +124,7 @@ async fn supervise_over(
     mut orphaned: tokio::signal::unix::Signal,
     forced: LocalBoxFuture<'static, ()>,
 ) -> io::Result<()> {
-    let [device, board, post] = channel::receive_descriptors(&socket)?;
+    let [device, board, post, proof] = channel::receive_descriptors(&socket)?;
     let (reports, mut orders) = channel::open(socket)?;
     let Some(Order::Watch(mut charge)) = orders.recv().await else { return Ok(()) };
     // No signal tells of a death before we asked for one. The last undertaker is still there for that.
@@ -135,11 +137,15 @@ async fn supervise_over(
     };
     charge.processes[1] = std::process::id();
     let Charge { ref mount_point, connection, sentry, number, .. } = charge;
-    let (descriptors, file) = ([&device, &board, &post].map(AsRawFd::as_raw_fd), board.into());
+    let (descriptors, file) =
+        ([&device, &board, &post, &proof].map(AsRawFd::as_raw_fd), board.into());
     let device = Device::from(device);
     let machine: Rc<dyn Machine> = Rc::new(Linux::new(device.clone()));
     let board = Board::open(&file, Rc::clone(&machine))?;
-    let switch = Some((AbortSwitch::of(&device, mount_point, connection), device.clone()));
+    // It stays open, and so locked, after the switch has been used.
+    let proof = Rc::new(Proof::from(proof));
+    let switch = AbortSwitch::of(&device, mount_point, connection);
+    let switch = Some((switch, device.clone(), Rc::clone(&proof)));
     sentry.map(|it| sentry::post(it, &post, &device, &file)).transpose()?;
     let first_undertaker = undertaker::engage(descriptors, charge.clone()).await?;
     if !board.take_office(number) {
@@ -169,8 +175,8 @@ async fn supervise_over(
         never = replace_undertakers => never,
     }
     supervisor.background.widen();
-    last_purge::run(&supervisor.machine, &supervisor.board).await;
-    supervisor.abort()
+    let cover = last_purge::run(&supervisor.machine, &supervisor.board).await;
+    supervisor.abort(&cover)
 }
 
 /// A link to a supervisor that is a future, and that future. The simulator runs it.
@@ -216,7 +222,7 @@ struct Supervisor {
     /// Ends when an operator wants the mount forced off.
     forced: Fuse<LocalBoxFuture<'static, ()>>,
     /// Until it has been used. The simulator has none.
-    switch: Option<(AbortSwitch, Device)>,
+    switch: Option<(AbortSwitch, Device, Rc<Proof>)>,
 }
 
 impl Supervisor {
@@ -275,7 +281,7 @@ impl Supervisor {
             }
             cover.purge.publish(&self.board);
             if is_aborting && cover.purge.is_done() && hide_at.is_none() && hiding.is_terminated() {
-                self.abort()?;
+                self.abort(&cover)?;
                 is_aborting = false;
             }
             // A node can be fenced just after it has asked, and then waits to hear of its purge.
@@ -325,8 +331,12 @@ impl Supervisor {
         }
     }
 
-    fn abort(&mut self) -> io::Result<()> {
-        self.switch.take().map_or(Ok(()), |(switch, device)| switch.abort(&device))
+    fn abort(&mut self, cover: &Cover) -> io::Result<()> {
+        let Some((switch, device, proof)) = self.switch.take() else { return Ok(()) };
+        if cover.purge.is_done() {
+            proof.note_purge(&device);
+        }
+        switch.abort(&device)
     }
 
     fn report(&self, report: Report) {

@@ -18,7 +18,7 @@ use glockworks_runtime::{block_on, sleep};
 
 use super::board::Board;
 use super::channel::{self, Charge};
-use super::{LEASE_MARGIN, last_purge, reap, sentry, start_as};
+use super::{LEASE_MARGIN, Proof, last_purge, reap, sentry, start_as};
 use crate::fuse::background::BackgroundLimit;
 use crate::fuse::device::Device;
 use crate::linux::abort_switch::AbortSwitch;
@@ -45,7 +45,7 @@ pub enum Life {
 
 /// Starts an undertaker. The result ends when that one has died.
 pub async fn engage(
-    descriptors: [RawFd; 3],
+    descriptors: [RawFd; 4],
     charge: Charge,
 ) -> io::Result<impl Future<Output = ()> + use<>> {
     let arguments: Vec<_> = std::env::args_os().skip(1).collect();
@@ -69,11 +69,11 @@ pub fn run(socket: UnixStream) -> io::Result<()> {
     leave_the_control_group();
     let _needs_a_capability =
         procfs::open_to_write("self/oom_score_adj").and_then(|mut file| file.write_all(b"-1000"));
-    let [device, board, post] = channel::receive_descriptors(&socket)?;
+    let [device, board, post, proof] = channel::receive_descriptors(&socket)?;
     block_on(async {
         let (reports, mut charges) = channel::open::<(), Charge>(socket)?;
         let Some(charge) = charges.recv().await else { return Ok(()) };
-        let device = Device::from(device);
+        let (device, proof) = (Device::from(device), Proof::from(proof));
         let switch = AbortSwitch::of(&device, &charge.mount_point, charge.connection);
         let _died_meanwhile = reports.send(());
         let machine: Rc<dyn Machine> = Rc::new(Linux::new(device.clone()));
@@ -91,6 +91,9 @@ pub fn run(socket: UnixStream) -> io::Result<()> {
         background.attach(charge.connection);
         background.widen();
         let mut cover = last_purge::run(&machine, &board).await;
+        if cover.purge.is_done() {
+            proof.note_purge(&device);
+        }
         board.forsake();
         starvation::end_loans(&loans);
         switch.abort(&device)?;

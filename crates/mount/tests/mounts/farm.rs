@@ -153,7 +153,7 @@ async fn prepare(path: &Path) -> Mount {
         source: "glockworks".into(),
         supervisor_arguments,
     };
-    Mount::prepare(settings, [127, 0, 0, 1].into(), 256 << 20).await.unwrap()
+    Mount::prepare(settings, [127, 0, 0, 1].into(), None, 256 << 20).await.unwrap()
 }
 
 async fn unless_frozen<T>(work: impl Future<Output = T>, frozen: impl Fn() -> bool) -> T {

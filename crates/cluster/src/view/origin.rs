@@ -1,0 +1,67 @@
+//! What spares a dead member's machine the fence agent: a later member there that can prove that the
+//! kernel has none of the dead one's pages, and that the programs that held its locks are dead.
+//!
+//! A name and an address prove nothing, since a machine can have several mounts. Nor does a restart,
+//! since a mount whose processes were killed together keeps its pages for good.
+
+use glockworks_lock::Incarnation;
+use serde::{Deserialize, Serialize};
+
+use super::{MemberEntry, PREDECESSORS_MAX, View};
+use crate::MemberSettings;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    /// Differs after every boot of the machine.
+    pub boot: u64,
+    /// Shared by members that came one after another. Only one that has cleaned up after all the
+    /// earlier ones may give the same number.
+    pub lineage: u64,
+    /// Some mount in this one's place has ended since the boot, and was not cleaned up after.
+    pub has_leftovers: bool,
+}
+
+impl Origin {
+    /// Of a process that answers for no earlier one of the same `boot`.
+    pub fn new(boot: u64) -> Self {
+        Self { boot, lineage: glockworks_runtime::random(), has_leftovers: false }
+    }
+
+    fn answers_for(self, earlier: Self) -> bool {
+        self.boot != earlier.boot || self.lineage == earlier.lineage
+    }
+}
+
+impl View {
+    /// The members that one with these settings would answer for. The view must be from before it
+    /// asks to join, or it could hold a later member of the same lineage.
+    pub(crate) fn predecessors_of(&self, settings: &MemberSettings) -> Vec<Incarnation> {
+        let is_earlier = |(_, entry): &(_, &MemberEntry)| {
+            entry.name == settings.name
+                && entry.address.ip() == settings.ip
+                && settings.origin.zip(entry.origin).is_some_and(|(own, its)| own.answers_for(its))
+        };
+        self.members.iter().filter(is_earlier).map(|(&id, _)| id).take(PREDECESSORS_MAX).collect()
+    }
+
+    /// The live member that answers for `member`.
+    pub fn successor_of(&self, member: Incarnation) -> Option<Incarnation> {
+        self.live().find(|(_, other)| other.predecessors.contains(&member)).map(|(id, _)| id)
+    }
+
+    /// Whether a member on `machine` is being fenced. One of its `predecessors` soon will be, even
+    /// if no master has noticed its end yet.
+    pub(crate) fn has_to_fence(&self, machine: &str, predecessors: &[Incarnation]) -> bool {
+        self.dead().any(|(_, entry)| entry.name == machine)
+            || predecessors.iter().any(|member| self.members.contains_key(member))
+    }
+
+    /// All the proof that a new era can have, which knows nothing of the old members.
+    pub(crate) fn has_clean_mount_on(&self, machine: &str) -> bool {
+        self.live().any(|(_, entry)| {
+            entry.name == machine
+                && entry.has_mount
+                && entry.origin.is_some_and(|origin| !origin.has_leftovers)
+        })
+    }
+}

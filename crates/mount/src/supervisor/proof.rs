@@ -1,0 +1,91 @@
+//! Proof that a mount has left no pages in the kernel, kept where the next daemon can read it.
+//!
+//! A restart alone shows nothing, since a mount whose three processes were killed together looks
+//! just like one whose cache they had emptied. So whichever of them finishes the last purge says so
+//! in a file. They share one lock on it, which is free only when all three have gone.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::fs::FileExt;
+use std::time::Duration;
+
+use glockworks_cluster::Origin;
+use glockworks_runtime::{now, sleep};
+
+use crate::fuse::device::Device;
+
+const LOOK_INTERVAL: Duration = Duration::from_millis(20);
+/// The first byte is one of these, and the [`Origin`] follows.
+const MAY_HAVE_PAGES: u8 = 0;
+const EMPTY: u8 = 1;
+
+pub struct Proof(File);
+
+impl Proof {
+    /// For a mount that has no pages yet.
+    pub fn begin(file: File) -> io::Result<Self> {
+        file.lock()?;
+        let proof = Self(file);
+        proof.note_empty();
+        Ok(proof)
+    }
+
+    /// Whether its three processes are gone within that time.
+    pub async fn is_given_up_within(&self, patience: Duration) -> bool {
+        let began = now();
+        while self.0.try_lock().is_err() {
+            if began.elapsed() >= patience {
+                return false;
+            }
+            sleep(LOOK_INTERVAL).await;
+        }
+        true
+    }
+
+    pub fn origin(&self) -> Option<Origin> {
+        let mut bytes = [0; 32];
+        let length = self.0.read_at(&mut bytes, 1).ok()?;
+        postcard::from_bytes(&bytes[..length]).ok()
+    }
+
+    /// If this fails, the last lineage must not be found here either.
+    pub fn set_origin(&self, origin: Origin) {
+        let bytes = postcard::to_stdvec(&origin).expect("it is only numbers");
+        let _proves_less = self.0.write_all_at(&bytes, 1).or_else(|_| self.0.set_len(0));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        let mut first = [MAY_HAVE_PAGES];
+        self.0.read_exact_at(&mut first, 0).is_ok() && first == [EMPTY]
+    }
+
+    /// Call before the kernel is given anything.
+    pub fn note_use(&self) -> io::Result<()> {
+        self.0.write_all_at(&[MAY_HAVE_PAGES], 0).or_else(|_| self.0.set_len(0))
+    }
+
+    /// Call when a purge has finished after which nothing is served. Once a connection has been
+    /// aborted its notifications fail, so a purge finishes without having done anything.
+    pub fn note_purge(&self, device: &Device) {
+        if device.is_connected() {
+            self.note_empty();
+        }
+    }
+
+    pub fn note_empty(&self) {
+        let _proves_less = self.0.write_all_at(&[EMPTY], 0);
+    }
+}
+
+impl From<OwnedFd> for Proof {
+    fn from(descriptor: OwnedFd) -> Self {
+        Self(descriptor.into())
+    }
+}
+
+impl AsFd for Proof {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
