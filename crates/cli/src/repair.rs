@@ -22,14 +22,14 @@ pub struct Arguments {
     pub repair: bool,
     // This lets a repair run with no terminal. No gain was measured. It is off so that somebody
     // reads what would be lost first. Turn it on in a script, or after reading the plan.
-    // journal/repair-outgrows-reserve.md tells of a warning that it once let pass unread.
+    // journal/bugs/repair-outgrows-reserve.md tells of a warning that it once let pass unread.
     /// Make the repair without asking
     #[arg(long, requires = "repair")]
     yes: bool,
     // This lets a repair go ahead although crashed nodes have left their keys on the disk. No gain
     // was measured. It is off because a key may belong to a node that is only paused, which would
     // lose what it had not synced. Turn it on when the nodes are known to be dead. See
-    // journal/repairing-a-volume.md and journal/key-outlives-its-node.md.
+    // journal/repairing-a-volume.md and journal/bugs/key-outlives-its-node.md.
     /// Fence the nodes that crashed with the volume mounted, instead of refusing to repair. If the
     /// disk cannot fence, power them off first, and end any earlier repair
     #[arg(long, requires = "repair")]
@@ -37,7 +37,7 @@ pub struct Arguments {
     // This allows a repair whose new trees fit neither in a full volume's reserve nor in its
     // journals. No gain was measured. It is off because an interruption would damage those trees.
     // Turn it on only when a repair has been refused for that, and the disk has been copied. See
-    // journal/repair-outgrows-reserve.md.
+    // journal/bugs/repair-outgrows-reserve.md.
     /// Make a repair even if an interruption of it would do more damage
     #[arg(long, requires = "repair")]
     risk_interruption: bool,

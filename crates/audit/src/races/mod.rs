@@ -81,7 +81,7 @@ pub struct Options {
     local: Option<PathBuf>,
     // This shows what the excuses hide: 8 of about 650 races failed with it at d1a19aa, all from
     // `getcwd` (journal/changes-to-tests.md). It is off because that bug is open
-    // (journal/getcwd-lags-behind-rename.md), and would bury new failures. Turn it on to try a fix
+    // (journal/bugs/getcwd-lags-behind-rename.md), and would bury new failures. Turn it on to try a fix
     // for an excused bug.
     /// Treat known bugs and documented differences like any other wrong answer
     #[arg(long)]

@@ -84,14 +84,14 @@ pub struct UnmountArguments {
     mount_point: PathBuf,
     // This frees a busy mount point at once. The gain was not measured; a plain unmount of an idle
     // node waited 0.1 s (journal/mounting-from-fstab.md). It is off because it cannot report lost
-    // changes (journal/umount-hides-lost-changes.md). Turn it on when the folder is needed before
+    // changes (journal/bugs/umount-hides-lost-changes.md). Turn it on when the folder is needed before
     // the programs that use it can end.
     /// Detach it now, and do not wait; the node leaves when the last file is closed
     #[arg(short)]
     lazy: bool,
     // This frees programs that are stuck on a mount. The gain was not measured. It is off because
-    // it can lose changes, and does not report that (journal/umount-hides-lost-changes.md). Turn it
-    // on when a plain unmount cannot finish. See also journal/down-cuts-purge-short.md.
+    // it can lose changes, and does not report that (journal/bugs/umount-hides-lost-changes.md). Turn it
+    // on when a plain unmount cannot finish. See also journal/bugs/down-cuts-purge-short.md.
     /// Fail every call on it, and detach it even if it is busy; stores to mappings may be lost
     #[arg(short)]
     force: bool,

@@ -42,7 +42,7 @@ pub enum HotPolicy {
     // and 884 with `defer`. It is off because it does not grow with the farm: 96 nodes did 161
     // render tasks a second with it, and 797 with `defer`. Those are single runs on a busy machine
     // (journal/bounce-against-defer.md), from before `bounce` too deferred a lock with a long line
-    // (journal/bounce-gives-eio.md). Turn it on for a farm of up to about 8 nodes that mostly
+    // (journal/bugs/bounce-gives-eio.md). Turn it on for a farm of up to about 8 nodes that mostly
     // append to shared files, or for a test that needs locks to move.
     /// Keep handing it round, until a round takes so long that calls would fail.
     Bounce,

@@ -84,7 +84,7 @@ fn a_write_that_fails_takes_no_other_write_or_mapped_page_with_it() {
     });
 }
 
-/// This shows an open bug, which `journal/failed-write-is-seen-late.md` describes.
+/// This shows an open bug, which `journal/bugs/failed-write-is-seen-late.md` describes.
 #[test]
 #[should_panic(expected = "the file grew after the append had failed")]
 fn an_append_that_fails_during_its_commit_is_seen_at_once_or_never() {

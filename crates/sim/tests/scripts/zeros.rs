@@ -1,6 +1,6 @@
 //! Readers that stand still between a page and the file's size, and are not waited for.
 //!
-//! These show open bugs, which `journal/unknown-reader-sees-zeros.md` and `journal/zeros-past-the-end.md` describe.
+//! These show open bugs, which `journal/bugs/unknown-reader-sees-zeros.md` and `journal/bugs/zeros-past-the-end.md` describe.
 
 use std::time::Duration;
 
