@@ -1,36 +1,43 @@
 # Each target first installs whatever it needs and the machine lacks (Debian 12, with Rust).
 
-.PHONY: build lint build-tests test lists bugs soak races fuzz demo deb studio clean
+.PHONY: build quick lint build-tests test lists bugs soak races fuzz demo deb studio clean
 
 build:
 	@scripts/install-missing build run
-	cargo build --release --locked
+	cargo build --release --locked --bin glockworks --bin audit
 
+# For editing and trying, in target/quick. Never time this build.
+quick:
+	@scripts/install-missing build run
+	cargo build --profile quick --locked --bin glockworks
+
+# In a folder of its own, since cargo locks the one that it builds in.
 lint:
 	@scripts/install-missing build lint
 	cargo fmt --all --check
-	cargo clippy --workspace --all-targets --locked -- -D warnings
+	cargo clippy --workspace --all-targets --locked --target-dir target/lint -- -D warnings
 
-build-tests: lint
+build-tests:
+	@scripts/install-missing build
 	cargo test --workspace --locked --no-run
 
-# Side by side, because the release build spends most of its minutes on one core.
+# Everything, in one queue (tests/README.md). ONLY names tests or groups, and RENEW=1 writes down what each needed.
+# The builds run side by side, because each has stretches on few cores.
 test:
 	@scripts/install-missing build run lint test
-	scripts/lists --check
-	@$(MAKE) --no-print-directory --jobs=2 build build-tests
-	scripts/isolated cargo test --workspace --locked --offline --no-fail-fast
-	scripts/isolated target/release/audit short
-	scripts/isolated tests/bugs/run target/release
+	$(if $(ONLY),,scripts/lists --check)
+	@$(MAKE) --no-print-directory --jobs=3 build build-tests $(if $(ONLY),,lint)
+	scripts/isolated tests/run target/release $(if $(RENEW),--renew) $(ONLY)
 
 # The known issues and the journal's index, from the keys of the journal's files.
 lists:
+	@scripts/install-missing lists
 	scripts/lists
 
-# The scripts that show bugs, fixed and open (tests/bugs/README.md). ONLY names folders or scripts.
-bugs: build
+# Only the scripts that show bugs (tests/bugs/README.md), on the quick build. ONLY names folders or scripts.
+bugs: quick
 	@scripts/install-missing test
-	scripts/isolated tests/bugs/run target/release $(ONLY)
+	scripts/isolated tests/bugs/run target/quick $(ONLY)
 
 # Faults from fresh seeds, checked against the promises (docs/promises.md).
 MINUTES ?= 60

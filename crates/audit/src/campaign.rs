@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use std::thread;
 use std::{fmt, fs};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rand::seq::IndexedRandom;
 
 use crate::faults::Kind;
@@ -160,21 +160,29 @@ impl Campaign {
         Ok(total.into_inner()?)
     }
 
-    /// The fixed set of `make test`. A small machine runs it with fewer nodes, one run at a time.
-    pub fn short(&self) -> Result<Tally> {
-        let (clusters, nodes) =
-            if thread::available_parallelism()?.get() >= 8 { (4, 4) } else { (1, 3) };
+    /// The fixed set of `make test`, by name. A small machine runs it with fewer nodes.
+    pub fn short_set(&self) -> Result<Vec<(String, Plan)>> {
+        let nodes = if is_small_machine()? { 3 } else { 4 };
         let named = |name| scenario::named(name).map_err(anyhow::Error::msg);
         let mut plans = Vec::new();
         for (seed, hot_policy) in (1..).zip(HOT_POLICIES) {
-            plans.push(self.plan(Scenario { nodes, ..named("short")? }, seed, hot_policy));
+            plans.push(self.plan(Scenario { nodes, ..named("short")? }, seed, hot_policy)?);
         }
-        plans.push(self.plan(Scenario { seconds: 15, ..named("lock-faults")? }, 3, "defer"));
-        plans.push(self.plan(Scenario { nodes, ..named("hostile")? }, 4, "defer"));
+        plans.push(self.plan(Scenario { seconds: 15, ..named("lock-faults")? }, 3, "defer")?);
+        plans.push(self.plan(Scenario { nodes, ..named("hostile")? }, 4, "defer")?);
         let faults = vec![Kind::SmallMtuNode, Kind::LossyNode];
-        plans.push(self.plan(Scenario { nodes: 3, faults, ..named("bad-links")? }, 4, "defer"));
-        let mut plans = plans.into_iter();
-        self.run_all(clusters, || plans.next())
+        plans.push(self.plan(Scenario { nodes: 3, faults, ..named("bad-links")? }, 4, "defer")?);
+        let name = |plan: &Plan| format!("{}-{}", plan.scenario.name, plan.hot_policy);
+        Ok(plans.into_iter().map(|plan| (name(&plan), plan)).collect())
+    }
+
+    /// All of the fixed set, or `only` one of its runs. A small machine makes one run at a time.
+    pub fn short(&self, only: Option<&str>) -> Result<Tally> {
+        let mut set = self.short_set()?;
+        set.retain(|(name, _)| only.is_none_or(|only| only == name));
+        ensure!(!set.is_empty(), "no run has that name; see `audit short --list`");
+        let mut plans = set.into_iter().map(|(_, plan)| Ok(plan));
+        self.run_all(if is_small_machine()? { 1 } else { 4 }, || plans.next())
     }
 
     /// Starts runs with fresh seeds until the time is up.
@@ -189,6 +197,10 @@ impl Campaign {
             Some(self.plan(scenario, rand::random::<u32>().into(), hot_policy))
         })
     }
+}
+
+fn is_small_machine() -> Result<bool> {
+    Ok(thread::available_parallelism()?.get() < 8)
 }
 
 /// Disks are large, and worth keeping only when `fsck` found fault with them.

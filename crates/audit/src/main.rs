@@ -65,7 +65,13 @@ enum Command {
         faults: Option<Vec<faults::Kind>>,
     },
     /// Run the short fixed set that is part of `make test`
-    Short,
+    Short {
+        /// Make only this run of the set
+        name: Option<String>,
+        /// Show the runs' names instead
+        #[arg(long, conflicts_with = "name")]
+        list: bool,
+    },
     /// Run single and overlapping faults of every kind, from fresh seeds
     Soak {
         /// No run starts after this long
@@ -95,7 +101,7 @@ enum Command {
 
 fn main() -> Result<ExitCode> {
     let Arguments { command, campaign } = Arguments::parse();
-    if matches!(command, Command::Run { .. } | Command::Short | Command::Soak { .. }) {
+    if matches!(command, Command::Run { .. } | Command::Short { .. } | Command::Soak { .. }) {
         time::catch_interrupts()?;
     }
     let tally = match command {
@@ -130,7 +136,11 @@ fn main() -> Result<ExitCode> {
             let seed = seed.unwrap_or_else(|| rand::random::<u32>().into());
             campaign.run(&campaign.plan(scenario, seed, &hot_policy)?)?
         }
-        Command::Short => campaign.short()?,
+        Command::Short { list: true, .. } => {
+            campaign.short_set()?.iter().for_each(|(name, _)| println!("{name}"));
+            return Ok(ExitCode::SUCCESS);
+        }
+        Command::Short { name, list: false } => campaign.short(name.as_deref())?,
         Command::Soak { minutes, clusters, nodes } => campaign.soak(minutes, clusters, &nodes)?,
         Command::Judge { folder } => campaign::judge_folder(&folder)?,
     };

@@ -1,4 +1,4 @@
-# needs: kind=waits cores=2 seconds=6
+# needs: kind=busy cores=2 seconds=6
 """Locks are counted from the end of a file that another node has resized, and from the position after appends that race. They cover other bytes
 than on Linux. Right: each covers the bytes that it was meant for. Only one from the position after an append that lost a race may give ENOLCK."""
 from tools import *

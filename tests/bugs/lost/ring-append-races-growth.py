@@ -1,4 +1,4 @@
-# needs: kind=waits cores=2 seconds=4
+# needs: kind=busy cores=2 seconds=4
 """A program submits a write with RWF_APPEND through an io_uring just as another node appends, and at once fills the same entry with a write of the same
 bytes at the old end. The append overwrites the other node's. Right: both are in the file, or the append fails and changes nothing."""
 from tools import *

@@ -1,4 +1,4 @@
-# needs: kind=waits cores=2 seconds=8
+# needs: kind=busy cores=2 seconds=8
 """A locked file is closed behind thousands of other requests of the kernel's background, while its daemon is held up for a moment, or has no descriptors.
 Another node is then refused the lock. Right: it is free once the close has returned."""
 from tools import *

@@ -1,4 +1,4 @@
-# needs: kind=waits cores=2 seconds=20
+# needs: kind=busy cores=2 seconds=20
 """A node stops with many changes in its journal, while the store's answers are 0.15 s late, as on machines that are starved. A call on another node that needs
 one of its locks waits for the silence to be noticed, and then for a replay of many round trips. Right: at most 10 s longer than the same call with no fault."""
 from watch import *

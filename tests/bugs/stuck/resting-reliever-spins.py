@@ -1,4 +1,4 @@
-# needs: kind=waits cores=2 seconds=5
+# needs: kind=busy cores=2 seconds=5
 """Four nodes share a core with 2,000 idle threads, and one's event loop is held up. Its thread that looks for starved programs spent its rests between searches in a busy loop.
 Right: it sleeps. The script counts that thread's reads, so a busy machine cannot make it show."""
 from tools import *

@@ -1,4 +1,4 @@
-# needs: kind=waits cores=2 seconds=3
+# needs: kind=busy cores=2 seconds=3
 """A program writes through an io_uring at an old end of a file, and appends through one while another node appends. It never uses an entry again,
 but the daemon gave EAGAIN. Right: the write at an old end succeeds, and so does every append through a handle with `O_APPEND`.
 An `RWF_APPEND` through another handle may be refused, and then writes nothing."""

@@ -1,4 +1,4 @@
-# needs: kind=waits cores=2 seconds=6
+# needs: kind=busy cores=2 seconds=6
 """A program writes 64 MiB with one `write`, and another node empties the file once that has begun. The truncate comes between two pieces, so the file ends up
 at its full length with zeros at its start. Right: as on a local disk, the truncate waits for the write, and the file is empty."""
 from tools import *

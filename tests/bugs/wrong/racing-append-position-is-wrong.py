@@ -1,4 +1,4 @@
-# needs: kind=waits cores=2 seconds=4
+# needs: kind=busy cores=2 seconds=4
 """Two nodes append at the same time. The file position is then not at the end of what was written. Right: as on Linux, it is."""
 from tools import *
 def main():

@@ -1,4 +1,4 @@
-# needs: kind=waits cores=2 seconds=3
+# needs: kind=busy cores=2 seconds=3
 """A program writes through an io_uring at the end of a file, just as another node appends. If its entry was at once filled in
 with an append of the same bytes, it was appended. Right: it goes to its offset, or is refused."""
 from tools import *

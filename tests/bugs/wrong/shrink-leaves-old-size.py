@@ -1,4 +1,4 @@
-# needs: kind=waits cores=2 seconds=5
+# needs: kind=busy cores=2 seconds=5
 """Calls that go by the kernel's size alone see the old one after another node's truncate has returned: FIONREAD, and an append's file position.
 Right: they see the new one at once. Nor may two nodes that truncate together wait for each other."""
 from tools import *

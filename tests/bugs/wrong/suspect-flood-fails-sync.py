@@ -1,4 +1,4 @@
-# needs: kind=waits cores=2 seconds=6
+# needs: kind=busy cores=2 seconds=6
 """A program has AIO under way into private memory, and stores to more pages of a mapping than the daemon can retain. Any could be the pinned one.
 Right: `msync` succeeds, since nothing is lost."""
 from pins import *

@@ -12,7 +12,8 @@ use nix::unistd::Pid;
 use serde_json::Value;
 use tempfile::{NamedTempFile, TempDir};
 
-/// The tests judge how long things take, so two clusters must not compete for the machine.
+/// The tests judge how long things take, so two clusters must not compete for cores. This sees to
+/// that under a plain `cargo test`. `tests/run` gives each test a process and cores of its own.
 static MACHINE: Mutex<()> = Mutex::new(());
 
 /// Far beyond what any step needs. It turns a hang into a failure.
@@ -22,8 +23,13 @@ pub fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
 }
 
+/// `tests/run` gives a test only some of the machine's cores, which must not lower its load.
 pub fn is_small_machine() -> bool {
-    std::thread::available_parallelism().unwrap().get() < 8
+    let cores = match std::env::var("TEST_MACHINE_CORES") {
+        Ok(cores) => cores.parse().unwrap(),
+        Err(_) => std::thread::available_parallelism().unwrap().get(),
+    };
+    cores < 8
 }
 
 #[track_caller]

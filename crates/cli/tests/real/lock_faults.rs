@@ -37,6 +37,7 @@ fn assert_undisturbed(report: &Value, longest_wait_ms: f64) {
 }
 
 #[test]
+// needs: cores=8 seconds=30
 fn clients_work_on_while_masters_are_killed_paused_and_cut_off() {
     let farm = Farm::start("--nodes 0");
     let all = clients(&farm, 0, 96, 34, "--held 20000");
@@ -60,6 +61,7 @@ fn clients_work_on_while_masters_are_killed_paused_and_cut_off() {
 }
 
 #[test]
+// needs: cores=8 seconds=30
 fn a_second_master_dies_while_the_first_ones_locks_are_rebuilt() {
     let farm = Farm::start("--nodes 0");
     let slow = clients(&farm, 95, 1, 20, "");
@@ -79,6 +81,7 @@ fn a_second_master_dies_while_the_first_ones_locks_are_rebuilt() {
 }
 
 #[test]
+// needs: cores=8 seconds=30
 fn clients_work_on_while_others_are_killed_paused_and_cut_off() {
     let farm = Farm::start("--nodes 0");
     let killed = clients(&farm, 94, 1, 60, "");
@@ -109,6 +112,7 @@ fn clients_work_on_while_others_are_killed_paused_and_cut_off() {
 }
 
 #[test]
+// needs: cores=8 seconds=30
 fn clients_work_on_while_etcd_has_no_quorum_and_members_return_empty_or_old() {
     let farm = Farm::start("--nodes 0 --etcd-members 3");
     farm.kill("etcd-2");

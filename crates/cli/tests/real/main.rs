@@ -1,3 +1,4 @@
+// needs: kind=busy cores=4 seconds=10
 //! Tests of the real program: real processes, sockets, etcd and mounts. They need root.
 
 mod bad_input;

@@ -19,6 +19,7 @@ fn sh(script: &str, farm: &Farm, node: usize) -> Job {
 }
 
 #[test]
+// needs: cores=8 seconds=30
 fn the_main_job_gives_right_answers_under_both_policies() {
     for policy in ["defer", "bounce"] {
         let farm = Farm::start(&format!("--nodes 8 --hot-policy {policy}"));
@@ -28,6 +29,7 @@ fn the_main_job_gives_right_answers_under_both_policies() {
 }
 
 #[test]
+// needs: cores=8 seconds=30
 fn the_main_job_goes_on_when_a_node_is_killed() {
     let farm = Farm::start("--nodes 4");
     let mut job = render(&farm, 4, "--seconds 12 --textures 128 --rate 50");

@@ -1,3 +1,4 @@
+// needs: kind=busy cores=4 seconds=10
 //! The kernel's side of coherence, on real mounts. Needs root.
 
 mod absences;
@@ -96,6 +97,7 @@ fn main() {
     }
     let trials = trials.map(|(name, _)| Trial::test(name, move || run_apart(name))).into();
     let mut arguments = Arguments::from_args();
+    // Only for a plain `cargo test`, which sets no cores aside. `tests/run` asks for one test at a time.
     arguments.test_threads.get_or_insert(2);
     libtest_mimic::run(&arguments, trials).exit();
 }

@@ -1,0 +1,1 @@
+"""The one queue for all tests. tests/README.md describes it."""
