@@ -129,6 +129,19 @@ impl Inode {
         self.device.set(group);
     }
 
+    /// In a regular file: differs after every change to its bytes or its size, and no call can set it.
+    /// It is the same field as a slot inode's count of inodes.
+    pub fn contents_version(&self) -> i64 {
+        self.slot_inodes.get()
+    }
+
+    /// It follows `changed`, so that a version which a crash has undone is not given out again.
+    pub fn raise_contents_version(&mut self) {
+        let seconds = self.changed.seconds.get().saturating_mul(1_000_000_000);
+        let time = seconds.saturating_add(self.changed.nanoseconds.get().into());
+        self.slot_inodes.set(self.contents_version().wrapping_add(1).max(time));
+    }
+
     /// Makes `sector` an unsealed inode with an empty tree, and zeros in all other fields.
     pub fn initialize<'a>(
         sector: &'a mut [u8],

@@ -48,6 +48,8 @@ pub struct Attributes {
     pub accessed: Timestamp,
     pub modified: Timestamp,
     pub changed: Timestamp,
+    /// Differs after every change to a regular file's bytes or size, and after nothing else.
+    pub contents_version: i64,
 }
 
 /// An answer, and the longest that the caller may keep it, which may be zero.

@@ -66,6 +66,9 @@ pub(crate) fn now() -> Time {
 pub(crate) fn touch(inode: &mut Inode) {
     inode.modified = now();
     inode.changed = inode.modified;
+    if inode.file_type() == Some(FileType::Regular) {
+        inode.raise_contents_version();
+    }
 }
 
 pub(crate) fn drop_privileges(inode: &mut Inode) {
@@ -100,6 +103,7 @@ pub(crate) fn attributes_of(inode: &Inode) -> Attributes {
         accessed: time(inode.accessed),
         modified: time(inode.modified),
         changed: time(inode.changed),
+        contents_version: inode.contents_version(),
     }
 }
 

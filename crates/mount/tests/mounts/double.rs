@@ -83,6 +83,7 @@ impl Volume {
             accessed: time,
             modified: time,
             changed: time,
+            contents_version: 0,
         };
         let (data, names, holders) = Default::default();
         self.0
