@@ -298,7 +298,7 @@ impl<F: Operations> Session<F> {
                         inode = inode.0,
                         "refused a page that a late truncate would spoil"
                     );
-                    return self.cache.overtake_again(inode).await;
+                    return;
                 }
             }
         };

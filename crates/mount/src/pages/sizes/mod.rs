@@ -57,8 +57,6 @@ pub struct Sizes {
     changed: Notify,
     watched: RefCell<FxHashMap<InodeId, Watched>>,
     reviewer: RefCell<Option<Reviewer>>,
-    /// The greatest size that has overtaken a reply which is still on its way.
-    overtaking: RefCell<FxHashMap<InodeId, u64>>,
 }
 
 impl KernelCache {

@@ -5,9 +5,7 @@
 //! nobody see growth until we have followed it.
 //!
 //! A raise must wait for each reply that would take the size back, and so for that reply's caller to
-//! run. Other nodes cannot wait for ever. So in the end the raise *overtakes* the reply: the kernel
-//! is given the size all the same, but no page beyond the old one until the caller has run.
-//! A reader that may have the old last page is never overtaken, since it would show zeros.
+//! run, and for each reader that may have the old last page. The growth waits for as long as that takes.
 
 use std::collections::hash_map::Entry;
 use std::rc::{Rc, Weak};
@@ -16,14 +14,14 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, OptionFuture, ready};
 use glockworks_fs::interface::InodeId;
-use glockworks_runtime::{spawn, timeout};
+use glockworks_runtime::timeout;
 use tokio::sync::oneshot;
 
 use crate::cache::KernelCache;
 use crate::supervisor::{HIDDEN_END, Listing};
 
-/// Every node that uses the file may be waiting meanwhile.
-const LONGEST_WAIT: Duration = Duration::from_millis(3200);
+/// The node that has shortened the file is waiting meanwhile.
+const LONGEST_REVIEW: Duration = Duration::from_millis(3200);
 
 /// Starts giving the kernel a file's true size, and drops the sender when that is done.
 pub type Reviewer = Box<dyn Fn(InodeId, oneshot::Sender<()>)>;
@@ -85,23 +83,7 @@ impl KernelCache {
         if !self.knows_size(inode) || self.size_bounds(inode).floor >= size {
             return ready(()).boxed_local();
         }
-        let is_overtaking = self.sizes.overtaking.borrow().contains_key(&inode);
-        let (cache, raise) =
-            (self.shared(), (!is_overtaking).then(|| self.raise_size(inode, size)));
-        if is_overtaking {
-            self.overtake_replies(inode, size);
-        }
-        let follow = async move {
-            cache.outwait_readers(inode, size).await;
-            if let Some(raise) = raise {
-                if timeout(LONGEST_WAIT, raise).await.is_ok() {
-                    return;
-                }
-                cache.overtake_replies(inode, size);
-            }
-            let _is_on_its_way = timeout(LONGEST_WAIT / 8, cache.notify_size(inode, size)).await;
-        };
-        follow.boxed_local()
+        self.raise_size(inode, size)
     }
 
     /// A review needs the file system, which only a session has.
@@ -118,35 +100,8 @@ impl KernelCache {
             start(inode, done);
         }
         // The review waits for a truncate here, which may be waiting for a review on the asker's node.
-        let review = (!self.has_notice(inode)).then(|| timeout(LONGEST_WAIT, review));
+        let review = (!self.has_notice(inode)).then(|| timeout(LONGEST_REVIEW, review));
         OptionFuture::from(review).map(drop).boxed_local()
-    }
-
-    /// Call before the kernel is given `size` with no regard for the replies on their way. It is
-    /// given it again when they have landed.
-    fn overtake_replies(&self, inode: InodeId, size: u64) {
-        self.sizes.ledger.borrow_mut().overtake(inode, size);
-        self.sizes.changed.notify_waiters();
-        let mut overtaking = self.sizes.overtaking.borrow_mut();
-        if let Some(greatest) = overtaking.get_mut(&inode) {
-            *greatest = size.max(*greatest);
-            return;
-        }
-        overtaking.insert(inode, size);
-        let (cache, raise) = (self.shared(), self.raise_size(inode, size));
-        spawn(async move {
-            raise.await;
-            let greatest = cache.sizes.overtaking.borrow_mut().remove(&inode);
-            if let Some(greatest) = greatest.filter(|&greatest| greatest > size) {
-                drop(cache.raise_size(inode, greatest));
-            }
-        });
-    }
-
-    /// For when an overtaken reply has taken the size back, and its caller is not done yet.
-    pub async fn overtake_again(&self, inode: InodeId) {
-        let greatest = self.sizes.overtaking.borrow().get(&inode).copied();
-        OptionFuture::from(greatest.map(|size| self.notify_size(inode, size))).await;
     }
 
     /// The supervisor has raised the file's size past [`HIDDEN_END`], while it covered for us.
