@@ -274,6 +274,14 @@ impl Operations for Filesystem {
         call!(self.attributes(inode))
     }
 
+    fn is_size_everywhere(&self, inode: InodeId, size: u64) -> bool {
+        self.node().is_size_everywhere(inode, size)
+    }
+
+    async fn await_watchers(&self, inode: InodeId, size: u64) -> Result<()> {
+        call!(self.await_watchers(inode, size))
+    }
+
     async fn protection(&self, inode: InodeId) -> Result<Protection> {
         let node = self.node();
         node.call(async || node.protection(&*node.lock(inode, Mode::Shared).await?).await).await

@@ -428,6 +428,17 @@ pub trait Operations: 'static {
     /// A file's size is less than an earlier call through this node has shown only if it has shrunk.
     async fn attributes(&self, inode: InodeId) -> Result<Cacheable<Attributes>>;
 
+    /// Whether every node that has the file open is known to have at least this size. A hot file's
+    /// attributes can show one that only this node has been told of so far.
+    fn is_size_everywhere(&self, _inode: InodeId, _size: u64) -> bool {
+        true
+    }
+
+    /// Ends when they all have it, or the file's own size if that is less.
+    async fn await_watchers(&self, _inode: InodeId, _size: u64) -> Result<()> {
+        Ok(())
+    }
+
     /// For a hot directory, attributes that cost no call to its host. The owners, the mode and the
     /// parent are right just now. The rest may be old, and is not fit to be shown.
     fn outline(&self, directory: InodeId) -> Option<Attributes>;

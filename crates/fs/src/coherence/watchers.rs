@@ -12,7 +12,9 @@
 //! - An exclusive holder tells the watchers before it grows the file. They need its lock to see more.
 //! - A host tells them after its commit, once for a whole group of appends, and holds back every
 //!   answer that shows the new size. Told sooner, they would take its old sizes for a shrink.
-//! - A host can die between the two. So after each recovery, watchers ask for the sizes themselves.
+//! - Watchers are told one by one. So one that is asked for a size which it has only been told of
+//!   waits until the others have it too.
+//! - A host can die between its commit and its telling. So after each recovery, watchers ask for the sizes themselves.
 //! - A watcher whose supervisor has hidden the file's end from the kernel is told no more until the
 //!   lock has moved.
 //! - A size can be lowered only under the inode's lock. So whoever shortens the file lets that go,
@@ -135,6 +137,23 @@ impl Node {
             deferred.is_watched.set(!self.upper.hides_end(state.id));
         }
         Ok(deferred.last_seen.size())
+    }
+
+    /// Whether every watcher is known to have at least `size`, which this node has seen the file have.
+    pub(crate) fn is_size_everywhere(&self, inode: InodeId, size: u64) -> bool {
+        self.inodes.get(inode).is_some_and(|state| match state.deferred() {
+            Some(deferred) => deferred.last_seen.described_size() >= size,
+            None => matches!(state.mode(), Mode::Shared | Mode::Exclusive),
+        })
+    }
+
+    /// No lock but a deferred one is granted before its last holder has finished telling.
+    pub(crate) async fn await_watchers(self: &Rc<Self>, inode: InodeId, size: u64) -> Attempt<()> {
+        let held = self.lock(inode, Mode::Shared).await?;
+        if !self.is_size_everywhere(inode, size) {
+            self.perform(&held, Work::AwaitWatchers(size)).await?;
+        }
+        Ok(())
     }
 
     /// As [`Self::transact`], for the holder of the exclusive lock, whose `body` may change the size.

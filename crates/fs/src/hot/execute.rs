@@ -92,6 +92,12 @@ impl<'a> Site<'a> {
                 Box::pin(self.node.call_storers(self.inode(), &watchers)).await;
                 Ok(Answer::Done)
             }
+            Work::AwaitWatchers(size) => {
+                self.inspect(view, |_| Ok(())).await?;
+                let shown = self.size_shown.take();
+                self.size_shown.set(shown.map(|(watchers, latest)| (watchers, latest.min(*size))));
+                Ok(Answer::Done)
+            }
             Work::Find(name) if self.hosting.is_some() => {
                 self.find_settled(name).await.map(Answer::Found)
             }
@@ -160,6 +166,7 @@ impl<'a> Site<'a> {
             | Work::Write(_)
             | Work::Move(_)
             | Work::Gather
+            | Work::AwaitWatchers(_)
             | Work::Attract(_) => {
                 unreachable!("this is not one transaction")
             }

@@ -12,6 +12,8 @@ use crate::interface::Attributes;
 pub(crate) struct LastSeen {
     attributes: Cell<Option<Attributes>>,
     size: Cell<u64>,
+    /// The greatest size in a host's description, which it gives only once every watcher has it.
+    described_size: Cell<u64>,
 }
 
 impl LastSeen {
@@ -37,11 +39,16 @@ impl LastSeen {
     pub(crate) fn note(&self, attributes: Attributes) -> Attributes {
         self.attributes.set(Some(attributes));
         self.note_data_up_to(attributes.size);
+        self.described_size.update(|size| size.max(attributes.size));
         Attributes { size: self.size.get(), ..attributes }
     }
 
     pub(crate) fn size(&self) -> u64 {
         self.size.get()
+    }
+
+    pub(crate) fn described_size(&self) -> u64 {
+        self.described_size.get()
     }
 
     pub(crate) fn note_data_up_to(&self, end: u64) {

@@ -116,7 +116,10 @@ impl Work {
             }
             (Self::Insert { .. } | Self::Remove { .. } | Self::Rename { .. }, Answer::Done)
             | (Self::Move(_), Answer::Done | Answer::Declined)
-            | (Self::Attract(_) | Self::MayStore | Self::Gather, Answer::Done) => true,
+            | (
+                Self::Attract(_) | Self::MayStore | Self::Gather | Self::AwaitWatchers(_),
+                Answer::Done,
+            ) => true,
             (Self::Locate(pages), Answer::Layout(layout)) => layout.fits(pages, geometry),
             (Self::Read { length, .. }, Answer::Bytes(data)) => data.len() <= *length as usize,
             (Self::Append { data, .. }, Answer::Offset(offset)) => {

@@ -148,6 +148,8 @@ pub(crate) enum Work {
     MayStore,
     /// Is answered once all stores that any node has made to mappings are durable.
     Gather,
+    /// Is answered once every watcher has at least this size, or the file's if that is less.
+    AwaitWatchers(u64),
 }
 
 impl Work {

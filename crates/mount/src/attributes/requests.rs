@@ -122,6 +122,9 @@ impl<F: Operations> Session<F> {
         let may_keep = self.admit_shown(&attributes.value).await?
             && !(is_sticky && self.may_others_rely_on_names(call))
             && !self.handles.borrow().has_broken_reader(call.inode);
+        if attributes.keep_for.is_zero() && has_type(&attributes.value, libc::S_IFREG) {
+            self.admit_hot(&attributes.value, (handle != 0).then(|| call.thread())).await?;
+        }
         let keep_for = if may_keep { attributes.keep_for } else { Duration::ZERO };
         let protection = (&attributes.value).into();
         if self.would_drop_pages(&attributes)

@@ -53,6 +53,6 @@ pub async fn is_outside_any_read(worker: &dyn Worker, thread: u32) -> bool {
     let text = String::from_utf8_lossy(&stack);
     let is_an_entry = |line: &str| [" entry_", " asm_", " el0"].iter().any(|it| line.contains(it));
     text.lines().next_back().is_some_and(is_an_entry)
-        && !["read", "splice", "filemap_"].iter().any(|name| text.contains(name))
+        && !["read", "seek", "splice", "filemap_"].iter().any(|name| text.contains(name))
         && worker.read_about_thread(thread, "stack").await.is_ok_and(|again| again == stack)
 }

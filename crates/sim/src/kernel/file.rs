@@ -336,7 +336,8 @@ impl Thread {
     pub(crate) async fn seek(&self, file: &File, offset: u64, whence: i32) -> Result<u64> {
         let _locked = self.lock(&file.inode).await;
         if whence == libc::SEEK_END {
-            self.attributes(&file.inode, part::SIZE, Some(file.handle)).await?;
+            let refresh = self.attributes(&file.inode, part::SIZE, Some(file.handle));
+            self.within("fuse_file_llseek", refresh).await?;
             return Ok(file.inode.size() + offset);
         }
         let request = SeekIn { handle: file.handle, offset, whence: whence as u32, padding: 0 };

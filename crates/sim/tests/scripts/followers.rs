@@ -1,8 +1,9 @@
 //! Programs that follow a growing file, through real mounts on the kernel's model.
 
+use std::cell::Cell;
 use std::time::Duration;
 
-use futures::future::join;
+use futures::future::{join, join3};
 use glockworks_fs::interface::PAGE_BYTES;
 use glockworks_lock::HotPolicy;
 use glockworks_mount::abi::opcode;
@@ -269,23 +270,24 @@ fn a_reader_whose_node_fails_holds_appends_up_for_under_ten_seconds() {
 
 /// The kernel takes the size in a `chmod`'s reply whenever its caller next runs.
 #[test]
-fn a_starved_caller_holds_growth_up_for_seconds_and_causes_no_early_end() {
+fn growth_waits_for_a_starved_caller_and_its_reply_brings_no_old_size_back() {
     play(8, async |stage, _| {
         let writer = open(stage, 1, O_CREAT | O_WRONLY, Temper::PROMPT).await;
         let mapper = open_mapped(stage, 0, O_RDWR, Temper::PROMPT).await;
         let (owner, last) = (stage.cast(0, 0, Temper::PROMPT), 9 * PAGE_BYTES);
-        owner.starve_after(opcode::SETATTR, Duration::from_secs(15));
+        let (began, starvation) = (world().now(), Duration::from_secs(15));
+        owner.starve_after(opcode::SETATTR, starvation);
         let grow = async {
             world().sleep(Duration::from_secs(1)).await;
-            let began = world().now();
             for offset in (0..=last).step_by(PAGE_BYTES as usize) {
                 stage.call(&writer, Call::Write(offset, 7)).await.unwrap();
             }
             let waited = world().now() - began;
-            assert!(waited < Duration::from_secs(6), "it took {waited:?}");
-            // The page waits for the caller, and may be refused if the caller then waits for it.
-            let sent = stage.call(&mapper, Call::Send(last)).await;
-            assert!(sent.is_err() || sent == Ok(Answer::Number(7)), "{sent:?}");
+            assert!(waited < starvation + Duration::from_secs(2), "it took {waited:?}");
+            while world().now() - began < starvation + Duration::from_secs(3) {
+                assert_eq!(stage.call(&mapper, Call::Send(last)).await, Ok(Answer::Number(7)));
+                world().sleep(Duration::from_millis(10)).await;
+            }
         };
         join(stage.call(&owner, Call::SetMode("/log".into(), 0o666)), grow).await.0.unwrap();
         world().sleep(Duration::from_millis(100)).await;
@@ -318,7 +320,7 @@ fn a_caller_that_is_starved_anywhere_causes_no_early_end() {
                 let waited = world().now() - began;
                 assert!(waited < Duration::from_secs(6), "it took {waited:?}");
                 let sent = stage.call(&mapper, Call::Send(offset)).await;
-                assert!(sent.is_err() || sent == Ok(Answer::Number(7)), "{sent:?}");
+                assert_eq!(sent, Ok(Answer::Number(7)));
             }
         };
         join(change_modes, grow).await;
@@ -326,6 +328,61 @@ fn a_caller_that_is_starved_anywhere_causes_no_early_end() {
         assert_eq!(stage.call(&mapper, Call::Load(last)).await, Ok(Answer::Number(7)));
         for actor in [writer, mapper] {
             stage.call(&actor, Call::Close).await.unwrap();
+        }
+    });
+}
+
+/// The log is hot, so its host tells the two readers' nodes of each growth, and one hears first.
+#[test]
+fn a_size_that_one_node_has_shown_can_be_read_up_to_on_another() {
+    play(2, async |stage, seed| {
+        let flags = O_CREAT | O_WRONLY | O_APPEND;
+        let writers = [
+            open(stage, 1, flags, Temper::PROMPT).await,
+            open(stage, 2, flags, Temper::PROMPT).await,
+        ];
+        let looker = open(stage, 1, [O_RDONLY, O_RDWR][seed as usize], Temper::PROMPT).await;
+        let reader = open(stage, 0, O_RDONLY, Temper::PROMPT).await;
+        let is_over = Cell::new(false);
+        let append = async |writer| {
+            while !is_over.get() {
+                stage.call(writer, Call::Write(0, 7)).await.unwrap();
+            }
+        };
+        let links = &stage.simulation.farm.links;
+        let routes = [1, 2].map(|node| (Host::Node(node).address(), Host::Node(0).address()));
+        let delay_the_readers_node = async || {
+            pause(3).await;
+            routes.iter().for_each(|&route| links.cut(route));
+            world().sleep(Duration::from_millis(20)).await;
+            routes.iter().for_each(|&route| links.mend(route));
+        };
+        let look = async |call| {
+            let size = match stage.call(&looker, call).await {
+                Ok(Answer::Number(size)) => size,
+                Ok(Answer::Status(status)) => status.size,
+                other => panic!("{other:?}"),
+            };
+            assert_eq!(stage.call(&reader, Call::Send(size - WORD)).await, Ok(Answer::Number(7)));
+        };
+        let follow = async {
+            world().sleep(Duration::from_millis(500)).await;
+            for round in 0..150 {
+                if round % 3 == 2 {
+                    looker.starve_after(opcode::GETATTR, Duration::from_millis(15));
+                }
+                let call = if round % 3 == 0 { Call::StatFile } else { Call::SeekEnd };
+                let look_soon = async {
+                    pause(3).await;
+                    look(call).await;
+                };
+                join(delay_the_readers_node(), look_soon).await;
+            }
+            is_over.set(true);
+        };
+        join3(append(&writers[0]), append(&writers[1]), follow).await;
+        for actor in writers.iter().chain([&looker, &reader]) {
+            stage.call(actor, Call::Close).await.unwrap();
         }
     });
 }

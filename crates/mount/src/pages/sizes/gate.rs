@@ -37,6 +37,9 @@ use crate::session::Session;
 /// longer, the file may grow under it. Pages that it would spoil are then refused.
 pub(crate) const LONGEST_HOLD: Duration = Duration::from_millis(2500);
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
+/// A new host tells every watcher afresh, and so may be waiting for the very raise that a seek holds
+/// back. The seek then lets that by, and starts again.
+const FIRST_PATIENCE_OF_A_SEEK: Duration = Duration::from_millis(50);
 const LOOKS_FOR_A_CUT: u32 = 5;
 const SHOWN_AT_ONCE: usize = 8;
 /// Steady writes can keep the ceiling above the file's size for as long as they go on.
@@ -152,6 +155,39 @@ impl<F: Operations> Session<F> {
         Ok(false)
     }
 
+    /// Follows [`Self::admit_shown`] for a hot file, whose size this node may have been told before
+    /// the others that have it open. The reply must follow in the same poll.
+    ///
+    /// A `stat` returns the size in the reply. A call through a handle may be a `SEEK_END`, which
+    /// returns the kernel's, so that is kept from rising until its `seeker` has run.
+    pub(crate) async fn admit_hot(&self, attributes: &Attributes, seeker: Option<u32>) -> Outcome {
+        let (inode, mut patience) = (attributes.inode, FIRST_PATIENCE_OF_A_SEEK);
+        let Some(thread) = seeker else {
+            if !self.filesystem.is_size_everywhere(inode, attributes.size) {
+                Box::pin(self.filesystem.await_watchers(inode, attributes.size)).await?;
+                self.drop_unless_exact(attributes);
+            }
+            return Ok(());
+        };
+        loop {
+            let size = self.cache.size_bounds(inode).ceiling;
+            if !self.filesystem.is_size_everywhere(inode, size) {
+                let held = self.enter_for_a_while(inode, size, Effect::Seek);
+                let told = timeout(patience, Box::pin(self.filesystem.await_watchers(inode, size)));
+                let Ok(told) = told.await else {
+                    patience *= 2;
+                    drop(held);
+                    sleep(LOOK_INTERVAL).await;
+                    continue;
+                };
+                told?;
+                self.drop_unless_exact(attributes);
+            }
+            self.cache.send_size(inode, thread, size, Effect::Seek);
+            return Ok(());
+        }
+    }
+
     /// For a reply that the kernel installs however old it is, under its lock on the file. Puts in
     /// the size to give. The reply must follow in the same poll.
     pub(crate) async fn admit_imposed(&self, attributes: &mut Attributes, thread: u32) -> Outcome {
@@ -206,7 +242,11 @@ impl<F: Operations> Session<F> {
 
     /// Stands in for [`Self::admit_extension`] while a write that is done waits to be answered.
     pub(crate) fn announce_extension(&self, inode: InodeId, end: u64) -> impl Drop {
-        let number = self.cache.send_size(inode, 0, end, Effect::Announced);
+        self.enter_for_a_while(inode, end, Effect::Announced)
+    }
+
+    fn enter_for_a_while(&self, inode: InodeId, size: u64, effect: Effect) -> impl Drop {
+        let number = self.cache.send_size(inode, 0, size, effect);
         scopeguard::guard((), move |()| self.cache.land(inode, |it| it.number == number))
     }
 

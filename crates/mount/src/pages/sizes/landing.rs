@@ -67,9 +67,8 @@ impl KernelCache {
 
     /// Starts finding out when the chosen sizes land.
     pub fn chase(&self, inode: InodeId, which: impl Fn(&Pending) -> bool) {
-        let is_a_callers = |it: &Pending| it.effect.holds_lock() || it.effect == Effect::Create;
         let chased =
-            self.sizes.ledger.borrow_mut().chase(inode, |it| is_a_callers(it) && which(it));
+            self.sizes.ledger.borrow_mut().chase(inode, |it| it.is_a_callers() && which(it));
         for entry in chased {
             let cache = self.shared();
             spawn(async move {
@@ -79,7 +78,10 @@ impl KernelCache {
                         cache.sizes.changed.notified().await;
                     }
                 };
-                if timeout(USUAL_SILENCE, has_landed()).await.is_ok() {
+                // Nothing need follow a seek, and every append to a hot file waits meanwhile.
+                if entry.effect != Effect::Seek
+                    && timeout(USUAL_SILENCE, has_landed()).await.is_ok()
+                {
                     return;
                 }
                 tokio::select! {
@@ -125,7 +127,11 @@ impl KernelCache {
             }
             return;
         }
-        let mut watch = Watch::new(Caller { thread, inode, may_block: false }, now());
+        let caller = Caller { thread, inode, may_block: false };
+        if effect == Effect::Seek {
+            return drop(self.next_run(caller).await);
+        }
+        let mut watch = Watch::new(caller, now());
         // A write may wait for pages that it must drop before it extends the size.
         while self.await_run(&mut watch, |_| false).await
             && effect.extends()

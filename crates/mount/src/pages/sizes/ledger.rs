@@ -43,12 +43,18 @@ pub enum Effect {
     OwnCut,
     /// We are reading the kernel's size. This stands for the sizes that land meanwhile.
     OwnLook,
+    /// A `SEEK_END` returns whatever size the kernel has then, which must be no greater than this.
+    Seek,
 }
 
 impl Effect {
     /// Whether the kernel would go back to the size, had it a greater one by then.
     pub fn sets_size(self) -> bool {
         matches!(self, Self::Keep | Self::Cut | Self::Create | Self::OwnCut)
+    }
+
+    pub fn holds_back_raises(self) -> bool {
+        self.sets_size() || self == Self::Seek
     }
 
     pub fn cuts(self) -> bool {
@@ -85,6 +91,15 @@ pub struct Pending {
     pub may_be_undone: bool,
 }
 
+impl Pending {
+    /// Whether it lands when a program's thread runs.
+    pub fn is_a_callers(&self) -> bool {
+        self.effect.holds_lock()
+            || self.effect == Effect::Create
+            || self.effect == Effect::Seek && self.thread != 0
+    }
+}
+
 #[derive(Default)]
 pub struct Ledger {
     /// For each regular file that the kernel has. The ceiling leaves out what is pending.
@@ -106,7 +121,7 @@ impl Ledger {
     }
 
     pub fn forget(&mut self, inode: InodeId) {
-        self.land_all(inode, |it| it.effect.holds_lock() || it.effect == Effect::Create);
+        self.land_all(inode, |it| it.is_a_callers());
         self.landed.remove(&inode);
         if self.landed.capacity() > 8 * self.landed.len().max(1024) {
             self.landed.shrink_to_fit();
@@ -122,7 +137,7 @@ impl Ledger {
     pub fn latest(&self, inode: InodeId) -> u64 {
         let floor = self.landed.get(&inode).unwrap_or(&Bounds::UNKNOWN).floor;
         self.pending(inode).iter().fold(floor, |size, next| match next.effect {
-            Effect::Announced | Effect::Wipe | Effect::OwnLook => size,
+            Effect::Announced | Effect::Wipe | Effect::OwnLook | Effect::Seek => size,
             Effect::Extend | Effect::MayHaveExtended | Effect::OwnRaise => size.max(next.size),
             Effect::Keep | Effect::Cut | Effect::Create | Effect::OwnCut => next.size,
         })
@@ -131,7 +146,9 @@ impl Ledger {
     /// What the ceiling would be without the pending entries that have these numbers.
     pub fn ceiling_without(&self, inode: InodeId, numbers: &[u64]) -> u64 {
         let landed = self.landed.get(&inode).unwrap_or(&Bounds::UNKNOWN).ceiling;
-        let counts = |it: &&Pending| it.effect != Effect::OwnLook && !numbers.contains(&it.number);
+        let counts = |it: &&Pending| {
+            !matches!(it.effect, Effect::OwnLook | Effect::Seek) && !numbers.contains(&it.number)
+        };
         self.pending(inode).iter().filter(counts).map(|it| it.size).fold(landed, u64::max)
     }
 
@@ -254,6 +271,9 @@ impl Ledger {
     fn land(&mut self, inode: InodeId, entry: Pending) {
         let Pending { number, size, effect, least_left, may_be_undone, .. } = entry;
         tracing::trace!(inode = inode.0, number, size, ?effect, "a size has landed");
+        if effect == Effect::Seek {
+            return;
+        }
         let mut least_to_be_set = u64::MAX;
         for other in self.pending.get_mut(&inode).into_iter().flatten() {
             if other.effect == Effect::OwnLook && effect != Effect::OwnCut {

@@ -127,7 +127,7 @@ impl KernelCache {
         let (cache, number) = (self.shared(), self.send_size(inode, 0, size, Effect::OwnRaise));
         let raised = async move {
             cache.outwait_readers(inode, size).await;
-            cache.see_landed(inode, |it| it.effect.sets_size() && it.size < size).await;
+            cache.see_landed(inode, |it| it.effect.holds_back_raises() && it.size < size).await;
             cache.notify_size(inode, size).await;
             cache.land(inode, |it| it.number == number);
         };

@@ -157,7 +157,7 @@ impl KernelCache {
 
     /// Ends when the thread has run since this call. A thread may have
     /// thousands of growing files open, so they all share one watch of it.
-    fn next_run(&self, caller: Caller) -> oneshot::Receiver<()> {
+    pub(super) fn next_run(&self, caller: Caller) -> oneshot::Receiver<()> {
         let (done, run) = oneshot::channel();
         let is_watched = self.readers.borrow().awaited.contains_key(&caller.thread);
         self.readers.borrow_mut().awaited.entry(caller.thread).or_default().push(done);
