@@ -41,7 +41,8 @@ Only the last was built. The others were reasoned about.
 - **An idle watcher** is told like any other. It [no longer hides the end](bugs/fionread-of-idle-reader.md).
 - **A watcher that fails** holds growth up until it has been fenced, which took 4.9 s for a paused one. Its supervisor hides the ends just before the lease
   ends, or 125 ms after the daemon has died or has learnt that it is fenced. So `sendfile` waits or fails there, and does not report an old end.
-- **A starved thread on a watcher** is lent a processor. If that does not help within 3.2 s, the size is raised ahead of its reply, and pages beyond the old size wait.
+- **A starved thread on a watcher** is lent a processor. The growth waits for it: [raising the size ahead of its reply](bugs/hidden-end-is-seen.md#an-old-size-for-50-ms-which-is-cured) gave an old size afterwards.
+- **A watcher that has heard before the others** [shows the size only once they have](bugs/stat-shows-untold-growth.md).
 
 ## What it costs
 
@@ -113,7 +114,6 @@ No test of the suite covers this, since it took 2,000 threads to show.
 Each of these needs a fault, or a thread that no loan of a processor reaches. The README lists them.
 
 - A host that dies between its commit and its telling leaves its last, unconfirmed appends missing on watchers until [they have asked](bugs/crashed-host-leaves-old-end.md).
-- When an overtaken reply lands, the kernel has the old size until we notice, which takes up to 50 ms.
 - The supervisor cannot wait for threads. So a `stat` or `SEEK_END` that stands still in the kernel for over 125 ms, just as the lease ends, can show 2^62.
   An append that starts then is placed rightly, but the kernel judges it by that size against `RLIMIT_FSIZE`.
   The same holds for any append that starts before the daemon is back and has shown the end again.

@@ -15,7 +15,9 @@ In a check of the promises, with the seed 2715292 and no fault, `FIONREAD` on on
 
 ## The cause
 
-[Each kernel that has the file open is told](../telling-readers-of-growth.md) of its new size, and two cannot be told at one instant. Every other way to see the new bytes sends a request, which waits until all have been told.
+[Each kernel that has the file open is told](../telling-readers-of-growth.md) of its new size, and two cannot be told at one instant. Every other way to see the new bytes sends a request, which [waits until all have been told](stat-shows-untold-growth.md).
+
+By reading, a `SEEK_END` can do as `FIONREAD` does, if the file is not hot and its thread stands still in the kernel between checking the attributes and reading the size, from before the growth begins.
 
 ## What was tried
 

@@ -1,15 +1,15 @@
 +++
 status = "open"
 class = "wrong-data"
-issue = "**`stat` or `SEEK_END` gives 2^62, or an old size for 50 ms** if its thread stands still as the node's lease ends, or a reply is overtaken. Call it again."
+issue = "**`stat` or `SEEK_END` gives 2^62** if its thread stands still as the node's lease ends. Call it again."
 races = ["hidden-end-is-seen"]
 +++
 
-# `stat` or `SEEK_END` gives 2^62, or an old size for 50 ms
+# `stat` or `SEEK_END` gives 2^62
 
 ## How it shows
 
-`stat` or `SEEK_END` gives 2^62, or an old size for 50 ms if its thread stands still as the node's lease ends, or a reply is overtaken. Call it again.
+`stat` or `SEEK_END` gives 2^62 if its thread stands still as the node's lease ends. Call it again.
 
 ## The cause
 
@@ -31,6 +31,20 @@ For `SEEK_END`, the supervisor could first [take the kernel's lock on the file](
 A second reader checked that `fuse_file_llseek` holds that lock from its request until it has read the size, and agrees.
 
 So two fixes are left to try, each for a part of the bug: the list of threads, and the lock.
+
+## An old size for 50 ms, which is cured
+
+A raise of the kernel's size must wait for the caller of any reply that would take it back, such as a `chmod`'s. After 3.2 s the raise used to *overtake* that reply, so that the writer on another node could go on.
+When the caller ran, the kernel had the old size again until the daemon noticed, and a page that was wanted meanwhile could be refused with `EIO`.
+
+The overtaking is deleted, 55 lines. The writer now [waits for that caller](starved-caller-holds-up-other-nodes.md), who is lent a processor, or gets `EIO` at its deadline. After the change 1,500 seeds of `growth` and 1,000 of `sizes` passed.
+
+Two stories in `followers.rs` changed, and both fail on the old code:
+
+| Story | Before | Now |
+|---|---|---|
+| `a_starved_caller_holds_growth_up_for_seconds_and_causes_no_early_end`, now `growth_waits_for_a_starved_caller_and_its_reply_brings_no_old_size_back` | Growth within 6 s of a starvation of 15 s, and one read that may fail | Growth within 2 s of the starvation's end, and then a read every 10 ms that must succeed |
+| `a_caller_that_is_starved_anywhere_causes_no_early_end` | Its reads may fail | They must succeed |
 
 ## The test
 

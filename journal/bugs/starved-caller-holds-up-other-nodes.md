@@ -1,7 +1,7 @@
 +++
 status = "open"
 class = "hangs"
-issue = "**A starved program holds up other nodes** for up to 3.6 s, or until they give `EIO` if it is in a `chmod` or has a page locked. Leave the daemon `CAP_SYS_NICE`."
+issue = "**A starved program holds up other nodes** if no loan of a processor reaches it: for up to 3.2 s, or until they give `EIO` if it is in a `chmod` or a `SEEK_END`, or has a page locked."
 races = ["starved-caller-holds-up-other-nodes"]
 +++
 
@@ -9,7 +9,7 @@ races = ["starved-caller-holds-up-other-nodes"]
 
 ## How it shows
 
-A starved program holds up other nodes for up to 3.6 s, or until they give `EIO` if it is in a `chmod` or has a page locked. Leave the daemon `CAP_SYS_NICE`.
+A starved program holds up other nodes if no loan of a processor reaches it: for up to 3.2 s, or until they give `EIO` if it is in a `chmod` or a `SEEK_END`, or has a page locked.
 
 ## The cause
 
