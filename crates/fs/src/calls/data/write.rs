@@ -25,23 +25,6 @@ use glockworks_cluster::Deadline;
 const APPEND_LOCKS_AHEAD: u64 = 8;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
-const FULL_PIECE_BYTES: u64 = 1 << 20;
-const BETWEEN_PIECES: Duration = Duration::from_millis(100);
-/// Well short of the time for which a node is fenced.
-const LONGEST_WRITE: Duration = Duration::from_secs(2);
-
-struct KeptLock(Rc<crate::interface::SizeHold>);
-
-impl Drop for KeptLock {
-    fn drop(&mut self) {
-        let held = Rc::clone(&self.0);
-        glockworks_runtime::spawn(async move {
-            sleep(BETWEEN_PIECES).await;
-            drop(held);
-        });
-    }
-}
-
 impl Node {
     pub(crate) async fn write(
         self: &Rc<Self>,
@@ -50,25 +33,8 @@ impl Node {
         data: Bytes,
         drop_privileges: bool,
     ) -> Attempt<u64> {
-        let kept = self.inodes.get(inode).and_then(|state| {
-            let (held, since) = state.long_write.take()?;
-            held.upgrade().filter(|_| since.elapsed() < LONGEST_WRITE).zip(Some(since))
-        });
-        let (held, since) = match kept {
-            Some(kept) => kept,
-            None if data.len() as u64 > FULL_PIECE_BYTES - PAGE_BYTES => (
-                Rc::new(self.lock_exactly(inode, Mode::Exclusive).await?),
-                glockworks_runtime::now(),
-            ),
-            None => (Rc::new(self.lock(inode, Mode::Exclusive).await?), glockworks_runtime::now()),
-        };
+        let held = self.lock(inode, Mode::Exclusive).await?;
         let length = data.len() as u64;
-        let mut _until_the_next_piece = None;
-        if length > FULL_PIECE_BYTES - PAGE_BYTES && !held.is_deferred() {
-            held.long_write.set(Some((Rc::downgrade(&held), since)));
-            let hold = self.lend(Rc::clone(&held), Mode::Exclusive).await?;
-            _until_the_next_piece = Some(KeptLock(Rc::new(hold)));
-        }
         let is_in_place = match at {
             WriteAt::ExpectedEnd(_) if held.is_deferred() => false,
             WriteAt::ExpectedEnd(end) => {
