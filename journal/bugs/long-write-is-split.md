@@ -1,5 +1,5 @@
 +++
-status = "open"
+status = "limit"
 class = "wrong-data"
 grave = true
 issue = "**Another node's truncate or write can come between the pieces of a `write`** of over 1 MiB or 256 segments, which leaves zeros or a mixture. Take a file lock around such calls."
@@ -25,11 +25,29 @@ A build kept the inode's lock, as a `SizeHold`, for 100 ms after each full piece
 But the lock then stays for as long as full pieces keep coming. An ordinary user wrote 1 MiB every 30 ms, and another node's `stat` of that file took 7.7 s in place of 6 ms.
 It ended only because the writer's healthy node **was fenced** for not giving up the lock. So the change was left out.
 
-Two refinements were not built:
+Two refinements were left:
 
 - A look at the caller could tell one long call from many short ones. But a user sets the pace of a single call too, through the pages of its buffer, and it can have 2,048 pieces.
 - A limit on the whole hold would keep the node from being fenced. Longer or slower writes would still be split, and any call from another node could wait that long.
   The hold also needs the inode's lock for one node alone, so it would end the sharing of a file that several nodes write at once.
+
+## The verdict
+
+The limit on the whole hold was then built, in 859954b, and taken out again. It keeps the lock for 100 ms after each full piece, and for at most 2 s in all.
+Three runs each, of a build that is not fit for timing, on three cores:
+
+| | Without | With |
+|---|---|---|
+| A write of 16 or 64 MiB is split | 6 of 6 | 0 of 6 |
+| A write of 1,500 MiB is split | 3 of 3 | 3 of 3 |
+| The other node's longest call beside that | 0.06 to 0.12 s | 4.3 s |
+| `stat` beside a program that writes 1 MiB every 30 ms | 7 to 22 ms | 3.2 s |
+
+So it is not exact: whether a write is whole depends on its length and on the machine's load. And it makes every look at a file that is being written take seconds.
+
+Two wrong guesses came first. A full piece is not 1 MiB unless the buffer starts on a page. And we left hot files out, which cured nothing, because one node that watches the size is enough to make the file hot.
+
+The program sets the pace between pieces, so no lock can be kept for all of them. By reading, GFS2 too lets its lock go at least every 1 MiB.
 
 ## The test
 
