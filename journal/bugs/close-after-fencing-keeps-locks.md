@@ -27,3 +27,7 @@ None.
 ## Attempts to break it
 
 By reading only, and nothing was found. A dropped writeback records its loss before it is answered, and a call cannot be answered twice. A panic aborts the daemon, so it sends no such answer.
+
+## Since then
+
+[A program that loses stores is killed](../a-lost-lock-ends-its-holder.md), so the script makes its stores in a child. Its checks are the same.

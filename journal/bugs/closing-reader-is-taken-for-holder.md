@@ -25,3 +25,7 @@ A handle that is closed during the look still counts for the process that opened
 ## The cost
 
 By reading, the false error remains if the thread that opened the file has ended too, or if over 256 of its handles are closed during one look.
+
+## Since then
+
+That mechanism is deleted: [a lost lock ends its holder](../a-lost-lock-ends-its-holder.md). The script also fails if its innocent program is killed.

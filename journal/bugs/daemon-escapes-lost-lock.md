@@ -1,14 +1,10 @@
 +++
-status = "open"
-class = "two-holders"
-issue = "**A daemon that took its lock before it forked and gave up root can go on changing other files after it has lost the lock in a fencing,** and so can some other orphans. Take the lock in the process that does the work."
-scripts = ["daemon-escapes-lost-lock"]
-races = ["watching-supervisor-frees-daemon"]
+status = "fixed"
 +++
 
 # A daemon that has given up root goes on after it has lost its lock
 
-## How it shows
+## How it showed
 
 A service starts as root, takes a `flock`, forks into the background and gives up root. Its node is fenced, and another node takes the lock. The service's handle gives `EIO`,
 but it can still change other files, and so overwrite the new holder's data. An independent tester of [the fix for lost locks](fenced-sqlite-spoils-journal.md) found it.
@@ -28,7 +24,11 @@ By reading, these escape too:
 At first, every caller's descriptors were listed, and doubt counted against it. That [stalled other users' servers](lost-lock-stalls-busy-server.md) and [stopped the lock's new holder](lost-lock-stops-new-holder.md).
 To find this service, the same would have to be done to all users whenever root has lost a lock. A program that takes its lock after it has forked is always found.
 
+## The fix
+
+[A lost lock ends its holder](../a-lost-lock-ends-its-holder.md). The search is made once, while the node serves nothing, so it can afford to look at every user's processes when root has lost a lock.
+What still cannot be told is [a bug of its own](holder-is-taken-for-reader.md).
+
 ## The test
 
-`tests/bugs/lost/daemon-escapes-lost-lock.py`.
-`tests/bugs/lost/watching-supervisor-frees-daemon.py` shows a case that a later tester found: a service of the same user escapes too, if the supervisor that has adopted it opens the lock file. To count only the handles that an ancestor had opened before the child started is left to try.
+[`lost-lock-ends-its-holders`](../../tests/bugs/lost/lost-lock-ends-its-holders.py) has `daemon` and `adopted`, under five faults. They replace this bug's own script and `watching-supervisor-frees-daemon`, which waited for an answer from a holder that is now dead.

@@ -24,3 +24,7 @@ The kernel is asked for the device behind such a descriptor, and `O_PATH` descri
 ## The cost
 
 One more call, on a worker, for [each descriptor](jailed-holder-escapes-lost-lock.md) on a mount that is not listed.
+
+## Since then
+
+That mechanism is deleted: [a lost lock ends its holder](../a-lost-lock-ends-its-holder.md). The script also fails if its innocent program is killed.

@@ -24,3 +24,7 @@ Mappings and descriptors are read from the first thread that shows any.
 ## The cost
 
 None. No format or protocol changed.
+
+## Since then
+
+That mechanism is deleted: [a lost lock ends its holder](../a-lost-lock-ends-its-holder.md). [`lost-lock-ends-its-holders`](../../tests/bugs/lost/lost-lock-ends-its-holders.py) replaces `hidden-holder-goes-on`.

@@ -25,3 +25,7 @@ After a look has refused a thread a fill, its fills of that file are refused wit
 ## The cost
 
 For up to a second, that thread can be refused fills, though its mapping has gone, if a handle is still broken. By reading, a timer that is quicker than any request can still keep a failing fault going.
+
+## Since then
+
+That mechanism is deleted: [a lost lock ends its holder](../a-lost-lock-ends-its-holder.md). No page is kept from a whole node any more, so the script's fault is now made through the broken handle, and one through an intact handle must succeed.

@@ -33,3 +33,8 @@ A program that held any lock on the volume when its node was fenced can change n
 While a node has a lost lock, each thread that makes changes there waits for [a look at its lineage](lost-lock-stalls-busy-server.md) once a second. Otherwise there is no cost. No format or protocol changed.
 
 [Some mappings](lost-lock-leaves-some-mappings.md) and [some daemons](daemon-escapes-lost-lock.md) still escape.
+
+## Since then
+
+That mechanism is deleted: [a lost lock ends its holder](../a-lost-lock-ends-its-holder.md). The script's first program is now a child, which must be killed, and the database must be as whole as before.
+[`lost-lock-ends-its-holders`](../../tests/bugs/lost/lost-lock-ends-its-holders.py) replaces `lost-lock-file-guards-nothing`. One case has changed sides: the command of `flock -o` has no lock, and goes on.

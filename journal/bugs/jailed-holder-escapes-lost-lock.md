@@ -19,9 +19,13 @@ The kernel is asked about each descriptor on a mount that is not listed.
 
 ## The test
 
-[`jailed-holder-escapes-lost-lock`](../../tests/bugs/lost/jailed-holder-escapes-lost-lock.py) failed without the fix.
+`jailed-holder-escapes-lost-lock` failed without the fix.
 
 ## The cost
 
 One more call, on a worker, for each such descriptor of a suspect, and those include its sockets and pipes.
 A tester's server with 18,000 of those had its longest write take 1.8 to 2.0 s, against 1.0 to 1.2 s before, while its user had a lost lock.
+
+## Since then
+
+That mechanism is deleted: [a lost lock ends its holder](../a-lost-lock-ends-its-holder.md). The case `jailed` of [`lost-lock-ends-its-holders`](../../tests/bugs/lost/lost-lock-ends-its-holders.py) replaces the script.

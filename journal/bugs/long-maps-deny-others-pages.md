@@ -25,3 +25,7 @@ The last thread to fault through a handle counts among its users, so a daemon th
 ## The cost
 
 A mapping that [cannot be traced](daemon-escapes-lost-lock.md) to the broken handle now escapes. No format or protocol changed.
+
+## Since then
+
+That mechanism is deleted: [a lost lock ends its holder](../a-lost-lock-ends-its-holder.md). [`lost-lock-ends-its-holders`](../../tests/bugs/lost/lost-lock-ends-its-holders.py) replaces `hidden-holder-goes-on`.

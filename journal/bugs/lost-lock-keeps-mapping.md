@@ -32,3 +32,7 @@ To refuse every fill would have failed bystanders for the sake of a handle that 
 Nothing, unless a file has a broken handle. Then its reads on that node are not cached, and, if the handle is open for reading and writing, each fill waits for a search of the machine's processes, and fails if one that may have the handle blocks that.
 While such a handle's mapping lasts, the file's other mappings on that node get `SIGBUS`, and cached reads through older handles `EIO`, as do [`sendfile` and `cp`](stale-mapping-fails-copies.md) through any. They cannot be given a page without giving it to that mapping.
 A mapping is taken for such a one if its process descends from the holder or is of its account, and no intact handle explains it. No format or protocol changed.
+
+## Since then
+
+That mechanism is deleted: [a lost lock ends its holder](../a-lost-lock-ends-its-holder.md). The script now demands that the holder is killed before it can store, and that the others' loads succeed.

@@ -1,13 +1,10 @@
 +++
-status = "open"
-class = "two-holders"
-issue = "**A program that lost a lock in a fencing can still store to a mapping of another file, or load from a read-only one,** if another program on its node brings the page in. Lock the mapped file itself, through a handle that is open for reading and writing."
-races = ["lost-lock-leaves-some-mappings"]
+status = "fixed"
 +++
 
 # Some mappings of a program that has lost a lock go on working
 
-## How it shows
+## How it showed
 
 A program has lost a lock in a fencing, and another program on its node brings a page into the cache, by a mapping or through a read-only handle.
 
@@ -27,6 +24,10 @@ The page cache belongs to the file, and a mapping uses a cached page with no req
 The only cure that FUSE leaves is to refuse the page to the whole node. For read-only handles that was built and taken out again: any user who could read a shared library could lock and map it,
 and after a fencing nobody on that node could run it. For other files it would take a search of all the machine's mappings before every writable fill, for as long as any lock is lost. That has not been built.
 
+## The fix
+
+[A lost lock ends its holder](../a-lost-lock-ends-its-holder.md), before any page is handed out again. A process that has the locked handle only through a mapping is found too.
+
 ## The test
 
-`tests/bugs/lost/lost-lock-leaves-some-mappings.py` shows the first case.
+[`lost-lock-ends-its-holders`](../../tests/bugs/lost/lost-lock-ends-its-holders.py) has `storing`, `storing_daemon` and `by_mapping`, under five faults. They replace this bug's own script, which expected `SIGBUS`.

@@ -24,3 +24,7 @@ The caller's lineage comes first. Descriptors are listed only if a party to a lo
 ## The cost
 
 While a node has a lost lock, a thread that makes changes there still waits once a second for its own and its ancestors' `status` to be read. No program can block that. No format or protocol changed.
+
+## Since then
+
+That mechanism is deleted: [a lost lock ends its holder](../a-lost-lock-ends-its-holder.md). The script also fails if its innocent program is killed.

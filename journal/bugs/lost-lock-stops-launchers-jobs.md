@@ -24,3 +24,7 @@ Each lock's taker is recorded with its account. The opener counts only if the ta
 ## The cost
 
 None. A launcher is still stopped if a job of its own account, or root's, left a lock on its descriptor, since that is just what a shell's lock looks like. No format or protocol changed.
+
+## Since then
+
+That mechanism is deleted: [a lost lock ends its holder](../a-lost-lock-ends-its-holder.md). The launcher lives, since only root's lock ends other users' programs.

@@ -25,3 +25,7 @@ While an intact handle has outlived its opener, having the file open proves noth
 ## The cost
 
 A holder that [cannot be told from a bystander](daemon-escapes-lost-lock.md) now escapes. No format or protocol changed.
+
+## Since then
+
+That mechanism is deleted: [a lost lock ends its holder](../a-lost-lock-ends-its-holder.md). The script also fails if its innocent program is killed.

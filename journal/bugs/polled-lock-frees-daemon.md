@@ -19,8 +19,12 @@ A closed handle now speaks only for the process that opened it, and that process
 
 ## The test
 
-[`polled-lock-frees-daemon`](../../tests/bugs/lost/polled-lock-frees-daemon.py) failed without the fix.
+`polled-lock-frees-daemon` failed without the fix.
 
 ## The cost
 
 A file with a lost lock remembers up to 256 closes.
+
+## Since then
+
+That mechanism is deleted: [a lost lock ends its holder](../a-lost-lock-ends-its-holder.md). The case `polled` of [`lost-lock-ends-its-holders`](../../tests/bugs/lost/lost-lock-ends-its-holders.py) replaces the script.

@@ -1,13 +1,10 @@
 +++
-status = "open"
-class = "two-holders"
-issue = "**After a daemon's restart, a script or a child that relied on a lost lock can still change files.** Only the process that took a write lock is stopped, and not its stores to mappings. Start such jobs again with their node."
-scripts = ["restart-spares-holders-helpers", "relock-unlists-holder"]
+status = "fixed"
 +++
 
 # After a daemon's restart, only the process that took a lost lock is stopped
 
-## How it shows
+## How it showed
 
 A shell runs `flock 9`, and its node's daemon is killed and started again. A program on another node takes the lock and writes to the file that it guards. The shell then writes over that.
 The developer who [stopped the holders themselves](restarted-mount-forgets-lost-locks.md) found this.
@@ -25,7 +22,12 @@ A request for a lock names only the process that made it. Nothing says who else 
 The fix for the holders themselves was built, and goes only by facts. To go further takes a guess by descent or by user. The first version of [the fix for fencings](fenced-sqlite-spoils-journal.md) guessed so,
 and testers found that it stopped a launcher's other jobs and a lock's rightful new holder, and stalled busy servers. That was not built a second time for restarts, and nor was a check of page faults.
 
+## The fix
+
+[A lost lock ends its holder](../a-lost-lock-ends-its-holder.md), and the next daemon applies the same rule as after a fencing, before it mounts. Read locks count too.
+A child that has neither a descriptor nor a mapping of the locked handle holds nothing, and goes on, as it would on one machine if its parent were killed.
+
 ## The test
 
-`tests/bugs/lost/restart-spares-holders-helpers.py` shows the shell.
-`tests/bugs/lost/relock-unlists-holder.py` shows a case that an independent tester of the fix found: a child locks the same description again, and so takes its parent's place on the list. A slot for each process is left to try.
+[`lost-lock-ends-its-holders`](../../tests/bugs/lost/lost-lock-ends-its-holders.py) has `shell`, `command`, `orphan`, `heir`, `relocked`, `read_record`, `by_mapping` and `storing`, after a crash, a stop, and the death of all of a node's processes.
+They replace this bug's own script and `relock-unlists-holder`.

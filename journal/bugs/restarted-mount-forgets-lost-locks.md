@@ -37,3 +37,8 @@ A `flock` and its unlock took 352 µs in place of 319 µs, in one comparison on 
 While a former holder is listed, the loop also asks `/proc` for the process of each thread that makes changes, once a second. No format of the volume or protocol changed.
 
 [A holder's helpers and mappings](restart-spares-holders-helpers.md) still escape.
+
+## Since then
+
+That mechanism is deleted: [a lost lock ends its holder](../a-lost-lock-ends-its-holder.md). The script's first program is now a child, which must be killed, and the database must be as whole as before.
+[`lost-lock-ends-its-holders`](../../tests/bugs/lost/lost-lock-ends-its-holders.py) replaces `restart-stops-only-holders`. Two of that one's bystanders are holders now: one with a read lock, and one whose child has locked their shared description.

@@ -24,3 +24,7 @@ An unlock of the whole file marks the record as given up when it arrives. The fe
 ## The cost
 
 None. No format or protocol changed.
+
+## Since then
+
+That mechanism is deleted: [a lost lock ends its holder](../a-lost-lock-ends-its-holder.md). The script also fails if its innocent program is killed.

@@ -28,8 +28,9 @@ use tokio::sync::oneshot;
 use crate::fuse::abi::Stat;
 use crate::fuse::request::Request;
 pub use crate::linux::blocking::Lane;
+use crate::linux::killer::Barred;
 pub use crate::linux::procfs::Unseen;
-use crate::linux::users::Uses;
+use crate::linux::stakes::Stake;
 
 pub struct BlockedThread {
     pub thread: u32,
@@ -171,8 +172,8 @@ pub trait Worker {
     /// What `fdinfo` says of one of the thread's descriptors.
     fn read_about_descriptor(&self, thread: u32, descriptor: u32) -> Blocking<'_, Option<Vec<u8>>>;
 
-    /// Kills the programs that use files in these ways, and returns their threads.
-    fn kill_users(&self, uses: Uses) -> Blocking<'_, Vec<u32>>;
+    /// Kills the programs that have lost one of these.
+    fn kill_losers(&self, stakes: Vec<Stake>) -> Blocking<'_, Barred>;
 
     /// This can cause a page fault, and so can block for as long as the thread's process likes.
     fn read_memory(&self, thread: u32, addresses: Range<u64>) -> Blocking<'_, Option<Vec<u8>>>;

@@ -22,7 +22,8 @@ use crate::handles::locked_files::LockedFiles;
 use crate::leftovers::Leftovers;
 use crate::linux::machine::Linux;
 use crate::linux::own_mount::OwnMount;
-use crate::linux::{blocking, mount_table, procfs, starvation, tuning, users};
+use crate::linux::stakes::{Kind, Stake};
+use crate::linux::{blocking, killer, mount_table, procfs, starvation, tuning};
 use crate::machine::Machine;
 use crate::service::{Ended, Membership, Service};
 use crate::supervisor::{self, Board, Link};
@@ -82,11 +83,12 @@ impl Mount {
         let mut lost = LockedFiles::left_at(&mount_point);
         // A connection's number is given out again only when nobody has a file open on it.
         let mounted = mount_table::connections().map_err(failed)?;
-        let is_elsewhere = |it: &u64| predecessor != Some(*it) && mounted.contains(it);
-        let are_holders_dead = lost.extract_if(|(it, ..), _| is_elsewhere(it)).count() == 0;
-        if !lost.is_empty() {
-            blocking::start(move || users::kill(&lost)).await;
-        }
+        let is_elsewhere =
+            |it: &mut Stake| predecessor != Some(it.device) && mounted.contains(&it.device);
+        let spared = Vec::from_iter(lost.extract_if(.., is_elsewhere));
+        let barred = blocking::start(move || killer::kill_losers(lost)).await;
+        let are_holders_dead =
+            barred.is_everybody_judged() && spared.iter().all(|it| it.kind == Kind::Open);
         let leftovers = Leftovers::inherit(
             &mount_point,
             device.clone(),
@@ -111,6 +113,8 @@ impl Mount {
             ip,
         )
         .map_err(MountError::Supervisor)?;
+        let service = Service::new(machine, link, buffer_bytes);
+        service.bar(barred);
         Ok(Self {
             mount_point,
             source,
@@ -119,7 +123,7 @@ impl Mount {
             device,
             leftovers,
             own_mount,
-            service: Service::new(machine, link, buffer_bytes),
+            service,
             dirty_bytes: buffer_bytes,
             predecessor,
             served: None,

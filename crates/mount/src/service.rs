@@ -21,6 +21,7 @@ use crate::cache::KernelCache;
 use crate::durability::exposure::Legacy;
 use crate::fuse::handshake;
 use crate::handles::table::Handles;
+use crate::linux::killer::Barred;
 use crate::machine::{Machine, Requests};
 use crate::session::{Session, Walks};
 use crate::supervisor::{self, LEASE_MARGIN, Link};
@@ -130,6 +131,15 @@ impl Service {
         handles.locked.keep_for(mount_point, connection);
     }
 
+    pub(crate) fn bar(&self, barred: Barred) {
+        self.handles.borrow_mut().barred.add(barred);
+    }
+
+    /// False while a process that may hold a lock of an earlier incarnation or daemon is alive.
+    pub fn are_old_holders_dead(&self) -> bool {
+        self.handles.borrow().barred.is_everybody_judged()
+    }
+
     /// Ends when the supervisor has freed what is left of the mount, and gone.
     pub async fn dismiss_supervisor(&self) {
         self.cache.link.dismiss();
@@ -182,6 +192,8 @@ impl Service {
                 () = link.purge() => self.cache.all_pages_gone(),
                 () = link.gone() => return Err(MountError::SupervisorGone),
             }
+            self.handles.borrow_mut().lose_locks();
+            session.kill_the_condemned().await;
         }
         outcome
     }

@@ -158,7 +158,7 @@ impl<F: Operations> Session<F> {
 
         let changed = call.request.nodes_to_change();
         // It may have been asked for under a lock that has since gone to another node.
-        if changed != [None; 2] && self.handles.borrow().killed.contains(&call.thread()) {
+        if (opens || changed != [None; 2]) && self.handles.borrow().barred.has(call.thread()) {
             return call.fail(Errno::EIO);
         }
         self.list_before_reply(&mut call, changed);
@@ -251,7 +251,7 @@ impl<F: Operations> Session<F> {
         self.sweep_sightings();
         self.sweep_attempts();
         self.departures.sweep();
-        self.handles.borrow_mut().killed.retain(|&it| self.cache.machine.turns_of(it).is_some());
+        self.handles.borrow_mut().barred.sweep();
         self.sweep_retries();
     }
 

@@ -1,7 +1,7 @@
 # needs: kind=waits cores=2 seconds=13
 """A fencing cuts a writeback short. The kernel keeps its error for the file's next close, which then sends no flush, so an fcntl lock that was taken
 after the fencing outlives it. Right: a close frees the process's locks, even if it fails."""
-from tools import *
+from holders import *
 FILES = 200
 def main():
     def later(work):                                             # in a process that has none of the files, whose closes would wait
@@ -12,8 +12,12 @@ def main():
         while attempt(os.write, filler, bytes(1 << 20)) == 1 << 20: pass
     fill, fence = later(fill_the_commit), later(lambda: gw("fence", "node-0", "--config", DIR).returncode)
     for n in range(FILES): save(f"{M[0]}/{n}", b"a" * 4096)
-    files = [os.open(f"{M[0]}/{n}", os.O_RDWR) for n in range(FILES)]; views = [mmap.mmap(file, 4096) for file in files]
-    for view in views: view[0] = 1
+    files = [os.open(f"{M[0]}/{n}", os.O_RDWR) for n in range(FILES)]
+    def store():                                                 # in a process of its own, which dies with its stores
+        views = [mmap.mmap(file, 4096) for file in files]
+        for view in views: view[0] = 1
+        idle("stored")
+    fork(store), marker("stored")
     resume = stall_flushes(); fill(), time.sleep(2)
     for n, file in enumerate(files):                             # the daemon holds each writeback for a tenth of a second
         if n == 10: fence()

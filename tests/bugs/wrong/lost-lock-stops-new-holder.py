@@ -19,5 +19,5 @@ def unrelated():
     return change("the unrelated program")
 def main():
     save(M[1] + "/lock", b""); fork(supervise); until(lambda: glob.glob("/dev/shm/done*"))
-    return wait(fork(unrelated)) == 77 or os.path.exists("/dev/shm/done77")
+    return wait(fork(unrelated)) != 0 or not os.path.exists("/dev/shm/done0")
 run(main)

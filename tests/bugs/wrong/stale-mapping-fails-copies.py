@@ -1,6 +1,6 @@
 # needs: kind=waits cores=2 seconds=10
 """An idle program has lost a lock on a file that it has mapped. An unrelated program on that node opens the file afresh, and copies it with `cp` or `sendfile`.
-Both give EIO, though `read` works. Right: reads through new handles work, as semantics.md says. With `control`, the holder has no mapping."""
+Both give EIO, though `read` works. Right: reads through new handles work, since the holder has been killed. With `control`, the holder has no mapping."""
 from tools import *
 def hold():
     # The argument `control` leaves the trigger out, to check the script itself. No gain was measured. It is off because the bug cannot then show.

@@ -18,5 +18,5 @@ def main():
     rule = lambda verb: [subprocess.run(["iptables", verb, "INPUT", side, address, "-j", "DROP"], check=True) for side in ("-s", "-d")]
     rule("-A"); open("/dev/shm/cut", "w"); time.sleep(10); rule("-D")
     until(lambda: len(logged("joined", "node-0")) > 1); open("/dev/shm/back", "w")
-    return 77 in [wait(it) for it in holders]
+    return any([wait(it) for it in holders])
 run(main)

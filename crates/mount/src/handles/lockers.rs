@@ -48,10 +48,6 @@ impl Lockers {
         lockers
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.by_locker.is_empty()
-    }
-
     pub fn handles(&self) -> impl Iterator<Item = u64> {
         self.by_locker.iter().map(|&(_, handle)| handle)
     }

@@ -21,6 +21,7 @@ use nix::errno::Errno;
 use tokio::sync::oneshot;
 
 use super::lockers::Locker;
+use super::table::Taker;
 use crate::admission::deadlines::in_time;
 use crate::callers::intents::LockIntent;
 use crate::fuse::abi::{self, FileLock, InHeader, LockIn, opcode};
@@ -178,8 +179,13 @@ impl<F: Operations> Session<F> {
             };
         Box::pin(self.keep_wal_on_this_node(call, &wanted)).await?;
         let locker = Locker { family: target.family, owner: owner.id };
+        let taker =
+            Taker { process: owner.pid, account: user, is_a_description: is_of_a_description };
         if mode.is_some() {
-            self.part_from_namesake(call, request, locker, is_of_a_description);
+            self.part_from_namesake((call.inode, request.handle), locker, taker);
+        } else if range.first == 0 && range.last >= LAST_BYTE {
+            // Its caller has given the lock up, even if a fencing fails this call.
+            self.handles.borrow_mut().locked.remove_locker(call.inode, locker);
         }
         let held_before = self.records.holds_any(target, owner.id);
         let outcome = match mode {
@@ -205,12 +211,7 @@ impl<F: Operations> Session<F> {
                 self.handles.borrow_mut().remove_locker(call.inode, locker);
             }
         } else if mode.is_some() {
-            self.handles.borrow_mut().add_locker(
-                request.handle,
-                locker,
-                user,
-                request.lock.process,
-            );
+            self.handles.borrow_mut().add_locker(request.handle, locker, taker);
         }
         outcome.map_err(errno)?;
         // An unlock may be the only call that a program makes through the handle.
@@ -227,24 +228,17 @@ impl<F: Operations> Session<F> {
 
     /// An owner that has locked only through other handles may be a closed description, whose number
     /// the caller's has taken. The caller must neither inherit its locks, nor lose one to its release.
-    fn part_from_namesake(
-        &self,
-        call: &Call,
-        LockIn { handle, lock, .. }: LockIn,
-        locker: Locker,
-        is_a_description: bool,
-    ) {
-        let inode = call.inode;
+    fn part_from_namesake(&self, (inode, handle): (InodeId, u64), locker: Locker, taker: Taker) {
         if !self.handles.borrow().has_locked_only_elsewhere(inode, locker, handle) {
             return;
         }
-        if is_a_description {
+        if taker.is_a_description {
             // It has only one handle.
             let closed = self.handles.borrow_mut().remove_locker(inode, locker);
             drop(self.drop_locks(inode, closed));
         } else {
             // The release of another handle must not undo this call.
-            self.handles.borrow_mut().add_locker(handle, locker, call.account(), lock.process);
+            self.handles.borrow_mut().add_locker(handle, locker, taker);
         }
     }
 

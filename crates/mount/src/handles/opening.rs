@@ -10,11 +10,12 @@ use glockworks_fs::interface::{Error, InodeId, Opened, Operations};
 use zerocopy::IntoBytes;
 
 use super::lockers::Locker;
-use super::table::Access;
+use super::table::{Access, Opener};
 use crate::admission::deadlines::in_time;
 use crate::attributes::requests::has_type;
 use crate::fuse::abi::{self, CreateIn, EntryOut, FlushIn, OpenIn, OpenOut, opened};
 use crate::fuse::call::{Call, Outcome};
+use crate::linux::stakes::ticks;
 use crate::names::requests::new_inode;
 use crate::names::retries::Race;
 use crate::pages::backlog::ALL_PAGES;
@@ -153,7 +154,9 @@ impl<F: Operations> Session<F> {
         watch: SizeWatch,
     ) -> Outcome<OpenOut> {
         let access = Access::of(flags);
-        let handle = self.handles.borrow_mut().add(inode, flags, call.account(), watch);
+        let at = ticks(self.cache.machine.uptime());
+        let opener = Opener { account: call.account(), thread: call.thread(), at };
+        let handle = self.handles.borrow_mut().add(inode, flags, opener, watch);
         if access != Access::Read {
             let appends = has_flag(flags, libc::O_APPEND);
             self.cache.ends().watch(inode, self.cache.size_bounds(inode), appends);
@@ -249,6 +252,7 @@ impl<F: Operations> Session<F> {
             self.retained().forget(unmappable);
             self.cache.at_risk.expect_no_stores(unmappable);
         }
+        self.handles.borrow_mut().unlist(handle);
         let inode = self.handles.borrow_mut().remove(handle);
         if let Some((inode, claim, _)) = claim {
             self.cache.unsent_claims.borrow_mut().remove(&(inode, handle));

@@ -8,10 +8,11 @@
 //! claim is only sent, at the latest as the file's lock moves to whoever would set or use such a bit.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use glockworks_cluster::records::{Family, Owner, Range, RecordError, RecordMode, Target};
-use glockworks_fs::interface::{Deadline, InodeId, Operations};
-use glockworks_runtime::random;
+use glockworks_fs::interface::{Deadline, InodeId, Operations, UpperCache};
+use glockworks_runtime::{now, random, sleep};
 use nix::errno::Errno;
 
 use super::locks::Wanted;
@@ -22,7 +23,11 @@ use crate::fuse::abi;
 use crate::fuse::call::{Call, Outcome};
 use crate::session::Session;
 
+/// The byte of a `-shm` file that each of SQLite's connections keeps locked.
 const WAL_IN_USE: u64 = 128;
+/// SQLite tries a hundred times before it gives up.
+const COMPLAINT_INTERVAL: Duration = Duration::from_secs(60);
+const BRIEF_WRITER: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Claim {
@@ -79,12 +84,25 @@ impl<F: Operations> Session<F> {
         self.claim(inode, claim, user).await?;
         // Another node can write to a program while the one that runs it is fenced.
         if claim == Claim::Run {
-            let written = Box::pin(self.filesystem.attributes(inode)).await?.value.modified;
-            if !self.handles.borrow_mut().runs_unchanged(handle, written) {
+            let file = Box::pin(self.filesystem.attributes(inode)).await?.value;
+            if !self.handles.borrow_mut().runs_unchanged(handle, file.contents_version) {
                 return Err(Errno::ETXTBSY.into());
             }
         }
         Ok(())
+    }
+
+    /// For a program that is running, and dies if its claim is refused. `touch` opens a file to write.
+    pub(super) async fn outwait_brief_writers(&self, handle: u64) {
+        let Some((inode, Claim::Run, user)) = self.handles.borrow().claim_of(handle) else {
+            return;
+        };
+        let began = now();
+        while self.claim(inode, Claim::Run, user).await == Err(Errno::ETXTBSY)
+            && began.elapsed() < BRIEF_WRITER
+        {
+            sleep(BRIEF_WRITER / 50).await;
+        }
     }
 
     /// Linux keeps writers from a dynamic loader only until it is mapped, but its handle stays open.
@@ -107,6 +125,10 @@ impl<F: Operations> Session<F> {
                     session.claim_in_background(handle);
                 } else if has_failed {
                     session.handles.borrow_mut().doubt_claim(handle);
+                    // Its stores must fault, and so ask again.
+                    if session.handles.borrow().can_map(handle) {
+                        drop(session.cache.recall_pages(inode, 0..u64::MAX, true));
+                    }
                 }
             });
         }
@@ -121,6 +143,16 @@ impl<F: Operations> Session<F> {
             Box::pin(self.claim(inode, claim, user)).await?;
         }
         Ok(())
+    }
+
+    /// Call before a page is handed out to be changed. It serves every mapping of the file, whichever
+    /// handle has asked for it.
+    pub(crate) async fn settle_claim_of_mappers(&self, inode: InodeId) -> Outcome {
+        let doubted = self.handles.borrow().doubted_mapper(inode);
+        match doubted {
+            Some(handle) => self.settle_claim(handle).await,
+            None => Ok(()),
+        }
     }
 
     /// Does nothing unless some handle stands behind the claim.
@@ -156,6 +188,17 @@ impl<F: Operations> Session<F> {
             let alone = Wanted { range: wanted.range, ..Claim::Write.lock(inode) };
             let taken = in_time(self.try_lock(&alone, !call.account())).await?;
             self.drop_unused_claim(inode, Claim::Write);
+            let last = self.handles.borrow().last_wal_complaint;
+            if taken == Err(RecordError::WouldBlock)
+                && last.is_none_or(|it| it.elapsed() > COMPLAINT_INTERVAL)
+            {
+                self.handles.borrow_mut().last_wal_complaint = Some(now());
+                tracing::warn!(
+                    file = %String::from_utf8_lossy(&name).escape_debug(),
+                    "refused SQLite's WAL mode, since another node has this database open; \
+                     use it from one node at a time, or set PRAGMA journal_mode=DELETE"
+                );
+            }
             taken.or(Err(Errno::ENOLCK))?;
         }
         Ok(())

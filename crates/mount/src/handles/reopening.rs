@@ -13,6 +13,7 @@ use glockworks_runtime::sleep;
 use nix::errno::Errno;
 
 use crate::fuse::call::{Failure, Outcome};
+use crate::linux::stakes::Kind;
 use crate::session::Session;
 
 const REOPENED_AT_ONCE: usize = 256;
@@ -47,11 +48,13 @@ impl<F: Operations> Session<F> {
 
     /// Call before any call is served again. See [`super::locked_files`].
     pub async fn kill_the_condemned(&self) {
-        let uses = self.handles.borrow().condemned_on(self.cache.device.get());
-        if !uses.is_empty() {
-            let threads = self.cache.machine.start(async |it| it.kill_users(uses).await).await;
-            self.handles.borrow_mut().note_killed(threads);
+        let stakes = self.handles.borrow().condemned_on(self.cache.device.get());
+        if stakes.iter().any(|it| it.kind != Kind::Open) {
+            let lost = stakes.clone();
+            let barred = self.cache.machine.start(async |it| it.kill_losers(lost).await).await;
+            self.handles.borrow_mut().barred.add(barred);
         }
+        self.handles.borrow_mut().note_killed(&stakes);
     }
 
     /// Call before a handle is used.
@@ -71,6 +74,7 @@ impl<F: Operations> Session<F> {
             }
             let settled;
             (settled, left) = self.reopen_each(&left).await;
+            self.kill_the_condemned().await;
             self.catch_up_on_owners(&Vec::from_iter(settled.iter().map(|&(_, inode)| inode))).await;
         }
     }
@@ -101,8 +105,11 @@ impl<F: Operations> Session<F> {
         // This needs requests to be served, which they may not be yet, so it must not be waited for.
         drop(self.cache.follow_size(inode, file.size));
         // Another node may have begun to run or to write the file meanwhile.
-        self.claim_for(handle).await.inspect_err(|_| self.filesystem.close(inode))?;
-        Ok(())
+        let claimed = async {
+            self.outwait_brief_writers(handle).await;
+            self.claim_for(handle).await
+        };
+        claimed.await.inspect_err(|_| self.filesystem.close(inode))
     }
 
     /// A node hears of no new owners while it is out. A path is looked up afresh after that, but

@@ -2,17 +2,19 @@
 
 use std::collections::BTreeSet;
 
-use glockworks_fs::interface::{InodeId, Timestamp};
+use glockworks_fs::interface::InodeId;
+use glockworks_runtime::Instant;
 use nix::errno::Errno;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
-use super::locked_files::{Holder, LockedFiles};
+use super::locked_files::{Entry, LockedFiles};
 use super::lockers::{Locker, Lockers};
 use super::programs::Claim;
 use crate::durability::exposure::{Exposure, Legacy};
 use crate::durability::losses::Losses;
-use crate::linux::users::{MAPPED, MAPPED_WRITABLE, RUN, Uses, Whose, opened_with};
+use crate::linux::killer::Barred;
+use crate::linux::stakes::{Kind, Stake};
 use crate::pages::long_appends::{Refused, Unfinished};
 use crate::pages::sizes::SizeWatch;
 
@@ -49,10 +51,13 @@ pub struct Handles {
     files: FxHashMap<InodeId, OpenFile>,
     /// Inodes whose changes the last incarnation took with it.
     fenced_with_changes: FxHashSet<InodeId>,
-    /// The files whose users must die before another call is served, and which uses count.
-    condemned: FxHashMap<(InodeId, Whose), u8>,
-    /// Threads that have been killed, and may still have a request waiting.
-    pub killed: FxHashSet<u32>,
+    /// The lost stores and programs whose processes have yet to be killed.
+    condemned: FxHashSet<(InodeId, Kind)>,
+    /// The same for all of the `locked`.
+    are_locks_lost: bool,
+    pub barred: Barred,
+    /// When the log last said that SQLite's WAL mode was refused.
+    pub last_wal_complaint: Option<Instant>,
     /// The intact handles of an earlier incarnation that are not yet open in this one.
     to_reopen: FxHashSet<u64>,
     pub losses: Losses,
@@ -60,15 +65,28 @@ pub struct Handles {
     pub locked: LockedFiles,
 }
 
+#[derive(Clone, Copy)]
+pub struct Opener {
+    pub account: u32,
+    pub thread: u32,
+    /// As [`Stake::opened`].
+    pub at: u64,
+}
+
+#[derive(Clone, Copy)]
+pub struct Taker {
+    pub process: u32,
+    pub account: u32,
+    pub is_a_description: bool,
+}
+
 struct Handle {
     inode: InodeId,
     access: Access,
     claim: Option<Claim>,
-    /// Its claim was not waited for, and may have been refused.
-    is_doubted: bool,
-    user: u32,
-    /// When its file had last been written, if it is being run.
-    written: Option<Timestamp>,
+    opener: Opener,
+    /// That of its file's contents, if it is being run.
+    version: Option<i64>,
     _watch: SizeWatch,
     /// Not open in this incarnation, and never will be.
     broken: bool,
@@ -90,10 +108,24 @@ struct OpenFile {
     mappable: usize,
     /// How many handles have each [`Claim`].
     claims: [usize; 2],
+    /// The handles whose claims were not waited for, and may have been refused.
+    doubted: BTreeSet<u64>,
     lockers: Lockers,
+    /// A description has been locked, so all of the handles are among the `locked` from now on.
+    is_listed: bool,
+    /// A mapping's page has been written back.
+    has_stored: bool,
     last_write_back: u64,
     append: Option<Unfinished>,
     refused: Refused,
+}
+
+impl Handle {
+    fn stake(&self, number: u64) -> Stake {
+        let (inode, access) = (self.inode.0, self.access as u16);
+        let Opener { thread: opener, at: opened, .. } = self.opener;
+        Stake { inode, handle: number, opened, opener, access, ..Stake::default() }
+    }
 }
 
 impl Handles {
@@ -101,9 +133,9 @@ impl Handles {
         user == 0 || self.count_by_user.get(&user).is_none_or(|&count| count < MOST_HANDLES)
     }
 
-    pub fn add(&mut self, inode: InodeId, flags: u32, user: u32, watch: SizeWatch) -> u64 {
+    pub fn add(&mut self, inode: InodeId, flags: u32, opener: Opener, watch: SizeWatch) -> u64 {
         let (access, claim) = (Access::of(flags), Claim::of(flags));
-        *self.count_by_user.entry(user).or_default() += 1;
+        *self.count_by_user.entry(opener.account).or_default() += 1;
         let number = self.next_number();
         let file = self.files.entry(inode).or_default();
         file.handles.insert(number);
@@ -115,9 +147,8 @@ impl Handles {
             inode,
             access,
             claim,
-            is_doubted: false,
-            user,
-            written: None,
+            opener,
+            version: None,
             _watch: watch,
             broken: false,
             is_astray: false,
@@ -125,6 +156,9 @@ impl Handles {
             opened_at,
             last_reads,
         };
+        if file.is_listed {
+            self.locked.add(Entry::Handle(number), handle.stake(number));
+        }
         self.handles.insert(number, handle);
         number
     }
@@ -137,7 +171,8 @@ impl Handles {
 
     /// Returns the inode to close.
     pub fn remove(&mut self, handle: u64) -> Option<InodeId> {
-        let Handle { inode, access, claim, user, broken, .. } = self.handles.remove(&handle)?;
+        let Handle { inode, access, claim, opener, broken, .. } = self.handles.remove(&handle)?;
+        let user = opener.account;
         let count = self.count_by_user.get_mut(&user).expect("every handle is counted");
         *count -= 1;
         if *count == 0 {
@@ -145,6 +180,7 @@ impl Handles {
         }
         let file = self.files.get_mut(&inode).expect("every handle is counted");
         file.handles.remove(&handle);
+        file.doubted.remove(&handle);
         file.broken_readers -= usize::from(broken && access != Access::Write);
         file.writable -= usize::from(access != Access::Read);
         file.mappable -= usize::from(access == Access::Both);
@@ -156,6 +192,7 @@ impl Handles {
         was_open.then_some(inode)
     }
 
+    /// They stay among the `locked`, since their programs still have them.
     pub fn close_all(&mut self) -> Vec<InodeId> {
         let handles: Vec<_> = self.handles.keys().copied().collect();
         handles.into_iter().filter_map(|handle| self.remove(handle)).collect()
@@ -165,7 +202,8 @@ impl Handles {
         if accounts.is_empty() {
             return FxHashSet::default();
         }
-        let theirs = self.handles.values().filter(|handle| accounts.contains(&handle.user));
+        let theirs =
+            self.handles.values().filter(|handle| accounts.contains(&handle.opener.account));
         theirs.filter(|handle| handle.access == Access::Both).map(|handle| handle.inode).collect()
     }
 
@@ -177,12 +215,19 @@ impl Handles {
         self.handles.get(&handle).is_some_and(|handle| handle.is_astray)
     }
 
-    pub fn add_locker(&mut self, number: u64, locker: Locker, account: u32, process: u32) {
-        if let Some(&Handle { inode, access, .. }) = self.handles.get(&number) {
-            self.files.entry(inode).and_modify(|file| file.lockers.add(number, locker));
-            let uses = MAPPED | opened_with(access as i32);
-            self.locked.add(inode, number, Holder { uses, account, process });
+    pub fn add_locker(&mut self, number: u64, locker: Locker, taker: Taker) {
+        let Some(handle) = self.handles.get(&number) else { return };
+        let file = self.files.get_mut(&handle.inode).expect("every handle is counted");
+        file.lockers.add(number, locker);
+        let Taker { process, account, is_a_description } = taker;
+        if is_a_description && !std::mem::replace(&mut file.is_listed, true) {
+            for &other in &file.handles {
+                self.locked.add(Entry::Handle(other), self.handles[&other].stake(other));
+            }
         }
+        let kind = if is_a_description { Kind::DescriptionLock } else { Kind::RecordLock };
+        let stake = Stake { kind, taker: process, account, ..handle.stake(number) };
+        self.locked.add(Entry::Lock(locker, account), stake);
     }
 
     pub fn note_fill(&mut self, handle: u64) {
@@ -209,38 +254,38 @@ impl Handles {
 
     /// Returns it if it held any lock on the file.
     pub fn remove_locker(&mut self, inode: InodeId, locker: Locker) -> Option<Locker> {
-        self.change_lockers(inode, |lockers| lockers.remove(locker))?.then_some(locker)
+        self.files.get_mut(&inode)?.lockers.remove(locker).then(|| {
+            self.locked.remove_locker(inode, locker);
+            locker
+        })
     }
 
     /// Returns those who have locked through this handle alone, as its own description does. A
     /// process that has locked through another as well keeps what it holds.
     pub fn take_lockers(&mut self, inode: InodeId, handle: u64) -> Vec<Locker> {
-        self.locked.remove(inode, handle..=handle);
-        self.change_lockers(inode, |lockers| lockers.close(handle)).unwrap_or_default()
+        let closed = self.files.get_mut(&inode).map(|file| file.lockers.close(handle));
+        closed.iter().flatten().for_each(|&locker| self.locked.remove_locker(inode, locker));
+        closed.unwrap_or_default()
     }
 
-    fn change_lockers<T>(
-        &mut self,
-        inode: InodeId,
-        change: impl FnOnce(&mut Lockers) -> T,
-    ) -> Option<T> {
-        let lockers = &mut self.files.get_mut(&inode)?.lockers;
-        let outcome = change(lockers);
-        if lockers.is_empty() {
-            self.locked.remove(inode, 0..=u64::MAX);
+    /// No lock may be granted until [`Self::note_killed`].
+    pub fn lose_locks(&mut self) {
+        self.are_locks_lost = true;
+    }
+
+    pub fn condemned_on(&self, device: u64) -> Vec<Stake> {
+        let locks = self.are_locks_lost.then(|| self.locked.stakes()).into_iter().flatten();
+        let files = self.condemned.iter();
+        let files = files.map(|&(inode, kind)| Stake { inode: inode.0, kind, ..Stake::default() });
+        locks.chain(files).map(|stake| Stake { device, ..stake }).collect()
+    }
+
+    pub fn note_killed(&mut self, stakes: &[Stake]) {
+        if std::mem::take(&mut self.are_locks_lost) {
+            self.locked.remove_all_locks();
         }
-        Some(outcome)
-    }
-
-    pub fn condemned_on(&self, device: u64) -> Uses {
-        self.condemned.iter().map(|(&(inode, whose), &it)| ((device, inode.0, whose), it)).collect()
-    }
-
-    /// No call may have been served since [`Self::condemned_on`].
-    pub fn note_killed(&mut self, threads: Vec<u32>) {
-        self.killed.extend(threads);
-        for (inode, _) in std::mem::take(&mut self.condemned).into_keys() {
-            self.change_lockers(inode, |_| ());
+        for stake in stakes {
+            self.condemned.remove(&(InodeId(stake.inode), stake.kind));
         }
     }
 
@@ -252,7 +297,9 @@ impl Handles {
 
     pub fn note_write_back(&mut self, inode: InodeId) {
         self.write_backs += 1;
-        self.files.entry(inode).and_modify(|file| file.last_write_back = self.write_backs);
+        if let Some(file) = self.files.get_mut(&inode) {
+            (file.last_write_back, file.has_stored) = (self.write_backs, true);
+        }
     }
 
     /// Call as a direct read is answered.
@@ -293,6 +340,12 @@ impl Handles {
         Some(&mut self.files.get_mut(&inode)?.refused)
     }
 
+    pub fn unlist(&mut self, number: u64) {
+        if let Some(handle) = self.handles.get(&number) {
+            self.locked.remove_handle(handle.inode, number);
+        }
+    }
+
     pub fn is_open(&self, inode: InodeId) -> bool {
         self.files.contains_key(&inode)
     }
@@ -311,20 +364,27 @@ impl Handles {
     /// With the user who opened it.
     pub fn claim_of(&self, handle: u64) -> Option<(InodeId, Claim, u32)> {
         let handle = self.handles.get(&handle)?;
-        Some((handle.inode, handle.claim?, handle.user))
+        Some((handle.inode, handle.claim?, handle.opener.account))
     }
 
     /// False if its file has been written since the first such call.
-    pub fn runs_unchanged(&mut self, handle: u64, written: Timestamp) -> bool {
-        self.handles.get_mut(&handle).is_none_or(|it| *it.written.get_or_insert(written) == written)
+    pub fn runs_unchanged(&mut self, handle: u64, version: i64) -> bool {
+        self.handles.get_mut(&handle).is_none_or(|it| *it.version.get_or_insert(version) == version)
     }
 
-    pub fn doubt_claim(&mut self, handle: u64) {
-        self.handles.entry(handle).and_modify(|handle| handle.is_doubted = true);
+    pub fn doubt_claim(&mut self, number: u64) {
+        if let Some(handle) = self.handles.get(&number) {
+            self.files.entry(handle.inode).and_modify(|file| _ = file.doubted.insert(number));
+        }
     }
 
     pub fn doubted_claim(&self, handle: u64) -> Option<(InodeId, Claim, u32)> {
-        self.claim_of(handle).filter(|_| self.handles[&handle].is_doubted)
+        self.claim_of(handle).filter(|(inode, ..)| self.files[inode].doubted.contains(&handle))
+    }
+
+    /// A handle that can be mapped writable, and whose claim is in doubt.
+    pub fn doubted_mapper(&self, inode: InodeId) -> Option<u64> {
+        self.files.get(&inode)?.doubted.iter().copied().find(|&handle| self.can_map(handle))
     }
 
     pub fn is_writable(&self, inode: InodeId) -> bool {
@@ -397,10 +457,10 @@ impl Handles {
     /// The last incarnation was fenced. Returns the handles to open again.
     pub fn survivors(&mut self) -> Vec<(u64, InodeId)> {
         for inode in std::mem::take(&mut self.fenced_with_changes) {
-            self.break_writers(inode);
-        }
-        for (suspects, uses) in self.locked.iter() {
-            *self.condemned.entry(suspects).or_default() |= uses;
+            if self.files.get(&inode).is_some_and(|file| file.has_stored) {
+                self.condemn_mappers(inode);
+            }
+            self.break_intact_writers(inode);
         }
         let held =
             Vec::from_iter(self.files.values_mut().map(|it| std::mem::take(&mut it.lockers)));
@@ -421,16 +481,25 @@ impl Handles {
         self.to_reopen.remove(&handle)
     }
 
-    /// Returns how many were still open in this incarnation.
+    /// For lost stores. Returns how many were still open in this incarnation.
     pub fn break_writers(&mut self, inode: InodeId) -> usize {
+        self.condemn_mappers(inode);
+        self.break_intact_writers(inode)
+    }
+
+    /// A broken handle does not stop a store to a page that somebody else has brought in.
+    fn condemn_mappers(&mut self, inode: InodeId) {
+        if self.is_mappable(inode) {
+            self.condemned.insert((inode, Kind::Stores));
+        }
+    }
+
+    fn break_intact_writers(&mut self, inode: InodeId) -> usize {
         let is_intact_writer = |it: &Handle| it.access != Access::Read && !it.broken;
         let all = self.files.get(&inode).into_iter().flat_map(|file| file.handles.iter().copied());
         let writers = Vec::from_iter(all.filter(|number| is_intact_writer(&self.handles[number])));
         let open = writers.iter().filter(|number| !self.to_reopen.contains(number)).count();
         writers.iter().for_each(|&number| self.break_handle(number));
-        if self.is_mappable(inode) {
-            *self.condemned.entry((inode, Whose::Anybody)).or_default() |= MAPPED_WRITABLE;
-        }
         open
     }
 
@@ -439,7 +508,7 @@ impl Handles {
         if let Some(handle) = self.handles.get_mut(&number).filter(|it| !it.broken) {
             handle.broken = true;
             if handle.claim == Some(Claim::Run) {
-                *self.condemned.entry((handle.inode, Whose::Anybody)).or_default() |= RUN;
+                self.condemned.insert((handle.inode, Kind::Program));
             }
             let file = self.files.get_mut(&handle.inode).expect("every handle is counted");
             file.broken_readers += usize::from(handle.access != Access::Write);

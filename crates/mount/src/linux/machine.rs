@@ -21,8 +21,10 @@ use rustix::fs::{
 };
 
 use super::blocking::Lane;
+use super::killer::{self, Barred};
 use super::own_mount::OwnMount;
 use super::procfs::{self, Unseen, read_about_thread, status_of};
+use super::stakes::Stake;
 use super::subordinates::Subordinates;
 use super::{anchors, crowding, shelves, starvation};
 use crate::fuse::abi::Stat;
@@ -178,8 +180,8 @@ impl Worker for Linux {
         Box::pin(async move { read_about_thread(thread, &format!("fdinfo/{descriptor}")).ok() })
     }
 
-    fn kill_users(&self, uses: super::users::Uses) -> Blocking<'_, Vec<u32>> {
-        Box::pin(async move { super::users::kill(&uses) })
+    fn kill_losers(&self, stakes: Vec<Stake>) -> Blocking<'_, Barred> {
+        Box::pin(async move { killer::kill_losers(stakes) })
     }
 
     fn read_memory(&self, thread: u32, addresses: Range<u64>) -> Blocking<'_, Option<Vec<u8>>> {

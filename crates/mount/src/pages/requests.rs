@@ -38,6 +38,7 @@ impl<F: Operations> Session<F> {
         if self.fills_writable(inode) {
             if !is_ours {
                 self.retained().note_user(inode, call.thread());
+                self.settle_claim_of_mappers(inode).await?;
             }
             in_time(self.cache.backlog.has_room()).await?;
             in_time(self.cache.backlog.landed(inode, &pages)).await?;

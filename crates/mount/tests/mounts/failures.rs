@@ -14,6 +14,7 @@ use nix::unistd::Pid;
 
 use crate::double::UNREACHABLE;
 use crate::farm::Farm;
+use crate::helper::Helper;
 use crate::tools::{Mapping, PAGE, eventually, is_mounted, open_both, rounds, together};
 
 const PAST_THE_LEASE: Duration = Duration::from_millis(2500);
@@ -58,9 +59,10 @@ pub fn a_fenced_node_shows_nothing_old_and_writes_nothing_late() {
     for name in ["clean", "dirty"] {
         fs::write(farm.path(1, name), [0; PAGE]).unwrap();
     }
-    let [clean, dirty] = ["clean", "dirty"].map(|name| Mapping::of(&open_both(farm.path(0, name))));
+    let dirty = open_both(farm.path(0, "dirty"));
+    let storer = Helper::start("store", dirty.try_clone().unwrap());
+    let clean = Mapping::of(&open_both(farm.path(0, "clean")));
     assert_eq!(clean.word(0).load(SeqCst), 0);
-    dirty.word(0).store(1, SeqCst);
 
     farm.set_frozen(0, true);
     sleep(PAST_THE_LEASE);
@@ -74,9 +76,10 @@ pub fn a_fenced_node_shows_nothing_old_and_writes_nothing_late() {
         assert_eq!(load.join().unwrap(), 2);
     });
     clean.sync().unwrap();
-    // Processes that share the mapping share its handle, so one error would reach only one of them.
+    assert!(storer.was_killed());
+    // Processes can share a handle, so one error would reach only one of them.
     for _ in 0..2 {
-        assert_eq!(dirty.sync().unwrap_err().raw_os_error(), Some(libc::EIO));
+        assert_eq!(dirty.sync_all().unwrap_err().raw_os_error(), Some(libc::EIO));
     }
     for node in [0, 1] {
         assert_eq!(fs::read(farm.path(node, "dirty")).unwrap()[..8], 2u64.to_ne_bytes());

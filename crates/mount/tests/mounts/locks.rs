@@ -10,6 +10,7 @@ use nix::errno::Errno;
 use nix::fcntl::{FcntlArg, fcntl};
 
 use crate::farm::Farm;
+use crate::helper::Helper;
 use crate::tools::{eventually, open_both, rounds, together};
 
 fn bytes(kind: i32, start: i64, length: i64) -> libc::flock {
@@ -129,16 +130,19 @@ pub fn calls_that_failed_in_an_outage_leave_no_lock_behind() {
     });
 }
 
-pub fn a_handle_that_lost_its_lock_to_fencing_fails() {
+pub fn a_fencing_ends_a_locks_holder_and_breaks_its_handle() {
     let farm = Farm::start(2);
-    let [locked, plain] = [0, 0].map(|node| open_both(farm.path(node, "file")));
-    locked.lock().unwrap();
+    drop(open_both(farm.path(0, "file")));
+    let by_description = Helper::start("flock", File::open(farm.path(0, "file")).unwrap());
+    let [shared, plain] = [0, 0].map(|node| open_both(farm.path(node, "file")));
+    let by_process = Helper::start("fcntl", shared.try_clone().unwrap());
     farm.set_frozen(0, true);
     sleep(Duration::from_millis(2500));
     let rival = open_both(farm.path(1, "file"));
     rival.write_all_at(b"new", 0).unwrap();
     farm.set_frozen(0, false);
     rival.lock().unwrap();
-    assert_eq!(locked.write_at(b"old", 0).unwrap_err().raw_os_error(), Some(libc::EIO));
+    assert_eq!(shared.write_at(b"old", 0).unwrap_err().raw_os_error(), Some(libc::EIO));
     assert_eq!(plain.read_at(&mut [0; 8], 0).unwrap(), 3);
+    assert!(by_description.was_killed() && by_process.was_killed());
 }

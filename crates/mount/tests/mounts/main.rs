@@ -7,6 +7,7 @@ mod deadlines;
 mod double;
 mod failures;
 mod farm;
+mod helper;
 mod locks;
 mod names;
 mod pages;
@@ -76,7 +77,7 @@ fn main() {
         locks::a_signal_ends_a_wait_and_leaves_no_lock,
         locks::a_wait_on_a_node_that_stops_gets_an_error_that_programs_know,
         locks::calls_that_failed_in_an_outage_leave_no_lock_behind,
-        locks::a_handle_that_lost_its_lock_to_fencing_fails,
+        locks::a_fencing_ends_a_locks_holder_and_breaks_its_handle,
         failures::stores_survive_a_freeze_that_is_not_fenced,
         failures::purging_many_dirty_pages_takes_few_threads,
         failures::a_fenced_node_shows_nothing_old_and_writes_nothing_late,
@@ -89,6 +90,7 @@ fn main() {
     match arguments.next().as_deref() {
         Some("supervise") => return glockworks_mount::supervise().unwrap(),
         Some("daemons") => return farm::run_daemons(arguments.map(Into::into).collect()),
+        Some("helper") => return helper::play(&arguments.next().unwrap()),
         Some("trial") => {
             let wanted = arguments.next().unwrap();
             return trials.into_iter().find(|(name, _)| *name == wanted).unwrap().1();

@@ -10,6 +10,8 @@ use futures::StreamExt;
 use glockworks_fs::access::Protection;
 use glockworks_fs::interface::{InodeId, PAGE_BYTES};
 use glockworks_mount::abi;
+use glockworks_mount::linux::killer::Barred;
+use glockworks_mount::linux::stakes::Stake;
 use glockworks_mount::machine::{
     Anchor, BlockedThread, Blocking, Frame, Job, Lane, Machine, OwnFile, Requests, Unseen, Worker,
 };
@@ -208,8 +210,8 @@ impl Worker for Thread {
         Box::pin(async { Vec::new() })
     }
 
-    fn kill_users(&self, _: glockworks_mount::linux::users::Uses) -> Blocking<'_, Vec<u32>> {
-        Box::pin(async { Vec::new() })
+    fn kill_losers(&self, _: Vec<Stake>) -> Blocking<'_, Barred> {
+        Box::pin(async { Barred::default() })
     }
 
     fn read_memory(&self, _: u32, _: Range<u64>) -> Blocking<'_, Option<Vec<u8>>> {

@@ -1,0 +1,48 @@
+//! The lines of a process's `maps`.
+
+use std::ops::Range;
+
+use glockworks_fs::interface::InodeId;
+
+use super::mount_table::device_number;
+
+/// The offset at which a program maps the entries of an `io_uring`'s submission queue.
+const SUBMISSION_ENTRIES: u64 = 0x1000_0000;
+
+/// One mapping of a process.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Region {
+    pub addresses: Range<u64>,
+    pub is_shared: bool,
+    pub is_shared_and_writable: bool,
+    pub is_executable: bool,
+    pub device: u64,
+    pub inode: InodeId,
+    /// The place in the file of its first byte.
+    pub offset: u64,
+    pub is_submission_queue: bool,
+    pub is_aio_ring: bool,
+}
+
+impl Region {
+    pub fn parse(line: &str) -> Option<Self> {
+        let hexadecimal = |text| u64::from_str_radix(text, 16).ok();
+        let mut fields = line.split_ascii_whitespace();
+        let (start, end) = fields.next()?.split_once('-')?;
+        let (rights, offset) = (fields.next()?, hexadecimal(fields.next()?)?);
+        let (major, minor) = fields.next()?.split_once(':')?;
+        let (inode, name) = (InodeId(fields.next()?.parse().ok()?), fields.next());
+        Some(Self {
+            addresses: hexadecimal(start)?..hexadecimal(end)?,
+            is_shared: rights.contains('s'),
+            is_shared_and_writable: rights.contains('w') && rights.contains('s'),
+            is_executable: rights.contains('x'),
+            device: device_number(hexadecimal(major)?, hexadecimal(minor)?),
+            inode,
+            offset,
+            is_aio_ring: name == Some("/[aio]"),
+            is_submission_queue: name == Some("anon_inode:[io_uring]")
+                && offset == SUBMISSION_ENTRIES,
+        })
+    }
+}
