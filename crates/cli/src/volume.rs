@@ -50,19 +50,8 @@ pub fn format(arguments: &FormatArguments) -> Result<()> {
     let config = arguments.config.load()?;
     let layout = Layout { slots: arguments.slots, ..Layout::default() };
     let geometry = block_on(async {
-        let (disk, _own_store) = match Wiring::new(&config, None)?.reach_disk().await {
-            Ok(disk) => (disk, None),
-            // Unless the store could start here and now, this would format a disk that nobody uses.
-            Err(error)
-                if !config.store().is_ok_and(|store| roles::check_free(store.address).is_ok()) =>
-            {
-                return Err(error);
-            }
-            Err(_) => {
-                let (disk, store) = own_store(&config, Some(config.store()?.size.0)).await?;
-                (disk, Some(store))
-            }
-        };
+        let create_bytes = config.store.as_ref().map(|store| store.size.0);
+        let (disk, _own_store) = open_offline(&config, create_bytes).await?;
         check_cluster(&*disk, config.cluster_id).await?;
         let users = users(&config, &*disk).await?;
         ensure!(
@@ -133,13 +122,26 @@ async fn may_hold_our_ledger(disk: &dyn Disk) -> Result<bool, DiskError> {
     }
 }
 
-/// On a port that no node knows, so that nothing else can write meanwhile.
-async fn own_store(config: &Config, create_bytes: Option<u64>) -> Result<(Rc<dyn Disk>, Store)> {
+/// Opens the disk for a command that needs no other process. If the block store is not running,
+/// this starts one of its own, on a port that no node knows, so that nothing else can write meanwhile.
+pub async fn open_offline(
+    config: &Config,
+    create_bytes: Option<u64>,
+) -> Result<(Rc<dyn Disk>, Option<Store>)> {
+    let unreached = match Wiring::new(config, None)?.reach_disk().await {
+        Ok(disk) => return Ok((disk, None)),
+        Err(error) => error,
+    };
+    // Unless the store could start here and now, the folder here is a leftover that nobody uses.
+    let could_start = config.store().is_ok_and(|store| roles::check_free(store.address).is_ok());
+    if !could_start || create_bytes.is_none() && !config.store_folder()?.exists() {
+        return Err(unreached);
+    }
     let address = (Ipv4Addr::LOCALHOST, 0).into();
     let settings = StoreSettings { address, create_bytes, ..store::settings(config)? };
     let transport = settings.transport.clone();
     let store = store::start(settings)?;
-    Ok((StoreClient::new(transport, store.address()).open().await?, store))
+    Ok((StoreClient::new(transport, store.address()).open().await?, Some(store)))
 }
 
 /// How many nodes may be writing, or crashed and are not yet fenced.
@@ -174,13 +176,7 @@ struct Verdict {
 pub fn fsck(arguments: &FsckArguments) -> Result<()> {
     let config = arguments.config.load()?;
     block_on(async {
-        let (disk, own_store) = match Wiring::new(&config, None)?.reach_disk().await {
-            Ok(disk) => (disk, None),
-            Err(error) if !config.store_folder().is_ok_and(|folder| folder.exists()) => {
-                return Err(error);
-            }
-            Err(_) => own_store(&config, None).await.map(|(disk, store)| (disk, Some(store)))?,
-        };
+        let (disk, own_store) = open_offline(&config, None).await?;
         check_cluster(&*disk, config.cluster_id).await?;
         let users = users(&config, &*disk).await?;
         if arguments.repair.repair {
