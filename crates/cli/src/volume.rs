@@ -4,6 +4,7 @@ use std::net::Ipv4Addr;
 use std::rc::Rc;
 
 use anyhow::{Context, Result, bail, ensure};
+use glockworks_cluster::slots_recorded;
 use glockworks_disk::{Disk, DiskError, StoreClient};
 use glockworks_format::{
     CLUSTER_AREA, Geometry, Layout, MkfsError, MkfsOptions, Report, SuperblockError, ToolKey,
@@ -59,6 +60,9 @@ pub fn format(arguments: &FormatArguments) -> Result<()> {
             "{users} nodes are using the disk; unmount it everywhere first. If they crashed, \
              fence them: mount and unmount it once, or run `glockworks fsck --repair --fence-crashed`"
         );
+        if arguments.force && may_hold_our_ledger(&*disk).await? {
+            refuse_fewer_slots(&*disk, layout).await?;
+        }
         if config.store.is_none() {
             // A preempt is already a change to a device that may be somebody else's.
             if !arguments.force {
@@ -84,6 +88,20 @@ pub fn format(arguments: &FormatArguments) -> Result<()> {
     })?;
     let size = indicatif::HumanBytes(geometry.volume_bytes());
     println!("Formatted {size}, for up to {} nodes.", geometry.slots());
+    Ok(())
+}
+
+/// Nodes read the ledger only as far as their volume's slots. They would miss its newest record, and
+/// could never replay a dead member whose slot is gone.
+async fn refuse_fewer_slots(disk: &dyn Disk, layout: Layout) -> Result<()> {
+    let slots = Geometry::plan(0, disk.size_bytes(), disk.sector_bytes() as u32, layout)?.slots();
+    let used = slots_recorded(disk).await?;
+    ensure!(
+        slots >= used,
+        "this cluster has used {used} slots, so it cannot take a volume of {slots}, and nothing was \
+         changed; give --slots {used} or more. To have fewer, stop the masters, empty etcd, and \
+         format a blank disk"
+    );
     Ok(())
 }
 
@@ -117,7 +135,7 @@ async fn format_under_key(disk: &dyn Disk, options: MkfsOptions) -> Result<Geome
 async fn may_hold_our_ledger(disk: &dyn Disk) -> Result<bool, DiskError> {
     match read_superblock(disk).await? {
         Err(SuperblockError::Foreign) => Ok(false),
-        Err(SuperblockError::Blank) => glockworks_cluster::holds_ledger(disk).await,
+        Err(SuperblockError::Blank) => Ok(slots_recorded(disk).await? > 0),
         Ok(_) | Err(_) => Ok(true),
     }
 }

@@ -43,9 +43,11 @@ pub async fn slots_taken(disk: &dyn Disk, slots: u32) -> Result<usize, DiskError
     Ok(ledger.used_slots().filter(|&slot| ledger.usage(slot) != Use::Free).count())
 }
 
-/// Whether a member has ever written a record here, as opposed to nobody or some other program.
-pub async fn holds_ledger(disk: &dyn Disk) -> Result<bool, DiskError> {
-    Ok(Ledger::read(disk, capacity(disk)).await?.records().next().is_some())
+/// How many slots it takes to reach every record. Zero if no member has ever written one here.
+pub async fn slots_recorded(disk: &dyn Disk) -> Result<u32, DiskError> {
+    let ledger = Ledger::read(disk, capacity(disk)).await?;
+    let last = ledger.0.iter().rfind(|(_, sector)| sector.record().is_some());
+    Ok(last.map_or(0, |(&slot, _)| slot + 1))
 }
 
 /// What a member writes in its slot to renew its lease.

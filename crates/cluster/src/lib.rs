@@ -39,7 +39,7 @@ pub use glockworks_lock::{
     Deferral, Incarnation, Kind, LockError, LockId, MasterId, Mode, Request, Tenure, Told, Wait,
     records,
 };
-pub use ledger::{holds_ledger, slots_taken};
+pub use ledger::{slots_recorded, slots_taken};
 pub use master::{MasterSettings, run_master, run_master_until};
 pub use member::{
     CallError, CallHandler, DemoteFailed, Demoter, Environment, Hindsight, Holder, JoinError,
