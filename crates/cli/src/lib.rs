@@ -2,6 +2,7 @@
 
 mod bench;
 mod certify;
+mod claim;
 mod config;
 mod demo;
 mod grow;

@@ -5,10 +5,15 @@ use std::io::{IsTerminal, Write};
 use anyhow::{Result, bail, ensure};
 use glockworks_cluster::timing::LEASE;
 use glockworks_disk::Disk;
-use glockworks_format::{Action, Repair, RepairError, Report, read_cluster_area};
+use glockworks_format::{
+    Action, Repair, RepairError, Report, VolumeError, is_tool_key, read_cluster_area,
+    read_tool_claim,
+};
 use glockworks_runtime::{now, sleep, sleep_until};
 use serde::Serialize;
 
+use crate::claim;
+use crate::config::Config;
 use crate::progress::Stages;
 
 #[derive(clap::Args)]
@@ -55,8 +60,8 @@ struct Outcome<'a> {
 pub async fn run(
     arguments: &Arguments,
     json: bool,
+    config: &Config,
     disk: &dyn Disk,
-    has_keys: bool,
     users: usize,
 ) -> Result<()> {
     ensure!(
@@ -64,6 +69,11 @@ pub async fn run(
         "the volume is mounted on {users} nodes; unmount it everywhere, or if they have crashed, \
          add --fence-crashed"
     );
+    let has_keys = config.disk_has_keys();
+    let claimant = if has_keys { None } else { read_tool_claim(disk).await? };
+    if let Some(holder) = claimant.clone().filter(|_| !arguments.fence_crashed) {
+        bail!(VolumeError::Claimed { holder });
+    }
     let cluster_area = read_cluster_area(disk).await?;
     if users > 0 {
         refuse_live_nodes(disk, &cluster_area).await?;
@@ -96,9 +106,14 @@ pub async fn run(
 
     let is_needed = !repair.actions.is_empty();
     // A node that was killed while it joined leaves a key that no member will ever preempt.
-    let fences = arguments.fence_crashed && !disk.keys().await?.is_empty();
-    if fences && !json {
+    let keys = if arguments.fence_crashed { disk.keys().await? } else { Vec::new() };
+    let follows_tool = claimant.is_some() || keys.iter().copied().any(is_tool_key);
+    let fences = follows_tool || !keys.is_empty();
+    if !keys.iter().copied().all(is_tool_key) && !json {
         println!("mend: fence the {users} nodes that crashed");
+    }
+    if follows_tool && !json {
+        println!("mend: take the disk over from a repair or a format that has not finished");
     }
     let goes_ahead = (is_needed || fences) && (arguments.yes || !json && is_confirmed()?);
     let repaired = is_needed && goes_ahead;
@@ -113,7 +128,8 @@ pub async fn run(
                 disk.preempt(key).await?;
             }
         }
-        repair.apply(disk).await?;
+        let work = async { Ok(repair.apply(disk).await?) };
+        claim::alone(config, disk, "fsck --repair", claimant.is_some(), work).await?;
     }
 
     let clean = repaired || !is_needed;

@@ -8,7 +8,8 @@ use glockworks_cluster::slots_recorded;
 use glockworks_disk::{Disk, DiskError, StoreClient};
 use glockworks_format::{
     CLUSTER_AREA, Geometry, Layout, MkfsError, MkfsOptions, Report, SuperblockError, ToolKey,
-    VolumeError, check_blank, check_cluster, is_tool_key, mkfs, read_geometry, read_superblock,
+    VolumeError, check_blank, check_cluster, is_tool_key, mkfs, read_cluster_area, read_geometry,
+    read_superblock, read_tool_claim,
 };
 use glockworks_runtime::{block_on, random};
 use glockworks_store::{Store, StoreSettings};
@@ -16,9 +17,9 @@ use serde::Serialize;
 
 use crate::config::{Config, ConfigArgument};
 use crate::progress::Stages;
-use crate::repair;
 use crate::roles::{self, store};
 use crate::wiring::Wiring;
+use crate::{claim, repair};
 
 #[derive(clap::Args)]
 pub struct FormatArguments {
@@ -34,6 +35,14 @@ pub struct FormatArguments {
     /// How many nodes can have the volume mounted at once [default: 128 to 1,024, by its size]
     #[arg(long)]
     slots: Option<u32>,
+    // This lets a format follow one that was killed, on a device that only an agent fences. No gain
+    // was measured. It is off because the earlier one may only be paused, and would destroy the new
+    // volume when it woke. Turn it on when that is known to be dead. See
+    // journal/bugs/stalled-tool-cannot-be-fenced.md.
+    /// Go ahead though an earlier format or repair has not finished with a disk that cannot fence
+    /// it. End that first, or power its machine off
+    #[arg(long)]
+    fence_crashed: bool,
 }
 
 #[derive(clap::Args)]
@@ -54,15 +63,14 @@ pub fn format(arguments: &FormatArguments) -> Result<()> {
         let create_bytes = config.store.as_ref().map(|store| store.size.0);
         let (disk, _own_store) = open_offline(&config, create_bytes).await?;
         check_cluster(&*disk, config.cluster_id).await?;
+        let ledger = if arguments.force { read_own_ledger(&*disk).await? } else { None };
         let users = users(&config, &*disk).await?;
         ensure!(
             users == 0,
             "{users} nodes are using the disk; unmount it everywhere first. If they crashed, \
              fence them: mount and unmount it once, or run `glockworks fsck --repair --fence-crashed`"
         );
-        if arguments.force && may_hold_our_ledger(&*disk).await? {
-            refuse_fewer_slots(&*disk, layout).await?;
-        }
+        check_layout(&*disk, layout, ledger.is_some()).await?;
         if config.store.is_none() {
             // A preempt is already a change to a device that may be somebody else's.
             if !arguments.force {
@@ -78,24 +86,19 @@ pub fn format(arguments: &FormatArguments) -> Result<()> {
             }
         }
         let options = MkfsOptions { force: arguments.force, layout, cluster_id: config.cluster_id };
-        match format_under_key(&*disk, options).await {
-            Err(MkfsError::Disk(DiskError::Fenced)) => bail!(
-                "another format, a repair or a node has taken the disk over, so this format has \
-                 stopped; run `glockworks fsck` to see how the volume is now"
-            ),
-            outcome => anyhow::Ok(outcome?),
-        }
+        let work = format_under_key(&*disk, options, ledger);
+        claim::alone(&config, &*disk, "format", arguments.fence_crashed, work).await
     })?;
     let size = indicatif::HumanBytes(geometry.volume_bytes());
     println!("Formatted {size}, for up to {} nodes.", geometry.slots());
     Ok(())
 }
 
-/// Nodes read the ledger only as far as their volume's slots. They would miss its newest record, and
-/// could never replay a dead member whose slot is gone.
-async fn refuse_fewer_slots(disk: &dyn Disk, layout: Layout) -> Result<()> {
+/// Nodes read the ledger only as far as their volume's slots. With fewer than it has used, they would
+/// miss its newest record, and could never replay a dead member whose slot is gone.
+async fn check_layout(disk: &dyn Disk, layout: Layout, keeps_ledger: bool) -> Result<()> {
     let slots = Geometry::plan(0, disk.size_bytes(), disk.sector_bytes() as u32, layout)?.slots();
-    let used = slots_recorded(disk).await?;
+    let used = if keeps_ledger { slots_recorded(disk).await? } else { 0 };
     ensure!(
         slots >= used,
         "this cluster has used {used} slots, so it cannot take a volume of {slots}, and nothing was \
@@ -105,8 +108,12 @@ async fn refuse_fewer_slots(disk: &dyn Disk, layout: Layout) -> Result<()> {
     Ok(())
 }
 
-/// Uses the handle up, unless the disk is refused.
-async fn format_under_key(disk: &dyn Disk, options: MkfsOptions) -> Result<Geometry, MkfsError> {
+/// Uses the handle up, unless the disk is refused. `ledger` is as a forced format first found it.
+async fn format_under_key(
+    disk: &dyn Disk,
+    options: MkfsOptions,
+    ledger: Option<Vec<u8>>,
+) -> Result<Geometry> {
     // A key is already a change to a device that may be somebody else's.
     if !options.force {
         check_blank(disk).await?;
@@ -116,27 +123,31 @@ async fn format_under_key(disk: &dyn Disk, options: MkfsOptions) -> Result<Geome
         for rival in key.rivals(disk).await? {
             disk.preempt(rival).await?;
         }
-        // The cluster's ledger outlives the volume. etcd and the masters remember how far it had
-        // come, and would take a blank one for a disk that has gone back in time.
-        let mut ledger = None;
-        if options.force && may_hold_our_ledger(disk).await? {
-            let length = (CLUSTER_AREA.end - CLUSTER_AREA.start) as usize;
-            ledger = Some(disk.read(CLUSTER_AREA.start, length).await?);
+        if options.force && read_own_ledger(disk).await? != ledger {
+            return Err(MkfsError::Disk(DiskError::Fenced));
         }
         let geometry = mkfs(disk, options).await?;
         if let Some(ledger) = ledger {
-            disk.write_forced(CLUSTER_AREA.start, ledger).await?;
+            disk.write_forced(CLUSTER_AREA.start, ledger.into()).await?;
         }
         Ok(geometry)
     };
-    key.hold(disk, work).await
+    match key.hold(disk, work).await {
+        Err(MkfsError::Disk(DiskError::Fenced)) => bail!(
+            "another format, a repair or a node has taken the disk over, so this format has \
+             stopped; run `glockworks fsck` to see how the volume is now"
+        ),
+        outcome => Ok(outcome?),
+    }
 }
 
-async fn may_hold_our_ledger(disk: &dyn Disk) -> Result<bool, DiskError> {
+/// The cluster's ledger outlives the volume. etcd and the masters remember how far it had come, and
+/// would take a blank one for a disk that has gone back in time.
+async fn read_own_ledger(disk: &dyn Disk) -> Result<Option<Vec<u8>>, DiskError> {
     match read_superblock(disk).await? {
-        Err(SuperblockError::Foreign) => Ok(false),
-        Err(SuperblockError::Blank) => Ok(slots_recorded(disk).await? > 0),
-        Ok(_) | Err(_) => Ok(true),
+        Err(SuperblockError::Foreign) => Ok(None),
+        Err(SuperblockError::Blank) if slots_recorded(disk).await? == 0 => Ok(None),
+        Ok(_) | Err(_) => Ok(Some(read_cluster_area(disk).await?.into())),
     }
 }
 
@@ -176,9 +187,9 @@ async fn users(config: &Config, disk: &dyn Disk) -> Result<usize> {
 
 /// Uses the handle up.
 pub async fn format_if_blank(disk: &dyn Disk, cluster_id: u128) -> Result<()> {
-    match format_under_key(disk, MkfsOptions { cluster_id, ..MkfsOptions::default() }).await {
-        Ok(_) | Err(MkfsError::HoldsVolume) => Ok(()),
-        Err(error) => Err(error).context("cannot format the volume"),
+    match format_under_key(disk, MkfsOptions { cluster_id, ..MkfsOptions::default() }, None).await {
+        Err(error) if matches!(error.downcast_ref(), Some(MkfsError::HoldsVolume)) => Ok(()),
+        outcome => outcome.map(drop).context("cannot format the volume"),
     }
 }
 
@@ -198,11 +209,12 @@ pub fn fsck(arguments: &FsckArguments) -> Result<()> {
         check_cluster(&*disk, config.cluster_id).await?;
         let users = users(&config, &*disk).await?;
         if arguments.repair.repair {
-            repair::run(&arguments.repair, arguments.json, &*disk, config.disk_has_keys(), users)
-                .await
+            repair::run(&arguments.repair, arguments.json, &config, &*disk, users).await
         } else {
             if config.disk_has_keys() {
                 name_tool_keys(&*disk).await?;
+            } else if let Some(holder) = read_tool_claim(&*disk).await? {
+                eprintln!("No node can mount: {}.", VolumeError::Claimed { holder });
             }
             check(&*disk, if own_store.is_some() { 0 } else { users }, arguments.json).await
         }

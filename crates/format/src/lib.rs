@@ -21,6 +21,7 @@ pub mod journal;
 mod mkfs;
 mod repair;
 mod superblock;
+mod tool_claim;
 mod tool_key;
 mod tree;
 mod upgrade;
@@ -46,6 +47,7 @@ pub use repair::{Action, Repair, RepairError, read_cluster_area};
 pub use superblock::{
     FORMAT_VERSION, FORMAT_VERSION_WITH_FEATURES, SUPERBLOCK_BYTES, SuperblockError,
 };
+pub use tool_claim::{ToolClaim, read_tool_claim};
 pub use tool_key::{ToolKey, fence_tools, is_tool_key};
 pub use tree::{Blocks, BlocksMut, Branch, Key, Tree, VALUE_BYTES_MAX};
 pub use upgrade::{Upgrade, UpgradeError};

@@ -8,10 +8,11 @@ use glockworks_disk::{Disk, DiskError};
 use glockworks_runtime::{random, wall_clock};
 
 use crate::journal::Ring;
+use crate::tool_claim::TOOL_AREA;
 use crate::volume::write_durably;
 use crate::{
-    BLOCK_BYTES, CLUSTER_AREA, FileType, Geometry, GroupHeader, GroupMap, Inode, Layout,
-    LayoutError, SUPERBLOCK_BYTES, SuperblockError, Time, read_superblock, seal, superblock,
+    BLOCK_BYTES, FileType, Geometry, GroupHeader, GroupMap, Inode, Layout, LayoutError,
+    SUPERBLOCK_BYTES, SuperblockError, Time, read_superblock, seal, superblock,
 };
 
 /// Many formats leave a disk's first block empty, and put their signature within this much of its
@@ -75,7 +76,7 @@ pub async fn mkfs(disk: &dyn Disk, options: MkfsOptions) -> Result<Geometry, Mkf
     }
 
     // Other formats keep signatures just past the first block, so that goes too.
-    disk.discard(0, CLUSTER_AREA.end).await?;
+    disk.discard(0, TOOL_AREA.start).await?;
     empty_journals(disk, &geometry).await?;
     let others = [slot_table(&geometry, 0, 1), first_group(&geometry), root(&geometry)];
     let map = map_sectors(&geometry, 0..geometry.map_sectors());

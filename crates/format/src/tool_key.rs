@@ -5,6 +5,9 @@
 
 use glockworks_disk::{Disk, DiskError, Key};
 
+use crate::VolumeError;
+use crate::tool_claim::refuse_claimed;
+
 /// In the key's highest byte. No member's key has its highest bit set.
 const TAG: u64 = 0xfe;
 const OWN_BITS: u32 = 56;
@@ -46,8 +49,13 @@ pub fn is_tool_key(key: Key) -> bool {
 }
 
 /// For a member, before it reads the superblock. A tool that registers later sees the member's key.
-pub async fn fence_tools(disk: &dyn Disk) -> Result<(), DiskError> {
-    for key in disk.keys().await?.into_iter().filter(|&key| is_tool_key(key)) {
+pub async fn fence_tools(disk: &dyn Disk) -> Result<(), VolumeError> {
+    let keys = disk.keys().await?;
+    // Not even the member's own, so this disk has no keys.
+    if keys.is_empty() {
+        return refuse_claimed(disk).await;
+    }
+    for key in keys.into_iter().filter(|&key| is_tool_key(key)) {
         tracing::warn!(%key, "fencing a repair or a format that has not ended");
         disk.preempt(key).await?;
     }

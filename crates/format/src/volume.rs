@@ -18,6 +18,16 @@ pub enum VolumeError {
     Damaged(#[from] Damage),
     #[error("the volume has no slot {slot}, only {slots}; check that it is the right disk")]
     NoSuchSlot { slot: u32, slots: u32 },
+    #[error(
+        "{holder} has not finished with the disk, which cannot fence it; make sure that it has ended \
+         or its machine is off, and then run that command again with --fence-crashed"
+    )]
+    Claimed { holder: String },
+    #[error(
+        "another repair or format began beside this one, which has changed nothing; when both have \
+         ended, run one of them again with --fence-crashed"
+    )]
+    ToolsCollided,
 }
 
 /// What the superblock says, or its copy if it is damaged.

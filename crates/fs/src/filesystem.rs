@@ -92,7 +92,7 @@ impl Filesystem {
     pub async fn fence_tools(member: &Member) -> std::result::Result<(), StartError> {
         // A node that the volume's mark will turn away must not interrupt the repair that set it.
         read_geometry(&*member.disk()).await?;
-        Ok(fence_tools(&*member.disk()).await.map_err(VolumeError::from)?)
+        Ok(fence_tools(&*member.disk()).await?)
     }
 
     pub async fn start(

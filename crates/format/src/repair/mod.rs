@@ -29,6 +29,7 @@ use crate::fsck::{Meter, Overlay, Reader, check, check_superblocks};
 use crate::journal::Write;
 use crate::mkfs::empty_journals;
 use crate::superblock::{self, Condition};
+use crate::tool_claim::TOOL_AREA;
 use crate::volume::write_durably;
 use crate::{
     BLOCK_BYTES, CLUSTER_AREA, Damage, Geometry, Progress, Report, SuperblockError, ToolKey,
@@ -342,5 +343,5 @@ async fn work_out(
 
 /// Any node that joins or lives changes this.
 pub async fn read_cluster_area(disk: &dyn Disk) -> Result<Bytes, DiskError> {
-    disk.read(CLUSTER_AREA.start, (CLUSTER_AREA.end - CLUSTER_AREA.start) as usize).await
+    disk.read(CLUSTER_AREA.start, (TOOL_AREA.start - CLUSTER_AREA.start) as usize).await
 }

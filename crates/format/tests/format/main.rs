@@ -1,6 +1,7 @@
 //! The format, tested through its public interface.
 
 mod checking;
+mod claiming;
 mod features;
 mod fuzz;
 mod groups;
