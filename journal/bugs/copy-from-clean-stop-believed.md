@@ -37,4 +37,4 @@ The fix had made the simulator's test of scale four times slacker. [That is mend
 
 ## What is left
 
-A member that sees over 256 others leaves as before, since the readings would grow with the square of the nodes. That case and a crash are [an open bug](recent-copy-of-disk-believed.md).
+A member that sees over 256 others leaves as before, since the readings would grow with the square of the nodes. [Another check covers most of that case, and none covers a crash](recent-copy-of-disk-believed.md).

@@ -1,7 +1,7 @@
 +++
-status = "open"
+status = "limit"
 class = "lost-data"
-issue = "**An old copy of the disk is believed** if all processes stop at once and the copy is under 5 s older, or is from the moments in which over 256 nodes left together. Keep copies where the store cannot be started on them by mistake."
+issue = "**An old copy of the disk is believed** if all processes crash at once and the copy is under 5 s older, or, rarely, is from the moments in which over 256 nodes left together. Keep copies where the store cannot be started on them by mistake."
 races = ["recent-copy-of-disk-believed"]
 +++
 
@@ -9,7 +9,7 @@ races = ["recent-copy-of-disk-believed"]
 
 ## How it shows
 
-An old copy of the disk is believed if all processes stop at once and the copy is under 5 s older, or is from the moments in which over 256 nodes left together. Keep copies where the store cannot be started on them by mistake.
+An old copy of the disk is believed if all processes crash at once and the copy is under 5 s older.
 
 ## The cause
 
@@ -25,9 +25,17 @@ have etcd write twenty times a second for ever, and only narrows the gap, so it 
 No period can close it. Once every process has died, only the disk and etcd remain. If etcd has heard nothing since the copy was taken, the copy and etcd together are just what a power cut at that moment
 would have left, and that must be accepted. So a cure must have each `fsync` wait for a durable write to something other than the disk. That is either etcd, though the farm is promised to work without it, or a disk in each node, which none needs so far.
 
-[A clean stop of up to 256 nodes is now covered](copy-from-clean-stop-believed.md). For more, a fix is left to try: the view could name the last slot to be vacated, which a joining node would then require to be free.
-For a crash, no fix is left that keeps the other promises.
+[A clean stop of up to 256 nodes is covered by the serial](copy-from-clean-stop-believed.md). For more, the plan was to have the view name the last slot to be vacated. That is not exact: the last leave that etcd hears of need not be the last that was written.
+
+**Requiring every vacant slot to be free was kept.** A member leaves the view only once its record is durably free. So whoever joins an empty view reads the whole ledger, and refuses the disk if a slot is taken under a mark of this view's own past.
+It needs nothing new in the view. The first draft asked only that the newest mark be known. But a member of a forgotten line of views can leave a taken record under an older mark, and that calls for a new era, not a refusal. So each record's own mark is asked too.
+
+## What is left
+
+The crash, for which no fix keeps the other promises. And, by reading, a copy from a stop of over 256 nodes is still believed if one of them crashed in it, or if the view has changed over 256 times since the copy's newest record.
 
 ## The test
 
 [`recent-copy-of-disk-believed`](../../tests/bugs/lost/recent-copy-of-disk-believed.py) is expected to fail.
+
+What was kept is tested by `a_copy_of_the_disk_that_has_the_last_serial_but_lacks_a_leave_is_refused`, in `crates/cluster/tests/processes/leaving.rs`. It builds that ledger with two members, and not with 257.

@@ -255,6 +255,19 @@ impl Ledger {
             && (!view.swept || marks().all(|mark| mark.era == view.era))
     }
 
+    /// A slot that is in use here, though `view`, which was read first, knows that it was given up.
+    /// A member leaves the view only once its record is durably free, so such a disk has gone back.
+    pub fn slot_from_the_past(&self, view: &View) -> Option<u32> {
+        let is_vacant = |slot| view.members.values().all(|entry| entry.slot != Some(slot));
+        // With a strange mark it is the view that has gone back, or is a moment old.
+        let is_known = |mark| view.follows(mark) || view.is_far_after(mark);
+        let is_taken =
+            |it: &Record| it.usage != Use::Free && it.view.era == view.era && is_known(it.view);
+        let mut slots = self.0.iter().filter(|(_, sector)| sector.record().is_some_and(is_taken));
+        let (&slot, _) = slots.find(|&(&slot, _)| is_vacant(slot))?;
+        (view.swept && self.is_explained_by(view)).then_some(slot)
+    }
+
     /// The mark in `slot`, if it shows that the whole ledger was found in order by someone in
     /// `view`'s line, in `epoch` or later, and had reached `serial`.
     pub fn vouched_by(&self, slot: u32, epoch: u64, serial: u64, view: &View) -> Option<Mark> {

@@ -146,6 +146,12 @@ pub enum JoinError {
          master, empty etcd and run fsck"
     )]
     DiskWentBack,
+    #[error(
+        "refusing an old or empty disk: it has a node in slot {slot}, which the cluster has seen \
+         leave; attach the right disk, or, to go back to this one on purpose, stop every node and \
+         master, empty etcd and run fsck"
+    )]
+    MissedLeave { slot: u32 },
     #[error("all {0} journal slots are taken; stop another node, or format with more slots")]
     NoSlot(u32),
     #[error("{0} journal slots are more than the ledger can hold")]
@@ -367,13 +373,17 @@ async fn refuse_old_disk(
     slots: u32,
 ) -> Result<(), JoinError> {
     // The elder keeps the serial up to date, so its record is usually proof enough.
-    let mut found = Ledger::read_only(disk, &[view.elders_slot().unwrap_or(0)]).await?.serial();
-    if found < view.disk_serial {
+    let found = Ledger::read_only(disk, &[view.elders_slot().unwrap_or(0)]).await?.serial();
+    // But the serial does not date the last of a crowd that has left together.
+    if found < view.disk_serial || view.members.is_empty() {
         let ledger = Ledger::read(disk, slots).await?;
-        found = ledger.serial_or_copy(disk, view.disk_serial).await?;
-    }
-    if found < view.disk_serial {
-        return Err(JoinError::StaleDisk { found, expected: view.disk_serial });
+        let found = ledger.serial_or_copy(disk, view.disk_serial).await?;
+        if found < view.disk_serial {
+            return Err(JoinError::StaleDisk { found, expected: view.disk_serial });
+        }
+        if let Some(slot) = ledger.slot_from_the_past(view) {
+            return Err(JoinError::MissedLeave { slot });
+        }
     }
     if let Some(hindsight) = &environment.hindsight
         && hindsight.has_gone_back(disk, view.era, slots).await?

@@ -86,7 +86,7 @@ impl View {
         self.mark_at(mark.epoch) == Some(mark)
     }
 
-    fn is_far_after(&self, mark: Mark) -> bool {
+    pub(crate) fn is_far_after(&self, mark: Mark) -> bool {
         mark.epoch < self.epoch && self.mark_at(mark.epoch).is_none()
     }
 

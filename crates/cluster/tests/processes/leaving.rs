@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use futures::future::{LocalBoxFuture, join_all};
 use glockworks_cluster::{Environment, JoinError, slots_taken};
+use glockworks_disk::Disk;
 use glockworks_net::{Connection, FrameSink, Listener, NetError, Network, Sender, Service};
 use glockworks_runtime::{Tasks, sleep};
 use serde::ser::{Serialize, SerializeTuple, Serializer};
@@ -132,5 +133,26 @@ fn a_copy_of_the_disk_from_the_middle_of_a_crowds_leaving_is_refused() {
         rig.medium = copy;
         let refusal = rig.join_with(rig.environment()).await.err();
         assert!(matches!(refusal, Some(JoinError::StaleDisk { .. })), "{refusal:?}");
+    });
+}
+
+/// Over 256 that leave together do not raise the serial, so a copy can have the last serial and
+/// still lack a leave, with that member's last changes.
+#[test]
+fn a_copy_of_the_disk_that_has_the_last_serial_but_lacks_a_leave_is_refused() {
+    run(async |mut rig| {
+        let (straggler, elder) = (rig.join().await, rig.join().await);
+        let record = (64 << 10) + u64::from(straggler.slot()) * 512;
+        let in_use = rig.medium.open().read(record, 512).await.unwrap();
+        straggler.leave().await;
+        elder.leave().await;
+
+        let right = rig.medium.clone();
+        rig.medium = right.fork();
+        rig.medium.decay(record, &in_use);
+        let refusal = rig.join_with(rig.environment()).await.err();
+        assert!(matches!(refusal, Some(JoinError::MissedLeave { slot: 0 })), "{refusal:?}");
+        rig.medium = right;
+        rig.join().await;
     });
 }
