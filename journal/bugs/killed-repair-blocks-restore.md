@@ -1,13 +1,10 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**A repair that was killed leaves the store read-only to NBD tools**, so a backup cannot be put back. Run `glockworks format --force` first."
-scripts = ["killed-repair-blocks-restore"]
+status = "fixed"
 +++
 
-# A repair that was killed leaves the store read-only to NBD tools
+# A repair that was killed left the store read-only to NBD tools, with no word of why
 
-## How it shows
+## How it showed
 
 An independent tester of [a fix](stalled-repair-writes-late.md) found it, and that fix caused it. `fsck --repair` is killed after its first writes, and the operator puts a backup in its place. `nbdcopy` says that the destination is read-only.
 
@@ -18,12 +15,14 @@ The repair's key stays, and the store takes no write without a key while there i
 ## What was tried
 
 The store could let such a tool write beside the key, or drop the key when its connection ends. Neither was built. A repair that is only paused or cut off would then write into the restored volume,
-which is the worse bug that the key cured. What is left to try is for the store to preempt a tool's key at a standard tool's first write. The store would have to tell the two kinds of key apart.
+which is the worse bug that the key cured. The store could also preempt a tool's key at a standard tool's first write. It would have to tell the two kinds of key apart, and so know of the file system.
 
-`fsck` now names the key and the way out: run the repair again, or run `glockworks format --force` before the restore.
+## The fix
+
+The refusal is right, and stays. `fsck` names the key and the ways out: run the repair again with `--fence-crashed`, or run `glockworks format --force` before the restore.
+
+It used to say only "run it again". A repair that is killed after its last write leaves a sound volume, so a plain second repair had nothing to do, and kept the key.
 
 ## The test
 
-[`killed-repair-blocks-restore`](../../tests/bugs/wrong/killed-repair-blocks-restore.py). It also asserts that `fsck` gives the way out, and that the restore works after it.
-
-A tester found that a repair which is killed after its last write leaves a sound volume, and that a plain second repair then keeps the key, though `fsck` advises just that. `--fence-crashed` removes it. That case has no test.
+[`killed-repair-blocks-restore`](../../tests/bugs/wrong/killed-repair-blocks-restore.py) used to count the refusal as the bug. It now requires it, and tries both ways out, one of them after the repair's last write.

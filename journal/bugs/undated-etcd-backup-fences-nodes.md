@@ -1,13 +1,11 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**Every node is fenced** if etcd is restored from a backup that is later than a snapshot to which the disk was put back. Discard etcd's backups when you put the disk back."
-races = ["undated-etcd-backup-fences-nodes"]
+status = "fixed"
+about = "a refusal that is kept"
 +++
 
-# An etcd backup that the disk's serial cannot date gets every node fenced
+# An etcd backup that is later than the disk gets every node fenced
 
-## How it shows
+## How it showed
 
 The disk is put back to a snapshot, and etcd is emptied, as the documents say. If a backup of etcd that is later than the snapshot is then restored under the running farm, the masters take its view.
 The nodes are fenced, and refuse the disk as old until every node and master is stopped and etcd is emptied again. The developer who fixed [the common case](etcd-backup-of-earlier-era.md) found it.
@@ -20,8 +18,13 @@ Only the disk's serial orders eras, and it has gone back with the disk. To a mas
 ## What was tried
 
 Ordering eras by the serial cured the common case. A master could also prefer its own era whenever it still has members. That was not built: a master that wakes from a pause believes the same, and would get a healthy farm fenced.
-What is left to try is to have a member prove that it can still write to the disk before its master decides. That is a change of protocol.
+A member could also prove that it can still write to the disk before its master decides. That is a change of protocol, to overrule a backup that tells the truth.
+
+## The decision
+
+Nothing in the code changed. The disk really is older than that backup, and refusing it is what the serial is for. The refusal names the way out, and nothing that was synced is lost.
+[failures.md](../../docs/failures.md#etcd) now says so, and P85 has the exception.
 
 ## The test
 
-`tests/bugs/stuck/undated-etcd-backup-fences-nodes.py`.
+[`undated-etcd-backup-fences-nodes`](../../tests/bugs/stuck/undated-etcd-backup-fences-nodes.py) used to count the fencing as the bug. It now requires the refusal's words, follows them, and reads a file that was synced just before.

@@ -226,8 +226,8 @@ async fn name_tool_keys(disk: &dyn Disk) -> Result<()> {
     for key in disk.keys().await?.into_iter().filter(|&key| is_tool_key(key)) {
         eprintln!(
             "A repair or a format has not ended, and its key {key} keeps other programs from \
-             writing to the disk. If it was killed, run it again. To put a backup in the volume's \
-             place, run `glockworks format --force` first."
+             writing to the disk. If it was killed, run it again, a repair with --fence-crashed. To \
+             put a backup in the volume's place, run `glockworks format --force` first."
         );
     }
     Ok(())

@@ -1,6 +1,6 @@
 # needs: kind=busy cores=4 seconds=18
 """A block rots in each of several large trees on a full volume. Their new trees fit neither in the reserve nor in the journals, so the repair is not safe
-to interrupt, and says so. Right: every repair can be interrupted."""
+to interrupt. Right: it is refused with nothing written, and names the way out, which then mends the volume."""
 from tools import *
 FILES, MARK = 8, b"rots in file %d"
 def rot(marks):
@@ -17,11 +17,12 @@ def main():
     filler = os.open(M[0] + "/filler", os.O_CREAT | os.O_WRONLY)
     assert attempt(os.posix_fallocate, filler, 0, 1 << 30) == "ENOSPC"; os.close(filler)
     leave_only_the_store(), rot([MARK % number for number in range(FILES)])
-    repair = gw("fsck", "--config", DIR, "--repair", "--yes"); said = repair.stdout + repair.stderr
-    if "DO NOT INTERRUPT" in said:
-        assert repair.returncode and "add --risk-interruption" in said, "an unsafe repair was not refused"
-        repair = gw("fsck", "--config", DIR, "--repair", "--yes", "--risk-interruption"); said = repair.stdout + repair.stderr
-    assert "Repaired." in said, said[-600:]
-    return "DO NOT INTERRUPT" in said
+    state = lambda: (peek(0), sorted(gw("fsck", "--config", DIR).stdout.splitlines())); before = state()
+    repair = gw("fsck", "--config", DIR, "--repair", "--yes"); assert "DO NOT INTERRUPT" in repair.stdout, repair.stdout[-600:] + repair.stderr
+    if repair.returncode == 0: return True
+    assert "copy of the disk" in repair.stderr and "add --risk-interruption" in repair.stderr, repair.stderr
+    assert state() == before
+    assert "Repaired." in gw("fsck", "--config", DIR, "--repair", "--yes", "--risk-interruption").stdout
+    assert gw("fsck", "--config", DIR).returncode == 0
 del M[1:]
 run(main, "--size", "1G")

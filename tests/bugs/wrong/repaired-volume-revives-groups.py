@@ -1,6 +1,6 @@
 # needs: kind=busy cores=4 seconds=30
-"""A volume is grown a long way and used. Then both superblocks go back, and a repair makes the small volume clean. The map's later sectors still list the groups that it gave up,
-so the next `grow` does not wipe them, and nodes adopt them with their inodes. Right: `fsck` stays clean."""
+"""A volume is grown a long way and used. Then both superblocks go back. A repair gave the later groups up, with their files, though the map still listed them.
+So the next `grow` did not wipe them, and nodes adopted them with their inodes. Right: the repair loses nothing, and `fsck` stays clean."""
 from tools import *
 CONFIG = "--config", DIR + "/cluster.toml"
 def main():
@@ -13,10 +13,11 @@ def main():
     leave_only_the_store(); assert gw("down", DIR).returncode == 0
     poke(0, head)
     assert gw("up", DIR, "--only", "store,etcd-0,master-0,master-1,master-2").returncode == 0; time.sleep(2)
-    assert gw("fsck", "--repair", "--yes", *CONFIG).returncode == 0 and gw("fsck", *CONFIG).returncode == 0 and gw("grow", *CONFIG).returncode == 0
+    assert (repair := gw("fsck", "--repair", "--yes", *CONFIG)).returncode == 0 and gw("fsck", *CONFIG).returncode == 0 and gw("grow", *CONFIG).returncode == 0
     if "damaged" in (found := gw("fsck", *CONFIG)).stdout: print(found.stdout[-600:]); return True
     assert found.returncode == 0
     start()
+    if "loss:" in repair.stdout or any(attempt(lambda: open(M[0] + name, "rb").read()) != data for name, data in files.items()): return True
     for n in range(4): os.mkdir(f"{M[n]}/new-{n}"), save(f"{M[n]}/new-{n}/file", bytes(50000))
     leave_only_the_store(); check = gw("fsck", *CONFIG); print(*check.stdout.splitlines()[-2:])
     return check.returncode

@@ -101,3 +101,24 @@ fn groups_are_kept_if_only_the_superblock_has_gone_back() {
     assert_eq!(block_on(grow(&*disk)).unwrap(), (before, after));
     assert!(!last_group_is_blank(&*disk, &after));
 }
+
+#[test]
+fn a_repair_takes_back_the_groups_that_the_map_lists_wherever_it_is_cut_short() {
+    let (medium, before, after) = grown_and_used();
+    let (disk, group) = (medium.open(), after.groups() - 1);
+    let place = after.map_place(group);
+    let mut map = block_on(disk.read(place.address, after.sector_bytes())).unwrap().to_vec();
+    GroupMap::insert(&mut map, group);
+    seal(&mut map);
+    block_on(disk.write_forced(place.address, map.into())).unwrap();
+    for address in [0, CLUSTER_AREA.start - SUPERBLOCK_BYTES as u64] {
+        block_on(disk.write_forced(address, before.to_superblock().into())).unwrap();
+    }
+    let plan = |disk: &dyn Disk| block_on(Repair::plan(disk, |_| {})).unwrap();
+    let job = |disk: &Rationed| block_on(plan(&*disk.disk).apply(disk)).is_ok();
+    at_every_point(&medium, job, |disk| {
+        block_on(plan(&*disk).apply(&*disk.medium().open())).unwrap();
+        assert_eq!(block_on(read_geometry(&*disk)).unwrap().groups(), after.groups());
+        assert!(block_on(fsck(&*disk, |_| {})).unwrap().is_clean());
+    });
+}
