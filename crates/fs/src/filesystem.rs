@@ -180,6 +180,15 @@ impl Filesystem {
         self.node().recalls.missed_roll_call.get()
     }
 
+    /// For the simulator, which checks that no two nodes have changes to one block. `onlooker` is
+    /// told the addresses that each transaction changes. The result says whether one is still dirty here.
+    pub fn watch_blocks(&self, onlooker: impl Fn(Vec<u64>) + 'static) -> Box<dyn Fn(u64) -> bool> {
+        let is_first = self.node().storage.onlooker.set(Box::new(onlooker)).is_ok();
+        assert!(is_first, "a node has one onlooker");
+        let node = Rc::downgrade(self.node());
+        Box::new(move |address| node.upgrade().is_some_and(|it| it.storage.is_dirty(address)))
+    }
+
     fn node(&self) -> &Rc<Node> {
         &self.0.node
     }

@@ -22,4 +22,4 @@ pub use record::RecordBuilder;
 pub use replay::{Replayed, journals_in_use, replay};
 pub use ring::{Mark, Ring, Write};
 pub(crate) use scan::Backlog;
-pub use scan::JournalState;
+pub use scan::{JournalState, journaled_addresses};

@@ -11,7 +11,7 @@ use glockworks_disk::{Disk, DiskError};
 use super::record::{self, Entry};
 use super::{Mark, Ring};
 use crate::block::{Check, require};
-use crate::{Damage, Geometry, VolumeError};
+use crate::{Damage, Geometry, VolumeError, read_geometry};
 
 const READ_AHEAD_BYTES_MAX: u64 = 2 << 20;
 /// Others wait for a replay, and on a slow path it costs what its round trips in a row do.
@@ -86,14 +86,33 @@ impl Backlog {
         geometry: &Geometry,
         slot: u32,
     ) -> Result<Self, VolumeError> {
-        let place = geometry.journal_place(slot);
         let JournalState { ring, is_in_use, damage } =
             JournalState::read(disk, geometry, slot).await??;
-        let mut mark = ring.tail();
+        let mut backlog = Self { damaged_header: damage, ..Self::default() };
+        let (mark, [first, second]) = backlog.add_records(disk, geometry, &ring, slot).await?;
+        // Only the last record can be torn or missing. To stop at any other would drop changes
+        // that were confirmed, and bring back ones that had been cancelled.
+        if (is_in_use || first.has_met_record || second.has_met_record)
+            && (first.has_record_beyond(mark).await? || second.has_record_beyond(mark).await?)
+        {
+            let place = geometry.journal_place(slot);
+            return Err(place.damage("a committed record is damaged or missing").into());
+        }
+        Ok(backlog)
+    }
+
+    /// Goes from the tail to the first record that neither half has whole, and says where that is.
+    async fn add_records<'a>(
+        &mut self,
+        disk: &'a dyn Disk,
+        geometry: &Geometry,
+        ring: &'a Ring,
+        slot: u32,
+    ) -> Result<(Mark, [Reader<'a>; 2]), VolumeError> {
+        let (place, mut mark) = (geometry.journal_place(slot), ring.tail());
         let half = geometry.journal_half_bytes();
         let [mut first, mut second] =
-            [[0, half], [half, 0]].map(|halves| Reader::new(disk, &ring, halves));
-        let mut backlog = Self { damaged_header: damage, ..Self::default() };
+            [[0, half], [half, 0]].map(|halves| Reader::new(disk, ring, halves));
         loop {
             let mut found = first.record_at(mark).await?;
             if found.is_none() {
@@ -103,18 +122,10 @@ impl Backlog {
                     tracing::warn!(slot, record, "a record is torn or damaged; using its copy");
                 }
             }
-            let Some((entries, next)) = found else { break };
-            backlog.add(&entries, geometry).map_err(|problem| place.damage(problem))?;
+            let Some((entries, next)) = found else { return Ok((mark, [first, second])) };
+            self.add(&entries, geometry).map_err(|problem| place.damage(problem))?;
             mark = next;
         }
-        // Only the last record can be torn or missing. To stop at any other would drop changes
-        // that were confirmed, and bring back ones that had been cancelled.
-        if (is_in_use || first.has_met_record || second.has_met_record)
-            && (first.has_record_beyond(mark).await? || second.has_record_beyond(mark).await?)
-        {
-            return Err(place.damage("a committed record is damaged or missing").into());
-        }
-        Ok(backlog)
     }
 
     pub(super) fn add(&mut self, mut entries: &[u8], geometry: &Geometry) -> Check {
@@ -161,6 +172,14 @@ impl Backlog {
         });
         stream::iter(spans).buffer_unordered(SPANS_IN_FLIGHT)
     }
+}
+
+/// The addresses of the blocks that a replay of `slot` would write now. Its writer may be at work.
+pub async fn journaled_addresses(disk: &dyn Disk, slot: u32) -> Result<Vec<u64>, VolumeError> {
+    let (geometry, mut backlog) = (read_geometry(disk).await?, Backlog::default());
+    let state = JournalState::read(disk, &geometry, slot).await??;
+    backlog.add_records(disk, &geometry, &state.ring, slot).await?;
+    Ok(backlog.patches.into_keys().collect())
 }
 
 async fn patch_span(

@@ -113,6 +113,11 @@ impl Cache {
         self.blocks.contains_key(&address)
     }
 
+    pub(super) fn is_dirty(&self, address: u64) -> bool {
+        let is_dirty = |it: &Block| it.last_commit > self.durable || it.unplaced_since.is_some();
+        self.blocks.get(&address).is_some_and(is_dirty)
+    }
+
     pub(super) fn get(&self, place: Place, view: View) -> Result<Option<&Bytes>, Error> {
         let Some(block) = self.blocks.get(&place.address) else { return Ok(None) };
         if block.owner != Owner::of(place) {
@@ -393,7 +398,7 @@ impl Cache {
             }
             let address = self.clock.pop_front().expect("the loop is no longer than the clock");
             let Some(block) = self.blocks.get(&address) else { continue };
-            let clean = block.last_commit <= self.durable && block.unplaced_since.is_none();
+            let clean = !self.is_dirty(address);
             if clean && !block.recently_used.replace(false) && !self.pinned.contains_key(&address) {
                 self.remove(address);
             } else {

@@ -17,7 +17,7 @@ pub(crate) mod space;
 mod stretch;
 mod transaction;
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -79,6 +79,9 @@ pub(crate) enum Settling {
 /// A read that all who want the same block wait for.
 type Loading = Shared<LocalBoxFuture<'static, std::result::Result<Bytes, DiskError>>>;
 
+/// Is told the addresses of the blocks that a transaction is about to change or free.
+pub(crate) type Onlooker = Box<dyn Fn(Vec<u64>)>;
+
 pub(crate) struct Storage {
     disk: Rc<dyn Disk>,
     /// For addresses, which are the same at any size.
@@ -97,6 +100,7 @@ pub(crate) struct Storage {
     stopped: Cell<bool>,
     quickest_load: Cell<Option<Duration>>,
     data_reads: Queue,
+    pub(crate) onlooker: OnceCell<Onlooker>,
 }
 
 impl Storage {
@@ -116,6 +120,7 @@ impl Storage {
             stopped: Cell::new(false),
             quickest_load: Cell::default(),
             data_reads: Queue::default(),
+            onlooker: OnceCell::new(),
         }
     }
 
@@ -168,6 +173,9 @@ impl Storage {
         let changes = transaction.finish()?;
         if changes.backing_bytes > 0 {
             space.backing.spend(changes.backing_bytes);
+        }
+        if let Some(onlooker) = self.onlooker.get() {
+            onlooker(changes.addresses().collect());
         }
         changes.apply(&mut cache, &mut buffer);
         // Start on a stream's data early, so that the disk works while the writer goes on.
@@ -391,6 +399,12 @@ impl Storage {
     /// Whether the disk has all that was written to these blocks.
     pub(crate) fn is_written(&self, run: Run) -> bool {
         self.buffer.borrow().within(run).is_empty()
+    }
+
+    /// Whether this node has a change to the block that it has yet to commit, or to write in place.
+    pub(crate) fn is_dirty(&self, address: u64) -> bool {
+        let block = Run { start: address / BLOCK_BYTES, length: 1 };
+        self.cache.borrow().is_dirty(address) || !self.is_written(block)
     }
 
     /// Waits for the reads of file data that have begun. The disk may do a later change first.

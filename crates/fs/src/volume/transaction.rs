@@ -317,6 +317,13 @@ impl BlocksMut for Transaction<'_> {
 }
 
 impl Changes {
+    pub(super) fn addresses(&self) -> impl Iterator<Item = u64> {
+        (self.copies.iter().map(|copy| copy.place.address))
+            .chain(self.freed_nodes.iter().copied())
+            .chain(self.freed_offcuts.iter().map(|(place, ..)| place.address))
+            .chain(self.data.iter().map(|write| write.block * BLOCK_BYTES))
+    }
+
     pub(super) fn apply(self, cache: &mut Cache, buffer: &mut DataBuffer) {
         self.freed_nodes.into_iter().for_each(|address| cache.free(address));
         cache.change(self.copies.into_iter().map(|copy| (copy.place, copy.bytes.into(), copy.new)));

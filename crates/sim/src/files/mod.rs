@@ -6,6 +6,7 @@
 
 pub mod call;
 mod crowd;
+mod custody;
 mod daemon;
 pub mod decay;
 mod kernel;
@@ -32,6 +33,7 @@ use glockworks_lock::{ClientSettings, HotPolicy, MasterSettings};
 use crate::devices::Host;
 use crate::farm::{Farm, Life, Lives, Plan};
 use crate::world::{ProcessId, note, world};
+use custody::Custody;
 use daemon::Daemon;
 use mount::Mount;
 use tenant::Tenant;
@@ -81,6 +83,7 @@ pub enum Upper {
 pub struct Simulation {
     upper: Upper,
     places: Rc<Places>,
+    custody: Rc<Custody>,
     /// Those of nodes that have been fenced, until their next incarnations.
     daemons: RefCell<BTreeMap<ProcessId, Daemon>>,
     pub shape: Shape,
@@ -157,6 +160,7 @@ impl Simulation {
         Rc::new(Self {
             upper,
             places: Rc::default(),
+            custody: Custody::new(plan.medium.open()),
             daemons: RefCell::default(),
             shape,
             farm: Farm::new(plan, Rc::new(Lives::default())),

@@ -152,6 +152,7 @@ impl Mount {
         filesystem: &Filesystem,
     ) -> Rc<Self> {
         simulation.root.set(filesystem.root());
+        simulation.custody.watch(&life, filesystem);
         let (farm, calls_under_way) = (Rc::clone(&simulation.farm), Cell::new(0));
         let (is_up, can_fill) = (Cell::new(true), simulation.shape.volume.is_tiny());
         let wait_for_space = if can_fill { LONGEST_WAIT_FOR_SPACE } else { Duration::ZERO };

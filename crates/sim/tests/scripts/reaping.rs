@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use futures::join;
+use glockworks_cluster::{Kind, LockId, Mode, Request, Wait};
 use glockworks_disk::{Disk, Key};
 use glockworks_format::{BLOCK_BYTES, read_geometry};
 use glockworks_fs::interface::ExtendedAttributeMode::Set;
+use glockworks_fs::interface::InodeId;
 use glockworks_sim::devices::Flaw;
 use glockworks_sim::farm::Fault;
 use glockworks_sim::files::Simulation;
@@ -187,5 +189,75 @@ fn an_orphan_that_cannot_be_locked_does_not_keep_other_files_space() {
         };
         join!(simulation.farm.suffer(Fault::Hang(b.host), Duration::from_millis(1500)), freed);
         b.does(Call::Close(stuck)).await;
+    });
+}
+
+/// The caretaker frees orphans for a vacant slot. Its recalls hang, and it waits for their group
+/// until its turn is over, so those past the reaper's first batch stay in its journal.
+#[test]
+fn an_inode_that_the_caretaker_freed_is_not_used_again_while_its_journal_has_it() {
+    const FILES: usize = 300;
+    tell(ROOMY, async |simulation, mut nodes| {
+        let farm = &simulation.farm;
+        let geometry = read_geometry(&*farm.plan.medium.open()).await.unwrap();
+        let member = |node: &Node| node.mount.life.member().unwrap();
+        seconds(3).await;
+        nodes.sort_by_key(|it| {
+            member(it).cached_mode(LockId::new(Kind::Slot, u64::MAX, 0)) == Mode::Unlocked
+        });
+        let [caretaker, maker, leaver] = nodes;
+        let mut files = Vec::new();
+        for name in 0..FILES {
+            files.push(maker.create(maker.root, name).await);
+            maker.does(Call::Open(files[name])).await;
+        }
+        maker.create(maker.root, "spare").await;
+        for name in 0..FILES {
+            leaver.unlink(name).await;
+        }
+        seconds(5).await;
+        farm.kill(leaver.host);
+        seconds(15).await;
+
+        let group = geometry.group_of_inode(files[0].0).unwrap();
+        let group = LockId::new(Kind::Group, group.into(), 0);
+        let (keeper, process) = (member(&maker), maker.mount.life.process);
+        let keep_group = async move {
+            let wait = Wait::Until(glockworks_runtime::now() + Duration::from_secs(5));
+            let _held = keeper.acquire(group, Request::new(Mode::Exclusive, wait)).await.unwrap();
+            while !keeper.is_called_back(group) {
+                world().sleep(Duration::from_millis(10)).await;
+            }
+            world().sleep(Duration::from_millis(1200)).await;
+        };
+        let close = async {
+            for &file in &files {
+                maker.does(Call::Close(file)).await;
+            }
+        };
+        let use_again = async {
+            join!(world().run_in(process, keep_group), close);
+            farm.start(leaver.host);
+            let heir = Node::on(simulation, leaver.host).await;
+            assert_eq!(heir.mount.life.slot, leaver.mount.life.slot);
+            seconds(2).await;
+            // This brings it the group, whoever has freed the others.
+            heir.unlink("spare").await;
+            seconds(2).await;
+            let sector = |file: InodeId| geometry.inode_address(file.0);
+            let last = sector(*files.iter().max().unwrap());
+            for name in 0..4 * geometry.inodes_per_group() {
+                let frame = heir.create(heir.root, name).await;
+                if sector(frame) == last {
+                    heir.write(frame, 0, bytes(7, 10)).await;
+                    heir.does(Call::Sync(frame)).await;
+                    return frame;
+                }
+            }
+            panic!("the sector was not used again");
+        };
+        let hang = farm.suffer(Fault::Hang(caretaker.host), Duration::from_secs(30));
+        let ((), frame) = join!(hang, use_again);
+        assert_eq!(maker.read(frame).await, bytes(7, 10));
     });
 }
