@@ -313,6 +313,19 @@ impl Cache {
         self.unplaced.range(..(commit, 0)).map(|&(_, address)| address)
     }
 
+    /// About `limit` of those. A file that has lost blocks goes whole: were its inode placed before
+    /// a node that still claims them, and that node then freed, nothing would be left to wait for.
+    pub(super) fn next_placements(&self, commit: u64, limit: usize) -> BTreeSet<u64> {
+        let mut placing: BTreeSet<_> = self.unplaced_before(commit).take(limit).collect();
+        if !placing.is_empty() {
+            let owners: FxHashSet<_> = placing.iter().map(|it| self.blocks[it].owner).collect();
+            let cut = self.cuts.iter().map(|&(_, file)| Owner::Inode(file));
+            let begun: BTreeSet<_> = cut.filter(|file| owners.contains(file)).collect();
+            placing.extend(begun.into_iter().flat_map(|file| self.unplaced_of(file)));
+        }
+        placing
+    }
+
     pub(super) fn note_cut(&mut self, inode: InodeId) {
         self.cuts.insert((self.gathering, inode));
     }
@@ -405,5 +418,40 @@ impl Cache {
                 self.clock.push_back(address);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use glockworks_format::BlockKind;
+
+    use super::*;
+
+    #[test]
+    fn a_cut_is_waited_for_until_its_leaf_is_placed_though_the_leaf_is_freed() {
+        let (mut cache, file) = (Cache::new(1 << 20), InodeId(7));
+        let inode = Place { address: 512, kind: BlockKind::Inode, owner: file.0 };
+        let leaf = Place { address: 4096, kind: BlockKind::TreeNode, owner: file.0 };
+        let image = |byte| Bytes::from(vec![byte; 512]);
+        let commit = |cache: &mut Cache| {
+            let (number, changes) = (cache.gathering(), cache.seal(&mut RecordBuilder::new()));
+            cache.note_durable(number, changes);
+        };
+        [inode, leaf].into_iter().for_each(|place| cache.insert_clean(place, image(0)));
+        cache.change([(inode, image(1), false), (leaf, image(1), false)]);
+        cache.note_cut(file);
+        commit(&mut cache);
+        assert_eq!(cache.unplaced_cuts(1), [file]);
+
+        // The next commit frees the leaf, and its load of placements has room for one block.
+        cache.change([(inode, image(2), false)]);
+        cache.free(leaf.address);
+        let placed = cache.next_placements(u64::MAX, 1);
+        placed.iter().for_each(|&address| cache.note_placed(address));
+        commit(&mut cache);
+        assert!(
+            placed.contains(&leaf.address) || cache.unplaced_cuts(1) == [file],
+            "the blocks are freed while the leaf in place still claims them"
+        );
     }
 }

@@ -197,7 +197,7 @@ impl<'a> Committer<'a> {
         } else {
             (self.storage.demand.borrow().place_before, BACKGROUND_PLACEMENTS)
         };
-        cache.unplaced_before(before).take(limit).collect()
+        cache.next_placements(before, limit)
     }
 
     /// Returns what `record` will forget. Whoever is left unsatisfied asks again.
