@@ -97,6 +97,8 @@ impl Node {
 
     async fn demote_inode(self: Rc<Self>, state: Rc<InodeState>, to: Mode) -> Result<()> {
         let (inode, owner) = (state.id, Owner::Inode(state.id));
+        // Its mode is unlocked already if the call that asked for the lock was dropped.
+        let _pinned = self.inodes.pin(inode);
         state.start_recall();
         if (state.mode(), to) == (Mode::Exclusive, Mode::Shared) {
             self.recall_pages(&state, ALL_PAGES, true).await;
@@ -130,7 +132,6 @@ impl Node {
         }
         self.note_if_directory_is_lost(&state);
         state.lower_mode(Mode::Unlocked);
-        self.inodes.remove_if_unused(&state);
         settled.and(protected)
     }
 }

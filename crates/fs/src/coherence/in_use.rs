@@ -78,9 +78,7 @@ impl Node {
 
     /// For a directory that another node has just removed.
     pub(crate) async fn keep_if_in_use(&self, directory: InodeId) {
-        let state = self.inodes.get_or_insert(directory);
-        let _fenced = self.protect_if_in_use(&state).await;
-        self.inodes.remove_if_unused(&state);
+        let _fenced = self.protect_if_in_use(&self.inodes.pin(directory)).await;
     }
 
     /// The kernel still has a file when it tells us of the last close, so it is asked only later.
@@ -113,7 +111,7 @@ impl Node {
             return true;
         }
         drop(state.open_holder.take());
-        self.inodes.remove_if_unused(&state);
+        self.inodes.remove_if_unused(inode);
         false
     }
 

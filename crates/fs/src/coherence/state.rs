@@ -32,15 +32,48 @@ impl InodeTable {
         Rc::clone(table.entry(inode).or_insert_with(|| Rc::new(InodeState::new(inode))))
     }
 
-    pub(crate) fn remove_if_unused(&self, state: &InodeState) {
-        let is_held = state.opens.get() > 0 || state.open_holder.borrow().is_some();
-        if state.mode() == Mode::Unlocked && !is_held {
-            self.0.borrow_mut().remove(&state.id);
+    /// For whoever waits with a state in hand, and holds no lock that keeps it in the table.
+    pub(crate) fn pin(&self, inode: InodeId) -> Pinned<'_> {
+        let state = self.get_or_insert(inode);
+        state.pins.update(|pins| pins + 1);
+        Pinned { table: self, state }
+    }
+
+    pub(crate) fn remove_if_unused(&self, inode: InodeId) {
+        let is_unused = |state: Rc<InodeState>| {
+            state.mode() == Mode::Unlocked
+                && state.opens.get() == 0
+                && state.pins.get() == 0
+                && state.open_holder.borrow().is_none()
+        };
+        if self.get(inode).is_some_and(is_unused) {
+            self.0.borrow_mut().remove(&inode);
         }
     }
 
     pub(crate) fn all(&self) -> Vec<Rc<InodeState>> {
         self.0.borrow().values().cloned().collect()
+    }
+}
+
+/// Keeps a state in its table. A second state for one inode would not know what the first holds.
+pub(crate) struct Pinned<'a> {
+    table: &'a InodeTable,
+    state: Rc<InodeState>,
+}
+
+impl std::ops::Deref for Pinned<'_> {
+    type Target = Rc<InodeState>;
+
+    fn deref(&self) -> &Rc<InodeState> {
+        &self.state
+    }
+}
+
+impl Drop for Pinned<'_> {
+    fn drop(&mut self) {
+        self.state.pins.update(|pins| pins - 1);
+        self.table.remove_if_unused(self.state.id);
     }
 }
 
@@ -61,6 +94,7 @@ pub(crate) struct InodeState {
     /// When the inode last changed by the wall clock, if it has been read. Only ever a hint.
     pub(crate) modified_seconds: Cell<i64>,
     pub(crate) opens: Cell<u32>,
+    pins: Cell<u32>,
     /// Tells a node that deletes the inode that it is in use here. See [`super::in_use`].
     pub(crate) open_holder: RefCell<Option<Holder>>,
     /// The same for a node that grows the file, if it is open here for reading.
@@ -86,6 +120,7 @@ impl InodeState {
             only_here: Cell::default(),
             modified_seconds: Cell::new(i64::MAX),
             opens: Cell::default(),
+            pins: Cell::default(),
             open_holder: RefCell::default(),
             watch_holder: RefCell::default(),
             watching: Watching::default(),
@@ -164,5 +199,30 @@ impl Node {
             }
         };
         self.recalls.watch((inode, self.next_number()), follow).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Two removals of one directory are announced, and its lock comes while the slower still waits.
+    #[test]
+    fn whoever_has_waited_with_a_state_does_not_drop_that_of_a_later_grant() {
+        glockworks_runtime::block_on(async {
+            let (table, inode) = (InodeTable::default(), InodeId(7));
+            let slower = table.pin(inode);
+            drop(table.pin(inode));
+            let granted = table.get_or_insert(inode);
+            granted.note_grant(Mode::Exclusive, || 1);
+            let is_same = Rc::ptr_eq(&slower, &granted);
+            drop(slower);
+            assert!(table.get(inode).is_some(), "the lock would leave with nothing written back");
+            assert!(is_same, "an open lock that the slower took would go with its own state");
+
+            granted.lower_mode(Mode::Unlocked);
+            table.remove_if_unused(inode);
+            assert!(table.get(inode).is_none());
+        });
     }
 }

@@ -51,7 +51,7 @@ impl Node {
         }
         if state.opens.get() == 0 {
             self.linger_if_closed(&state);
-            self.inodes.remove_if_unused(&state);
+            self.inodes.remove_if_unused(inode);
             self.give_back_pages(state);
         }
     }
