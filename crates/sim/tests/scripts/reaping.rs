@@ -5,13 +5,14 @@ use std::time::Duration;
 use futures::join;
 use glockworks_cluster::{Kind, LockId, Mode, Request, Wait};
 use glockworks_disk::{Disk, Key};
-use glockworks_format::{BLOCK_BYTES, read_geometry};
+use glockworks_format::{BLOCK_BYTES, Inode, read_geometry};
 use glockworks_fs::interface::ExtendedAttributeMode::Set;
-use glockworks_fs::interface::InodeId;
+use glockworks_fs::interface::{Error, InodeId, WriteAt};
 use glockworks_sim::devices::Flaw;
 use glockworks_sim::farm::Fault;
 use glockworks_sim::files::Simulation;
 use glockworks_sim::files::call::{Call, Data};
+use glockworks_sim::files::mount::Failure;
 use glockworks_sim::world::world;
 
 use crate::stage::{Node, ROOMY, bytes, seconds, tell};
@@ -259,5 +260,48 @@ fn an_inode_that_the_caretaker_freed_is_not_used_again_while_its_journal_has_it(
         let hang = farm.suffer(Fault::Hang(caretaker.host), Duration::from_secs(30));
         let ((), frame) = join!(hang, use_again);
         assert_eq!(maker.read(frame).await, bytes(7, 10));
+    });
+}
+
+/// Its reaper lets the lock go between two transactions, and writers that never opened it make it hot.
+#[test]
+fn a_file_that_is_half_freed_cannot_be_opened_though_it_is_hot() {
+    tell(ROOMY, async |simulation, [a, b, c]| {
+        let file = a.make_file("frame", bytes(1, 1 << 16)).await;
+        for name in 0..1000 {
+            let name = format!("user.{name}").into();
+            a.does(Call::SetExtended(file, name, Data(bytes(1, 2000)), Set)).await;
+        }
+        // The reaper will have to read all those attributes again, which takes it a while.
+        remount(simulation, &a).await;
+        let a = Node::on(simulation, a.host).await;
+        a.unlink("frame").await;
+        let geometry = read_geometry(&*simulation.farm.plan.medium.open()).await.unwrap();
+        let is_dying = async || {
+            let disk = simulation.farm.plan.medium.open();
+            let sector = disk.read(geometry.inode_address(file.0), 512).await.unwrap();
+            Inode::view(&sector).has_flag(Inode::DYING)
+        };
+        while !is_dying().await {
+            world().sleep(Duration::from_millis(2)).await;
+            _ = b.mount.call(Call::Stat(file)).await;
+        }
+        simulation.farm.kill(a.host);
+        // This keeps the caretaker from finishing the job.
+        let (member, process) = (b.mount.life.member().unwrap(), b.mount.life.process);
+        let slot = LockId::new(Kind::Slot, a.mount.life.slot.into(), 0);
+        let take_slot = async move {
+            let wait = Wait::Until(glockworks_runtime::now() + Duration::from_secs(20));
+            member.acquire(slot, Request::new(Mode::Exclusive, wait)).await.unwrap()
+        };
+        let slot = world().run_in(process, take_slot).await;
+        for node in [&b, &c].iter().cycle().take(6) {
+            let write = Call::Write(file, WriteAt::Offset(0), Data(bytes(0, 1)));
+            _ = node.mount.call(write).await;
+        }
+        assert!(is_dying().await, "it was freed too soon");
+        assert_eq!(b.mount.call(Call::Open(file)).await, Err(Failure::Refused(Error::Stale)));
+        world().within(process, || drop(slot));
+        simulation.farm.start(a.host);
     });
 }
