@@ -19,9 +19,12 @@ use crate::node::Node;
 use crate::setback::{Attempt, Setback};
 use crate::volume::{Owner, Step, Transaction, View, entries};
 
-/// The inode, unless its link count is in doubt.
+/// The inode, unless its link count is in doubt, or the reaper has begun to take it apart.
 pub(crate) fn require_sure(reading: &mut Transaction, inode: InodeId) -> Step<Inode> {
     let stored = reading.inode(inode)?;
+    if stored.has_flag(Inode::DYING) {
+        return Err(Error::Stale.into());
+    }
     if stored.has_flag(Inode::UNSURE) { Err(Setback::Unsure(inode).into()) } else { Ok(stored) }
 }
 

@@ -92,8 +92,10 @@ impl Node {
         open_elsewhere.borrow_mut().remove(&inode);
 
         let held = self.lock_exactly(inode, Mode::Exclusive).await?;
-        let is_nameless =
-            self.inspect(View::Current, |reading| Ok(require_sure(reading, inode)?.links == 0));
+        let is_nameless = self.inspect(View::Current, |reading| {
+            let is_dying = reading.inode(inode)?.has_flag(Inode::DYING);
+            Ok(is_dying || require_sure(reading, inode)?.links == 0)
+        });
         match is_nameless.await {
             Ok(true) => {}
             // A damaged inode is fsck's to deal with.
