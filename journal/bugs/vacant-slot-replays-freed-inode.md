@@ -32,4 +32,4 @@ In production it costs a test for an empty cell in each transaction.
 
 [`vacant-slot-replays-freed-inode`](../../tests/bugs/lost/vacant-slot-replays-freed-inode.py), and the story `reaping::an_inode_that_the_caretaker_freed_is_not_used_again_while_its_journal_has_it`.
 With the fix reverted, the story fails at the new check, with no crash: "node-2 changed block 0x11224000, which is in node-1's journal".
-The script replaces a first one that paused a node for longer than was safe, and gave a verdict without checking that the sectors were used again.
+The script replaces a first one that gave a verdict without checking that the sectors were used again.
