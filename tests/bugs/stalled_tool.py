@@ -4,9 +4,9 @@ from tools import *
 
 def loses_later_files(*words):
     """Holds the command once it has begun to empty the journals, runs it again, uses the volume, and lets the first go on. Needs only the store to run."""
-    salt, (header, at), woken, held, started = peek(journal(0)), on_disk(journal(0)), threading.Event(), threading.Event(), []
+    salt, header, woken, held, started = peek(journal(0)), journal(0), threading.Event(), threading.Event(), []
     def judge(thread, arguments, answer):
-        if os.pread(header, 512, at) != salt: held.set(), woken.wait()
+        if peek(header) != salt: held.set(), woken.wait()
         answer()
     def begin():                                                 # in a thread of its own, so that the filter is for this one child
         intercept(46, judge)                                     # sendmsg

@@ -1,5 +1,6 @@
 """What several scripts need beyond the rig: calls that may fail, a node's processes, an io_uring, and the bytes of the disk."""
 from rig import *
+from disk_client import peek, poke
 import glob, re, tempfile
 
 
@@ -175,20 +176,34 @@ class Ring:
         return struct.unpack_from("Qi", self.queues, self.results)[1]
 
 
+def turn_of(row):
+    return row * 0x9e3779b97f4a7c15 % 2**64 >> 40
+
+
 def on_disk(address):
     """The store's file that holds this byte of the disk, and where in it."""
     files = sorted(glob.glob(DIR + "/store/stripes-*"))
     stripe = address >> 20; row = stripe // len(files)
-    turn = row * 0x9e3779b97f4a7c15 % 2**64 >> 40
-    return os.open(files[(stripe + turn) % len(files)], os.O_RDWR), (row << 20) + address % 2**20
+    return os.open(files[(stripe + turn_of(row)) % len(files)], os.O_RDWR), (row << 20) + address % 2**20
 
 
-def peek(address, length=512):
-    f, at = on_disk(address); data = os.pread(f, length, at); os.close(f); return data
-
-
-def poke(address, data):
+def rot(address, data):
+    """Changes the store's file behind its back, so that its checksum no longer matches. The store must have started since the last write there."""
     f, at = on_disk(address); os.pwrite(f, data, at); os.close(f)
+
+
+def addresses_of(text):
+    """Each place on the disk that holds `text`, of those that were written before the store started."""
+    files, found = sorted(glob.glob(DIR + "/store/stripes-*")), []
+    for number, path in enumerate(files):
+        file, end = os.open(path, os.O_RDONLY), 0
+        while (start := attempt(os.lseek, file, end, os.SEEK_DATA)) != "ENXIO":
+            end = os.lseek(file, start, os.SEEK_HOLE)
+            for match in re.finditer(re.escape(text), os.pread(file, end - start, start)):
+                row, within = divmod(start + match.start(), 2**20)
+                found.append((row * len(files) + (number - turn_of(row)) % len(files) << 20) + within)
+        os.close(file)
+    return found
 
 
 def flip(address):

@@ -5,6 +5,7 @@ use std::io::{IsTerminal, Write};
 use anyhow::{Result, bail, ensure};
 use glockworks_cluster::timing::LEASE;
 use glockworks_disk::Disk;
+use glockworks_disk::salvage::{SalvagingDisk, renew};
 use glockworks_format::{
     Action, Repair, RepairError, Report, VolumeError, is_tool_key, read_cluster_area,
     read_tool_claim,
@@ -55,13 +56,14 @@ struct Outcome<'a> {
     repaired: bool,
     found: &'a Report,
     actions: &'a [Action],
+    rotten_sectors: &'a [u64],
 }
 
 pub async fn run(
     arguments: &Arguments,
     json: bool,
     config: &Config,
-    disk: &dyn Disk,
+    disk: &SalvagingDisk,
     users: usize,
 ) -> Result<()> {
     ensure!(
@@ -81,15 +83,21 @@ pub async fn run(
     let stages = Stages::new();
     let repair = Repair::plan(disk, |progress| stages.show(progress)).await;
     drop(stages);
-    let planned = now();
+    let (planned, rotten) = (now(), disk.rotten());
     // A node may have woken or joined just before the plan, and not have renewed its lease since.
-    if !repair.as_ref().is_ok_and(|repair| repair.actions.is_empty()) {
+    if !repair.as_ref().is_ok_and(|repair| repair.actions.is_empty() && rotten.is_empty()) {
         refuse_live_nodes(disk, &cluster_area).await?;
     }
     let repair = repair?;
     if !json {
         println!("{}", repair.found);
+        print_rotten(&rotten);
         repair.actions.iter().for_each(|action| println!("{action}"));
+        if !rotten.is_empty() {
+            println!(
+                "mend: keep the rotten sectors that pass their own checksums, though they may be out of date"
+            );
+        }
     }
 
     ensure!(
@@ -104,7 +112,7 @@ pub async fn run(
          make sure that it has ended or its machine is off, and add --fence-crashed"
     );
 
-    let is_needed = !repair.actions.is_empty();
+    let is_needed = !repair.actions.is_empty() || !rotten.is_empty();
     // A node that was killed while it joined leaves a key that no member will ever preempt.
     let keys = if arguments.fence_crashed { disk.keys().await? } else { Vec::new() };
     let follows_tool = claimant.is_some() || keys.iter().copied().any(is_tool_key);
@@ -128,13 +136,26 @@ pub async fn run(
                 disk.preempt(key).await?;
             }
         }
+        if !rotten.is_empty() {
+            // An earlier repair's key would keep these writes out, and this one would end it anyway.
+            for key in disk.keys().await?.into_iter().filter(|&key| is_tool_key(key)) {
+                disk.preempt(key).await?;
+            }
+            renew(disk, &rotten).await?;
+        }
         let work = async { Ok(repair.apply(disk).await?) };
         claim::alone(config, disk, "fsck --repair", claimant.is_some(), work).await?;
     }
 
     let clean = repaired || !is_needed;
     if json {
-        let outcome = Outcome { clean, repaired, found: &repair.found, actions: &repair.actions };
+        let outcome = Outcome {
+            clean,
+            repaired,
+            found: &repair.found,
+            actions: &repair.actions,
+            rotten_sectors: &rotten,
+        };
         println!("{}", serde_json::to_string(&outcome)?);
     } else if goes_ahead {
         println!("Repaired.");
@@ -142,6 +163,15 @@ pub async fn run(
         println!("Nothing was changed. To make these repairs, add --yes.");
     }
     if clean { Ok(()) } else { Err(crate::AlreadyReported.into()) }
+}
+
+pub fn print_rotten(sectors: &[u64]) {
+    if let [first, ..] = sectors {
+        println!(
+            "Sectors of metadata that fail the block store's checksums: {}, the first at byte {first}. Its log names their files.",
+            sectors.len()
+        );
+    }
 }
 
 /// A plan can be over between two renewals of a lease, and would take a node's work for damage.

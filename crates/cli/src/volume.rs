@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use anyhow::{Context, Result, bail, ensure};
 use glockworks_cluster::slots_recorded;
+use glockworks_disk::salvage::SalvagingDisk;
 use glockworks_disk::{Disk, DiskError, StoreClient};
 use glockworks_format::{
     CLUSTER_AREA, Geometry, Layout, MkfsError, MkfsOptions, Report, SuperblockError, ToolKey,
@@ -198,6 +199,8 @@ struct Verdict {
     clean: bool,
     /// Nodes that may be writing, or that crashed and are not yet fenced.
     in_use_by: usize,
+    /// The addresses of those that fail the block store's checksums. File data is not read.
+    rotten_sectors: Vec<u64>,
     #[serde(flatten)]
     report: Report,
 }
@@ -206,17 +209,18 @@ pub fn fsck(arguments: &FsckArguments) -> Result<()> {
     let config = arguments.config.load()?;
     block_on(async {
         let (disk, own_store) = open_offline(&config, None).await?;
+        let disk = Rc::new(SalvagingDisk::new(disk));
         check_cluster(&*disk, config.cluster_id).await?;
         let users = users(&config, &*disk).await?;
         if arguments.repair.repair {
-            repair::run(&arguments.repair, arguments.json, &config, &*disk, users).await
+            repair::run(&arguments.repair, arguments.json, &config, &disk, users).await
         } else {
             if config.disk_has_keys() {
                 name_tool_keys(&*disk).await?;
             } else if let Some(holder) = read_tool_claim(&*disk).await? {
                 eprintln!("No node can mount: {}.", VolumeError::Claimed { holder });
             }
-            check(&*disk, if own_store.is_some() { 0 } else { users }, arguments.json).await
+            check(&disk, if own_store.is_some() { 0 } else { users }, arguments.json).await
         }
     })
 }
@@ -233,7 +237,7 @@ async fn name_tool_keys(disk: &dyn Disk) -> Result<()> {
     Ok(())
 }
 
-async fn check(disk: &dyn Disk, in_use_by: usize, json: bool) -> Result<()> {
+async fn check(disk: &SalvagingDisk, in_use_by: usize, json: bool) -> Result<()> {
     if in_use_by > 0 {
         eprintln!(
             "The volume is in use by {in_use_by} nodes. The check takes no locks and changes \
@@ -243,11 +247,18 @@ async fn check(disk: &dyn Disk, in_use_by: usize, json: bool) -> Result<()> {
     let stages = Stages::new();
     let report = glockworks_format::fsck(disk, |progress| stages.show(progress)).await?;
     drop(stages);
-    let clean = report.is_clean();
+    // No check needs it, but nodes do.
+    read_cluster_area(disk).await?;
+    let rotten_sectors = disk.rotten();
+    let clean = report.is_clean() && rotten_sectors.is_empty();
     if json {
-        println!("{}", serde_json::to_string(&Verdict { clean, in_use_by, report })?);
+        println!(
+            "{}",
+            serde_json::to_string(&Verdict { clean, in_use_by, rotten_sectors, report })?
+        );
     } else {
         println!("{report}");
+        repair::print_rotten(&rotten_sectors);
         match (clean, in_use_by) {
             (true, _) => {}
             (false, 0) => {

@@ -68,7 +68,7 @@ pub fn renew_lease(disk: &dyn Disk, slot: u32, renewal: Renewal) -> DiskFuture<(
 
 /// `None` if the sector is blank or damaged.
 pub async fn read_renewal(disk: &dyn Disk, slot: u32) -> Result<Option<Renewal>, DiskError> {
-    Ok(unseal(&disk.read(lease_offset(disk, slot), disk.sector_bytes()).await?))
+    Ok(unseal(&disk.read_sealed(lease_offset(disk, slot), disk.sector_bytes()).await?))
 }
 
 /// Tells every member of `era` that this disk is an old copy.
@@ -77,7 +77,7 @@ pub fn condemn(disk: &dyn Disk, era: Era) -> DiskFuture<()> {
 }
 
 pub async fn is_condemned(disk: &dyn Disk, era: Era) -> Result<bool, DiskError> {
-    Ok(unseal(&disk.read(VERDICT_OFFSET, disk.sector_bytes()).await?) == Some(era))
+    Ok(unseal(&disk.read_sealed(VERDICT_OFFSET, disk.sector_bytes()).await?) == Some(era))
 }
 
 fn seal(contents: &impl Serialize, sector_bytes: usize) -> Bytes {
@@ -113,7 +113,7 @@ pub fn write_notice(disk: &dyn Disk, slot: u32, notice: Option<Notice>) -> DiskF
 }
 
 pub async fn read_notice(disk: &dyn Disk, slot: u32) -> Result<Option<Notice>, DiskError> {
-    let mut sector = disk.read(notice_offset(disk, slot), disk.sector_bytes()).await?;
+    let mut sector = disk.read_sealed(notice_offset(disk, slot), disk.sector_bytes()).await?;
     let (by, number) = (sector.get_u64_le(), sector.get_u64_le());
     Ok((by != 0).then_some(Notice { by: Incarnation(by), number }))
 }
@@ -145,7 +145,8 @@ fn record_offset(disk: &dyn Disk, slot: u32) -> u64 {
 async fn copied_serial(disk: &dyn Disk, slots: u32) -> Result<u64, DiskError> {
     let length = (slots as usize * disk.sector_bytes()).min(COPIES_BYTES as usize);
     // Unreadable copies are an error, since without them the right disk could be refused as old.
-    Ok(Ledger::decode(&disk.read(COPIES_OFFSET, length).await?, disk.sector_bytes()).serial())
+    Ok(Ledger::decode(&disk.read_sealed(COPIES_OFFSET, length).await?, disk.sector_bytes())
+        .serial())
 }
 
 impl Record {

@@ -15,7 +15,7 @@ const MOST_BAD_BYTES: usize = 64 << 10;
 /// A sector that is taken for damaged has nothing to stand in for it, so that is only for one block.
 const MOST_DAMAGED_BYTES: usize = 4096;
 /// Not zero, which would look like a sector that was never written.
-const DAMAGE: u8 = 0xEE;
+pub const DAMAGE: u8 = 0xEE;
 
 /// Reads the range, with what `instead` gives for the address of each bad sector.
 pub async fn read_around(
@@ -24,16 +24,16 @@ pub async fn read_around(
     length: usize,
     instead: impl AsyncFn(u64) -> Result<Bytes, DiskError>,
 ) -> Result<Bytes, DiskError> {
-    let failure = match disk.read(offset, length).await {
+    let failure = match disk.read_sealed(offset, length).await {
         Err(failure @ DiskError::Failed(_)) => failure,
         outcome => return outcome,
     };
     let (sector_bytes, mut found, mut bad_bytes) = (disk.sector_bytes(), BytesMut::new(), 0);
     let mut piece = length;
     while found.len() < length {
-        disk.read(0, sector_bytes).await?;
+        disk.read_sealed(0, sector_bytes).await?;
         let address = offset + found.len() as u64;
-        match disk.read(address, piece).await {
+        match disk.read_sealed(address, piece).await {
             Ok(bytes) => found.extend_from_slice(&bytes),
             Err(DiskError::Failed(_)) if piece > sector_bytes => {
                 piece = (piece / 2).next_multiple_of(sector_bytes);
@@ -63,7 +63,7 @@ pub async fn read_as_damaged(
         damaged_bytes.update(|bytes| bytes + disk.sector_bytes());
         match damaged_bytes.get() <= MOST_DAMAGED_BYTES {
             true => Ok(vec![DAMAGE; disk.sector_bytes()].into()),
-            false => disk.read(address, disk.sector_bytes()).await,
+            false => disk.read_sealed(address, disk.sector_bytes()).await,
         }
     };
     read_around(disk, offset, length, damage).await

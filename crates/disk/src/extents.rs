@@ -41,6 +41,16 @@ impl Extent {
         self.offset..self.offset + self.content.length()
     }
 
+    /// Puts it in a buffer that starts at `offset` of the disk, and has room for all of it.
+    pub fn copy_into(&self, offset: u64, buffer: &mut [u8]) {
+        let target =
+            &mut buffer[(self.offset - offset) as usize..(self.range().end - offset) as usize];
+        match &self.content {
+            Content::Data(data) => target.copy_from_slice(data),
+            Content::Zeros(_) => target.fill(0),
+        }
+    }
+
     fn within(&self, range: Range<u64>) -> Option<Self> {
         let (start, end) = (range.start.max(self.offset), range.end.min(self.range().end));
         (start < end).then(|| Self {

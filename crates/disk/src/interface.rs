@@ -46,6 +46,16 @@ impl Headroom {
     }
 }
 
+/// What a read does about a sector that the disk's own checksums show to have rotted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OnRot {
+    Fail,
+    /// Fills it with [`DAMAGE`](crate::bad_sectors::DAMAGE), which fails the reader's own checksum.
+    Mark,
+    /// Gives its bytes as they are. Only for a check or a repair, which trusts nothing.
+    Salvage,
+}
+
 /// One process's handle on the shared disk.
 ///
 /// - A request is **submitted when the method is called**. Dropping its future does not cancel it.
@@ -62,6 +72,14 @@ pub trait Disk {
     fn sector_bytes(&self) -> usize;
 
     fn read(&self, offset: u64, length: usize) -> DiskFuture<Bytes>;
+    /// A disk that keeps no checksums never knows of rot.
+    fn read_despite(&self, offset: u64, length: usize, _on_rot: OnRot) -> DiskFuture<Bytes> {
+        self.read(offset, length)
+    }
+    /// For sectors that have checksums of their own, and whose reader copes with damage.
+    fn read_sealed(&self, offset: u64, length: usize) -> DiskFuture<Bytes> {
+        self.read_despite(offset, length, OnRot::Mark)
+    }
     fn write(&self, offset: u64, data: Bytes) -> DiskFuture<()>;
     /// Durable on return. It says nothing about earlier writes to other sectors.
     fn write_forced(&self, offset: u64, data: Bytes) -> DiskFuture<()>;

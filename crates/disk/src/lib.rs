@@ -13,9 +13,10 @@ pub mod extents;
 mod interface;
 mod memory;
 pub mod nbd;
+pub mod salvage;
 
 pub use client::StoreClient;
 pub use device::{DeviceClient, Fencing};
 pub use error::DiskError;
-pub use interface::{Disk, DiskFuture, Headroom, Key, MOST_OPEN_PROBES};
+pub use interface::{Disk, DiskFuture, Headroom, Key, MOST_OPEN_PROBES, OnRot};
 pub use memory::{MemoryDisk, MemoryMedium};

@@ -85,8 +85,29 @@ pub mod command {
 }
 
 pub mod command_flag {
+    use crate::OnRot;
+
     pub const FORCE: u16 = 1;
     pub const NO_HOLE: u16 = 2;
+    // Ours, for reads.
+    const MARK_ROT: u16 = 1 << 14;
+    const SALVAGE: u16 = 1 << 15;
+
+    pub fn for_rot(on_rot: OnRot) -> u16 {
+        match on_rot {
+            OnRot::Fail => 0,
+            OnRot::Mark => MARK_ROT,
+            OnRot::Salvage => SALVAGE,
+        }
+    }
+
+    pub fn on_rot(flags: u16) -> OnRot {
+        match flags & (MARK_ROT | SALVAGE) {
+            MARK_ROT => OnRot::Mark,
+            SALVAGE => OnRot::Salvage,
+            _ => OnRot::Fail,
+        }
+    }
 }
 
 pub mod error {

@@ -139,7 +139,7 @@ async fn read_map(
     group: u32,
 ) -> Result<Option<Bytes>, DiskError> {
     let place = geometry.map_place(group);
-    let map = disk.read(place.address, geometry.length_of(place.kind)).await?;
+    let map = disk.read_sealed(place.address, geometry.length_of(place.kind)).await?;
     Ok(geometry.verify(&map, place).is_ok().then_some(map))
 }
 

@@ -129,7 +129,7 @@ pub(crate) async fn read_any(disk: &dyn Disk) -> Result<Found, DiskError> {
         unknown @ Err(SuperblockError::UnknownFeatures(_)) => return Ok(unknown),
         Err(_) => return Ok(Err(error)),
     };
-    if holds_other_data(&disk.read(0, COPY_ADDRESS as usize).await?, &copy.0) {
+    if holds_other_data(&disk.read_sealed(0, COPY_ADDRESS as usize).await?, &copy.0) {
         return Ok(Err(SuperblockError::Overwritten));
     }
     tracing::error!("the superblock is damaged; using its copy until `glockworks fsck --repair`");
@@ -160,7 +160,7 @@ fn holds_other_data(start: &[u8], copy: &Geometry) -> bool {
 }
 
 pub(crate) async fn read_at(disk: &dyn Disk, address: u64) -> Result<Found, DiskError> {
-    Ok(Geometry::with_condition(&disk.read(address, SUPERBLOCK_BYTES).await?))
+    Ok(Geometry::with_condition(&disk.read_sealed(address, SUPERBLOCK_BYTES).await?))
 }
 
 pub(crate) async fn write(disk: &dyn Disk, bytes: Vec<u8>) -> Result<(), DiskError> {

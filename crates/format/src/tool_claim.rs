@@ -44,7 +44,7 @@ impl ToolClaim {
         }
         disk.write_forced(CLAIM_ADDRESS, own.clone()).await?;
         // The loser leaves its claim, which may have replaced the winner's.
-        let last = disk.read(SIGNATURE_ADDRESS, own.len()).await?;
+        let last = disk.read_sealed(SIGNATURE_ADDRESS, own.len()).await?;
         if last == own { Ok(()) } else { Err(VolumeError::ToolsCollided) }
     }
 
@@ -66,7 +66,7 @@ impl ToolClaim {
 
 /// Who has the claim, if anybody. A disk that held something else may have anything there.
 pub async fn read_tool_claim(disk: &dyn Disk) -> Result<Option<String>, DiskError> {
-    let sector = disk.read(CLAIM_ADDRESS, disk.sector_bytes()).await?;
+    let sector = disk.read_sealed(CLAIM_ADDRESS, disk.sector_bytes()).await?;
     let is_claim = sector[..4] == MAGIC && (&sector[4..]).get_u32_le() == checksum(&sector);
     Ok(is_claim.then(|| String::from_utf8_lossy(&sector[16..]).trim_end_matches('\0').to_owned()))
 }

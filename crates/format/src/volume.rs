@@ -43,7 +43,7 @@ pub async fn read_geometry(disk: &dyn Disk) -> Result<Geometry, VolumeError> {
     let (mut disk_bytes, sector_bytes) = (disk.size_bytes(), disk.sector_bytes());
     if geometry.volume_bytes() > disk_bytes {
         // Both may have grown since the handle was opened.
-        match disk.read(geometry.volume_bytes() - sector_bytes as u64, sector_bytes).await {
+        match disk.read_sealed(geometry.volume_bytes() - sector_bytes as u64, sector_bytes).await {
             Ok(_) => disk_bytes = geometry.volume_bytes(),
             Err(DiskError::OutOfRange { .. }) => {}
             Err(error) => return Err(error.into()),

@@ -48,7 +48,7 @@ impl Geometry {
         let Some(witness) = self.inode_witness_place(inode).filter(|_| inode.blocks > 0) else {
             return Ok(Ok(()));
         };
-        let testimony = disk.read(witness.address, self.sector_bytes()).await?;
+        let testimony = disk.read_sealed(witness.address, self.sector_bytes()).await?;
         let version = self.witnessed_version(&testimony, witness);
         if version >> LIFE_SHIFT != Header::view(sector).version.get() >> LIFE_SHIFT {
             return Ok(Ok(()));

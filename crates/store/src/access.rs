@@ -34,6 +34,11 @@ pub struct Gate {
     barred: AtomicBool,
     hang_up: Notify,
     changes: RwLock<()>,
+    /// How often its changes have begun or ended.
+    steps: AtomicU64,
+    /// The same for everybody's, when it was opened.
+    steps_before: u64,
+    has_been_warned: AtomicBool,
 }
 
 impl Gate {
@@ -63,6 +68,8 @@ pub struct Access {
     /// A gate lives until its connection's last request has ended, which may be after the socket.
     gates: Mutex<Vec<Weak<Gate>>>,
     gates_opened: AtomicU64,
+    /// The sum of the steps of every gate that there has been.
+    steps: AtomicU64,
 }
 
 impl Access {
@@ -80,6 +87,7 @@ impl Access {
             reservations: reservations.into(),
             gates: Mutex::default(),
             gates_opened: AtomicU64::new(0),
+            steps: AtomicU64::new(0),
         })
     }
 
@@ -95,6 +103,9 @@ impl Access {
             barred: AtomicBool::new(false),
             hang_up: Notify::new(),
             changes: RwLock::new(()),
+            steps: AtomicU64::new(0),
+            steps_before: self.steps.load(SeqCst),
+            has_been_warned: AtomicBool::new(false),
         });
         let mut gates = self.gates.lock();
         gates.retain(|gate| gate.strong_count() > 0);
@@ -110,6 +121,35 @@ impl Access {
             return Err(nbd::error::RESERVED);
         }
         Ok(inside)
+    }
+
+    /// Call it both before a change and after, so that no reader misses one that it overlaps.
+    pub fn note_step(&self, gate: &Gate) {
+        gate.steps.fetch_add(1, SeqCst);
+        self.steps.fetch_add(1, SeqCst);
+    }
+
+    /// A standard client takes no locks, so all that it reads must be of one instant. Call it after
+    /// the read, on the connection's own thread.
+    ///
+    /// A tool may read through many connections, each too brief to see a change. So it is refused
+    /// too while a client that has written under a key is connected, as a mounted node is.
+    pub fn check_unchanged(&self, gate: &Gate) -> Result<(), u32> {
+        let is_writer = |other: &Gate| {
+            other.key.get().is_some() && other.check().is_ok() && other.steps.load(SeqCst) > 0
+        };
+        if self.steps.load(SeqCst) == gate.steps_before + gate.steps.load(SeqCst)
+            && self.gates_where(is_writer).is_empty()
+        {
+            return Ok(());
+        }
+        if !gate.has_been_warned.swap(true, SeqCst) {
+            tracing::warn!(
+                "refusing an NBD client's reads, since the disk is changing under it and a copy \
+                 would be damaged; unmount every node, and start the copy again"
+            );
+        }
+        Err(nbd::error::RESERVED)
     }
 
     /// Once this succeeds, no write from an earlier connection of the session can land.

@@ -19,9 +19,9 @@ use super::burst::Burst;
 use super::export::Export;
 use super::loops::{Loops, Message};
 use super::negotiation::{Choice, answer_attach, negotiate};
-use glockworks_disk::Key;
 use glockworks_disk::extents::{Content, split};
-use glockworks_disk::nbd::{self, Reply, Request, command, command_flag};
+use glockworks_disk::nbd::{self, Reply, Request, SECTOR_BYTES, command, command_flag};
+use glockworks_disk::{Key, OnRot};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A connection is not read while its requests and replies hold this much memory. It is well above
@@ -241,9 +241,15 @@ impl Connection {
         let (export, gate) = (&self.host.export, &self.gate);
         let Request { offset, length, flags, .. } = request;
         let end = offset.saturating_add(length.into());
-        let inside = length > 0 && end <= export.volume.size_bytes();
+        let is_sectors =
+            length > 0 && (offset | u64::from(length)).is_multiple_of(SECTOR_BYTES as u64);
+        let inside = is_sectors && end <= export.volume.size_bytes();
         match request.command {
-            command::READ if inside => return export.read(gate, offset, length as usize).await,
+            command::READ if inside => {
+                let on_rot =
+                    if gate.is_attached() { command_flag::on_rot(flags) } else { OnRot::Fail };
+                return export.read(gate, offset, length as usize, on_rot).await;
+            }
             command::WRITE if inside => self.change(offset, Content::Data(payload), flags).await?,
             command::WRITE_ZEROES if inside && flags & command_flag::NO_HOLE != 0 => {
                 for part in split(offset..end, ZEROS_BYTES) {
@@ -256,6 +262,10 @@ impl Connection {
                 self.change(offset, Content::Zeros(length.into()), flags).await?;
             }
             command::FLUSH => export.flush(gate, self.history.written_until.get()).await?,
+            // As NBD advises. Our own client takes that code for a full host, and would wait.
+            command::WRITE | command::WRITE_ZEROES if is_sectors && !gate.is_attached() => {
+                return Err(nbd::error::NO_SPACE);
+            }
             _ if !gate.is_attached() => return Err(nbd::error::INVALID),
             command::REGISTER => export.register(gate, Key(offset)).await?,
             command::PREEMPT => export.preempt(gate, Key(offset)).await?,

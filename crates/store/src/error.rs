@@ -17,6 +17,13 @@ pub enum StoreError {
     #[error("{0} is damaged, or does not belong with the files beside it; restore all of them")]
     Damaged(PathBuf),
     #[error(
+        "{path} is damaged at byte {at}, and confirmed writes lie beyond that; restore the store's \
+         folder, or to accept their loss, stop every node, create {consent} and run fsck"
+    )]
+    DamagedLog { path: PathBuf, at: u64, consent: PathBuf },
+    #[error("{0} was written by a later release; run that one")]
+    TooNew(PathBuf),
+    #[error(
         "a client has seen a later state of this disk, so this is an old copy; start the store on \
          the current one, or to accept the loss, stop every node, remove {0} and run fsck"
     )]

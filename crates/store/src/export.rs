@@ -17,11 +17,12 @@ use super::error::{AtPath, StoreError};
 use super::reserve::MayBeLackOfSpace;
 use super::traffic::Meters;
 use super::volatile::VolatileCache;
-use super::volume::{Lane, Route, Volume};
+use super::volume::{Lane, Read, Route, Volume};
 use super::{StoreSettings, host};
-use glockworks_disk::Key;
+use glockworks_disk::bad_sectors::DAMAGE;
 use glockworks_disk::extents::{Content, Extent};
 use glockworks_disk::nbd::{self, Attach, Refusal, SECTOR_BYTES};
+use glockworks_disk::{Key, OnRot};
 
 const OLD_COPY_FILE: &str = "old-copy";
 /// A store that was just killed holds its directory until its last write has returned.
@@ -105,14 +106,31 @@ impl Export {
         }
     }
 
-    pub async fn read(&self, gate: &Gate, offset: u64, length: usize) -> Result<Bytes, u32> {
-        let buffer = match &self.volatile {
+    pub async fn read(
+        &self,
+        gate: &Gate,
+        offset: u64,
+        length: usize,
+        on_rot: OnRot,
+    ) -> Result<Bytes, u32> {
+        let read = match &self.volatile {
             Some(cache) => cache.read(gate.id, offset, length).await,
             None => self.volume.read(gate.id, offset, length).await,
         };
         // Checked last, so that a fenced node never sees what its successor wrote.
         gate.check()?;
-        Ok(buffer.map_err(error_code)?.freeze())
+        if !gate.is_attached() {
+            self.access.check_unchanged(gate)?;
+        }
+        let Read { mut buffer, rotten } = read.map_err(error_code)?;
+        for sector in rotten {
+            match on_rot {
+                OnRot::Fail => return Err(nbd::error::IO),
+                OnRot::Mark => buffer[(sector - offset) as usize..][..SECTOR_BYTES].fill(DAMAGE),
+                OnRot::Salvage => {}
+            }
+        }
+        Ok(buffer.freeze())
     }
 
     /// Returns the log position that a later flush must reach.
@@ -127,13 +145,16 @@ impl Export {
         let inside = self.access.enter(gate).await?;
         let lane =
             if forced && content.length() <= URGENT_BYTES { Lane::Urgent } else { Lane::Bulk };
+        self.access.note_step(gate);
         let applied = match &self.volatile {
             Some(cache) => cache.change(Extent { offset, content, tag: gate.id }, forced).await,
             None => self.volume.change(offset, content, lane, route).await,
         };
+        self.access.note_step(gate);
         drop(inside);
         let position = applied.map_err(error_code)?;
-        if forced {
+        // A standard client does not send its writes again after a restart, and few of them flush.
+        if forced || !gate.is_attached() {
             // Writes that came together then share one batch.
             yield_now().await;
             self.volume.commit(position).await;

@@ -1,20 +1,27 @@
 //! What the store needs from its host's kernel beyond plain reads and writes.
 
 use std::fs::{self, File, OpenOptions};
-use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::io::{self, IoSliceMut, Write};
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Once;
 use std::thread::{self, JoinHandle};
 
 use crc_fast::CrcAlgorithm;
-use rustix::fs::OFlags;
+use glockworks_disk::bad_sectors::DAMAGE;
+use rustix::fs::{Advice, FallocateFlags, OFlags, fadvise, fallocate};
+use rustix::io::{Errno, ReadWriteFlags, preadv2};
 use rustix::process::{self, Resource, Rlimit};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
 
+use super::buffer::ALIGNMENT;
 use super::error::{AtPath, StoreError};
+use super::reserve::MayBeLackOfSpace;
+#[cfg(test)]
+use super::tape::{self, Action};
 
 /// Enough to keep a disk's queue full.
 const MOST_WORKERS: usize = 64;
@@ -76,6 +83,101 @@ pub fn open_direct(path: &Path) -> io::Result<File> {
     })
 }
 
+/// Opens a file that is read at random, and refuses one that has been cut short. A crash while the
+/// disk was growing may have left it longer.
+pub fn open_sparse(path: &Path, length: u64) -> Result<File, StoreError> {
+    let file = open(path, OFlags::empty()).at(path)?;
+    if file.metadata().at(path)?.len() < length {
+        return Err(StoreError::Damaged(path.to_owned()));
+    }
+    // Clients do their own reading ahead, and a file's next stripe is not the disk's.
+    fadvise(&file, 0, None, Advice::Random).map_err(io::Error::from).at(path)?;
+    Ok(file)
+}
+
+/// Fails, rather than waiting, unless all of it is in the page cache.
+pub fn try_read(file: &File, offset: u64, buffer: &mut [u8]) -> bool {
+    let length = buffer.len();
+    preadv2(file, &mut [IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) == Ok(length)
+}
+
+/// Does nothing on a host that cannot allocate ahead.
+pub fn allocate(file: &File, offset: u64, length: u64) -> io::Result<()> {
+    match fallocate(file, FallocateFlags::KEEP_SIZE, offset, length) {
+        Ok(()) | Err(Errno::OPNOTSUPP) => Ok(()),
+        Err(error) => Err(error.into()),
+    }
+}
+
+// All that changes the disk's files goes through the next three, where tests of power cuts see it.
+
+pub fn write(file: &File, offset: u64, data: &[u8]) -> io::Result<()> {
+    let write = || file.write_all_at(data, offset);
+    #[cfg(test)]
+    let write = || tape::record(file, || Action::Write { offset, data: data.into() }, write);
+    write()
+}
+
+pub fn punch(file: &File, offset: u64, length: u64) -> io::Result<()> {
+    let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+    let punch = || Ok(fallocate(file, flags, offset, length)?);
+    #[cfg(test)]
+    let punch = || tape::record(file, || Action::Punch { offset, length }, punch);
+    punch()
+}
+
+pub fn sync(file: &File) -> io::Result<()> {
+    let sync = || file.sync_data();
+    #[cfg(test)]
+    let sync = || tape::record(file, || Action::Sync, sync);
+    sync()
+}
+
+/// What to do if part of one of the host's blocks cannot be changed, as when it cannot be read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BadBlock {
+    Fail,
+    /// Writes all of the block, which needs no read. The rest of it then matches no checksum.
+    Replace,
+}
+
+impl BadBlock {
+    /// Runs `change`, which is to `range` of the file.
+    pub fn change(
+        self,
+        file: &File,
+        range: Range<u64>,
+        change: impl Fn() -> io::Result<()>,
+    ) -> io::Result<()> {
+        match change() {
+            Err(error) if self == Self::Replace && !error.is_lack_of_space() => {}
+            outcome => return outcome,
+        }
+        let block_bytes = ALIGNMENT as u64;
+        for edge in
+            [range.start, range.end].into_iter().filter(|at| !at.is_multiple_of(block_bytes))
+        {
+            let at = edge - edge % block_bytes;
+            if let Err(error) = read(file, at, &mut [0]) {
+                tracing::error!(at, %error, "giving up a block that the store's own disk cannot read");
+                write(file, at, &[DAMAGE; ALIGNMENT])?;
+            }
+        }
+        change()
+    }
+}
+
+fn read(file: &File, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+    #[cfg(test)]
+    tape::check_readable(file, offset)?;
+    file.read_exact_at(buffer, offset)
+}
+
+/// The same error, saying where it happened.
+pub fn placed(error: io::Error, path: &Path, offset: u64) -> io::Error {
+    io::Error::new(error.kind(), format!("{} at {offset}: {error}", path.display()))
+}
+
 /// Threads for work that may wait for the host's disk. Work queues only behind that of its own set.
 pub struct Workers(Semaphore);
 
@@ -108,7 +210,12 @@ pub fn save(path: &Path, value: &impl Serialize) -> Result<(), StoreError> {
     let mut file = File::create(&draft).at(&draft)?;
     file.write_all(&bytes).and_then(|()| file.sync_all()).at(&draft)?;
     fs::rename(&draft, path).at(path)?;
-    let directory = path.parent().expect("the store's files are in its directory");
+    #[cfg(test)]
+    tape::record_replacement(path, &bytes);
+    sync_directory(path.parent().expect("the store's files are in its directory"))
+}
+
+pub fn sync_directory(directory: &Path) -> Result<(), StoreError> {
     File::open(directory).and_then(|directory| directory.sync_all()).at(directory)
 }
 

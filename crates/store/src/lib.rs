@@ -14,6 +14,8 @@ mod host;
 mod loops;
 mod negotiation;
 mod reserve;
+#[cfg(test)]
+mod tape;
 mod traffic;
 mod volatile;
 mod volume;
@@ -96,6 +98,12 @@ impl Store {
         store
             .volume_threads
             .push(host::spawn_thread("store-sync", move || volume.run_checkpointer())?);
+        // Not in real time, since it may work for hours.
+        let (volume, summer) =
+            (Arc::clone(&export.volume), thread::Builder::new().name("store-sums".into()));
+        store
+            .volume_threads
+            .push(summer.spawn(move || volume.run_summer()).map_err(StoreError::Thread)?);
 
         for (index, inbox) in inboxes.into_iter().enumerate() {
             let (loops, export) = (Arc::clone(&loops), Arc::clone(&export));
@@ -123,6 +131,16 @@ impl Store {
 
     pub fn traffic(&self) -> Traffic {
         self.export.meters.total()
+    }
+
+    /// How many sectors have been read that did not match their checksums, counting each every time.
+    pub fn rotten_sectors(&self) -> u64 {
+        self.export.volume.rotten_sectors()
+    }
+
+    /// How much of a disk from before checksums, holes included, is still to be given them.
+    pub fn unsummed_bytes(&self) -> u64 {
+        self.export.volume.unsummed_bytes()
     }
 
     /// Serves until the process is killed.

@@ -9,8 +9,7 @@ use std::sync::Arc;
 use rand::Rng;
 use tokio::sync::RwLock;
 
-use super::buffer::Buffer;
-use super::volume::{Lane, Route, Volume};
+use super::volume::{Lane, Read, Route, Volume};
 use glockworks_disk::extents::{Content, Extent, ExtentMap};
 use glockworks_disk::nbd::SECTOR_BYTES;
 
@@ -37,24 +36,21 @@ impl VolatileCache {
         Self { volume, state: RwLock::default() }
     }
 
-    pub async fn read(&self, reader: u64, offset: u64, length: usize) -> io::Result<Buffer> {
+    pub async fn read(&self, reader: u64, offset: u64, length: usize) -> io::Result<Read> {
         let state = self.state.read().await;
-        let mut buffer = self.volume.read(reader, offset, length).await?;
+        let mut read = self.volume.read(reader, offset, length).await?;
         for extent in state.held.within(offset..offset + length as u64) {
-            let target = (extent.offset - offset) as usize..(extent.range().end - offset) as usize;
-            match extent.content {
-                Content::Data(data) => buffer[target].copy_from_slice(&data),
-                Content::Zeros(_) => buffer[target].fill(0),
-            }
+            extent.copy_into(offset, &mut read.buffer);
+            read.rotten.retain(|sector| !extent.range().contains(sector));
         }
-        Ok(buffer)
+        Ok(read)
     }
 
     /// Returns the position to commit if the change is forced.
     pub async fn change(&self, extent: Extent, forced: bool) -> io::Result<u64> {
         // A full host must refuse the write, and not some later flush or fencing.
-        if !forced && let Content::Data(data) = &extent.content {
-            self.volume.make_room(extent.offset, data.len()).await?;
+        if !forced && matches!(extent.content, Content::Data(_)) {
+            self.volume.make_room(extent.range()).await?;
         }
         let mut state = self.state.write().await;
         // Another connection's flush must still find what this one overwrites.

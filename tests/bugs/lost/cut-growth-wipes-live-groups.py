@@ -10,8 +10,7 @@ def main():
     files = {f"/{n}/{file}": os.urandom(50000) for n in range(4) for file in range(20)}
     for n in range(4): os.mkdir(f"{M[n]}/{n}")
     for name, data in files.items(): save(M[int(name[1])] + name, data)
-    leave_only_the_store(); assert gw("down", DIR).returncode == 0
-    poke(0, head)
+    leave_only_the_store(); poke(0, head); assert gw("down", DIR).returncode == 0
     assert gw("up", DIR, "--only", "store,etcd-0,master-0,master-1,master-2").returncode == 0; time.sleep(2)
     at = journal(struct.unpack_from("<I", head, 32)[0]); listing, started = peek(at, 4096), []
     def judge(thread, arguments, answer):

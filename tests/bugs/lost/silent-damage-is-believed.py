@@ -1,5 +1,5 @@
 # needs: kind=busy cores=4 seconds=6
-"""The disk changes a bit of a synced file's data, and puts another file's inode back to a copy from before a synced `chmod`. Both are believed. Right: they give EIO."""
+"""A device that keeps no checksums, as the store plays here by being written to, changes a bit of a synced file's data, and puts another file's inode back to a copy from before a synced `chmod`. Both are believed. Right: they give EIO."""
 from tools import *
 TEXT = b"a frame that was synced.".ljust(4096)
 def main():
@@ -7,11 +7,7 @@ def main():
     leave_only_the_store(); old = peek(address); assert gw("up", DIR).returncode == 0
     os.chmod(M[0] + "/secret", 0o600), save(M[0] + "/secret", b"")
     leave_only_the_store(); poke(address, old)
-    for path in glob.glob(DIR + "/store/stripes-*"):
-        file, end = os.open(path, os.O_RDWR), 0
-        while (start := attempt(os.lseek, file, end, os.SEEK_DATA)) != "ENXIO":
-            end = os.lseek(file, start, os.SEEK_HOLE)
-            for found in re.finditer(re.escape(TEXT), os.pread(file, end - start, start)): os.pwrite(file, b"A", start + found.start())
+    for place in addresses_of(TEXT): poke(place, b"A")
     assert gw("up", DIR).returncode == 0
     data, mode = attempt(lambda: open(M[1] + "/frame", "rb").read(7)), attempt(lambda: oct(os.stat(M[1] + "/secret").st_mode))
     print(f"the frame reads {data}, and the other file's mode is {mode}")

@@ -12,8 +12,8 @@ SHIM = r"""
 #include <unistd.h>
 ssize_t pwrite64(int file, const void *data, size_t length, off64_t at) {
     static _Atomic time_t thaw;
+    if (!thaw && memmem(data, length, "the last write", 14)) thaw = time(0) + 10;   // in a batch of the log
     while (time(0) < thaw) usleep(10000);
-    if (!thaw && length >= 4096 && !memcmp(data, "the last write", 14)) thaw = time(0) + 10;
     return ((ssize_t (*)(int, const void *, size_t, off64_t))dlsym(RTLD_NEXT, "pwrite64"))(file, data, length, at);
 }"""
 

@@ -9,11 +9,11 @@ def main():
     address = re.search(r'\[store\].*?\naddress = "(.*?)"', open(DIR + "/cluster.toml").read(), re.S)[1]
     url = f"'nbds://{address}?tls-certificates={DIR}/tls'"
     made = sh(f"nbdcopy {url} backup"); assert made.returncode == 0, made.stderr
-    header, at = on_disk(journal(0))
+    header = journal(0)
     def kill_a_repair(has_finished):
         flip(sector * 512 + 100)
         salt, held, started = peek(journal(0)), threading.Event(), []
-        is_due = lambda: os.pread(header, 512, at) != salt and not (has_finished and peek(0)[52])   # the superblock's mark
+        is_due = lambda: peek(header) != salt and not (has_finished and peek(0)[52])   # the superblock's mark
         def begin():
             intercept(44 if has_finished else 46, lambda thread, arguments, answer: held.set() if is_due() else answer())   # a key goes by sendto, and data by sendmsg
             started.append(subprocess.Popen([BIN, "fsck", "--config", DIR, "--repair", "--yes"], stdout=subprocess.DEVNULL))

@@ -3,11 +3,6 @@
 to interrupt. Right: it is refused with nothing written, and names the way out, which then mends the volume."""
 from tools import *
 FILES, MARK = 8, b"rots in file %d"
-def rot(marks):
-    for path in glob.glob(DIR + "/store/stripes-*"):
-        with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0) as stripes:
-            for mark in marks:
-                while (at := stripes.find(mark)) >= 0: stripes[at] ^= 1
 def main():
     journal_bytes, slots = struct.unpack_from("<QI", peek(0), 24)
     for number in range(FILES):
@@ -16,7 +11,8 @@ def main():
         os.setxattr(path, "user.mark", MARK % number)
     filler = os.open(M[0] + "/filler", os.O_CREAT | os.O_WRONLY)
     assert attempt(os.posix_fallocate, filler, 0, 1 << 30) == "ENOSPC"; os.close(filler)
-    leave_only_the_store(), rot([MARK % number for number in range(FILES)])
+    leave_only_the_store()
+    for number in range(FILES): assert [flip(address) for address in addresses_of(MARK % number)]
     state = lambda: (peek(0), sorted(gw("fsck", "--config", DIR).stdout.splitlines())); before = state()
     repair = gw("fsck", "--config", DIR, "--repair", "--yes"); assert "DO NOT INTERRUPT" in repair.stdout, repair.stdout[-600:] + repair.stderr
     if repair.returncode == 0: return True

@@ -10,8 +10,7 @@ def main():
     files = {f"/{n}/{file}": os.urandom(50000) for n in range(4) for file in range(20)}
     for n in range(4): os.mkdir(f"{M[n]}/{n}")
     for name, data in files.items(): save(M[int(name[1])] + name, data)
-    leave_only_the_store(); assert gw("down", DIR).returncode == 0
-    poke(0, head)
+    leave_only_the_store(); poke(0, head); assert gw("down", DIR).returncode == 0
     assert gw("up", DIR, "--only", "store,etcd-0,master-0,master-1,master-2").returncode == 0; time.sleep(2)
     assert (repair := gw("fsck", "--repair", "--yes", *CONFIG)).returncode == 0 and gw("fsck", *CONFIG).returncode == 0 and gw("grow", *CONFIG).returncode == 0
     if "damaged" in (found := gw("fsck", *CONFIG)).stdout: print(found.stdout[-600:]); return True

@@ -8,7 +8,7 @@ use std::time::Duration;
 use glockworks_cluster::observer::{Observer, Summary};
 use glockworks_cluster::{MasterReport, View, inspect};
 use glockworks_runtime::timeout;
-use glockworks_store::Traffic;
+use glockworks_store::Store;
 
 use super::Page;
 use crate::wiring::Wiring;
@@ -36,7 +36,8 @@ pub fn process(page: &mut Page, role: &str, name: &str) {
     }
 }
 
-pub fn store(page: &mut Page, traffic: &Traffic, folder: &Path) {
+pub fn store(page: &mut Page, store: &Store, folder: &Path) {
+    let traffic = store.traffic();
     page.family("glockworks_store_requests_total", "Requests answered.")
         .add(&[("kind", "read")], traffic.reads)
         .add(&[("kind", "write")], traffic.writes)
@@ -48,6 +49,8 @@ pub fn store(page: &mut Page, traffic: &Traffic, folder: &Path) {
         "read_bytes_total" traffic.read_bytes, "Bytes read.";
         "written_bytes_total" traffic.written_bytes, "Bytes written.";
         "failures_total" traffic.failures, "Requests that its own disk failed, or had no room for.";
+        "rotten_sectors_total" store.rotten_sectors(), "Sectors that failed their checksums, each time that they were read.";
+        "unsummed_bytes" store.unsummed_bytes(), "How much of a disk from release 0.1.0 has no checksums yet.";
     }
     if let Ok(space) = nix::sys::statvfs::statvfs(folder) {
         let bytes = |blocks| blocks * space.fragment_size();

@@ -41,7 +41,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     block_on(async {
         let store = Rc::clone(&store);
         let at = (store.address().ip(), config.metrics.store_port);
-        let fill = async move |page: &mut _| metrics::store(page, &store.traffic(), &folder);
+        let fill = async move |page: &mut _| metrics::store(page, &store, &folder);
         metrics::serve(at.into(), "store", "store", fill);
         std::future::pending().await
     })

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use glockworks_disk::{Disk, DiskError, DiskFuture, Headroom, Key};
+use glockworks_disk::{Disk, DiskError, DiskFuture, Headroom, Key, OnRot};
 
 use super::Hindsight;
 use crate::Era;
@@ -23,8 +23,12 @@ pub(super) struct DoubtedDisk {
 
 impl Disk for DoubtedDisk {
     fn read(&self, offset: u64, length: usize) -> DiskFuture<Bytes> {
+        self.read_despite(offset, length, OnRot::Fail)
+    }
+
+    fn read_despite(&self, offset: u64, length: usize, on_rot: OnRot) -> DiskFuture<Bytes> {
         let (read, Self { disk, hindsight, era, slots }) =
-            (self.disk.read(offset, length), self.clone());
+            (self.disk.read_despite(offset, length, on_rot), self.clone());
         Box::pin(async move {
             let bytes = read.await?;
             // The next renewal ends the member, and says why.

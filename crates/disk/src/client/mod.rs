@@ -23,7 +23,7 @@ use self::session::Session;
 use crate::extents::{Content, split};
 use crate::interface::check_range;
 use crate::nbd::{SECTOR_BYTES, Witness};
-use crate::{Disk, DiskError, DiskFuture, Headroom, Key};
+use crate::{Disk, DiskError, DiskFuture, Headroom, Key, OnRot};
 
 /// Longer transfers are cut up, so that small requests can pass between the pieces.
 const TRANSFER_LIMIT_BYTES: u64 = 1 << 20;
@@ -121,16 +121,20 @@ impl Disk for StoreDisk {
     }
 
     fn read(&self, offset: u64, length: usize) -> DiskFuture<Bytes> {
+        self.read_despite(offset, length, OnRot::Fail)
+    }
+
+    fn read_despite(&self, offset: u64, length: usize, on_rot: OnRot) -> DiskFuture<Bytes> {
         let length = length as u64;
         if let Err(error) = self.check_range(offset, length) {
             return Box::pin(ready(Err(error)));
         }
         if (1..=TRANSFER_LIMIT_BYTES).contains(&length) {
-            return Box::pin(self.session.submit(Operation::Read { offset, length }));
+            return Box::pin(self.session.submit(Operation::Read { offset, length, on_rot }));
         }
         let pieces = split(offset..offset + length, TRANSFER_LIMIT_BYTES).map(|piece| {
             let length = piece.end - piece.start;
-            self.session.submit(Operation::Read { offset: piece.start, length })
+            self.session.submit(Operation::Read { offset: piece.start, length, on_rot })
         });
         Box::pin(try_join_all(pieces).map_ok(|pieces| pieces.concat().into()))
     }

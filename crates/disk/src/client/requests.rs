@@ -16,7 +16,7 @@ use bytes::Bytes;
 use glockworks_runtime::Instant;
 
 use crate::extents::{Content, Extent, ExtentMap};
-use crate::{DiskError, Key};
+use crate::{DiskError, Key, OnRot};
 
 /// Bulk transfers in flight. Enough to stream at the disk's speed, and little for a journal write to
 /// wait behind.
@@ -32,7 +32,7 @@ const BOOKKEEPING_BYTES: u64 = 256;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Operation {
-    Read { offset: u64, length: u64 },
+    Read { offset: u64, length: u64, on_rot: OnRot },
     Change { offset: u64, content: Content, forced: bool },
     Flush,
     Register(Key),
@@ -45,7 +45,7 @@ pub enum Operation {
 impl Operation {
     fn range(&self) -> Range<u64> {
         match self {
-            Self::Read { offset, length } => *offset..offset + length,
+            Self::Read { offset, length, .. } => *offset..offset + length,
             Self::Change { offset, content, .. } => *offset..offset + content.length(),
             Self::Flush
             | Self::Register(_)

@@ -9,7 +9,7 @@ use crate::extents::Content;
 
 const NOW: Instant = Instant::ORIGIN;
 const MIB: u64 = 1 << 20;
-const READ: Operation = Operation::Read { offset: 0, length: 512 };
+const READ: Operation = Operation::Read { offset: 0, length: 512, on_rot: crate::OnRot::Fail };
 
 fn change(offset: u64, length: u64, byte: u8, forced: bool) -> Operation {
     Operation::Change { offset, content: Content::Data(vec![byte; length as usize].into()), forced }

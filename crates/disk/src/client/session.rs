@@ -299,7 +299,7 @@ impl Session {
 
 fn send(outbox: &Outbox, cookie: u64, operation: Operation) {
     let (command, offset, length) = match &operation {
-        Operation::Read { offset, length } => (command::READ, *offset, *length),
+        Operation::Read { offset, length, .. } => (command::READ, *offset, *length),
         Operation::Change { offset, content, .. } => match content {
             Content::Data(_) => (command::WRITE, *offset, content.length()),
             Content::Zeros(length) => (command::TRIM, *offset, *length),
@@ -311,8 +311,11 @@ fn send(outbox: &Outbox, cookie: u64, operation: Operation) {
         Operation::Headroom => (command::HEADROOM, 0, 0),
         Operation::Grow { size_bytes } => (command::GROW, *size_bytes, 0),
     };
-    let forced = matches!(operation, Operation::Change { forced: true, .. });
-    let flags = if forced { command_flag::FORCE } else { 0 };
+    let flags = match operation {
+        Operation::Change { forced: true, .. } => command_flag::FORCE,
+        Operation::Read { on_rot, .. } => command_flag::for_rot(on_rot),
+        _ => 0,
+    };
     let request = Request { flags, command, cookie, offset, length: length as u32 };
     outbox.append(|buffer| request.encode(buffer));
     if let Operation::Change { content: Content::Data(data), .. } = operation {

@@ -34,7 +34,7 @@ pub(crate) enum Met<'a> {
 
 impl Reader<'_> {
     pub(crate) async fn read(&self, address: u64, length: usize) -> Result<Bytes, DiskError> {
-        Ok(self.overlay.cover(address, self.disk.read(address, length).await?))
+        Ok(self.overlay.cover(address, self.disk.read_sealed(address, length).await?))
     }
 
     pub(crate) async fn block(&self, place: Place) -> Result<Result<Bytes, Damage>, DiskError> {

@@ -6,7 +6,7 @@ use bytes::{Buf, Bytes};
 use futures::future::ready;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use glockworks_disk::bad_sectors::read_around;
-use glockworks_disk::{Disk, DiskError};
+use glockworks_disk::{Disk, DiskError, OnRot};
 
 use super::record::{self, Entry};
 use super::{Mark, Ring};
@@ -61,7 +61,7 @@ async fn read_half(
     length: usize,
     [own, other]: [u64; 2],
 ) -> Result<Bytes, DiskError> {
-    let copy = async |bad: u64| disk.read(bad - own + other, disk.sector_bytes()).await;
+    let copy = async |bad: u64| disk.read_sealed(bad - own + other, disk.sector_bytes()).await;
     read_around(disk, address + own, length, copy).await
 }
 
@@ -191,7 +191,8 @@ async fn patch_span(
     let mut bytes = if patches.iter().all(|patch| patch.fresh) {
         vec![0; length]
     } else {
-        disk.read(start, length).await?.into()
+        // The changes may mend a rotten sector. If they do not, its block fails its own checksum.
+        disk.read_despite(start, length, OnRot::Salvage).await?.into()
     };
     let mut rest = &mut bytes[..];
     for patch in patches {

@@ -21,7 +21,7 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 
 use bytes::Bytes;
-use glockworks_disk::{Disk, DiskError};
+use glockworks_disk::{Disk, DiskError, OnRot};
 use glockworks_runtime::random;
 use serde::Serialize;
 
@@ -286,7 +286,8 @@ impl Repair {
         empty_journals(disk, &self.geometry).await?;
 
         for &(from, to) in &self.writes.copies {
-            let data = disk.read(from * BLOCK_BYTES, BLOCK_BYTES as usize).await?;
+            let data =
+                disk.read_despite(from * BLOCK_BYTES, BLOCK_BYTES as usize, OnRot::Salvage).await?;
             disk.write(to * BLOCK_BYTES, data).await?;
         }
         // The bitmaps go first: an inode that only a name led to must be marked before it loses it.
@@ -343,5 +344,5 @@ async fn work_out(
 
 /// Any node that joins or lives changes this.
 pub async fn read_cluster_area(disk: &dyn Disk) -> Result<Bytes, DiskError> {
-    disk.read(CLUSTER_AREA.start, (TOOL_AREA.start - CLUSTER_AREA.start) as usize).await
+    disk.read_sealed(CLUSTER_AREA.start, (TOOL_AREA.start - CLUSTER_AREA.start) as usize).await
 }

@@ -280,7 +280,7 @@ impl Node {
         };
         // If the map has gone back to an older copy, the group is not new, and keeps its header.
         let place = self.geometry.group_place(group);
-        let old = self.member.disk().read(place.address, BLOCK_BYTES as usize);
+        let old = self.member.disk().read_sealed(place.address, BLOCK_BYTES as usize);
         let is_witnessed = self.storage.witnessed_version(place).await? > 0;
         let old = old.await?;
         if !is_witnessed && let Err(flaw) = self.geometry.verify(&old, place) {
@@ -307,7 +307,7 @@ impl Node {
 
     pub(crate) async fn read_verified(&self, place: Place) -> Result<Bytes> {
         let length = self.geometry.length_of(place.kind);
-        let block = self.member.disk().read(place.address, length).await?;
+        let block = self.member.disk().read_sealed(place.address, length).await?;
         self.geometry.verify(&block, place)?;
         Ok(block)
     }

@@ -131,7 +131,7 @@ impl<'a> Survey<'a> {
     async fn guess(&self, group: u32) -> u32 {
         let geometry = &self.node.geometry;
         let place = geometry.group_place(group);
-        match self.node.member.disk().read(place.address, BLOCK_BYTES as usize).await {
+        match self.node.member.disk().read_sealed(place.address, BLOCK_BYTES as usize).await {
             Ok(block) if geometry.verify(&block, place).is_ok() => {
                 self.room.in_group(GroupHeader::view(&block), geometry)
             }

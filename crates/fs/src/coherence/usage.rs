@@ -73,7 +73,7 @@ impl Node {
     pub(crate) async fn survey_slots(&self, mut visit: impl FnMut(u32, &[u8])) -> Result<()> {
         let range = self.geometry.slot_table();
         let table =
-            self.member.disk().read(range.start, (range.end - range.start) as usize).await?;
+            self.member.disk().read_sealed(range.start, (range.end - range.start) as usize).await?;
         for (slot, sector) in (0..).zip(table.chunks(self.geometry.sector_bytes())) {
             let place = self.geometry.inode_place(self.geometry.slot_inode(slot));
             match self.geometry.verify(sector, place) {
@@ -148,7 +148,7 @@ impl Node {
 pub async fn read_usage(disk: &dyn Disk) -> std::result::Result<Usage, VolumeError> {
     let geometry = read_geometry(disk).await?;
     let range = geometry.slot_table();
-    let table = disk.read(range.start, (range.end - range.start) as usize).await?;
+    let table = disk.read_sealed(range.start, (range.end - range.start) as usize).await?;
     let mut tally = Tally::default();
     for (slot, sector) in (0..).zip(table.chunks(geometry.sector_bytes())) {
         geometry.verify(sector, geometry.inode_place(geometry.slot_inode(slot)))?;

@@ -312,14 +312,11 @@ impl Storage {
         if self.stopped.get() { Err(Error::Fenced) } else { Ok(()) }
     }
 
-    fn start_loading(&self, address: u64, length: usize) -> Loading {
-        self.disk.read(address, length).shared()
-    }
-
     /// The least version that the block at `place` can have. The disk is asked at once, if at all.
     pub(crate) fn witnessed_version(&self, place: Place) -> impl Future<Output = Result<u64>> {
         let witness = self.geometry.witness_place(place);
-        let read = witness.map(|it| (it, self.disk.read(it.address, self.geometry.sector_bytes())));
+        let read =
+            witness.map(|it| (it, self.disk.read_sealed(it.address, self.geometry.sector_bytes())));
         async move {
             let Some((witness, read)) = read else { return Ok(0) };
             Ok(self.geometry.witnessed_version(&read.await?, witness))
@@ -336,7 +333,7 @@ impl Storage {
             Some(copy) => async { Ok(copy) }.boxed_local().shared(),
             None => {
                 asked_at = Some(now());
-                self.start_loading(place.address, length)
+                self.disk.read_sealed(place.address, length).shared()
             }
         };
         let loading = self.cache.borrow_mut().join_load(place, start);
@@ -377,7 +374,7 @@ impl Storage {
         if let Some(node) = cached {
             return Ok(node);
         }
-        let node = self.disk.read(place.address, BLOCK).await?;
+        let node = self.disk.read_sealed(place.address, BLOCK).await?;
         self.verify(&node, place).await??;
         Ok(node)
     }
@@ -389,7 +386,7 @@ impl Storage {
 
     /// As [`Self::load`], for a data block that a write covers only part of.
     pub(crate) async fn load_edge(&self, inode: InodeId, block: u64) -> Result<()> {
-        let start = || self.start_loading(block * BLOCK_BYTES, BLOCK);
+        let start = || self.disk.read(block * BLOCK_BYTES, BLOCK).shared();
         let loading = self.buffer.borrow_mut().join_load(inode, block, start);
         let outcome = loading.clone().await;
         self.buffer.borrow_mut().end_load(inode, block, &loading, outcome.as_ref().ok());

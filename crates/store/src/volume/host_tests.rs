@@ -13,6 +13,8 @@ use tempfile::TempDir;
 
 use super::manifest::Manifest;
 use super::stripes::{Route, STRIPE_BYTES, Stripes};
+use super::tests::{with_volume, write_long};
+use super::{STREAMING_BYTES, Volume};
 
 const MIB: u64 = 1 << 20;
 const BLOCK: usize = 4096;
@@ -39,7 +41,7 @@ impl Drop for Mounted {
     }
 }
 
-/// An ext4 file system, whose disk is a sparse file in 128 MiB of memory.
+/// An ext4 file system, whose disk is a sparse file in memory.
 struct Host {
     ext4: Mounted,
     memory: Mounted,
@@ -48,9 +50,16 @@ struct Host {
 
 impl Host {
     fn new(bytes: u64) -> Self {
+        Self::with_memory(bytes, 128 * MIB)
+    }
+
+    fn with_memory(bytes: u64, memory_bytes: u64) -> Self {
         let folder = TempDir::new().unwrap();
-        let memory =
-            Mounted::new("-t tmpfs -o size=128m", "memory".as_ref(), folder.path().join("memory"));
+        let memory = Mounted::new(
+            &format!("-t tmpfs -o size={memory_bytes}"),
+            "memory".as_ref(),
+            folder.path().join("memory"),
+        );
         let image = memory.0.join("image");
         File::create(&image).unwrap().set_len(bytes).unwrap();
         run("mkfs.ext4 -q -b 4096 -N 256 -O ^has_journal", &[&image]);
@@ -124,20 +133,25 @@ fn every_long_write_that_the_hosts_disk_loses_is_told_so() {
 #[test]
 fn scattered_writes_tie_up_no_more_of_the_host_than_they_use() {
     const WRITES: u64 = 100;
-    let host = Host::new(4096 * MIB);
-    let stripes = host.stripes(1 << 40);
+    let host = Host::with_memory(4096 * MIB, 512 * MIB);
+    Volume::create(&host.ext4.0, 1 << 40, || Ok(())).unwrap();
     for is_logged in [true, false] {
-        let before = host.unreserved_bytes();
-        for number in 0..WRITES {
-            let place = stripes.place((2 * number + 1 + u64::from(is_logged)) << 32);
-            match is_logged {
-                true => stripes.write_cached(place, &[1; BLOCK]),
-                false => stripes.write_unlogged(place, &[1; 32 * BLOCK], Route::ThroughCache),
+        let before = with_volume(&host.ext4.0, async |volume| {
+            let before = host.unreserved_bytes();
+            for number in 0..WRITES as usize {
+                let offset = (2 * number + 1 + usize::from(is_logged)) << 32;
+                let length = if is_logged { BLOCK } else { STREAMING_BYTES };
+                write_long(volume, offset, length, 1, Route::ThroughCache).await;
             }
-            .unwrap();
-        }
-        stripes.sync(false, || false).unwrap();
+            volume.checkpoint(false).unwrap();
+            before
+        });
         let taken = before - host.unreserved_bytes();
-        assert!(taken < WRITES * MIB / 4, "{} MiB, logged: {is_logged}", taken / MIB);
+        let long_bytes = if is_logged { 0 } else { STREAMING_BYTES as u64 / 2 };
+        assert!(
+            taken < WRITES * (MIB / 4 + long_bytes),
+            "{} MiB, logged: {is_logged}",
+            taken / MIB
+        );
     }
 }

@@ -37,6 +37,7 @@ pub enum Lane {
 pub struct Room<'a> {
     lane: Lane,
     permit: SemaphorePermit<'a>,
+    data_checksum: u32,
 }
 
 pub struct Log {
@@ -69,7 +70,7 @@ impl State {
     }
 
     fn padded_length(&self) -> usize {
-        (self.length() + HEADER_BYTES).next_multiple_of(ALIGNMENT)
+        (self.length() + 2 * HEADER_BYTES).next_multiple_of(ALIGNMENT)
     }
 
     fn is_due(&self) -> bool {
@@ -106,18 +107,20 @@ impl Log {
 
     pub async fn reserve(&self, lane: Lane, record: &Record<'_>) -> Room<'_> {
         let permit = self.lanes[lane as usize].acquire_many(record.encoded_bytes() as u32).await;
-        Room { lane, permit: permit.expect("lanes are never closed") }
+        Room {
+            lane,
+            permit: permit.expect("lanes are never closed"),
+            data_checksum: checksum(record.data()),
+        }
     }
 
-    /// Returns the position just after the record. The change must already have been applied to
-    /// the files, since a checkpoint takes it that syncing them covers every record so far.
+    /// Returns the position just after the record, which is the one that `room` was reserved for.
     pub fn append(&self, room: Room<'_>, record: &Record<'_>) -> u64 {
-        let data_checksum = checksum(record.data());
         room.permit.forget();
         let mut state = self.state.lock();
         let length = state.length();
         let at = Cursor { run_id: self.run_id, position: state.batch_start + length as u64 };
-        record.encode(at, data_checksum, &mut state.batch[length..]);
+        record.encode(at, room.data_checksum, &mut state.batch[length..]);
         state.batch_bytes[room.lane as usize] += record.encoded_bytes();
         if state.is_due() {
             self.wake_writer.notify_one();
@@ -168,9 +171,13 @@ impl Log {
             state.waiting_for_write = mem::take(&mut state.waiting);
             drop(state);
 
-            let padding = Record::Padding { length: (length - used - HEADER_BYTES) as u32 };
-            let at = Cursor { run_id: self.run_id, position: start + used as u64 };
-            padding.encode(at, checksum(&[]), &mut batch[used..]);
+            let padding = Record::Padding { length: (length - used - 2 * HEADER_BYTES) as u32 };
+            for (record, at) in
+                [(padding, used), (Record::End { batch_start: start }, length - HEADER_BYTES)]
+            {
+                let cursor = Cursor { run_id: self.run_id, position: start + at as u64 };
+                record.encode(cursor, checksum(&[]), &mut batch[at..]);
+            }
             if let Err(error) = self.ring.write(start, &batch[..length]) {
                 crash("writing its log", &error);
             }
@@ -192,37 +199,34 @@ impl Log {
         }
     }
 
-    /// `sync` makes the files durable, and is told whether to hurry. `retire` is told the position
-    /// that replay now starts from.
-    pub fn run_checkpointer(
-        &self,
-        sync: impl Fn(bool) -> std::io::Result<()>,
-        retire: impl Fn(u64),
-    ) {
-        loop {
-            let mut state = self.state.lock();
-            let not_yet = |state: &mut State| !state.stopped && !self.is_checkpoint_due(state);
-            self.wake_checkpointer.wait_while_for(&mut state, not_yet, CHECKPOINT_INTERVAL);
-            let position = self.durable();
-            if state.stopped {
-                return;
-            } else if position == state.checkpoint {
-                continue;
-            }
-            let hurry = position - state.checkpoint > self.ring.capacity / 4;
-            drop(state);
-
-            let start = Cursor { run_id: self.run_id, position };
-            if let Err(error) = sync(hurry).and_then(|()| self.ring.save_checkpoint(start)) {
-                crash("syncing its files", &error);
-            }
-            retire(position);
-
-            let mut state = self.state.lock();
-            state.checkpoint = position;
-            self.give_back_room(&mut state);
+    /// Blocks until a checkpoint is due, or for a second. Returns whether to hurry, or `None` once
+    /// the log has stopped.
+    pub fn await_checkpoint(&self) -> Option<bool> {
+        let mut state = self.state.lock();
+        let not_yet = |state: &mut State| !state.stopped && !self.is_checkpoint_due(state);
+        self.wake_checkpointer.wait_while_for(&mut state, not_yet, CHECKPOINT_INTERVAL);
+        if state.length() > 0 {
+            // So that a change which nobody flushes reaches the files too, next time.
+            state.waiting.push(oneshot::channel().0);
             self.wake_writer.notify_one();
         }
+        (!state.stopped).then(|| self.durable() - state.checkpoint > self.ring.capacity / 4)
+    }
+
+    /// Where replay starts.
+    pub fn checkpoint(&self) -> u64 {
+        self.state.lock().checkpoint
+    }
+
+    /// Frees the ring up to `position`. The files must have all that, durably.
+    pub fn save_checkpoint(&self, position: u64) {
+        if let Err(error) = self.ring.save_checkpoint(Cursor { run_id: self.run_id, position }) {
+            crash("writing its log", &error);
+        }
+        let mut state = self.state.lock();
+        state.checkpoint = position;
+        self.give_back_room(&mut state);
+        self.wake_writer.notify_one();
     }
 
     fn is_checkpoint_due(&self, state: &State) -> bool {

@@ -1,11 +1,17 @@
 //! A disk's identity, shape and history. Its file is written last when a disk is created.
 
+use std::ops::Range;
+use std::path::Path;
+
 use serde::{Deserialize, Serialize};
 
-use crate::StoreError;
+use crate::{StoreError, host};
 use glockworks_disk::nbd::{Refusal, SECTOR_BYTES, Witness};
 
-const FORMAT_VERSION: u32 = 1;
+const FILE: &str = "manifest";
+/// It had no sums. Its programs would leave them stale, and refuse any other version.
+const FIRST_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 /// ext4 lets one buffered or allocating write into a file at a time, and a checkpoint syncs one
 /// file at a time; both go better with many.
 const MANY_FILES: u64 = 64;
@@ -23,6 +29,10 @@ pub struct Manifest {
     pub file_count: u64,
     pub log_bytes: u64,
     runs: Vec<Run>,
+    /// The part of the disk that version 1 left without sums, and that has none yet. It is stored
+    /// after the rest, which both versions share.
+    #[serde(skip)]
+    pub unsummed: Range<u64>,
 }
 
 /// One start of the store. A counter alone could not expose an old copy, since new clients might
@@ -46,12 +56,52 @@ impl Manifest {
                 .clamp(SMALLEST_LOG_BYTES, LARGEST_LOG_BYTES)
                 .next_power_of_two(),
             runs: vec![Run { id: rand::random(), inherited: 0 }],
+            unsummed: 0..0,
         }
+    }
+
+    pub fn exists(directory: &Path) -> bool {
+        directory.join(FILE).exists()
+    }
+
+    pub fn load(directory: &Path) -> Result<Self, StoreError> {
+        let path = directory.join(FILE);
+        match host::load::<u32>(&path)? {
+            FIRST_VERSION => {
+                host::load(&path).map(|old: Self| Self { unsummed: 0..old.size_bytes, ..old })
+            }
+            FORMAT_VERSION => host::load(&path).map(|(rest, unsummed)| Self { unsummed, ..rest }),
+            _ => Err(StoreError::TooNew(path)),
+        }
+    }
+
+    pub fn save(&self, directory: &Path) -> Result<(), StoreError> {
+        match self.is_first_version() {
+            true => host::save(&directory.join(FILE), self),
+            false => host::save(&directory.join(FILE), &(self, &self.unsummed)),
+        }
+    }
+
+    pub fn is_first_version(&self) -> bool {
+        self.version == FIRST_VERSION
+    }
+
+    pub fn converted(&self) -> Self {
+        Self { version: FORMAT_VERSION, ..self.clone() }
+    }
+
+    /// Tells this disk's sums from another's.
+    pub fn salt(&self) -> u64 {
+        self.store_id as u64
+    }
+
+    pub fn most_bytes(&self) -> u64 {
+        self.file_count.saturating_mul(LARGEST_FILE_BYTES)
     }
 
     /// The number of files decides where each byte lives, so it stays.
     pub fn grown_to(&self, size_bytes: u64) -> Result<Self, StoreError> {
-        let limit = self.file_count.saturating_mul(LARGEST_FILE_BYTES);
+        let limit = self.most_bytes();
         if size_bytes > limit {
             Err(StoreError::TooLarge(limit))
         } else if !size_bytes.is_multiple_of(SECTOR_BYTES as u64) {
@@ -59,10 +109,6 @@ impl Manifest {
         } else {
             Ok(Self { size_bytes, ..self.clone() })
         }
-    }
-
-    pub fn is_readable(&self) -> bool {
-        self.version == FORMAT_VERSION
     }
 
     /// Whether a log that `run_id` wrote up to `end` is the one that goes with this manifest.

@@ -1,74 +1,112 @@
 //! The disk's bytes, and how they become durable.
 //!
-//! They live in sparse files ([`stripes`]). A short write goes to the page cache and to a
-//! write-ahead [`log`], so a flush costs one sequential write however scattered the data is. A long
-//! one skips the log if [`regions`] allows, so streams are not written twice.
+//! They live in sparse files, with a checksum for each of their [`sectors`]. A short write goes to a
+//! write-ahead [`log`], so a flush costs one sequential write however scattered the data is. It is
+//! [`pending`] until a checkpoint puts it in the files. A long one logs only its sums if [`regions`]
+//! allows, so streams are not written twice.
+//!
+//! One rule keeps a crash from looking like rot: no sector changes in the files before its new sum,
+//! or its new data, is durable in the log.
 
 #[cfg(test)]
 mod host_tests;
 mod log;
 mod manifest;
+mod pending;
+#[cfg(test)]
+mod power_cut_tests;
+mod recovery;
 mod regions;
 mod ring;
+#[cfg(test)]
+mod rot_tests;
+mod sectors;
 mod stripes;
+mod sums;
 #[cfg(test)]
 mod tests;
 
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::future::join_all;
+use glockworks_disk::Headroom;
+use glockworks_disk::extents::{Content, Extent, split};
+use glockworks_disk::nbd::{Refusal, Witness};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 pub use self::log::Lane;
-use self::log::Log;
+use self::log::{Log, Room};
 use self::manifest::Manifest;
+use self::pending::Pending;
 use self::regions::Regions;
 use self::ring::{Cursor, Record, Ring};
+use self::sectors::Sectors;
 pub use self::stripes::Route;
 use self::stripes::{STRIPE_BYTES, Stripes};
+use self::sums::Sums;
 use super::buffer::{ALIGNMENT, Buffer};
 use super::error::{AtPath, StoreError};
-use super::host::{self, Workers, blocking};
+use super::host::{Workers, blocking};
 use super::reserve::{Need, Reserve, Space};
-use glockworks_disk::Headroom;
-use glockworks_disk::extents::{Content, split};
-use glockworks_disk::nbd::{Refusal, Witness};
 
-const MANIFEST_FILE: &str = "manifest";
 const LOG_FILE: &str = "log";
 /// Transfers this long are taken to be parts of a stream.
 pub const STREAMING_BYTES: usize = 256 << 10;
 /// The log's writes queue behind these at the device, so allow only enough to keep it busy.
 const MOST_DIRECT_TRANSFERS: usize = 8;
+/// As many again wait for their intents, so that the log's latency leaves the device no gaps.
+const MOST_UNLOGGED_WRITES: usize = 2 * MOST_DIRECT_TRANSFERS;
 const REMEMBERED_READS: usize = 1 << 16;
+/// Between looks at a checkpoint that a long write holds back.
+const HELD_BACK_PAUSE: Duration = Duration::from_millis(5);
+/// After the host has refused a write that can be tried again.
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+const CONVERSION_POLL: Duration = Duration::from_millis(100);
+/// How much of the work of summing an old folder a crash can undo.
+const SUMMING_SAVED_EVERY: Duration = Duration::from_secs(5);
+
+/// What a read found.
+pub struct Read {
+    pub buffer: Buffer,
+    /// The offsets of the sectors that do not match their sums.
+    pub rotten: Vec<u64>,
+}
 
 pub struct Volume {
     /// As it was at the start. The disk may have grown since.
     manifest: Manifest,
     size_bytes: AtomicU64,
-    /// Held while the disk grows.
-    directory: Mutex<PathBuf>,
-    stripes: Stripes,
+    directory: PathBuf,
+    /// As it is in the directory. Held while that changes.
+    saved: Mutex<Manifest>,
+    sectors: Sectors,
+    pending: Pending,
+    is_stopped: AtomicBool,
+    is_converted: AtomicBool,
     reserve: Arc<Reserve>,
     /// As of the last checkpoint.
     stored_bytes: AtomicU64,
     log: Log,
     regions: Regions,
     direct_transfers: Semaphore,
-    /// Writes to the page cache have their own, so that no lease queues behind reads from the disk.
-    cached_writers: Workers,
+    unlogged_writes: Semaphore,
+    /// Short writes have their own, so that no lease queues behind reads from the disk.
+    allocators: Workers,
     /// Recent long reads, by a hash of the offset: half of that hash, and half of the reader's id.
     long_reads: Box<[AtomicU64]>,
 }
 
 impl Volume {
     pub fn exists(directory: &Path) -> bool {
-        directory.join(MANIFEST_FILE).exists()
+        Manifest::exists(directory)
     }
 
     /// Overwrites nothing, so a directory that has only lost its manifest is not made blank.
@@ -80,55 +118,55 @@ impl Volume {
     ) -> Result<(), StoreError> {
         let manifest = Manifest::new(size_bytes);
         Stripes::create(directory, &manifest)?;
+        Sums::create(directory, &manifest)?;
         let log = directory.join(LOG_FILE);
         Ring::create(&log, manifest.log_bytes, manifest.witness(0).run_id).at(&log)?;
         create_the_rest()?;
-        host::save(&directory.join(MANIFEST_FILE), &manifest)
+        manifest.save(directory)
     }
 
     /// Replays the log and begins a new run. A crash at any point leaves that to be done again.
     pub fn open(directory: &Path) -> Result<Self, StoreError> {
-        let (manifest_path, log_path) = (directory.join(MANIFEST_FILE), directory.join(LOG_FILE));
-        let mut manifest: Manifest = host::load(&manifest_path)?;
-        if !manifest.is_readable() {
-            return Err(StoreError::Damaged(manifest_path));
+        let log_path = directory.join(LOG_FILE);
+        let mut manifest = Manifest::load(directory)?;
+        if manifest.is_first_version() {
+            Sums::create(directory, &manifest)?;
         }
-        let stripes = Stripes::open(directory, &manifest)?;
+        let reserve = Arc::new(Reserve::open(directory, manifest.size_bytes)?);
+        let sectors = Sectors::open(directory, &manifest, Arc::clone(&reserve))?;
         let ring = Ring::open(&log_path, manifest.log_bytes).at(&log_path)?;
         let Some(checkpoint) = ring.load_checkpoint().at(&log_path)? else {
             return Err(StoreError::Damaged(log_path));
         };
-        let reserve = Arc::new(Reserve::open(directory, manifest.size_bytes)?);
-        let apply = |record: Record<'_>| match record {
-            Record::Write { offset, data } => stripes.write_cached(stripes.place(offset), data),
-            Record::Discard { offset, length } => stripes.punch(offset..offset + u64::from(length)),
-            Record::Padding { .. } => Ok(()),
-        };
-        let replayed = ring.replay(checkpoint, |it| reserve.cover(Need::Vital, || apply(it)));
-        let end = replayed.at(directory)?;
-        stripes.sync(true, || reserve.is_nearly_needed()).at(directory)?;
+        let end = recovery::replay(&ring, &log_path, checkpoint, &sectors)?;
         if !manifest.matches_log(checkpoint.run_id, end) {
             return Err(StoreError::Damaged(log_path));
         }
         tracing::info!(bytes = end - checkpoint.position, "recovered the store's log");
 
         manifest.begin_run(end);
-        reserve.cover(Need::Vital, || host::save(&manifest_path, &manifest))?;
+        reserve.cover(Need::Vital, || manifest.save(directory))?;
         reserve.refill();
         let position = end.next_multiple_of(ALIGNMENT as u64);
         let start = Cursor { run_id: manifest.witness(position).run_id, position };
         ring.save_checkpoint(start).at(&log_path)?;
+        recovery::withdraw_consent(directory)?;
         Ok(Self {
             size_bytes: AtomicU64::new(manifest.size_bytes),
-            directory: Mutex::new(directory.to_owned()),
+            directory: directory.to_owned(),
+            is_converted: AtomicBool::new(!manifest.is_first_version()),
+            saved: Mutex::new(manifest.clone()),
             manifest,
-            stored_bytes: stripes.stored_bytes().into(),
-            stripes,
+            stored_bytes: sectors.stripes().stored_bytes().into(),
+            sectors,
+            pending: Pending::default(),
+            is_stopped: AtomicBool::new(false),
             reserve,
             log: Log::new(ring, start),
             regions: Regions::default(),
             direct_transfers: Semaphore::new(MOST_DIRECT_TRANSFERS),
-            cached_writers: Workers::new(),
+            unlogged_writes: Semaphore::new(MOST_UNLOGGED_WRITES),
+            allocators: Workers::new(),
             long_reads: (0..REMEMBERED_READS).map(|_| AtomicU64::new(0)).collect(),
         })
     }
@@ -138,12 +176,99 @@ impl Volume {
     }
 
     pub fn run_checkpointer(&self) {
-        let sync = |hurry| {
-            self.reserve.refill();
-            self.stored_bytes.store(self.stripes.stored_bytes(), Ordering::Relaxed);
-            self.stripes.sync(hurry, || self.reserve.is_nearly_needed())
-        };
-        self.log.run_checkpointer(sync, |position| self.regions.retire(position));
+        while let Some(hurry) = self.log.await_checkpoint() {
+            match self.checkpoint(hurry) {
+                Ok(true) => {}
+                Ok(false) => thread::sleep(HELD_BACK_PAUSE),
+                Err(error) => {
+                    tracing::error!(%error, "cannot move writes from the log to the store's own disk; trying again");
+                    thread::sleep(RETRY_PAUSE);
+                }
+            }
+        }
+    }
+
+    /// Returns whether there was anything that it could do.
+    fn checkpoint(&self, hurry: bool) -> io::Result<bool> {
+        let position = self.regions.limit_checkpoint(self.log.durable());
+        if position <= self.log.checkpoint() {
+            return Ok(false);
+        }
+        let applied = self.sectors.apply(&self.pending.until(position), hurry, |_| false);
+        self.sectors.note_attempt(applied.as_ref().err());
+        applied?;
+        self.reserve.refill();
+        self.stored_bytes.store(self.sectors.stripes().stored_bytes(), Ordering::Relaxed);
+        self.log.save_checkpoint(position);
+        self.pending.retire(position);
+        self.regions.retire(position);
+        Ok(true)
+    }
+
+    /// Shuts out the releases that kept no sums. It waits for the first change, so that whoever has
+    /// only looked, or copied the volume to upgrade it, can still go back. Blocks.
+    fn convert(&self) -> Result<(), StoreError> {
+        let mut saved = self.saved.lock();
+        if saved.is_first_version() {
+            let converted = saved.converted();
+            self.reserve.cover(Need::Vital, || converted.save(&self.directory))?;
+            *saved = converted;
+            self.is_converted.store(true, Ordering::SeqCst);
+            tracing::info!("adding checksums to the disk; older releases refuse it from now on");
+        }
+        Ok(())
+    }
+
+    /// Gives sums to what a folder from before checksums holds, while it is in use.
+    pub fn run_summer(&self) {
+        if self.sectors.unsummed().is_empty() {
+            return;
+        }
+        while !self.is_stopped.load(Ordering::SeqCst) {
+            if !self.is_converted.load(Ordering::SeqCst) {
+                thread::sleep(CONVERSION_POLL);
+                continue;
+            }
+            match self.sum_for(SUMMING_SAVED_EVERY) {
+                Ok(true) => return tracing::info!("all of the disk has checksums now"),
+                Ok(false) => {}
+                Err(error) => {
+                    tracing::warn!(%error, "cannot add checksums to the disk; trying again");
+                    thread::sleep(RETRY_PAUSE);
+                }
+            }
+        }
+    }
+
+    /// Returns whether all is done.
+    fn sum_for(&self, time: Duration) -> Result<bool, StoreError> {
+        let began = Instant::now();
+        loop {
+            if self.reserve.space().is_some_and(|space| space.free_bytes == 0) {
+                return Err(io::ErrorKind::StorageFull.into()).at(&self.directory);
+            }
+            self.sectors.sum_next_row().at(&self.directory)?;
+            let is_over = began.elapsed() >= time || self.is_stopped.load(Ordering::SeqCst);
+            if is_over || self.sectors.unsummed().is_empty() {
+                break;
+            }
+        }
+        self.sectors.sync_sums();
+        let mut saved = self.saved.lock();
+        saved.unsummed = self.sectors.unsummed();
+        saved.save(&self.directory)?;
+        Ok(saved.unsummed.is_empty())
+    }
+
+    /// Counts a sector each time that it is read.
+    pub fn rotten_sectors(&self) -> u64 {
+        self.sectors.mismatches()
+    }
+
+    /// How much of the disk's length, holes included, is still to be given sums.
+    pub fn unsummed_bytes(&self) -> u64 {
+        let unsummed = self.sectors.unsummed();
+        unsummed.end - unsummed.start
     }
 
     pub fn headroom(&self) -> Option<Headroom> {
@@ -157,14 +282,17 @@ impl Volume {
     }
 
     /// Takes the host's space for a write that will be made later, when it must not fail.
-    pub async fn make_room(self: &Arc<Self>, offset: u64, length: usize) -> io::Result<()> {
+    pub async fn make_room(self: &Arc<Self>, range: Range<u64>) -> io::Result<()> {
+        if self.sectors.is_known_to_have_room(&range) {
+            return Ok(());
+        }
+        // The host may keep this waiting, and this thread serves many nodes' leases.
         let volume = Arc::clone(self);
-        let need = Need::of_write(length as u64);
-        blocking(move || volume.reserve.cover(need, || volume.stripes.allocate(offset, length)))
-            .await
+        self.allocators.run(move || volume.sectors.make_room(range)).await
     }
 
     pub fn stop(&self) {
+        self.is_stopped.store(true, Ordering::SeqCst);
         self.log.stop();
     }
 
@@ -174,11 +302,13 @@ impl Volume {
 
     /// Blocks. The files grow first, so a crash leaves either size.
     pub fn grow(&self, size_bytes: u64) -> Result<(), StoreError> {
-        let directory = self.directory.lock();
+        self.convert()?;
+        let mut saved = self.saved.lock();
         if size_bytes > self.size_bytes() {
-            let manifest = self.manifest.grown_to(size_bytes)?;
-            self.stripes.grow(&manifest).at(&directory)?;
-            host::save(&directory.join(MANIFEST_FILE), &manifest)?;
+            let manifest = saved.grown_to(size_bytes)?;
+            self.sectors.grow(&manifest).at(&self.directory)?;
+            manifest.save(&self.directory)?;
+            *saved = manifest;
             self.size_bytes.store(size_bytes, Ordering::SeqCst);
             tracing::info!(size_bytes, "the disk has grown");
         }
@@ -198,15 +328,19 @@ impl Volume {
         reader: u64,
         offset: u64,
         length: usize,
-    ) -> io::Result<Buffer> {
+    ) -> io::Result<Read> {
         let mut buffer = Buffer::new(length);
-        if length < STREAMING_BYTES && self.stripes.try_read(offset, &mut buffer) {
-            return Ok(buffer);
+        if length < STREAMING_BYTES && self.sectors.try_read(&self.pending, offset, &mut buffer) {
+            return Ok(Read { buffer, rotten: Vec::new() });
         }
         let direct = is_streaming(offset, &buffer) && !self.was_read_by_another(reader, offset);
         let _turn = if direct { Some(self.direct_transfers.acquire().await) } else { None };
         let volume = Arc::clone(self);
-        blocking(move || volume.stripes.read(offset, &mut buffer, direct).map(|()| buffer)).await
+        let read = move || {
+            let rotten = volume.sectors.read(&volume.pending, offset, &mut buffer, direct)?;
+            Ok(Read { buffer, rotten })
+        };
+        blocking(read).await
     }
 
     /// A client caches what it streams, so the host need only cache what several of them want.
@@ -227,9 +361,13 @@ impl Volume {
         lane: Lane,
         route: Route,
     ) -> io::Result<u64> {
+        if !self.is_converted.load(Ordering::SeqCst) {
+            let volume = Arc::clone(self);
+            blocking(move || volume.convert()).await.map_err(io::Error::other)?;
+        }
         let data = match content {
             Content::Data(data) => data,
-            Content::Zeros(length) => return self.discard(offset, length as u32).await,
+            Content::Zeros(length) => return Ok(self.discard(offset, length as u32).await),
         };
         let route = is_streaming(offset, &data).then_some(route);
         if offset % STRIPE_BYTES + data.len() as u64 <= STRIPE_BYTES {
@@ -249,46 +387,74 @@ impl Volume {
         route: Option<Route>,
         lane: Lane,
     ) -> io::Result<u64> {
-        let (place, need) = (self.stripes.place(offset), Need::of_write(data.len() as u64));
-        if let Some(route) = route {
-            let _turn = self.direct_transfers.acquire().await;
-            let range = offset..offset + data.len() as u64;
-            if let Some(route) = self.regions.try_begin_unlogged(place, &range, route) {
-                let volume = Arc::clone(self);
-                let write = move || {
-                    volume
-                        .reserve
-                        .cover(need, || volume.stripes.write_unlogged(place, &data, route))
-                };
-                let written = blocking(write).await;
-                self.regions.end_unlogged(place);
-                written?;
-                return Ok(self.mark().await);
-            }
+        self.make_room(offset..offset + data.len() as u64).await?;
+        if let Some(route) = route
+            && let Some(position) = self.try_write_unlogged(offset, &data, route).await?
+        {
+            return Ok(position);
         }
-        let record = Record::Write { offset, data: &data };
+        let (place, record) =
+            (self.sectors.stripes().place(offset), Record::Write { offset, data: &data });
         self.regions.begin_logged(place).await;
         let room = self.log.reserve(lane, &record).await;
-        // Even the page cache can keep a write waiting, and this thread serves many nodes' leases.
-        let (volume, cached) = (Arc::clone(self), data.clone());
-        let write =
-            move || volume.reserve.cover(need, || volume.stripes.write_cached(place, &cached));
-        let written = self.cached_writers.run(write).await;
-        let position = written.map(|()| self.log.append(room, &record));
-        self.regions.end_logged(place, *position.as_ref().unwrap_or(&0));
-        position
+        // A copy, since the request's buffer may be many times as long.
+        let position =
+            self.append(room, &record, offset, Content::Data(Bytes::copy_from_slice(&data)));
+        self.regions.end_logged(place, position);
+        Ok(position)
     }
 
-    async fn discard(self: &Arc<Self>, offset: u64, length: u32) -> io::Result<u64> {
-        let range = offset..offset + u64::from(length);
-        let (volume, hole) = (Arc::clone(self), range.clone());
-        // A hole in the middle of one of the host's extents takes room for a second.
-        blocking(move || volume.reserve.cover(Need::Vital, || volume.stripes.punch(hole.clone())))
-            .await?;
-        let record = Record::Discard { offset, length };
-        let position = self.log.append(self.log.reserve(Lane::Bulk, &record).await, &record);
-        self.regions.note_discard(range, position);
-        Ok(position)
+    fn append(&self, room: Room<'_>, record: &Record<'_>, offset: u64, content: Content) -> u64 {
+        self.pending.add(|| Extent { offset, content, tag: self.log.append(room, record) })
+    }
+
+    /// `None` if it must be logged after all.
+    async fn try_write_unlogged(
+        self: &Arc<Self>,
+        offset: u64,
+        data: &Bytes,
+        route: Route,
+    ) -> io::Result<Option<u64>> {
+        let (place, range) =
+            (self.sectors.stripes().place(offset), offset..offset + data.len() as u64);
+        let _turn = self.unlogged_writes.acquire().await;
+        let sums = self.sectors.sums().of(offset, data);
+        let intent = Record::Intent { offset, sums: &sums };
+        // The write holds checkpoints back, so it must not wait for room in the log meanwhile.
+        let room = self.log.reserve(Lane::Bulk, &intent).await;
+        let Some(route) = self.regions.try_begin_unlogged(place, &range, route, self.log.durable())
+        else {
+            return Ok(None);
+        };
+        self.log.commit(self.log.append(room, &intent)).await;
+
+        let transfer = self.direct_transfers.acquire().await;
+        let (volume, data) = (Arc::clone(self), data.clone());
+        let written =
+            blocking(move || volume.sectors.write_unlogged(offset, &data, &sums, route)).await;
+        drop(transfer);
+        self.regions.note_landing(&range);
+
+        let landed = Record::Landed { offset };
+        let outcome = match written {
+            Ok(()) => {
+                Ok(Some(self.log.append(self.log.reserve(Lane::Urgent, &landed).await, &landed)))
+            }
+            Err(error) => Err(error),
+        };
+        self.regions.end_unlogged(place, &range);
+        outcome
+    }
+
+    /// The host gets the space back at the next checkpoint.
+    async fn discard(&self, offset: u64, length: u32) -> u64 {
+        let (range, record) =
+            (offset..offset + u64::from(length), Record::Discard { offset, length });
+        self.regions.begin_discard(&range).await;
+        let room = self.log.reserve(Lane::Bulk, &record).await;
+        let position = self.append(room, &record, offset, Content::Zeros(length.into()));
+        self.regions.end_discard(range, position);
+        position
     }
 
     /// Advances the position for a change that is not in the log, so that a copy of the store from

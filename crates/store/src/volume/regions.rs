@@ -2,7 +2,8 @@
 //!
 //! It may not where the log still holds an older change, which a replay would put back over it. Nor
 //! may one that skips the page cache run beside a cached write to the same folio, because the kernel
-//! then cannot drop the stale page.
+//! then cannot drop the stale page. And nothing else may change its sectors meanwhile, or they could
+//! end up with the data of one change and the sums of the other.
 
 use std::ops::Range;
 
@@ -27,6 +28,9 @@ struct State {
     /// Ranges of the disk, with the log position after each. They can be too long to mark region
     /// by region.
     discards: Vec<(Range<u64>, u64)>,
+    /// The ranges of the unlogged writes that are under way. Each has a log position from before its
+    /// intent, until the files have its sums.
+    unlogged: Vec<(Range<u64>, Option<u64>)>,
 }
 
 #[derive(Default)]
@@ -51,31 +55,55 @@ impl State {
     }
 }
 
+/// The position of a discard that has none yet.
+const NOT_YET_LOGGED: u64 = u64::MAX;
+
+fn overlap(one: &Range<u64>, other: &Range<u64>) -> bool {
+    one.start < other.end && other.start < one.end
+}
+
 impl Regions {
     /// `range` is on the disk and starts at `place`. Returns the route to take, which is the
-    /// `preferred` one unless neighbours are under way on the other.
+    /// `preferred` one unless neighbours are under way on the other. No checkpoint passes `durable`
+    /// until the write has [landed](Self::note_landing).
     pub fn try_begin_unlogged(
         &self,
         place: Place,
         range: &Range<u64>,
         preferred: Route,
+        durable: u64,
     ) -> Option<Route> {
         let mut state = self.state.lock();
-        let overlaps = |other: &Range<u64>| other.start < range.end && range.start < other.end;
-        let discarded = state.discards.iter().any(|(discard, _)| overlaps(discard));
+        let is_busy = state.discards.iter().any(|(other, _)| overlap(range, other))
+            || state.unlogged.iter().any(|(other, _)| overlap(range, other));
         let region = state.region(place);
-        if discarded || region.is_logged() {
+        if is_busy || region.is_logged() {
             return None;
         }
         if region.unlogged_writers == 0 {
             region.route = Some(preferred);
         }
         region.unlogged_writers += 1;
-        region.route
+        let route = region.route;
+        state.unlogged.push((range.clone(), Some(durable)));
+        route
     }
 
-    pub fn end_unlogged(&self, place: Place) {
-        self.state.lock().region(place).unlogged_writers -= 1;
+    pub fn note_landing(&self, range: &Range<u64>) {
+        let mut state = self.state.lock();
+        state.unlogged.iter_mut().filter(|it| it.0 == *range).for_each(|it| it.1 = None);
+    }
+
+    /// How far a checkpoint may go, of all that was `durable` before the call.
+    pub fn limit_checkpoint(&self, durable: u64) -> u64 {
+        self.state.lock().unlogged.iter().filter_map(|it| it.1).fold(durable, u64::min)
+    }
+
+    pub fn end_unlogged(&self, place: Place, range: &Range<u64>) {
+        let mut state = self.state.lock();
+        state.region(place).unlogged_writers -= 1;
+        state.unlogged.retain(|it| it.0 != *range);
+        drop(state);
         self.unlogged_write_ended.notify_waiters();
     }
 
@@ -103,8 +131,21 @@ impl Regions {
         region.logged_until = region.logged_until.max(position);
     }
 
-    pub fn note_discard(&self, range: Range<u64>, position: u64) {
-        self.state.lock().discards.push((range, position));
+    /// As [`Self::begin_logged`].
+    pub async fn begin_discard(&self, range: &Range<u64>) {
+        self.state.lock().discards.push((range.clone(), NOT_YET_LOGGED));
+        loop {
+            let ended = self.unlogged_write_ended.notified();
+            if !self.state.lock().unlogged.iter().any(|(other, _)| overlap(range, other)) {
+                return;
+            }
+            ended.await;
+        }
+    }
+
+    pub fn end_discard(&self, range: Range<u64>, position: u64) {
+        let (mut state, begun) = (self.state.lock(), (range, NOT_YET_LOGGED));
+        state.discards.iter_mut().rfind(|it| **it == begun).expect("it has begun").1 = position;
     }
 
     /// Forgets the records that will never be replayed.

@@ -2,7 +2,8 @@
 //!
 //! One block says where replay starts. The rest is a ring of records, addressed by a position that
 //! only grows. A record names its position and its run, so that neither an earlier lap nor the torn
-//! tail of an earlier run can be mistaken for it.
+//! tail of an earlier run can be mistaken for it. Batches are written one after another, so a record
+//! that is bad although a later batch exists has rotted, and was not torn.
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -30,15 +31,42 @@ pub enum Record<'a> {
         offset: u64,
         length: u32,
     },
+    /// A long write that is not logged may begin. Like a write, it never crosses a stripe.
+    Intent {
+        offset: u64,
+        sums: &'a [u8],
+    },
+    /// All of that write is durable.
+    Landed {
+        offset: u64,
+    },
+    /// Fills the last bytes of a batch, where it can be found without the records before it.
+    End {
+        batch_start: u64,
+    },
     /// Changes nothing but the position. `length` bytes that mean nothing follow it.
     Padding {
         length: u32,
     },
 }
 
+pub struct Found<'a> {
+    pub record: Record<'a>,
+    pub position: u64,
+    /// Whether its data matches its checksum, as its header does.
+    pub is_sound: bool,
+}
+
 impl Record<'_> {
     pub fn data(&self) -> &[u8] {
-        if let Self::Write { data, .. } = self { data } else { &[] }
+        match self {
+            Self::Write { data, .. } => data,
+            Self::Intent { sums, .. } => sums,
+            Self::Discard { .. }
+            | Self::Landed { .. }
+            | Self::End { .. }
+            | Self::Padding { .. } => &[],
+        }
     }
 
     pub fn encoded_bytes(&self) -> usize {
@@ -52,6 +80,9 @@ impl Record<'_> {
             Self::Write { offset, data } => (1, offset, data.len() as u32),
             Self::Discard { offset, length } => (2, offset, length),
             Self::Padding { length } => (3, 0, length),
+            Self::Intent { offset, sums } => (4, offset, sums.len() as u32),
+            Self::Landed { offset } => (5, offset, 0),
+            Self::End { batch_start } => (6, batch_start, 0),
         };
         let mut fields = &mut buffer[..];
         fields.put_u64_le(at.run_id);
@@ -64,20 +95,23 @@ impl Record<'_> {
         buffer[HEADER_BYTES..][..self.data().len()].copy_from_slice(self.data());
     }
 
-    fn decode(at: Cursor, bytes: &[u8]) -> Option<Record<'_>> {
+    fn decode(run_id: u64, bytes: &[u8]) -> Option<Found<'_>> {
         let mut fields = unseal(&bytes[..HEADER_BYTES])?;
-        if (fields.get_u64_le(), fields.get_u64_le()) != (at.run_id, at.position) {
+        if fields.get_u64_le() != run_id {
             return None;
         }
+        let position = fields.get_u64_le();
+        let data = |length: u32| bytes[HEADER_BYTES..].get(..length as usize);
         let record = match (fields.get_u32_le(), fields.get_u64_le(), fields.get_u32_le()) {
-            (1, offset, length) => {
-                Record::Write { offset, data: bytes[HEADER_BYTES..].get(..length as usize)? }
-            }
+            (1, offset, length) => Record::Write { offset, data: data(length)? },
             (2, offset, length) => Record::Discard { offset, length },
             (3, _, length) => Record::Padding { length },
+            (4, offset, length) => Record::Intent { offset, sums: data(length)? },
+            (5, offset, _) => Record::Landed { offset },
+            (6, batch_start, _) => Record::End { batch_start },
             _ => return None,
         };
-        (checksum(record.data()) == fields.get_u32_le()).then_some(record)
+        Some(Found { record, position, is_sound: checksum(record.data()) == fields.get_u32_le() })
     }
 }
 
@@ -128,7 +162,7 @@ impl Ring {
         fields.put_u64_le(start.run_id);
         fields.put_u64_le(start.position);
         seal(&mut block[..CHECKPOINT_BYTES]);
-        self.file.write_all_at(&block, self.capacity)
+        host::write(&self.file, self.capacity, &block)
     }
 
     pub fn load_checkpoint(&self) -> io::Result<Option<Cursor>> {
@@ -141,15 +175,41 @@ impl Ring {
     /// Takes whole blocks. Durable on return.
     pub fn write(&self, position: u64, batch: &[u8]) -> io::Result<()> {
         let (first, wrapped) = batch.split_at(self.before_wrap(position, batch.len()));
-        self.file.write_all_at(first, position % self.capacity)?;
-        self.file.write_all_at(wrapped, 0)
+        host::write(&self.file, position % self.capacity, first)?;
+        host::write(&self.file, 0, wrapped)
     }
 
-    /// Applies records until one is torn or stale, and returns that one's position.
+    /// A store that was killed may have left a write that the host's disk has not made durable.
+    pub fn sync(&self) -> io::Result<()> {
+        host::sync(&self.file)
+    }
+
+    /// Where the last batch to be found after `start` begins. All before that was once durable.
+    pub fn last_batch_start(&self, start: Cursor) -> u64 {
+        let (mut chunk, mut last) = (Buffer::new(CHUNK_BYTES), start.position);
+        for offset in (0..self.capacity).step_by(CHUNK_BYTES) {
+            // A part that cannot be read shows nothing. If it is needed, replay will say so.
+            if self.file.read_exact_at(&mut chunk, offset).is_err() {
+                continue;
+            }
+            let tails = (ALIGNMENT - HEADER_BYTES..CHUNK_BYTES).step_by(ALIGNMENT);
+            for at in tails {
+                if let Some(Found { record: Record::End { batch_start }, position, .. }) =
+                    Record::decode(start.run_id, &chunk[at..][..HEADER_BYTES])
+                    && position % self.capacity == offset + at as u64
+                {
+                    last = last.max(batch_start);
+                }
+            }
+        }
+        last
+    }
+
+    /// Offers records until one has no good header or is not taken, and returns that one's position.
     pub fn replay(
         &self,
         mut at: Cursor,
-        mut apply: impl FnMut(Record<'_>) -> io::Result<()>,
+        mut take: impl FnMut(Found<'_>) -> io::Result<bool>,
     ) -> io::Result<u64> {
         let mut chunk = Buffer::new(CHUNK_BYTES);
         loop {
@@ -160,9 +220,14 @@ impl Ring {
             // Read on once the longest record might no longer lie wholly in this chunk.
             while at.position - start + STRIPE_BYTES < (CHUNK_BYTES - HEADER_BYTES) as u64 {
                 let bytes = &chunk[(at.position - start) as usize..];
-                let Some(record) = Record::decode(at, bytes) else { return Ok(at.position) };
-                apply(record)?;
-                at.position += record.encoded_bytes() as u64;
+                let found =
+                    Record::decode(at.run_id, bytes).filter(|it| it.position == at.position);
+                let Some(found) = found else { return Ok(at.position) };
+                let length = found.record.encoded_bytes();
+                if !take(found)? {
+                    return Ok(at.position);
+                }
+                at.position += length as u64;
             }
         }
     }

@@ -1,26 +1,22 @@
 //! The sparse files, and where in them each byte of the disk lives.
 
-use std::collections::BTreeSet;
 use std::fs::File;
-use std::io::{self, IoSliceMut};
+use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::{iter, thread};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
+use glockworks_disk::extents::split;
 use parking_lot::Mutex;
-use rustix::fs::{Advice, FallocateFlags, OFlags, fadvise, fallocate};
-use rustix::io::{ReadWriteFlags, preadv2};
+use rustix::fs::{OFlags, SeekFrom, seek};
+use rustix::io::Errno;
 
 use super::manifest::Manifest;
 use crate::error::{AtPath, StoreError};
-use crate::host;
-use glockworks_disk::extents::split;
+use crate::host::{self, BadBlock};
 
 pub const STRIPE_BYTES: u64 = 1 << 20;
-/// The unit in which short writes take space on the host.
-const GRANULE_BYTES: u64 = 64 << 10;
-const HURRIED_SYNCS: usize = 4;
 
 /// Where a stripe, or a part of one, starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -42,31 +38,13 @@ pub struct Stripes {
 }
 
 struct Backing {
+    path: PathBuf,
     cached: File,
     /// Cached too, but writes through it are durable on return. One at a time: Linux reports a
     /// failed writeback only once for each open file, and might tell the wrong writer.
     through: Mutex<File>,
     direct: File,
-    /// `None` if nothing has changed since the last sync. Otherwise, the granules written since.
-    dirty: Mutex<Option<BTreeSet<u64>>>,
-}
-
-impl Backing {
-    /// Left to itself, ext4 sets aside 8 MiB around every block that it allocates in a large file.
-    /// Scattered writes then tie up all the host's free space, and allocation slows to a crawl.
-    fn allocate_exactly(&self, offset: u64, length: u64) {
-        // If this is unsupported or there is no room, the write itself will find out what matters.
-        let _ = fallocate(&self.cached, FallocateFlags::KEEP_SIZE, offset, length);
-    }
-
-    fn sync(&self, is_frugal: impl Fn() -> bool) -> io::Result<()> {
-        let Some(granules) = self.dirty.lock().take() else { return Ok(()) };
-        let granules = if is_frugal() { BTreeSet::new() } else { granules };
-        for run in Vec::from_iter(granules).chunk_by(|one, next| one + 1 == *next) {
-            self.allocate_exactly(run[0] * GRANULE_BYTES, run.len() as u64 * GRANULE_BYTES);
-        }
-        self.cached.sync_data()
-    }
+    is_dirty: AtomicBool,
 }
 
 impl Stripes {
@@ -80,19 +58,13 @@ impl Stripes {
 
     pub fn open(directory: &Path, manifest: &Manifest) -> Result<Self, StoreError> {
         let open = |path: PathBuf| {
-            let cached = host::open(&path, OFlags::empty()).at(&path)?;
-            // A crash while the disk was growing may have left it longer.
-            if cached.metadata().at(&path)?.len() < file_bytes(manifest) {
-                return Err(StoreError::Damaged(path));
-            }
-            // Clients do their own reading ahead, and a file's next stripe is not the disk's.
-            fadvise(&cached, 0, None, Advice::Random).map_err(io::Error::from).at(&path)?;
+            let cached = host::open_sparse(&path, file_bytes(manifest))?;
             let through = Mutex::new(host::open(&path, OFlags::DSYNC).at(&path)?);
             let direct = host::open_direct(&path).at(&path)?;
             // A store that was killed may have left dirty pages.
-            Ok(Backing { cached, through, direct, dirty: Mutex::new(Some(BTreeSet::new())) })
+            Ok(Backing { path, cached, through, direct, is_dirty: AtomicBool::new(true) })
         };
-        let files = paths(directory, manifest).map(open).collect::<Result<_, _>>()?;
+        let files = paths(directory, manifest).map(open).collect::<Result<_, StoreError>>()?;
         Ok(Self { files })
     }
 
@@ -100,14 +72,13 @@ impl Stripes {
         self.files.iter().flat_map(|it| it.cached.metadata()).map(|it| it.blocks() * 512).sum()
     }
 
-    /// Does nothing on a host that cannot allocate ahead.
-    pub fn allocate(&self, offset: u64, length: usize) -> io::Result<()> {
-        self.parts(offset, length).try_for_each(|(place, range)| {
-            let file = &self.files[place.file].cached;
-            match fallocate(file, FallocateFlags::KEEP_SIZE, place.offset, range.len() as u64) {
-                Ok(()) | Err(rustix::io::Errno::OPNOTSUPP) => Ok(()),
-                Err(error) => Err(error.into()),
-            }
+    /// Left to itself, ext4 sets aside 8 MiB around every block that it allocates in a large file.
+    /// Scattered writes then tie up all the host's free space, and allocation slows to a crawl. So
+    /// this comes before every write.
+    pub fn allocate(&self, range: Range<u64>) -> io::Result<()> {
+        split(range, STRIPE_BYTES).try_for_each(|part| {
+            let place = self.place(part.start);
+            host::allocate(&self.files[place.file].cached, place.offset, part.end - part.start)
         })
     }
 
@@ -130,81 +101,96 @@ impl Stripes {
         Place { file, offset: row * STRIPE_BYTES + offset % STRIPE_BYTES }
     }
 
-    /// Each part of a transfer: its place, and its range within the buffer.
-    pub fn parts(&self, offset: u64, length: usize) -> impl Iterator<Item = (Place, Range<usize>)> {
-        split(offset..offset + length as u64, STRIPE_BYTES).map(move |part| {
-            (self.place(part.start), (part.start - offset) as usize..(part.end - offset) as usize)
-        })
+    /// The file that has the byte at `offset`, and where.
+    pub fn locate(&self, offset: u64) -> (&Path, u64) {
+        let place = self.place(offset);
+        (&self.files[place.file].path, place.offset)
     }
 
-    /// Fails, rather than waiting, unless all of it is in the page cache.
+    fn row_bytes(&self) -> u64 {
+        self.files.len() as u64 * STRIPE_BYTES
+    }
+
+    /// The first row, from the one that starts at `offset`, that is not all holes.
+    pub fn next_row_with_data(&self, offset: u64) -> io::Result<Option<Range<u64>>> {
+        let mut rows = Vec::new();
+        for backing in &self.files {
+            match seek(&backing.cached, SeekFrom::Data(self.place(offset).offset)) {
+                Ok(found) => rows.push(found / STRIPE_BYTES),
+                Err(Errno::NXIO) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(rows.into_iter().min().map(|row| row * self.row_bytes()..(row + 1) * self.row_bytes()))
+    }
+
+    /// Fails, rather than waiting, unless all of it is in the page cache. Like every read and write,
+    /// it keeps within one stripe.
     pub fn try_read(&self, offset: u64, buffer: &mut [u8]) -> bool {
-        self.parts(offset, buffer.len()).all(|(place, range)| {
-            let slices = &mut [IoSliceMut::new(&mut buffer[range.clone()])];
-            let file = &self.files[place.file].cached;
-            preadv2(file, slices, place.offset, ReadWriteFlags::NOWAIT) == Ok(range.len())
-        })
+        let place = self.place(offset);
+        host::try_read(&self.files[place.file].cached, place.offset, buffer)
     }
 
     pub fn read(&self, offset: u64, buffer: &mut [u8], direct: bool) -> io::Result<()> {
-        self.parts(offset, buffer.len()).try_for_each(|(place, range)| {
-            let backing = &self.files[place.file];
-            let file = if direct { &backing.direct } else { &backing.cached };
-            file.read_exact_at(&mut buffer[range], place.offset)
-        })
+        let place = self.place(offset);
+        let backing = &self.files[place.file];
+        let file = if direct { &backing.direct } else { &backing.cached };
+        let read = file.read_exact_at(buffer, place.offset);
+        read.map_err(|error| host::placed(error, &backing.path, place.offset))
     }
 
-    pub fn write_cached(&self, place: Place, data: &[u8]) -> io::Result<()> {
+    pub fn write_cached(&self, place: Place, data: &[u8], bad_block: BadBlock) -> io::Result<()> {
         let backing = &self.files[place.file];
-        let result = backing.cached.write_all_at(data, place.offset);
-        let granules = place.offset / GRANULE_BYTES
-            ..(place.offset + data.len() as u64).div_ceil(GRANULE_BYTES);
-        backing.dirty.lock().get_or_insert_default().extend(granules);
-        result
+        let write = || host::write(&backing.cached, place.offset, data);
+        let written = bad_block.change(
+            &backing.cached,
+            place.offset..place.offset + data.len() as u64,
+            write,
+        );
+        backing.is_dirty.store(true, SeqCst);
+        written.map_err(|error| host::placed(error, &backing.path, place.offset))
     }
 
     /// Durable on return.
     pub fn write_unlogged(&self, place: Place, data: &[u8], route: Route) -> io::Result<()> {
         let backing = &self.files[place.file];
-        backing.allocate_exactly(place.offset, data.len() as u64);
-        match route {
-            Route::ThroughCache => backing.through.lock().write_all_at(data, place.offset),
-            Route::Direct => backing.direct.write_all_at(data, place.offset),
-        }
+        let written = match route {
+            Route::ThroughCache => host::write(&backing.through.lock(), place.offset, data),
+            Route::Direct => host::write(&backing.direct, place.offset, data),
+        };
+        written.map_err(|error| host::placed(error, &backing.path, place.offset))
     }
 
-    pub fn punch(&self, range: Range<u64>) -> io::Result<()> {
-        // One file's share of any range of the disk is contiguous.
+    pub fn punch(&self, range: Range<u64>, bad_block: BadBlock) -> io::Result<()> {
+        // One file's share of any range of the disk is contiguous, and any two rows' worth of it
+        // have a stripe of every file. So only the ends need looking at.
+        let head_end = range.end.min(range.start + 2 * self.row_bytes());
+        let tail_start = head_end.max(range.end.saturating_sub(2 * self.row_bytes()));
+        let ends = [range.start..head_end, tail_start..range.end];
         let mut holes: Vec<Option<Range<u64>>> = vec![None; self.files.len()];
-        for part in split(range, STRIPE_BYTES) {
+        for part in ends.into_iter().flat_map(|end| split(end, STRIPE_BYTES)) {
             let Place { file, offset } = self.place(part.start);
             holes[file].get_or_insert(offset..offset).end = offset + (part.end - part.start);
         }
         for (backing, hole) in self.files.iter().zip(holes) {
             let Some(hole) = hole else { continue };
-            let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-            fallocate(&backing.cached, flags, hole.start, hole.end - hole.start)?;
-            let freed = hole.start.div_ceil(GRANULE_BYTES)..hole.end / GRANULE_BYTES;
-            backing.dirty.lock().get_or_insert_default().retain(|granule| !freed.contains(granule));
+            let punch = || host::punch(&backing.cached, hole.start, hole.end - hole.start);
+            let punched = bad_block.change(&backing.cached, hole.clone(), punch);
+            backing.is_dirty.store(true, SeqCst);
+            punched.map_err(|error| host::placed(error, &backing.path, hole.start))?;
         }
         Ok(())
     }
 
-    /// One file at a time, so that the log's writes never queue behind much; or several, in a `hurry`.
-    /// Short writes take no more space than they need if `is_frugal`. That is asked for each file,
-    /// since nodes may be filling the host meanwhile.
-    pub fn sync(&self, hurry: bool, is_frugal: impl Fn() -> bool + Sync) -> io::Result<()> {
-        let unsynced = Mutex::new(self.files.iter());
-        let work =
-            || iter::from_fn(|| unsynced.lock().next()).try_for_each(|it| it.sync(&is_frugal));
-        thread::scope(|scope| {
-            // A thread that cannot be started just leaves more for the others.
-            let others: Vec<_> = (1..if hurry { HURRIED_SYNCS } else { 1 })
-                .filter_map(|_| thread::Builder::new().spawn_scoped(scope, work).ok())
-                .collect();
-            work()?;
-            others.into_iter().try_for_each(|other| other.join().expect("syncing does not panic"))
-        })
+    /// For a checkpoint.
+    pub fn sync(&self, file: usize) -> io::Result<()> {
+        let backing = &self.files[file];
+        if backing.is_dirty.swap(false, SeqCst) { host::sync(&backing.cached) } else { Ok(()) }
+    }
+
+    /// Syncs the file that has `offset`, and takes no other caller's news of a failed writeback.
+    pub fn sync_aside(&self, offset: u64) -> io::Result<()> {
+        host::sync(&File::open(self.locate(offset).0)?)
     }
 }
 

@@ -17,19 +17,23 @@ use tempfile::TempDir;
 
 use super::{Buffer, Content, LOG_FILE, Lane, Record, Route, Volume, blocking};
 
-const MIB: usize = 1 << 20;
+pub(super) const MIB: usize = 1 << 20;
 /// A disk this small has one file, with every byte at its own offset, and a log of 32 MiB.
-const SIZE: usize = 48 * MIB;
+pub(super) const SIZE: usize = 48 * MIB;
 
-fn new_disk() -> TempDir {
+pub(super) fn new_disk() -> TempDir {
     let directory = TempDir::new().unwrap();
     Volume::create(directory.path(), SIZE as u64, || Ok(())).unwrap();
     directory
 }
 
 /// Recovers the disk, runs `script` on it, and crashes.
-fn run<T>(directory: &TempDir, script: impl AsyncFnOnce(&Arc<Volume>) -> T) -> T {
-    let volume = Arc::new(Volume::open(directory.path()).unwrap());
+pub(super) fn run<T>(directory: &TempDir, script: impl AsyncFnOnce(&Arc<Volume>) -> T) -> T {
+    with_volume(directory.path(), script)
+}
+
+pub(super) fn with_volume<T>(directory: &Path, script: impl AsyncFnOnce(&Arc<Volume>) -> T) -> T {
+    let volume = Arc::new(Volume::open(directory).unwrap());
     let writer = Arc::clone(&volume);
     let writer = thread::spawn(move || writer.run_log_writer());
     let output = block_on(script(&volume));
@@ -39,7 +43,13 @@ fn run<T>(directory: &TempDir, script: impl AsyncFnOnce(&Arc<Volume>) -> T) -> T
 }
 
 /// Returns the log position after the write.
-async fn write(volume: &Arc<Volume>, offset: usize, length: usize, byte: u8, lane: Lane) -> u64 {
+pub(super) async fn write(
+    volume: &Arc<Volume>,
+    offset: usize,
+    length: usize,
+    byte: u8,
+    lane: Lane,
+) -> u64 {
     let mut data = Buffer::new(length);
     data.fill(byte);
     let position = volume
@@ -50,7 +60,13 @@ async fn write(volume: &Arc<Volume>, offset: usize, length: usize, byte: u8, lan
     position
 }
 
-async fn write_long(volume: &Arc<Volume>, offset: usize, length: usize, byte: u8, route: Route) {
+pub(super) async fn write_long(
+    volume: &Arc<Volume>,
+    offset: usize,
+    length: usize,
+    byte: u8,
+    route: Route,
+) {
     let mut data = Buffer::new(length);
     data.fill(byte);
     let content = Content::Data(data.freeze());
@@ -64,12 +80,23 @@ fn cached_bytes(directory: &TempDir) -> usize {
     String::from_utf8(output.stdout).unwrap().trim().parse().unwrap()
 }
 
-fn overwrite(path: &Path, offset: usize, data: &[u8]) {
+pub(super) fn overwrite(path: &Path, offset: usize, data: &[u8]) {
     OpenOptions::new().write(true).open(path).unwrap().write_all_at(data, offset as u64).unwrap();
 }
 
+/// All of the disk, and the offsets of its rotten sectors.
+pub(super) async fn read_all(volume: &Arc<Volume>) -> (Vec<u8>, Vec<u64>) {
+    let (mut bytes, mut rotten) = (Vec::new(), Vec::new());
+    for part in super::split(0..volume.size_bytes(), 4 << 20) {
+        let read = volume.read(1, part.start, (part.end - part.start) as usize).await.unwrap();
+        bytes.extend_from_slice(&read.buffer);
+        rotten.extend(read.rotten);
+    }
+    (bytes, rotten)
+}
+
 fn recover(directory: &TempDir) -> Vec<u8> {
-    run(directory, async |_| ());
+    assert_eq!(run(directory, read_all).1, []);
     fs::read(directory.path().join("stripes-000")).unwrap()
 }
 
@@ -141,14 +168,14 @@ fn neighbouring_long_writes_by_both_routes_leave_no_stale_page() {
             join_all(writes).await;
             for offset in (0..16 * PIECE).step_by(PIECE / 2) {
                 let data = volume.read(1, offset as u64, PIECE / 2).await.unwrap();
-                assert!(data.iter().all(|byte| *byte == round as u8), "round {round}");
+                assert!(data.buffer.iter().all(|byte| *byte == round as u8), "round {round}");
             }
         }
     });
 }
 
 #[test]
-fn records_after_a_torn_one_are_never_replayed_even_by_a_later_run() {
+fn records_that_were_given_up_are_never_replayed_even_by_a_later_run() {
     let directory = new_disk();
     let torn = run(&directory, async |volume| {
         write(volume, 0, 512, 1, Lane::Bulk).await;
@@ -156,9 +183,32 @@ fn records_after_a_torn_one_are_never_replayed_even_by_a_later_run() {
         write(volume, 1024, 512, 3, Lane::Bulk).await;
         torn
     });
-    overwrite(&directory.path().join(LOG_FILE), torn as usize - 1, &[0]);
+    overwrite(&directory.path().join(LOG_FILE), torn as usize - 552, &[0; 8]);
+    fs::write(directory.path().join("skip-damaged-log"), "").unwrap();
     overwrite(&directory.path().join("stripes-000"), 0, &[0; 1536]);
     // The next run's batch ends exactly where the stale third record starts.
+    run(&directory, async |volume| write(volume, 1024, 512, 4, Lane::Bulk).await);
+    assert!(recover(&directory)[..1536] == [[1; 512], [0; 512], [4; 512]].concat());
+}
+
+#[test]
+fn records_after_a_torn_one_are_never_replayed_even_by_a_later_run() {
+    let directory = new_disk();
+    let torn = run(&directory, async |volume| {
+        write(volume, 0, 512, 1, Lane::Bulk).await;
+        let change = async |offset, byte, length| {
+            let content = Content::Data(vec![byte; length].into());
+            volume.change(offset, content, Lane::Bulk, Route::Direct).await.unwrap()
+        };
+        // One batch, whose second record starts a block.
+        let torn = change(512, 2, 512).await;
+        let padding = Record::Padding { length: 4096 - 552 - 40 };
+        volume.log.append(volume.log.reserve(Lane::Bulk, &padding).await, &padding);
+        volume.commit(change(1024, 3, 512).await).await;
+        torn
+    });
+    overwrite(&directory.path().join(LOG_FILE), torn as usize - 1, &[0]);
+    // The next run's batch ends exactly where the stale record starts.
     run(&directory, async |volume| write(volume, 1024, 512, 4, Lane::Bulk).await);
     assert!(recover(&directory)[..1536] == [[1; 512], [0; 512], [4; 512]].concat());
 }

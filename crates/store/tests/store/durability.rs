@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use glockworks_disk::DiskError;
-use glockworks_runtime::sleep;
+use glockworks_runtime::{sleep, timeout};
 use glockworks_store::StoreError;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -165,7 +165,7 @@ fn an_empty_store_is_refused() {
 fn a_store_that_has_lost_a_file_does_not_start() {
     let mut rig = Rig::new(128 * MIB);
     rig.crash();
-    for name in ["stripes-001", "log", "reservations", "manifest"] {
+    for name in ["stripes-001", "sums-000", "log", "reservations", "manifest"] {
         let path = rig.settings.directory.join(name);
         fs::rename(&path, rig.path("aside")).unwrap();
         assert!(rig.start().is_err(), "started without {name}");
@@ -192,7 +192,13 @@ fn a_petabyte_is_sparse_and_discards_give_space_back() {
         assert!((8 * MIB..10 * MIB).contains(&data_bytes()));
         disk.discard(PETABYTE - (5 << 30), 5 << 30).await.unwrap();
         assert!(disk.read(tail, 8 << 20).await == Ok(filled(0, 8 * MIB)));
-        assert!(data_bytes() < 2 * MIB);
+        // The second checkpoint from now takes in a change that nobody flushes.
+        let freed = async {
+            while data_bytes() >= 2 * MIB {
+                sleep(Duration::from_millis(50)).await;
+            }
+        };
+        timeout(Duration::from_secs(10), freed).await.expect("the space did not come back");
         assert!(matches!(disk.read(PETABYTE, 512).await, Err(DiskError::OutOfRange { .. })));
     });
 }

@@ -7,6 +7,7 @@ mod fuzz;
 mod growing;
 mod moving;
 mod rig;
+mod rot;
 mod standard_tools;
 mod strangers;
 mod streaming;

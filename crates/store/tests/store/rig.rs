@@ -70,6 +70,10 @@ impl Rig {
         Ok(())
     }
 
+    pub fn store(&self) -> &Store {
+        self.store.as_ref().unwrap()
+    }
+
     pub fn crash(&mut self) {
         self.store = None;
     }

@@ -1,11 +1,14 @@
 //! Other people's NBD clients work against the store.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::process::{Command, Output};
 
+use glockworks_disk::nbd::{Request, command, error};
 use rand::RngCore;
 
-use crate::rig::{MIB, Rig, run};
+use crate::rig::{MIB, Rig, filled, run};
 
 fn attempt(command_line: &str) -> Output {
     let mut words = command_line.split(' ');
@@ -71,4 +74,76 @@ fn they_need_a_certificate_and_cannot_write_to_a_disk_in_use() {
             address.port(),
         ));
     });
+}
+
+/// A standard client that sends one request at a time.
+struct Plain(TcpStream);
+
+impl Plain {
+    fn connect(rig: &Rig) -> Self {
+        let mut socket = TcpStream::connect(rig.settings.address).unwrap();
+        socket.write_all(b"\0\0\0\x03IHAVEOPT\0\0\0\x01\0\0\0\0").unwrap();
+        socket.read_exact(&mut [0; 18 + 10]).unwrap();
+        Self(socket)
+    }
+
+    /// Returns the error, for one sector.
+    fn ask(&mut self, command: u16, offset: u64) -> u32 {
+        let (mut request, mut reply) = (Vec::new(), [0; 16]);
+        Request { command, offset, length: 512, ..Request::default() }.encode(&mut request);
+        request.resize(request.len() + if command == command::WRITE { 512 } else { 0 }, 9);
+        self.0.write_all(&request).unwrap();
+        self.0.read_exact(&mut reply).unwrap();
+        let error = u32::from_be_bytes(reply[4..8].try_into().unwrap());
+        if command == command::READ && error == 0 {
+            self.0.read_exact(&mut [0; 512]).unwrap();
+        }
+        error
+    }
+}
+
+#[test]
+fn a_reader_is_refused_once_another_has_changed_the_disk_and_while_a_writer_is_connected() {
+    run(async {
+        let rig = Rig::with(8 * MIB, |settings| settings.transport.tls = None);
+        let (mut writer, mut reader) = (Plain::connect(&rig), Plain::connect(&rig));
+        assert_eq!(reader.ask(command::READ, 0), 0);
+        assert_eq!(writer.ask(command::WRITE, MIB), 0);
+        assert_eq!(writer.ask(command::READ, 0), 0);
+        assert_eq!(reader.ask(command::READ, 0), error::RESERVED);
+
+        let (node, mut early) = (rig.join(1).await, Plain::connect(&rig));
+        assert_eq!(early.ask(command::READ, 0), 0);
+        node.write(MIB, filled(1, 512)).await.unwrap();
+        assert_eq!(Plain::connect(&rig).ask(command::READ, 0), error::RESERVED);
+        let copy = format!("nbdcopy nbd://{} null:", rig.settings.address);
+        assert!(!attempt(&copy).status.success());
+
+        node.preempt(glockworks_disk::Key(1)).await.unwrap();
+        assert_eq!(early.ask(command::READ, 0), error::RESERVED);
+        succeed(&copy);
+    });
+}
+
+#[test]
+fn a_standard_clients_write_outlives_the_store_without_a_flush() {
+    run(async {
+        let mut rig = Rig::with(8 * MIB, |settings| {
+            (settings.transport.tls, settings.lose_unflushed_writes) = (None, false);
+        });
+        assert_eq!(Plain::connect(&rig).ask(command::WRITE, 0), 0);
+        rig.restart();
+        assert_eq!(rig.open().await.read(0, 512).await, Ok(filled(9, 512)));
+    });
+}
+
+#[test]
+fn a_write_past_the_end_has_no_space_and_part_of_a_sector_is_invalid() {
+    let rig = Rig::with(8 * MIB, |settings| settings.transport.tls = None);
+    let mut client = Plain::connect(&rig);
+    assert_eq!(client.ask(command::WRITE, 8 * MIB), error::NO_SPACE);
+    assert_eq!(client.ask(command::WRITE_ZEROES, 8 * MIB), error::NO_SPACE);
+    assert_eq!(client.ask(command::READ, 8 * MIB), error::INVALID);
+    assert_eq!(client.ask(command::TRIM, 8 * MIB), error::INVALID);
+    assert_eq!(client.ask(command::WRITE, 100), error::INVALID);
 }
