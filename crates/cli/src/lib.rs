@@ -20,6 +20,7 @@ mod repair;
 mod roles;
 mod size;
 mod system;
+mod upgrade;
 mod usage;
 mod volume;
 mod wiring;
@@ -35,7 +36,7 @@ pub use wiring::Wiring;
 
 /// A cluster file system: many machines mount one shared disk, and agree through cached locks.
 #[derive(Parser)]
-#[command(name = "glockworks", version)]
+#[command(name = "glockworks", version, long_version = long_version())]
 enum Command {
     /// Start a whole cluster on this machine, or whatever of it is not running
     Up(local::up::Arguments),
@@ -61,6 +62,9 @@ enum Command {
     Format(volume::FormatArguments),
     /// Make the volume larger, while it is in use
     Grow(grow::Arguments),
+    /// Make an earlier release's volume, and its records in etcd, fit for this release
+    #[command(after_long_help = upgrade::HELP)]
+    Upgrade(upgrade::Arguments),
     /// Serve the shared disk
     Store(roles::store::Arguments),
     /// Run a member of etcd, with the cluster's addresses and certificates
@@ -84,6 +88,13 @@ enum Command {
     Completions(manual::CompletionsArguments),
     /// Write the manual pages to a folder
     Manual(manual::PagesArguments),
+}
+
+/// The release comes first, as the second word of `--version`, where scripts look for it.
+fn long_version() -> String {
+    let (release, protocol) = (env!("CARGO_PKG_VERSION"), glockworks_net::PROTOCOL_VERSION);
+    let format = glockworks_format::FORMAT_VERSION;
+    format!("{release} (disk format {format}, upgrades formats 1 and 3; protocol {protocol})")
 }
 
 /// A failure that the command has explained in its own output.
@@ -124,6 +135,7 @@ fn run(command: &Command) -> Result<()> {
         Command::Certify(arguments) => certify::run(arguments),
         Command::Format(arguments) => volume::format(arguments),
         Command::Grow(arguments) => grow::run(arguments),
+        Command::Upgrade(arguments) => upgrade::run(arguments),
         Command::Store(arguments) => roles::store::run(arguments),
         Command::Etcd(arguments) => roles::etcd::run(arguments),
         Command::Master(arguments) => roles::master::run(arguments),

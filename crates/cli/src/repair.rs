@@ -175,7 +175,7 @@ pub fn print_rotten(sectors: &[u64]) {
 }
 
 /// A plan can be over between two renewals of a lease, and would take a node's work for damage.
-async fn refuse_live_nodes(disk: &dyn Disk, before: &[u8]) -> Result<()> {
+pub async fn refuse_live_nodes(disk: &dyn Disk, before: &[u8]) -> Result<()> {
     sleep(LEASE).await;
     ensure!(read_cluster_area(disk).await? == before, RepairError::InUse);
     Ok(())

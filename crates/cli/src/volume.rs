@@ -175,12 +175,16 @@ pub async fn open_offline(
 }
 
 /// How many nodes may be writing, or crashed and are not yet fenced.
-async fn users(config: &Config, disk: &dyn Disk) -> Result<usize> {
+pub async fn users(config: &Config, disk: &dyn Disk) -> Result<usize> {
     if config.disk_has_keys() {
         return Ok(disk.keys().await?.into_iter().filter(|&key| !is_tool_key(key)).count());
     }
     match read_geometry(disk).await {
         Ok(geometry) => Ok(glockworks_cluster::slots_taken(disk, geometry.slots()).await?),
+        // Earlier formats have the same ledger.
+        Err(VolumeError::Superblock(SuperblockError::Older(_))) => {
+            Ok(glockworks_cluster::slots_taken(disk, u32::MAX).await?)
+        }
         Err(VolumeError::Superblock(_)) => Ok(0),
         Err(error) => Err(error.into()),
     }

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use glockworks_cluster::{
     ClusterStatus, MasterReport, StoreError, View, ViewStore, read_view, replace_earlier_view,
 };
+use glockworks_format::{SuperblockError, VolumeError, read_geometry};
 use glockworks_runtime::{block_on, sleep, timeout};
 
 use super::addresses::Block;
@@ -125,6 +126,10 @@ impl Up {
         let is_ours = |service: &Service| !matches!(service, Service::Etcd(_));
         let was_running =
             self.folder.recorded().into_iter().filter(is_ours).any(|it| self.folder.is_alive(it));
+        if was_running {
+            // Now too, since an earlier release's store may never answer this one.
+            self.take_over_view(&wiring, was_running).await?;
+        }
 
         self.start(&servers).await?;
         self.wait_for_volume(&wiring).await?;
@@ -218,7 +223,14 @@ impl Up {
             crate::volume::format_if_blank(&*own, wiring.transport.cluster_id).await?;
             fs::write(&marker, "While this file exists, `glockworks up` formats nothing.\n")?;
         }
-        Ok(glockworks_format::read_geometry(&*disk).await.map(drop)?)
+        match read_geometry(&*disk).await {
+            Err(VolumeError::Superblock(SuperblockError::Older(format))) => bail!(
+                "the volume has format {format}, of an earlier release; run `glockworks down {0}` and \
+                 `glockworks upgrade --config {0}`, and then this again",
+                self.folder.0.display()
+            ),
+            read => Ok(read.map(drop)?),
+        }
     }
 
     async fn wait_for_etcd(&self, wiring: &Wiring, member: u16) -> Result<()> {

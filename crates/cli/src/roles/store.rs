@@ -34,6 +34,8 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         trace: config.trace_file("store")?,
         ..settings(&config)?
     })?;
+    let own = config.clone();
+    std::thread::spawn(move || block_on(crate::upgrade::complain_of_earlier_volume(own)));
     if !config.metrics.enabled {
         store.run();
     }

@@ -2,13 +2,22 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::path::Path;
 use std::process::Command;
 
 use nix::sys::signal::Signal;
 
 use crate::farm::{Job, eventually, glockworks, mock_agent, seconds, shell};
 
-struct LoopDevice(String);
+pub struct LoopDevice(pub String);
+
+impl LoopDevice {
+    pub fn on(file: &Path, sector_bytes: u32) -> Self {
+        let mut attach = Command::new("losetup");
+        attach.args(["--find", "--show", "--sector-size", &sector_bytes.to_string()]).arg(file);
+        Self(Job::start(&mut attach).succeeds().trim().to_owned())
+    }
+}
 
 impl Drop for LoopDevice {
     fn drop(&mut self) {
@@ -19,8 +28,8 @@ impl Drop for LoopDevice {
 #[test]
 fn a_device_that_cannot_fence_works_only_with_an_agent() {
     let folder = tempfile::tempdir().unwrap();
-    let mut make = shell("mkdir mnt; truncate -s 1G disk; losetup -f --show -b 4096 disk");
-    let device = LoopDevice(Job::start(make.current_dir(&folder)).succeeds().trim().to_owned());
+    Job::start(shell("mkdir mnt; truncate -s 1G disk").current_dir(&folder)).succeeds();
+    let device = LoopDevice::on(&folder.path().join("disk"), 4096);
     let run = |words: &str| Job::start(glockworks(words).current_dir(&folder));
     let ip = format!("127.255.239.{}", rand::random_range(1..255));
     run(&format!("init . --allow-file-leases --device {} --masters {ip} --etcd {ip}", device.0))

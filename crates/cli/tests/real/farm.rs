@@ -174,6 +174,12 @@ impl Farm {
         Self::start_with(Some(machine), flags)
     }
 
+    /// An empty folder, for a test that fills it by itself.
+    pub fn empty() -> Self {
+        let machine = MACHINE.lock().unwrap_or_else(PoisonError::into_inner);
+        Self { folder: TempDir::with_prefix("farm-").unwrap(), _machine: Some(machine) }
+    }
+
     pub fn start_another(&self, flags: &str) -> Self {
         Self::start_with(None, flags)
     }

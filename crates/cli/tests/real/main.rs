@@ -26,6 +26,7 @@ mod starved;
 mod strangers;
 mod transfers;
 mod unprivileged;
+mod upgrades;
 mod upkeep;
 mod ways;
 mod workloads;

@@ -14,6 +14,7 @@ use crate::extents::Extent;
 use crate::fsck::{Meter, READS_IN_FLIGHT};
 use crate::mkfs::{empty_journals, sealed_sectors, slot_table};
 use crate::repair::{Contents, Room};
+use crate::tool_claim::TOOL_AREA;
 use crate::volume::write_durably;
 use crate::{
     BLOCK_BYTES, CLUSTER_AREA, FileType, Geometry, GroupHeader, GroupMap, Header, Inode, Run, seal,
@@ -43,7 +44,7 @@ pub(super) async fn write_volume(
     meter: &Meter<'_>,
 ) -> Result<(), UpgradeError> {
     meter.begin("copying", survey.inodes + survey.blocks);
-    target.discard(CLUSTER_AREA.start, CLUSTER_AREA.end - CLUSTER_AREA.start).await?;
+    target.discard(CLUSTER_AREA.start, TOOL_AREA.start - CLUSTER_AREA.start).await?;
     let mut packer = Packer { geometry, blocks: 0, inodes: BTreeMap::new() };
     source
         .inodes(&survey.groups)

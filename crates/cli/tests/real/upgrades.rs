@@ -1,0 +1,160 @@
+//! Every volume that an earlier release made runs again, whole. See `tests/volumes`.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use glockworks_cli::Wiring;
+use glockworks_runtime::block_on;
+use nix::sys::signal::Signal;
+
+use crate::device::LoopDevice;
+use crate::farm::{Farm, Job, eventually, glockworks, mock_agent, seconds};
+
+fn volumes(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/volumes").join(name)
+}
+
+fn unpack(name: &str) -> Farm {
+    let farm = Farm::empty();
+    let archive = volumes(&format!("{name}.tar.xz"));
+    Job::start(Command::new("tar").arg("-xf").arg(archive).current_dir(farm.path(""))).succeeds();
+    farm
+}
+
+/// A directory's size is that of its tree, which an upgrade builds anew.
+fn lasting_fields(line: &str) -> Vec<&str> {
+    let mut fields: Vec<_> = line.split(' ').collect();
+    if fields[1].starts_with("0o4") {
+        fields.remove(6);
+    }
+    fields
+}
+
+#[track_caller]
+fn assert_lists_as_it_did(farm: &Farm, mount: &Path) {
+    let found = Job::start(Command::new(volumes("list")).arg(mount)).succeeds();
+    let expected = fs::read_to_string(farm.path("contents")).unwrap();
+    assert!(expected.lines().count() > 300);
+    for (found, expected) in found.lines().zip(expected.lines()) {
+        assert_eq!(lasting_fields(found), lasting_fields(expected));
+    }
+    assert_eq!(found.lines().count(), expected.lines().count());
+}
+
+fn runs_again_whole(farm: &Farm) {
+    assert_eq!(farm.run("fsck --json").json()["clean"], true);
+    farm.up("").succeeds();
+    assert_lists_as_it_did(farm, &farm.on(0, ""));
+
+    // Each kind of tree is changed, and on the full volume that takes the room of what is deleted.
+    fs::remove_file(farm.on(0, "filler")).ok();
+    let frame = vec![7; 5 << 20];
+    eventually("there is room", seconds(30), || fs::write(farm.on(0, "big/new"), &frame).is_ok());
+    File::options().write(true).open(farm.on(1, "show/comb")).unwrap().set_len(5).unwrap();
+    assert!(fs::read(farm.on(2, "big/new")).unwrap() == frame);
+    fs::remove_dir_all(farm.on(1, "show")).unwrap();
+    farm.stop_and_check();
+}
+
+#[test]
+fn a_full_volume_of_an_earlier_format_says_what_to_run_and_then_runs_again() {
+    for (name, format) in [("49bafaa-full", 1), ("5eb8357-full", 3)] {
+        let farm = unpack(name);
+        let mut refusals = vec![farm.run("fsck").fails(), farm.run("format").fails()];
+        refusals.push(farm.up("").fails());
+        refusals.push(farm.run("grow").fails());
+        refusals.push(farm.run(&format!("mount {}", farm.path("mnt").display())).fails());
+        eventually("the store says so", seconds(10), || farm.log("store").contains("upgrade"));
+        refusals.push(farm.log("store"));
+        for refusal in refusals {
+            let names_format = refusal.contains(&format!("format {format}"));
+            assert!(names_format && refusal.contains("`glockworks upgrade"), "{refusal}");
+        }
+        assert!(farm.run("upgrade").fails().contains("glockworks down"));
+
+        farm.down();
+        farm.run("upgrade").succeeds();
+        assert!(farm.path(&format!("store.format-{format}")).exists());
+        assert!(farm.run("upgrade").succeeds().contains("needs no change"));
+        runs_again_whole(&farm);
+    }
+}
+
+#[test]
+fn a_crashed_volume_of_an_earlier_format_keeps_all_that_was_synced() {
+    for name in ["49bafaa-crashed", "5eb8357-crashed"] {
+        let farm = unpack(name);
+        assert!(farm.run("upgrade").fails().contains("mounted on 3 nodes"));
+        assert!(farm.run("upgrade --fence-crashed").succeeds().contains("journals of 3 nodes"));
+        runs_again_whole(&farm);
+    }
+}
+
+#[test]
+fn a_folder_of_the_first_release_needs_only_up() {
+    for name in ["77438c8-full", "77438c8-crashed"] {
+        runs_again_whole(&unpack(name));
+    }
+}
+
+/// Copies the block store's disk to a file.
+fn take_image(farm: &Farm, image: &Path) {
+    const PIECE: usize = 1 << 20;
+    farm.up("--only store").succeeds();
+    let wiring = Wiring::new(&farm.config(), None).unwrap();
+    eventually("the store answers", seconds(30), || block_on(wiring.reach_disk()).is_ok());
+    block_on(async {
+        let (disk, file) = (wiring.reach_disk().await.unwrap(), File::create(image).unwrap());
+        file.set_len(disk.size_bytes()).unwrap();
+        for start in (0..disk.size_bytes()).step_by(PIECE) {
+            let piece = disk.read(start, PIECE).await.unwrap();
+            if piece != vec![0; PIECE] {
+                file.write_all_at(&piece, start).unwrap();
+            }
+        }
+    });
+    farm.down();
+}
+
+/// As on separate machines, so `upgrade` must also see to etcd.
+#[test]
+fn a_crashed_volume_on_a_device_is_copied_to_another() {
+    let farm = unpack("49bafaa-crashed");
+    take_image(&farm, &farm.path("old"));
+    File::create(farm.path("new")).unwrap().set_len(2 << 30).unwrap();
+    let [old, new] = ["old", "new"].map(|name| LoopDevice::on(&farm.path(name), 512));
+    let name_device = |device: &LoopDevice| {
+        let mut config = farm.config();
+        let table = format!("path = \"{}\"\nfencing = \"agent\"", device.0);
+        (config.store, config.local) = (None, None);
+        config.device = Some(toml::from_str(&table).unwrap());
+        config.nodes.allow_file_leases = Some(true);
+        config.nodes.fence_agent = mock_agent(&farm.path(""), "true");
+        config.fence_agent.machines.insert("render-01".into(), Default::default());
+        config.save().unwrap();
+    };
+    name_device(&old);
+    let upgrade = |to: &LoopDevice| farm.run(&format!("upgrade --fence-crashed --to {}", to.0));
+    assert!(farm.run("upgrade").fails().contains("--to"));
+    assert!(farm.run("format --force").fails().contains("3 nodes"));
+    assert!(upgrade(&old).fails().contains("holds something already"));
+    let said = upgrade(&new).fails();
+    assert!(said.contains(&format!("path = \"{}\"", new.0)) && said.contains("etcd"), "{said}");
+
+    name_device(&new);
+    let _etcd = farm.run(&format!("etcd --data {}", farm.path("etcd-0").display()));
+    let _master = farm.run("master");
+    let status = || farm.run("status").ends().1;
+    eventually("status names the cure", seconds(30), || status().contains("glockworks upgrade"));
+    assert!(farm.run("upgrade").succeeds().contains("is replaced"));
+    fs::create_dir(farm.path("here")).unwrap();
+    let node =
+        Job::start(glockworks("mount here --name render-01 --config .").current_dir(farm.path("")));
+    eventually("it is mounted", seconds(60), || farm.has_mounts());
+    assert_lists_as_it_did(&farm, &farm.path("here"));
+    node.signal(Signal::SIGTERM);
+    node.succeeds();
+    assert_eq!(farm.run("fsck --json").json()["clean"], true);
+}
