@@ -1,7 +1,7 @@
 +++
 status = "open"
 class = "hangs"
-issue = "**A node can stand still, and be fenced** if a program loses its processor while it frees a small inode, and no loan of a processor reaches it. Leave the daemon `CAP_SYS_NICE`."
+issue = "**A node can stand still, and be fenced** if a program loses its processor while it frees a small inode, and no loan of a processor reaches it. Let every cgroup use real time."
 races = ["event-loop-waits-for-starved-program"]
 +++
 
@@ -9,7 +9,7 @@ races = ["event-loop-waits-for-starved-program"]
 
 ## How it shows
 
-A node can stand still, and be fenced if a program loses its processor while it frees a small inode, and no loan of a processor reaches it. Leave the daemon `CAP_SYS_NICE`.
+A node can stand still, and be fenced if a program loses its processor while it frees a small inode, and no loan of a processor reaches it. Let every cgroup use real time.
 
 ## The cause
 
@@ -26,4 +26,4 @@ One fix is left to try: sending notifications about inodes that no request pins 
 
 ## The test
 
-[`event-loop-waits-for-starved-program`](../../tests/bugs/stuck/event-loop-waits-for-starved-program.py) is expected to fail, though it mostly passes by chance. Its daemons lack `CAP_SYS_NICE`.
+[`event-loop-waits-for-starved-program`](../../tests/bugs/stuck/event-loop-waits-for-starved-program.py) is expected to fail, though it mostly passes by chance. Its daemons [may lend no processor](../refusing-an-unfit-machine.md#the-tests).

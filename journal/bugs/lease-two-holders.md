@@ -1,8 +1,7 @@
 +++
-status = "open"
+status = "limit"
 class = "two-holders"
-grave = true
-issue = "**A lease (`F_SETLEASE`) can have a holder on each node**. Turn leases off in servers such as Samba."
+issue = "**A lease (`F_SETLEASE`) can have a holder on each node** if `allow_file_leases` is set, as `up` sets it, or if leases are turned on after the mount. Set `fs.leases-enable = 0`."
 races = ["lease-two-holders"]
 +++
 
@@ -10,7 +9,7 @@ races = ["lease-two-holders"]
 
 ## How it shows
 
-A lease (`F_SETLEASE`) can have a holder on each node. Turn leases off in servers such as Samba.
+A lease (`F_SETLEASE`) can have a holder on each node. By default a node now [refuses to mount](../refusing-file-leases.md) while its kernel grants any, so this needs `allow_file_leases`.
 
 ## The cause
 
@@ -42,4 +41,4 @@ A second reader of `fuse_notify` and `fuse_file_operations` agrees. A capability
 
 ## The test
 
-[`lease-two-holders`](../../tests/bugs/lost/lease-two-holders.py) is expected to fail.
+[`lease-two-holders`](../../tests/bugs/lost/lease-two-holders.py) is expected to fail, since the rig allows leases. [`tests/guest/leases.sh`](../../tests/guest/leases.sh) shows the default.

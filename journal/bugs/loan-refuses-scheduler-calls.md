@@ -1,7 +1,7 @@
 +++
 status = "open"
 class = "users"
-issue = "**A starved program's `sched_setscheduler` gives `EPERM`, and its child can shed niceness** while the node is lending it a processor. Run the daemon without `CAP_SYS_NICE`, which costs reads the page cache."
+issue = "**A starved program's `sched_setscheduler` gives `EPERM`, and its child can shed niceness** while the node is lending it a processor. Try the call again."
 races = ["loan-refuses-scheduler-calls"]
 +++
 
@@ -9,7 +9,7 @@ races = ["loan-refuses-scheduler-calls"]
 
 ## How it shows
 
-A starved program's `sched_setscheduler` gives `EPERM`, and its child can shed niceness while the node is lending it a processor. Run the daemon without `CAP_SYS_NICE`, which costs reads the page cache.
+A starved program's `sched_setscheduler` gives `EPERM`, and its child can shed niceness while the node is lending it a processor. Try the call again.
 
 ## The cause
 

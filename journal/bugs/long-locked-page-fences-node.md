@@ -1,7 +1,7 @@
 +++
 status = "open"
 class = "hangs"
-issue = "**A node is fenced** if a thread keeps a page locked for a minute, and no loan of a processor reaches it. Leave the daemon `CAP_SYS_NICE`."
+issue = "**A node is fenced** if a thread keeps a page locked for a minute, and no loan of a processor reaches it. Let every cgroup use real time."
 races = ["long-locked-page-fences-node"]
 +++
 
@@ -9,7 +9,7 @@ races = ["long-locked-page-fences-node"]
 
 ## How it shows
 
-A node is fenced if a thread keeps a page locked for a minute, and no loan of a processor reaches it. Leave the daemon `CAP_SYS_NICE`.
+A node is fenced if a thread keeps a page locked for a minute, and no loan of a processor reaches it. Let every cgroup use real time.
 One user did that with 150 busy programs on the starved thread's processor.
 
 ## The cause

@@ -26,7 +26,7 @@ By reading: each `execve` from the volume reads its caller's stack once.
 
 ## What is left
 
-[A kernel that shows no stacks](no-stacks-give-false-errors.md) keeps the old behaviour.
+[A kernel that shows no stacks](no-stacks-give-false-errors.md) is refused.
 
 Another node can open the loader for writing during the rest of that `execve`, a moment sooner than on Linux. That breaks no promise. Only the program is promised `ETXTBSY`, and it keeps its lock.
 An open that succeeds during the `execve` would succeed on Linux as the call returns, and what it wrote would then reach the mapped loader before that had run.

@@ -1,7 +1,7 @@
 +++
 status = "open"
 class = "false-errors"
-issue = "**Shared writable mappings are refused** before Linux 6.18, or without loop devices. Use Linux 6.18 or newer; the node warns when it mounts."
+issue = "**Shared writable mappings are refused** before Linux 6.18. Use Linux 6.18 or newer; the node warns when it mounts."
 scripts = ["old-kernels-refuse-mappings"]
 +++
 
@@ -9,7 +9,7 @@ scripts = ["old-kernels-refuse-mappings"]
 
 ## How it shows
 
-Shared writable mappings are refused before Linux 6.18, or without loop devices. Use Linux 6.18 or newer; the node warns when it mounts.
+Shared writable mappings are refused before Linux 6.18. Use Linux 6.18 or newer; the node warns when it mounts.
 
 ## The cause
 

@@ -26,7 +26,7 @@ By reading, two looks at `/proc` every 10 ms for each reader that is still await
 
 ## What is left
 
-[A reader that is starved within a read](starved-reader-holds-up-appends.md), and any reader on a kernel that shows no stacks.
+[A reader that is starved within a read](starved-reader-holds-up-appends.md).
 
 ## Attempts to break it
 

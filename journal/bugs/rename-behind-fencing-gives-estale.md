@@ -36,7 +36,7 @@ The kernel starts a call over once, and there is no third pass. The error is cle
 
 ## The test
 
-[`rename-behind-fencing-gives-estale`](../../tests/bugs/wrong/rename-behind-fencing-gives-estale.py) is expected to fail, though it may pass by chance. It starves second passes on a node whose daemon lacks `CAP_SYS_NICE`.
+[`rename-behind-fencing-gives-estale`](../../tests/bugs/wrong/rename-behind-fencing-gives-estale.py) is expected to fail, though it may pass by chance. It starves second passes on a node whose daemons [may lend no processor](../refusing-an-unfit-machine.md#the-tests).
 
 ## Attempts to break it
 

@@ -18,9 +18,11 @@ A daemon that may not lend a processor opens every file past the page cache, as 
 
 The pause between loans also grew with the wait, which made that wait exponential in the number of loans needed. It is constant again.
 
+Since 0.2.0 such a daemon [does not mount](../refusing-an-unfit-machine.md) on any kernel where that was possible, and the way past the cache is deleted.
+
 ## The test
 
-`tests/bugs/users/starved-reader-fails-appends.py`.
+`starved-reader-fails-appends` has the same load and verdict, now on a daemon that may lend. `unfit-machine-is-mounted` shows that one which may not is refused.
 
 ## The cost
 

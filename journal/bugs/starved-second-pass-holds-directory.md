@@ -1,7 +1,7 @@
 +++
 status = "open"
 class = "users"
-issue = "**A user holds up a directory on all nodes, 3 s at a time** by starving calls that have had to start over. Leave the daemon `CAP_SYS_NICE`."
+issue = "**A user holds up a directory on all nodes, 3 s at a time** by starving calls that have had to start over, if no loan of a processor reaches them. Let every cgroup use real time."
 races = ["starved-second-pass-holds-directory"]
 +++
 
@@ -9,7 +9,7 @@ races = ["starved-second-pass-holds-directory"]
 
 ## How it shows
 
-A user holds up a directory on all nodes, 3 s at a time by starving calls that have had to start over. Leave the daemon `CAP_SYS_NICE`.
+A user holds up a directory on all nodes, 3 s at a time by starving calls that have had to start over, if no loan of a processor reaches them. Let every cgroup use real time.
 
 ## The cause
 
@@ -31,4 +31,4 @@ The kernel allows no third pass, so a starved call either keeps its names or may
 ## The test
 
 [`starved-second-pass-holds-directory`](../../tests/bugs/users/starved-second-pass-holds-directory.py) is expected to fail. In each of four runs, root's calls on another node waited 3.0 s.
-Its daemons lack `CAP_SYS_NICE`. In one run with that capability, [loans of a processor](starved-threads-slow-a-node.md) kept the longest wait to 0.33 s.
+Its daemons [may lend no processor](../refusing-an-unfit-machine.md#the-tests). In one run in which they could, [loans of a processor](starved-threads-slow-a-node.md) kept the longest wait to 0.33 s.

@@ -1,7 +1,7 @@
 +++
-status = "open"
+status = "limit"
 class = "false-errors"
-issue = "**A program's store to a mapping breaks its own write lease** when the page is written back. Take no write lease on a file that is mapped writable."
+issue = "**A program's store to a mapping breaks its own write lease** when the page is written back, if `allow_file_leases` is set. Take no write lease on a file that is mapped writable."
 races = ["store-breaks-own-lease"]
 +++
 
@@ -23,7 +23,7 @@ The false `EIO` that followed [was cured](store-under-lease-fails-sync.md). A de
 
 A small FUSE server read its requests with `splice`, and kept a copy of each write-back's pipe. That retained the page without an open: the lease stood, and the pipe showed a later store to the page.
 
-That fix is left to try in the daemon. Every request would take two calls, and a daemon that froze between them would hide a write-back from its supervisor, which now finds it in `kernel::doorstep`.
+That was not built into the daemon, since [leases are now refused](../refusing-file-leases.md) by default. Every request would take two calls, and a daemon that froze between them would hide a write-back from its supervisor, which now finds it in `kernel::doorstep`.
 
 ## The test
 

@@ -27,4 +27,4 @@ By reading: such a call's stack is read once more, if the directory's mode may r
 
 ## What is left
 
-[A kernel that shows no stacks](no-stacks-give-false-errors.md).
+Nothing: [a kernel that shows no stacks](no-stacks-give-false-errors.md) is refused.

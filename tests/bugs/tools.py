@@ -115,13 +115,17 @@ def port_of_lease(node, store):
     return max(after, key=lambda port: after[port] - before.get(port, 0))
 
 
+def add_filter(system_call, action, spared, flags):
+    sparing = [] if spared is None else [(0x20, 0, 0, 16), (0x15, 1, 0, spared % 2**32)]
+    steps = [(0x20, 0, 0, 0), (0x15, 0, 1 + len(sparing), system_call), *sparing, (6, 0, 0, action), (6, 0, 0, 0x7fff0000)]
+    program = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
+    return libc.syscall(317, 1, flags, struct.pack("HP", len(steps), ctypes.addressof(program)))
+
+
 def intercept(system_call, judge, spared=None):
     """Has a thread call `judge(thread, arguments, answer)` at each such call of the processes that this one starts from now on (x86-64).
     The call waits until `answer()` lets it go on, or `answer(error)` fails it. One whose first argument is `spared` is let through."""
-    sparing = [] if spared is None else [(0x20, 0, 0, 16), (0x15, 1, 0, spared % 2**32)]
-    steps = [(0x20, 0, 0, 0), (0x15, 0, 1 + len(sparing), system_call), *sparing, (6, 0, 0, 0x7fc00000), (6, 0, 0, 0x7fff0000)]
-    program = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
-    listener = libc.syscall(317, 1, 8, struct.pack("HP", len(steps), ctypes.addressof(program)))
+    listener = add_filter(system_call, 0x7fc00000, spared, 8)
     if listener < 0: print("this machine allows no such filter"), verdict(False)
     def hear():
         call = bytearray(80); fcntl.ioctl(listener, 0xc0502100, call); number, thread = struct.unpack_from("QI", call)
@@ -130,6 +134,22 @@ def intercept(system_call, judge, spared=None):
     def serve():
         while True: attempt(hear)
     threading.Thread(target=serve, daemon=True).start()
+
+
+def skip_calls(system_call, error, spared=None):
+    """From now on each such call gives `error`, which may be zero, and does nothing (x86-64). One whose first argument is `spared` is let through."""
+    assert add_filter(system_call, 0x50000 | error, spared, 0) == 0
+
+
+def refuse_loans():
+    """From now on the daemons may raise their own priority, as they must to mount, but nobody else's. It is so for a program whose cgroup allows no real time."""
+    skip_calls(144, errno.EPERM, spared=0)   # sched_setscheduler
+    assert attempt(os.sched_setscheduler, os.getpid(), os.SCHED_OTHER, os.sched_param(0)) == "EPERM"
+
+
+def seem_old():
+    """Nodes that start from now on take their kernel for one before Linux 6.18, and so mount without a loop device."""
+    assert libc.personality(0x0020000) != -1  # UNAME26
 
 
 def memory_of(thread, address, length):

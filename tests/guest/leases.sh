@@ -1,3 +1,4 @@
+# needs: kind=busy cores=1 seconds=30 gigabytes=2
 # A node refuses to mount while its kernel grants file leases, unless the configuration allows them.
 # With the package's setting it mounts, and no program gets a lease.
 expect() { [ "$1" = "$2" ] || { echo "Expected \"$2\", and got \"$1\""; exit 1; }; }

@@ -1,4 +1,4 @@
-"""Finds the tests: the scripts of bugs, the audit's short runs, and what cargo builds."""
+"""Finds the tests: the scripts of bugs, the audit's short runs, the guests, and what cargo builds."""
 import dataclasses, json, pathlib, re, subprocess, sys, typing
 
 from .needs import Needs, Place
@@ -60,6 +60,14 @@ def audit_runs(programs):
     needs = Needs(cores=8, seconds=100, gigabytes=4)
     for name in output_of(programs / "audit", "short", "--list"):
         yield Test(f"audit-short/{name}", [ISOLATED, programs / "audit", "short", name], needs)
+
+
+def guests(programs):
+    """Each runs on both of Debian 12's kernels, in an emulated machine."""
+    folder = PROJECT / "tests/guest"
+    for path in sorted(folder.glob("*.sh")):
+        for version in "6.1", "6.12":
+            yield Test(f"guest/{path.stem}/{version}", [folder / "boot", version, programs / "glockworks", path], Place(path).needs())
 
 
 def by_count(status, output):

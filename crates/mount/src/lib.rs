@@ -4,7 +4,8 @@
 //!
 //! - At the top, [`run`] is a whole node, and [`Mount`] puts a [`Service`] into Linux's mount table.
 //!   A service has one `cache`, its record of what the kernel was given, and for each incarnation
-//!   of the node a `session`, which dispatches the requests.
+//!   of the node a `session`, which dispatches the requests. `requirements` refuses a machine on
+//!   which that could not be right.
 //! - `names`, `attributes` and `pages` hand those things to the kernel, and take them back before
 //!   a glock is demoted.
 //! - `handles` has the open files and their locks.
@@ -34,6 +35,7 @@ mod mount;
 mod names;
 mod node;
 mod pages;
+mod requirements;
 mod runs;
 mod service;
 mod session;
@@ -53,6 +55,7 @@ pub use linux::mount_table::{
 };
 pub use mount::{Mount, MountSettings, resolve};
 pub use node::{Incarnation, NodeSettings, run};
+pub use requirements::Unfit;
 pub use service::{Ended, Membership, Service};
 pub use supervisor::{abort_if_abandoned, empty_and_abort, supervise};
 
@@ -65,6 +68,8 @@ pub enum MountError {
          machine's own root, and allow it that mount"
     )]
     Controls(io::Error),
+    #[error(transparent)]
+    Unfit(#[from] Unfit),
     #[error("cannot mount on {path}: {source}")]
     Mount { path: PathBuf, source: io::Error },
     #[error("the supervisor cannot work: {0}")]

@@ -77,9 +77,6 @@ pub trait Machine {
     /// How often the thread has been given a processor.
     fn turns_of(&self, thread: u32) -> Option<u64>;
 
-    /// Whether [`Worker::lend_a_processor`] is allowed.
-    fn may_lend(&self) -> bool;
-
     /// One number for all those that were given to the same person as subordinate ids.
     fn account_of(&self, user: u32) -> u32 {
         user
@@ -88,8 +85,8 @@ pub trait Machine {
     /// The time since boot, which all processes share.
     fn uptime(&self) -> Duration;
 
-    /// The first two numbers of the kernel's version.
-    fn release(&self) -> Option<(u32, u32)>;
+    /// Whether a cached name whose check is refused keeps its entry, as it does on Linux 7.3.
+    fn refusal_leaves_entry(&self) -> bool;
 
     /// How long to put off a search of all the machine's threads, if it can wait, after the last one.
     fn rest_between_searches(&self) -> Duration;

@@ -20,11 +20,13 @@ use crate::fuse::device::Device;
 use crate::fuse::doorstep::Doorstep;
 use crate::handles::locked_files::LockedFiles;
 use crate::leftovers::Leftovers;
+use crate::linux::loop_device::LoopDevice;
 use crate::linux::machine::Linux;
 use crate::linux::own_mount::OwnMount;
 use crate::linux::stakes::{Kind, Stake};
 use crate::linux::{blocking, killer, mount_table, procfs, starvation, tuning};
 use crate::machine::Machine;
+use crate::requirements::{self, Fit};
 use crate::service::{Ended, Membership, Service};
 use crate::supervisor::{self, Board, Link};
 use crate::{MountError, Restrictions};
@@ -57,6 +59,8 @@ pub struct Mount {
     dirty_bytes: u64,
     /// The connection of a dead mount, which stays until this one is ready to take its place.
     predecessor: Option<u64>,
+    /// Until it has been mounted on.
+    loop_device: Option<LoopDevice>,
     served: Option<mount_table::Served>,
 }
 
@@ -98,10 +102,18 @@ impl Mount {
         );
         let leftovers = Rc::new(leftovers.await.map_err(failed)?);
         mount_table::mount_privately("fusectl").map_err(MountError::Controls)?;
+        let Fit { loop_device, refusal_leaves_entry } =
+            blocking::start(requirements::check).await?;
+        if loop_device.is_none() {
+            tracing::warn!(
+                "before Linux 6.18, each change will wait for the disk, and shared writable \
+                 mappings will be refused"
+            );
+        }
         let board = Board::create_file().map_err(MountError::Supervisor)?;
         let doorstep = Doorstep::open(&board).map_err(MountError::Supervisor)?;
         starvation::enter_loans_in(&board).map_err(MountError::Supervisor)?;
-        let linux = Linux::of_a_daemon(device.clone(), doorstep);
+        let linux = Linux::of_a_daemon(device.clone(), doorstep, refusal_leaves_entry);
         let own_mount = linux.own_mount();
         let machine: Rc<dyn Machine> = Rc::new(linux);
         let link = Link::start(
@@ -126,6 +138,7 @@ impl Mount {
             service,
             dirty_bytes: buffer_bytes,
             predecessor,
+            loop_device,
             served: None,
         })
     }
@@ -204,9 +217,16 @@ impl Mount {
 
     async fn mount(&mut self, membership: &impl Membership) -> io::Result<mount_table::Served> {
         let legacy = Legacy::of(&self.mount_point, self.predecessor.is_some());
+        let loop_device = self.loop_device.take();
         let Self { device, source, mount_point, restrictions, predecessor, .. } = &*self;
-        let mut served =
-            mount_table::mount(device, source, mount_point, *restrictions, *predecessor)?;
+        let mut served = mount_table::mount(
+            device,
+            source,
+            mount_point,
+            *restrictions,
+            *predecessor,
+            loop_device,
+        )?;
         let (connection, passes_syncs_on) = (served.connection, served.loop_device.is_some());
         self.leftovers.note_mount(connection)?;
         self.service.take_over(&self.mount_point, connection, legacy);

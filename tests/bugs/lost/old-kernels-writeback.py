@@ -14,6 +14,6 @@ def main():
         save(M[node] + "/frame", text); assert [view[:] for view in views] == [text] * 2
     routes = [can_store(flags) for flags in (os.O_RDONLY, os.O_RDWR, os.O_RDWR | os.O_DIRECT)]; print("a mapping can be stored to:", routes)
     return any(routes)
-assert libc.personality(0x0020000) != -1  # UNAME26
+seem_old()
 del M[2:]
 run(main)

@@ -1,5 +1,5 @@
 # needs: kind=busy cores=4 seconds=12
-"""On a machine with no loop devices, as on any before Linux 6.18, `syncfs` returns 0 without asking the node. A crash then loses the changes that it covered.
+"""On a mount with no loop device, as on any before Linux 6.18, `syncfs` returns 0 without asking the node. A crash then loses the changes that it covered.
 Right: they survive. Each kind of change is the last on a node of its own, since committing it would cover all before it."""
 from tools import *
 def write(path, data, flags=0): os.write(os.open(path, os.O_WRONLY | flags), data)
@@ -38,6 +38,6 @@ def main():
     lost = [kind for kind in KINDS if not KINDS[kind][1](path(kind, 0))]
     print(f"of {len(KINDS)} kinds of change that syncfs had confirmed, these were lost:", lost)
     return lost
-subprocess.run(["mount", "--bind", "/dev/null", "/dev/loop-control"], check=True)
+seem_old()
 M[:] = [f"{DIR}/mnt/{n}" for n in range(len(KINDS) + 1)]
 run(main)

@@ -24,5 +24,5 @@ def main():
     places = set(); within(12, lambda: places.add(peek_at(daemon, "wchan")) or is_fenced() or "zombie" in peek_at(changer, "status")); fenced = is_fenced()
     signal_all(renderers, signal.SIGKILL); print(f"the daemon's thread was in {places}", *logged("marked dead")[:1], sep="\n")
     return fenced and any("freeing" in place for place in places)
-assert libc.prctl(24, 23, 0, 0, 0) == 0                          # the daemons get no CAP_SYS_NICE
+refuse_loans()
 run(main)

@@ -16,5 +16,5 @@ def main():
         began, count = time.time(), count + 1; attempt(os.chown, M[1] + "/scene", 1000 + count % 2, -1); longest = max(longest, time.time() - began); time.sleep(0.01)
     signal_all(others, signal.SIGKILL); print(f"the longest of {count} changes of owner took {longest:.1f} s")
     return longest >= 1
-assert libc.prctl(24, 23, 0, 0, 0) == 0   # the daemons get no CAP_SYS_NICE
+refuse_loans()
 run(main)

@@ -26,5 +26,5 @@ def main():
     fenced = [line for line in logged("marked dead") if "node-0" in line and "Page" in line]
     signal_all(others, signal.SIGKILL); print(*fenced[:1])
     return fenced
-assert libc.prctl(24, 23, 0, 0, 0) == 0   # the daemons get no CAP_SYS_NICE
+refuse_loans()
 run(main)

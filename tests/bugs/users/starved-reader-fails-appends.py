@@ -1,6 +1,6 @@
 # needs: kind=busy cores=4 seconds=4
-"""A user who may only read a log starves readers of it, on a node whose daemon may not lend them a processor. An append and a `stat` on other nodes
-then give EIO. Right: both succeed."""
+"""A user who may only read a log starves readers of it. An append and a `stat` on other nodes
+then give EIO. Right: both succeed. A daemon that may not lend them a processor does not mount, as unfit-machine-is-mounted shows."""
 from tools import *
 USER, CORE = 54321, max(os.sched_getaffinity(0))
 def main():
@@ -18,5 +18,4 @@ def main():
     signal_all(others, signal.SIGKILL); print(f"the append and the stat gave {answers} in {time.time() - began:.1f} s")
     assert answers == [1, 6] or "EIO" in answers
     return "EIO" in answers
-assert libc.prctl(24, 23, 0, 0, 0) == 0   # the daemons get no CAP_SYS_NICE
 run(main)

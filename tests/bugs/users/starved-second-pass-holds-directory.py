@@ -28,5 +28,5 @@ def main():
     print("root's longest calls took", *(f"{it:.2f}" for it in longest), "seconds; the last is in the other directory", *logged("marked dead")[:1])
     return is_held_up() and not logged("marked dead")
 os.sched_setaffinity(0, os.sched_getaffinity(0) - set(CORE) or CORE)
-assert libc.prctl(24, 23, 0, 0, 0) == 0                          # the daemons get no CAP_SYS_NICE
+refuse_loans()
 run(main)

@@ -1,9 +1,9 @@
 # needs: kind=waits cores=2 seconds=3
-"""With no loop devices, as before Linux 6.18, a file that is open for writing cannot be mapped shared. Right: it can."""
+"""Before Linux 6.18, a file that is open for writing cannot be mapped shared. Right: it can."""
 from tools import *
 def main():
     save(M[0] + "/frame", b"old"); answer = attempt(mmap.mmap, os.open(M[0] + "/frame", os.O_RDWR), 3); print("mmap gives", answer)
     return answer == "ENODEV"
-subprocess.run(["mount", "--bind", "/dev/null", "/dev/loop-control"], check=True)
+seem_old()
 del M[1:]
 run(main)

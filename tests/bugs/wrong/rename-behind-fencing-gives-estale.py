@@ -23,5 +23,5 @@ def main():
     shown, fenced = stale[0], logged("marked dead"); signal_all(others, signal.SIGKILL)
     print("a rename gave ESTALE" if shown else "no rename gave ESTALE", *fenced[:1])
     return shown and not fenced
-assert libc.prctl(24, 23, 0, 0, 0) == 0   # the daemons get no CAP_SYS_NICE
+refuse_loans()
 run(main)

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 type Layers = [&'static [&'static str]];
 
 const MOUNT: &Layers = &[
-    &["lib", "node", "mount", "service", "session", "cache", "leftovers"],
+    &["lib", "node", "mount", "requirements", "service", "session", "cache", "leftovers"],
     &["names"],
     &["attributes"],
     &["pages"],

@@ -82,7 +82,7 @@ fn a_strangers_syncfs_does_not_use_up_the_error_of_a_program_whose_child_lost_a_
 /// Older kernels do not pass the call on, and the node must then say so.
 fn can_confirm_syncfs(farm: &Farm) -> bool {
     let kernel = procfs::KernelVersion::current().unwrap();
-    let can = (kernel.major, kernel.minor) >= (6, 18) && Path::new("/dev/loop-control").exists();
+    let can = (kernel.major, kernel.minor) >= (6, 18);
     assert_eq!(farm.log("node-0").contains("each change will wait for the disk"), !can);
     can
 }

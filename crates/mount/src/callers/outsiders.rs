@@ -45,7 +45,7 @@ impl<F: Operations> Session<F> {
                  machine's own namespace, or the program in the node's"
             );
         }
-        if opcode != opcode::LOOKUP || self.cache.kernel.get().refusal_leaves_entry {
+        if opcode != opcode::LOOKUP || self.cache.machine.refusal_leaves_entry() {
             return call.fail(Errno::EACCES);
         }
         let (session, errand) = (Rc::clone(self), call.errand());

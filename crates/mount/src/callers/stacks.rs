@@ -1,8 +1,9 @@
 //! Telling apart requests that look the same, by the kernel's functions that their thread is in.
 //!
 //! `/proc` shows a sleeping thread's stack. That is slow to read, so it is done only while a
-//! name may have changed, for `execve`, and for a starved reader. Not knowing loses no data: it makes
-//! `getcwd` late, a call wait a little or give a false error, or a dynamic loader busy.
+//! name may have changed, for `execve`, and for a starved reader. A node mounts only if its
+//! kernel shows these functions. A look that fails all the same loses no data: it makes `getcwd` late,
+//! a call wait a little or give a false error, or a dynamic loader busy.
 
 use std::time::Duration;
 
@@ -10,6 +11,12 @@ use crate::machine::Worker;
 
 /// The kernel says nothing of a thread until it has fallen asleep, which it is about to do.
 const LOOKS_FOR_SLEEP: u32 = 8;
+
+pub const LOADING: &str = "load_elf_binary";
+/// An `io_uring` has a thread do its work here, at the end of any call.
+pub const WORKING_FOR_A_RING: &str = "task_work_run";
+/// Unlike other waits for a transfer, this one is interruptible.
+pub const WAITING_FOR_FUSE: &str = "request_wait_answer";
 
 #[derive(Clone, Copy)]
 pub struct Stack {
@@ -37,7 +44,7 @@ impl Stack {
                     is_checking_an_entry: text.contains(" fuse_dentry_revalidate"),
                     is_making: text.contains(" filename_create"),
                     is_removing: ["unlink", "rmdir", "rename"].iter().any(|it| text.contains(it)),
-                    is_loading: text.contains(" load_elf_binary"),
+                    is_loading: text.contains(LOADING),
                 });
             }
             worker.sleep(Duration::from_micros(20 << look)).await;

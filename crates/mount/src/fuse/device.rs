@@ -21,7 +21,7 @@ use super::abi::{self, InvalidateEntry, InvalidateInode, OutHeader, Store, notif
 use super::doorstep::Doorstep;
 use super::request::Request;
 
-const BUFFER_BYTES: usize = abi::LARGEST_WRITE_BYTES + 4096;
+pub const BUFFER_BYTES: usize = abi::LARGEST_WRITE_BYTES + 4096;
 
 /// The traits in [`crate::machine`] say what each message does, and which can block.
 #[derive(Clone)]

@@ -32,8 +32,6 @@ pub struct Kernel {
     pub passes_syncs_on: bool,
     /// Since Linux 6.5: a name can be made to expire without being detached.
     pub expires_names: bool,
-    /// Seen on Linux 7.3: a cached name whose check is refused is not discarded.
-    pub refusal_leaves_entry: bool,
 }
 
 /// Answers the first request of a mount.
@@ -66,19 +64,16 @@ pub fn answer(
         ..InitOut::default()
     };
     machine.reply(request.header.unique, reply.as_bytes(), &[])?;
-    Ok(Kernel {
-        passes_syncs_on,
-        expires_names: offered & capability::EXPIRE_ONLY != 0,
-        refusal_leaves_entry: machine.release().is_some_and(|release| release >= (7, 3)),
-    })
+    Ok(Kernel { passes_syncs_on, expires_names: offered & capability::EXPIRE_ONLY != 0 })
 }
 
-/// Whether a mount with a block device hears of `syncfs`. No capability shows that.
+/// Whether a mount with a block device hears of `syncfs`. No capability shows that, so
+/// the release says whether to try.
 pub fn passes_syncfs_on() -> bool {
     release().is_some_and(|release| release >= (6, 18))
 }
 
-pub fn release() -> Option<(u32, u32)> {
+fn release() -> Option<(u32, u32)> {
     let system = nix::sys::utsname::uname().ok()?;
     let mut numbers = system.release().to_str()?.split(['.', '-']).map(str::parse);
     Some((numbers.next()?.ok()?, numbers.next()?.ok()?))

@@ -169,9 +169,8 @@ impl<F: Operations> Session<F> {
         }
         // Pages that it brought in would serve the broken handle's mappings too.
         let has_broken = self.handles.borrow().has_broken_reader(inode);
-        // A file's growth waits for its cached readers, and only a loan makes a starved one run.
-        let bypass = has_flag(flags, libc::O_DIRECT)
-            || (file.contended || has_broken || !self.cache.machine.may_lend()) && can_map_direct;
+        let bypass =
+            has_flag(flags, libc::O_DIRECT) || (file.contended || has_broken) && can_map_direct;
         let kind = match access {
             Access::Read if bypass => opened::DIRECT,
             Access::Read => 0,

@@ -30,7 +30,6 @@ use super::{anchors, crowding, shelves, starvation};
 use crate::fuse::abi::Stat;
 use crate::fuse::device::{Device, Reader};
 use crate::fuse::doorstep::Doorstep;
-use crate::fuse::handshake;
 use crate::machine::{
     Anchor, BlockedThread, Blocking, Frame, Job, Machine, OwnFile, Requests, Worker,
 };
@@ -41,19 +40,19 @@ pub struct Linux {
     /// Only the daemon has one.
     doorstep: Option<Doorstep>,
     own_mount: OwnMount,
-    may_lend: bool,
+    refusal_leaves_entry: bool,
     subordinates: Subordinates,
 }
 
 impl Linux {
     pub fn new(device: Device) -> Self {
         let (own_mount, subordinates) = Default::default();
-        Self { device, doorstep: None, own_mount, may_lend: false, subordinates }
+        Self { device, doorstep: None, own_mount, refusal_leaves_entry: false, subordinates }
     }
 
-    pub fn of_a_daemon(device: Device, doorstep: Doorstep) -> Self {
-        let (may_lend, subordinates) = (starvation::may_lend(), Subordinates::follow());
-        Self { doorstep: Some(doorstep), may_lend, subordinates, ..Self::new(device) }
+    pub fn of_a_daemon(device: Device, doorstep: Doorstep, refusal_leaves_entry: bool) -> Self {
+        let subordinates = Subordinates::follow();
+        Self { doorstep: Some(doorstep), refusal_leaves_entry, subordinates, ..Self::new(device) }
     }
 
     /// No call can be made through the mount until this has been attached.
@@ -108,10 +107,6 @@ impl Machine for Linux {
         self.subordinates.account_of(user)
     }
 
-    fn may_lend(&self) -> bool {
-        self.may_lend
-    }
-
     fn uptime(&self) -> Duration {
         ClockId::CLOCK_BOOTTIME.now().expect("Linux always has this clock").into()
     }
@@ -124,8 +119,8 @@ impl Machine for Linux {
         crowding::rest()
     }
 
-    fn release(&self) -> Option<(u32, u32)> {
-        handshake::release()
+    fn refusal_leaves_entry(&self) -> bool {
+        self.refusal_leaves_entry
     }
 
     fn start_job(&self, lane: Lane, job: Job) {

@@ -6,7 +6,7 @@ pub mod blocking;
 mod crowding;
 pub mod killer;
 pub mod loan_book;
-mod loop_device;
+pub(crate) mod loop_device;
 pub(crate) mod machine;
 pub(crate) mod mount_table;
 pub(crate) mod own_mount;

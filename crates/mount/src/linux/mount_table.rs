@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Write};
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
@@ -20,7 +20,6 @@ use rustix::mount::{
 use super::loop_device::LoopDevice;
 use super::{abort_switch, procfs};
 use crate::fuse::device::Device;
-use crate::fuse::handshake;
 
 /// What the mount table calls our mounts: those with a block device, and those without.
 pub const TYPES: [&str; 2] = ["fuseblk.glockworks", "fuse.glockworks"];
@@ -96,24 +95,10 @@ pub fn mount(
     path: &Path,
     restrictions: Restrictions,
     predecessor: Option<u64>,
+    loop_device: Option<LoopDevice>,
 ) -> io::Result<Served> {
     let namespace = hold_namespace()?;
-    let on_a_block_device = || {
-        if !handshake::passes_syncfs_on() {
-            return Err(io::Error::other("that needs Linux 6.18 or newer"));
-        }
-        let name = source.trim_end_matches('/');
-        let create = || create(device, "fuseblk", name, restrictions);
-        let loop_device = LoopDevice::new()?;
-        Ok((loop_device.known_as(name, create)?, Some(loop_device.into())))
-    };
-    let (filesystem, loop_device) = on_a_block_device().or_else(|error| {
-        tracing::warn!(%error, 
-            "cannot mount on a loop device, so each change will wait for the disk, and shared \
-             writable mappings will be refused");
-        io::Result::Ok((create(device, "fuse", source, restrictions)?, None))
-    })?;
-    let root = fsmount(filesystem, FsMountFlags::FSMOUNT_CLOEXEC, restrictions.attributes())?;
+    let root = make(device.as_raw_fd(), source, restrictions, loop_device.as_ref())?;
     let connection = number_of(&root)?;
     let abort_switch = abort_switch::open(connection)?;
     attach(&root, path, predecessor)?;
@@ -122,7 +107,7 @@ pub fn mount(
     Ok(Served {
         connection,
         anchor: None,
-        loop_device,
+        loop_device: loop_device.map(OwnedFd::from),
         covered,
         abort_switch,
         _namespace: namespace,
@@ -157,9 +142,23 @@ fn attach(root: &OwnedFd, path: &Path, predecessor: Option<u64>) -> io::Result<(
     Ok(())
 }
 
-/// Makes a file system that is not mounted anywhere yet.
+/// The root of a new mount, which is not attached anywhere yet.
+pub fn make(
+    device: RawFd,
+    source: &str,
+    restrictions: Restrictions,
+    loop_device: Option<&LoopDevice>,
+) -> io::Result<OwnedFd> {
+    let name = source.trim_end_matches('/');
+    let filesystem = match loop_device {
+        Some(it) => it.known_as(name, || create(device, "fuseblk", name, restrictions))?,
+        None => create(device, "fuse", source, restrictions)?,
+    };
+    Ok(fsmount(filesystem, FsMountFlags::FSMOUNT_CLOEXEC, restrictions.attributes())?)
+}
+
 fn create(
-    device: &Device,
+    device: RawFd,
     kind: &str,
     source: &str,
     restrictions: Restrictions,
@@ -168,7 +167,7 @@ fn create(
     for (key, value) in [
         ("source", source.to_owned()),
         ("subtype", "glockworks".to_owned()),
-        ("fd", device.as_raw_fd().to_string()),
+        ("fd", device.to_string()),
         ("rootmode", format!("{:o}", libc::S_IFDIR)),
         ("user_id", geteuid().to_string()),
         ("group_id", getegid().to_string()),

@@ -22,6 +22,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use rustc_hash::{FxHashMap, FxHashSet};
+use rustix::thread::{CapabilitySet, capabilities};
 
 use super::crowding;
 use super::loan_book::{Loan, LoanBook};
@@ -341,14 +342,12 @@ impl Relief {
     }
 }
 
-/// It tries on a new thread, so that the caller's own priority is left alone.
-pub fn may_lend() -> bool {
-    let trial = std::thread::Builder::new().spawn(|| Precedence::give(0, LENDER).is_some());
-    let may = trial.is_ok_and(|trial| trial.join().unwrap_or(false));
-    if !may {
-        tracing::warn!("without CAP_SYS_NICE, reads will bypass the page cache");
-    }
-    may
+/// It tries on a new thread, so that the caller's own priority is left alone. A resource limit can
+/// allow that much, but only the capability reaches other users' threads.
+pub fn may_lend() -> io::Result<bool> {
+    let trial = std::thread::Builder::new().spawn(|| Precedence::give(0, LENDER).is_some())?;
+    let is_capable = capabilities(None)?.effective.contains(CapabilitySet::SYS_NICE);
+    Ok(trial.join().expect("it does not panic") && is_capable)
 }
 
 /// For a thread that is known to be awaited. Takes as long as the loan, whether or not it is given.

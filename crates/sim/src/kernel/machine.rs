@@ -104,10 +104,6 @@ impl Machine for Access {
         Some(self.kernel.activity_of(thread)?.turns())
     }
 
-    fn may_lend(&self) -> bool {
-        true
-    }
-
     fn uptime(&self) -> Duration {
         self.kernel.now() - Instant::ORIGIN
     }
@@ -120,8 +116,8 @@ impl Machine for Access {
         Duration::ZERO
     }
 
-    fn release(&self) -> Option<(u32, u32)> {
-        Some(self.kernel.release)
+    fn refusal_leaves_entry(&self) -> bool {
+        self.kernel.release >= (7, 3)
     }
 
     /// Every job gets a thread at once.

@@ -140,10 +140,6 @@ impl Program {
         self.0.shown_number.set(Some(number));
     }
 
-    pub fn hide_stack(&self) {
-        self.0.thread.activity.hides_stack.set(true);
-    }
-
     pub fn starve_with_a_page(&self, length: Duration) {
         self.0.thread.activity.starved_with_a_page.set(Some(length));
     }

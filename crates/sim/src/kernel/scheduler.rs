@@ -73,8 +73,6 @@ pub struct Activity {
     pub starved_after: Cell<Option<(u32, Duration)>>,
     /// The same for the next time that it has taken a page, and has yet to read the file's size.
     pub starved_with_a_page: Cell<Option<Duration>>,
-    /// A script has it show no stack, as on a kernel that is built without them.
-    pub hides_stack: Cell<bool>,
     pub dirty_pages_dropped: Cell<u64>,
     state: Cell<State>,
     waker: Cell<Option<Waker>>,
@@ -95,7 +93,6 @@ impl Activity {
             frames,
             starved_after,
             starved_with_a_page: Cell::default(),
-            hides_stack: Cell::default(),
             dirty_pages_dropped: Cell::default(),
             state,
             waker,
@@ -162,7 +159,6 @@ impl Activity {
             }
             "maps" => String::new(),
             "io" => format!("cancelled_write_bytes: {}\n", self.dirty_pages_dropped.get() << 12),
-            "stack" if self.hides_stack.get() => String::new(),
             "stack" if self.state.get() == State::Runnable => {
                 let frames = self.frames.borrow();
                 let all = frames.iter().copied().chain(["entry_SYSCALL_64"]);

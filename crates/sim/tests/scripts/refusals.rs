@@ -52,7 +52,7 @@ fn a_new_mode_is_not_judged_together_with_a_name_that_had_gone_before() {
 
 const UNLINK_OF_32_BITS: i64 = 10;
 
-fn remove_beside_a_new_mode(shown_number: i64, hides_stack: bool) {
+fn remove_beside_a_new_mode(shown_number: i64) {
     play(async move |_, stage, [root, user]| {
         must(stage, &root, [make("/d/name"), Call::SetMode("/d".into(), 0o777)]).await;
         seconds(3).await;
@@ -62,7 +62,6 @@ fn remove_beside_a_new_mode(shown_number: i64, hides_stack: bool) {
             must(stage, &root, calls).await;
         };
         user.show_calls_as(shown_number);
-        hides_stack.then(|| user.hide_stack());
         user.starve_after(opcode::LOOKUP, Duration::from_secs(8));
         let remove = stage.call(&user, Call::Unlink("name".into()));
         assert_eq!(join!(remove, remove_and_protect).0, Err(Errno::ENOENT));
@@ -71,14 +70,8 @@ fn remove_beside_a_new_mode(shown_number: i64, hides_stack: bool) {
 
 #[test]
 fn a_removal_by_a_32_bit_program_or_a_ring_is_not_judged_by_a_new_mode_and_an_old_name() {
-    remove_beside_a_new_mode(UNLINK_OF_32_BITS, false);
-    remove_beside_a_new_mode(libc::SYS_io_uring_enter, false);
-}
-
-#[test]
-#[should_panic(expected = "EACCES")]
-fn a_removal_through_a_ring_is_recognised_without_kernel_stacks() {
-    remove_beside_a_new_mode(libc::SYS_io_uring_enter, true);
+    remove_beside_a_new_mode(UNLINK_OF_32_BITS);
+    remove_beside_a_new_mode(libc::SYS_io_uring_enter);
 }
 
 /// The kernel would then judge the call without asking for the mode.

@@ -34,6 +34,7 @@ use self::memory::Process;
 pub use self::memory::Region;
 pub use self::pins::{Pins, may_have_pinned};
 use crate::admission::deadlines::in_time;
+use crate::callers::stacks::WORKING_FOR_A_RING;
 use crate::fuse::call::Call;
 use crate::linux::blocking::Lane;
 use crate::linux::procfs::Unseen;
@@ -274,8 +275,7 @@ async fn own_arguments_of(process: Process<'_>, direction: Direction) -> Option<
         && matches!(arguments.shape(direction), Shape::Transfer(it) if it.appends(direction));
     let is_on_loan = !is_an_ordinary_append
         && match process.worker.read_about_thread(process.thread, "stack").await {
-            Ok(stack) => String::from_utf8_lossy(&stack).contains("task_work_run"),
-            // This kernel shows no stacks, so any call may be over.
+            Ok(stack) => String::from_utf8_lossy(&stack).contains(WORKING_FOR_A_RING),
             Err(Unseen::Ended) => true,
             Err(Unseen::Unreadable) => return None,
         };

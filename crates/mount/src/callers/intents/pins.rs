@@ -30,6 +30,7 @@ use super::decode::{self, Arguments, Shape};
 use super::memory::{Process, Region};
 use super::{Direction, Intent, LONGEST_BATCH, MOST_QUEUES};
 use crate::admission::shares::Turns;
+use crate::callers::stacks::WAITING_FOR_FUSE;
 use crate::linux::blocking::Lane;
 use crate::linux::mount_table::device_number;
 use crate::linux::procfs::field_of;
@@ -40,8 +41,6 @@ const LONGEST_LOOK: Duration = Duration::from_millis(500);
 /// Enough to keep the pool busy, and so few that it soon outgrows those that are blocked.
 const MOST_LOOKS_OF_A_USER: usize = 32;
 const MOST_LOOKS_OF_A_BLOCK: usize = 128;
-/// Where a thread waits for a FUSE server. Unlike other waits for a transfer, that is interruptible.
-const FUSE_WAIT: &str = "request_wait_answer";
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Subject {
@@ -207,7 +206,7 @@ async fn roll_call(worker: &dyn Worker) -> (Vec<(Subject, u32)>, Vec<(u32, u64)>
                 let time = figures.split(' ').next().and_then(|time| time.parse().ok());
                 runnable.extend(time.map(|time: u64| (thread, time)));
             }
-            Some(state) if state == 'D' || place.contains(FUSE_WAIT) => {
+            Some(state) if state == 'D' || place.contains(WAITING_FOR_FUSE) => {
                 subjects.push((Subject::Sleeper(thread), real_user(&status)));
             }
             _ => {}
@@ -230,7 +229,7 @@ fn real_user(status: &str) -> u32 {
 }
 
 async fn direct_read(process: &Process<'_>, device: u64) -> Option<Sighting> {
-    let waits_for_fuse = process.about("wchan").await?.contains(FUSE_WAIT);
+    let waits_for_fuse = process.about("wchan").await?.contains(WAITING_FOR_FUSE);
     let arguments = Arguments::parse(&process.about("syscall").await?)?;
     let Shape::Transfer(intent) = arguments.shape(Direction::Read) else { return None };
     let descriptor = intent.descriptor?;

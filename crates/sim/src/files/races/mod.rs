@@ -79,10 +79,6 @@ impl Actor {
         self.program.show_calls_as(number);
     }
 
-    pub fn hide_stack(&self) {
-        self.program.hide_stack();
-    }
-
     pub fn name_of_working_directory(&self) -> Vec<u8> {
         self.program.name_of_working_directory()
     }

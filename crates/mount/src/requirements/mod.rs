@@ -1,0 +1,107 @@
+//! What a node needs of its machine. It is checked before the node joins, so a refusal fences nobody.
+//!
+//! No check has a time limit, so a busy machine only makes one slower.
+
+mod trial;
+
+use std::io::{self, BufRead, BufReader};
+
+use glockworks_fs::interface::PAGE_BYTES;
+use nix::unistd::{SysconfVar, sysconf};
+
+use crate::callers::stacks::{LOADING, WORKING_FOR_A_RING};
+use crate::fuse::handshake;
+use crate::linux::loop_device::LoopDevice;
+use crate::linux::{procfs, starvation};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Unfit {
+    #[error(
+        "this kernel's pages have {0} bytes, and a node locks pages of 4096; boot a kernel with \
+         4 KiB pages"
+    )]
+    PageSize(u64),
+    #[error(
+        "cannot read the kernel's stacks in /proc ({0}), so some calls would get false errors; use \
+         a kernel with CONFIG_STACKTRACE and CONFIG_KALLSYMS, and run as the machine's own root"
+    )]
+    Stacks(io::Error),
+    #[error(
+        "cannot read a thread's counts of written bytes in /proc, without which appends could be \
+         torn; use a kernel with CONFIG_TASK_IO_ACCOUNTING"
+    )]
+    Accounting,
+    #[error(
+        "cannot get a loop device ({0}), without which the node does not hear of `sync`; run \
+         `modprobe loop`, and let the node use /dev/loop-control and every /dev/loopN"
+    )]
+    LoopDevice(io::Error),
+    #[error(
+        "cannot give a thread a real-time priority, so a starved program could get this node \
+         fenced; leave it CAP_SYS_NICE, in a cgroup that allows real time"
+    )]
+    Loans,
+    #[error(
+        "this kernel does not {0}, and a node relies on that; use another, and report this one"
+    )]
+    Behaviour(&'static str),
+    #[error(
+        "this kernel does not show its function {0} where a node looks for it, so some calls would \
+         be mistaken for others; use another, and report this one"
+    )]
+    Function(&'static str),
+    #[error("cannot try this kernel's FUSE ({0}); run as the machine's own root")]
+    Trial(#[from] io::Error),
+}
+
+pub struct Fit {
+    /// To mount on. A kernel before Linux 6.18 has no use for one.
+    pub loop_device: Option<LoopDevice>,
+    /// See [`crate::machine::Machine::refusal_leaves_entry`].
+    pub refusal_leaves_entry: bool,
+}
+
+/// Blocks, but for no other program.
+pub fn check() -> Result<Fit, Unfit> {
+    let page_bytes = sysconf(SysconfVar::PAGE_SIZE).map_err(io::Error::from)?.unwrap_or(0) as u64;
+    if page_bytes != PAGE_BYTES {
+        return Err(Unfit::PageSize(page_bytes));
+    }
+    procfs::read("thread-self/stack").map_err(Unfit::Stacks)?;
+    trial::written_bytes()?;
+    let is_new = handshake::passes_syncfs_on();
+    if is_new && !starvation::may_lend()? {
+        return Err(Unfit::Loans);
+    }
+    let loop_device = is_new.then(LoopDevice::new).transpose().map_err(Unfit::LoopDevice)?;
+    let symbols = procfs::open("kallsyms").map_err(Unfit::Stacks)?;
+    find_functions(BufReader::new(symbols), vec![LOADING, WORKING_FOR_A_RING])?;
+    // The way round a discarded entry is right on any kernel, so an old one is not trusted.
+    let refusal_leaves_entry = trial::run(loop_device.as_ref())? && is_new;
+    Ok(Fit { loop_device, refusal_leaves_entry })
+}
+
+/// For functions that the trial does not reach. The list is slow to read, so this stops at the last.
+fn find_functions(symbols: impl BufRead, mut missing: Vec<&'static str>) -> Result<(), Unfit> {
+    let mut lines = symbols.lines();
+    while let Some(&first) = missing.first() {
+        let line = lines.next().ok_or(Unfit::Function(first))?.map_err(Unfit::Stacks)?;
+        // A compiler may add to a name, as in `link_path_walk.part.0`.
+        let name = line.split([' ', '\t', '.']).nth(2);
+        missing.retain(|&it| Some(it) != name);
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_function_is_found_by_its_whole_name_whatever_a_compiler_has_added() {
+        let symbols = "00 t walk.part.0\n01 T __pfx_load\n02 t load_more\n03 t wait\t[fuse]\n";
+        let find = |names| find_functions(symbols.as_bytes(), names);
+        assert!(find(vec!["wait", "walk"]).is_ok());
+        assert!(matches!(find(vec!["walk", "load"]), Err(Unfit::Function("load"))));
+    }
+}
