@@ -48,7 +48,7 @@ pub struct Injection<'a> {
 
 impl<'a> Injection<'a> {
     pub fn new(stage: Stage<'a>, &draw: &Draw, is_alone: bool) -> Self {
-        let fault = Fault { kind: draw.kind.name(), ..Fault::default() };
+        let fault = Fault { kind: draw.kind.name(), spares_clients: true, ..Fault::default() };
         Self {
             stage,
             fault,
@@ -273,6 +273,7 @@ impl<'a> Injection<'a> {
         processes.extend(nodes.filter(|node| !others.contains(node)));
         self.note(format!("kill {}, with the nodes' applications", names(&processes)));
 
+        self.fault.spares_clients = false;
         let mut pids: Vec<_> = machines.iter().flat_map(|&node| self.machine(node)).collect();
         pids.extend(self.stage.cluster.pids(others));
         // Stopped first, so that no daemon gets to flush what its dying applications close.

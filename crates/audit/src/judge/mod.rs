@@ -3,6 +3,7 @@
 mod calls;
 mod contention;
 mod durability;
+mod kills;
 mod links;
 mod logs;
 mod modes;
@@ -86,6 +87,7 @@ pub fn judge(record: &Record) -> Result<Verdict> {
     logs::judge(record, &changes, &mut verdict);
     contention::judge(record, &changes, &mut verdict);
     calls::judge(record, &mut verdict);
+    kills::judge(record, &mut verdict);
     judge_events(record, &mut verdict);
     verdict.violations.sort_by_key(|violation| violation.at);
     Ok(verdict)

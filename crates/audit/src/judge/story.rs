@@ -83,6 +83,18 @@ impl Story {
         self.fault(Fault { active, recovered, victims: vec![node], ..Fault::default() })
     }
 
+    /// As [`Self::crash`], of the daemon alone.
+    pub fn daemon_dies(self, node: Node, at: f64) -> Self {
+        let mut story = self.crash(node, at);
+        story.record.faults.last_mut().unwrap().spares_clients = true;
+        story
+    }
+
+    pub fn client_is_killed(mut self, node: Node, at: f64) -> Self {
+        self.record.kills.push((node.into(), time(at)));
+        self
+    }
+
     /// Something that may strike any node, and during which nobody can be fenced.
     pub fn outage(self, from: f64, to: f64) -> Self {
         let (active, recovered, reach) =

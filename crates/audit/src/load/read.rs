@@ -192,10 +192,10 @@ pub fn map(client: &Client, object: Object) -> Step<Mapping> {
 
 pub fn map_file(client: &Client, object: Object, file: &File, access: Access) -> Step<Mapping> {
     let (offset, length) = (layout::offset(object), layout::length(object));
-    client.chore(Chore::Open, || match access {
-        Access::ReadOnly => Mapping::read_only(file, offset, length),
-        Access::ReadWrite => Mapping::new(file, offset, length),
-    })
+    match access {
+        Access::ReadOnly => client.chore(Chore::Open, || Mapping::read_only(file, offset, length)),
+        Access::ReadWrite => client.chore(Chore::Map, || Mapping::new(file, offset, length)),
+    }
 }
 
 /// Reads any node's objects in any way, and keeps a file open while it is being replaced.

@@ -91,7 +91,7 @@ fn read_inputs(client: &Client) -> Step<()> {
 
 fn write_tile(client: &Client, tile: Object) -> Step<()> {
     let length = layout::length(tile);
-    let mapping = client.chore(Chore::Open, || {
+    let mapping = client.chore(Chore::Map, || {
         let frame = File::options().read(true).write(true).create(true).truncate(false).clone();
         let frame = frame.open(layout::path(tile))?;
         client.lap();

@@ -128,6 +128,8 @@ pub enum Chore {
     /// Close every descriptor and mapping.
     Detach,
     Open,
+    /// Map a file shared and writable.
+    Map,
     Prepare,
     Fill,
     Free,

@@ -48,6 +48,9 @@ pub struct Fault {
     pub victims: Vec<Node>,
     /// A machine that stood still, applications and supervisor included.
     pub frozen: Option<(Node, Span)>,
+    /// It kills no client itself, so any that dies was killed by its node.
+    #[serde(default)]
+    pub spares_clients: bool,
     /// Nobody can be fenced while this fault is active.
     pub prevents_fencing: bool,
     pub fills_volume: bool,

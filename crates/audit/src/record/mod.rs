@@ -65,6 +65,8 @@ pub struct Record {
     pub faults: Vec<Fault>,
     /// In the order in which they began.
     pub calls: Vec<Call>,
+    /// The clients that `SIGKILL` has ended, in a call or between two, and when that was noticed.
+    pub kills: Vec<(u32, Nanos)>,
     /// Each client's file name.
     pub clients: Vec<String>,
     pub traces: Vec<PathBuf>,
@@ -123,7 +125,11 @@ impl Record {
         let mut attached = 0;
         let mut open: Option<Call> = None;
         for line in fs::read_to_string(path)?.lines() {
-            match (serde_json::from_str(line)?, &mut open) {
+            let line = serde_json::from_str(line)?;
+            if let Line::End(at, Reply::Signal(libc::SIGKILL)) = line {
+                self.kills.push((client, at));
+            }
+            match (line, &mut open) {
                 (Line::Begin(at, request), None) => {
                     if request == Request::Chore(Chore::Attach) {
                         attached = at;
