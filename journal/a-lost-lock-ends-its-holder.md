@@ -72,6 +72,11 @@ If the file is out of reach at the rejoin, the program is judged when it is back
 
 An open reads the clock. A lock and its unlock each write 48 bytes to `/run`, as before. Once a description of a file has been locked, so does each open and each last close of that file, for as long as it stays open on that node.
 
+## How it is tested
+
+Only on real mounts, and by unit tests of the rule. The simulator's kill does nothing: its programs take no locks and run no files, and its seeded runs end them all at a fencing anyway.
+The audit blames any kill of a client that had neither a lock nor a writable mapping.
+
 ## What failed on the way
 
 A clean stop closed every handle, and so struck the twins off the list. The next daemon then took nine of the 21 bystanders for holders.

@@ -90,6 +90,7 @@ fn has_kill(signals: &str) -> bool {
 /// One look at each process that has appeared since the last round.
 struct Round {
     stakes: Arc<FxHashMap<File, Vec<Stake>>>,
+    inodes: FxHashSet<u64>,
     subordinates: Subordinates,
     living: FxHashSet<u32>,
 }
@@ -151,7 +152,9 @@ pub fn kill_losers(stakes: Vec<Stake>) -> Barred {
             break;
         }
         let living = named.iter().copied().filter(|&thread| is_alive(thread)).collect();
-        let round = Round { stakes: stakes.clone(), subordinates: subordinates.clone(), living };
+        let inodes = stakes.keys().map(|&(_, inode)| inode).collect();
+        let round =
+            Round { stakes: stakes.clone(), inodes, subordinates: subordinates.clone(), living };
         let (round, (tell, told)) = (Arc::new(round), channel());
         for process in new {
             barred.cases.push(round.start_look(process, tell.clone()));
@@ -212,7 +215,9 @@ impl Round {
         let suspect = Suspect { process, accounts };
         self.stakes.values().flatten().find(|it| it.concerns(&suspect))?;
         let mut uses = FxHashMap::<File, Vec<Use>>::default();
-        for (file, how) in uses_of(thread).filter(|(file, _)| self.stakes.contains_key(file)) {
+        for (file, how) in
+            uses_of(thread, &self.inodes).filter(|(file, _)| self.stakes.contains_key(file))
+        {
             uses.entry(file).or_default().push(how);
         }
         let (line, lives) = (|| line_of(process), |thread| self.living.contains(&thread));
@@ -222,11 +227,12 @@ impl Round {
     }
 }
 
-fn uses_of(thread: u32) -> impl Iterator<Item = (File, Use)> {
+/// Descriptors of other files than these `inodes`, on any device, are left out.
+fn uses_of(thread: u32, inodes: &FxHashSet<u64>) -> impl Iterator<Item = (File, Use)> {
     let opened = move |descriptor| {
         let about = procfs::read_about_thread(thread, &format!("fdinfo/{descriptor}")).ok()?;
         let flags = i32::from_str_radix(field_of(&about, "flags:")?, 8).ok()?;
-        let inode = field_of(&about, "ino:")?.parse().ok()?;
+        let inode = field_of(&about, "ino:")?.parse().ok().filter(|it| inodes.contains(it))?;
         let file = (procfs::device_behind(thread, descriptor).ok()?, inode);
         // Linux takes the fourth mode for reading and writing, and so do our handles.
         let access = (flags & libc::O_ACCMODE).min(libc::O_RDWR) as u16;
