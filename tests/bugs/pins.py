@@ -69,9 +69,9 @@ def first_page(name):
         return file.read(len(OLD))
 
 
-def write_elsewhere(name, offset):
+def write_elsewhere(name, offset, data=b"mine"):
     file = os.open(f"{M[1]}/{name}", os.O_WRONLY)
-    os.pwrite(file, b"mine", offset), os.fsync(file), os.close(file)
+    os.pwrite(file, data, offset), os.fsync(file), os.close(file)
 
 
 def flood(mapping):
@@ -94,6 +94,18 @@ def pinned(name, read=read_a_page, meanwhile=lambda mapping: None, afterwards=la
     reply(held_reads.pop(), NEW), reader.join()
     afterwards()
     return not sync or syncs(mapping), first_page(name)
+
+
+def read_late(mapping, data, meanwhile):
+    """Reads `data` into the start of the mapping, whose page is pinned all through `meanwhile`."""
+    reader = threading.Thread(target=os.preadv, args=(os.open(f"{SLOW}/source", os.O_RDONLY | os.O_DIRECT), [memoryview(mapping)[: len(data)]], 0))
+    reader.start(), until(lambda: held_reads), meanwhile()
+    reply(held_reads.pop(), data), reader.join()
+
+
+def heat(name, offset):
+    for turn in range(10):
+        with open(f"{M[turn % 2]}/{name}", "r+b", 0) as file: os.pwrite(file.fileno(), b"\0", offset)
 
 
 def start_source():

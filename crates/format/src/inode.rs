@@ -119,6 +119,25 @@ impl Inode {
         self.flags.set(if on { self.flags.get() | flag } else { self.flags.get() & !flag });
     }
 
+    /// In a regular file: the slot through which its bytes were last replaced or cut off, and above
+    /// that a count of the times that this slot has changed. So while it stays the same, no other node
+    /// has done either. It is the same field as a slot inode's count of blocks.
+    pub fn writers_turn(&self) -> u64 {
+        self.slot_blocks.get() as u64
+    }
+
+    pub fn is_turn_of(turn: u64, slot: u32) -> bool {
+        turn as u16 == slot as u16
+    }
+
+    pub fn note_writer(&mut self, slot: u32) {
+        let turn = self.writers_turn();
+        if !Self::is_turn_of(turn, slot) {
+            let count = (turn >> u16::BITS) + 1;
+            self.slot_blocks.set((count << u16::BITS | u64::from(slot as u16)) as i64);
+        }
+    }
+
     /// In a slot inode, which is no device: the group in which something was last freed through
     /// that slot. Only a hint, for nodes that look for room on a full volume.
     pub fn last_freed_group(&self) -> u32 {

@@ -50,6 +50,8 @@ pub struct Attributes {
     pub changed: Timestamp,
     /// Differs after every change to a regular file's bytes or size, and after nothing else.
     pub contents_version: i64,
+    /// Of a regular file. While it stays the same, only one node replaces bytes or cuts them off.
+    pub writers_turn: u64,
 }
 
 /// An answer, and the longest that the caller may keep it, which may be zero.
@@ -377,6 +379,25 @@ pub trait UpperCache {
     fn may_store(&self, _inode: InodeId) -> bool {
         true
     }
+
+    /// Whether any of these pages may get a *late store*: one that lands after the page's recall.
+    fn retains(&self, _inode: InodeId, _pages: &Range<u64>) -> bool {
+        false
+    }
+
+    /// Hands over the late stores of the first few of `pages`, each with its offset, and leaves the
+    /// rest of the range. The pages have been recalled, and their lock is still here.
+    fn take_late_stores(&self, _inode: InodeId, pages: &mut Range<u64>) -> Vec<(u64, Bytes)> {
+        pages.start = pages.end;
+        Vec::new()
+    }
+
+    /// Their lock is leaving. A late store may yet be written within `size`, if
+    /// [`Attributes::writers_turn`] is still `turn` when the lock is back.
+    fn pages_leave(&self, _inode: InodeId, _pages: Range<u64>, _turn: Option<u64>, _size: u64) {}
+
+    /// This node is about to write, zero or cut off these bytes. No late store may replace that.
+    fn bytes_will_change(&self, _inode: InodeId, _bytes: Range<u64>) {}
 
     /// A count that rises while a long recall of the file's pages is getting on.
     fn recall_progress(&self, _inode: InodeId) -> u64 {

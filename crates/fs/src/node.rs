@@ -165,6 +165,7 @@ impl Node {
             }
             let attempt = |change: &mut Transaction| {
                 change.zeroed_pages = zeroed_pages.clone();
+                change.author = Some(self.member.slot());
                 body(change)
             };
             let want = match self.storage.attempt(view, &self.space, attempt) {

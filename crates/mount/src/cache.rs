@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, join_all};
 use glockworks_fs::interface::{Attributes, InodeId, MovedDirectory, Timestamp, UpperCache};
@@ -349,6 +350,22 @@ impl UpperCache for KernelCache {
 
     fn may_store(&self, inode: InodeId) -> bool {
         self.has_writable_pages(inode) || self.has_unanswered_reads(inode)
+    }
+
+    fn retains(&self, inode: InodeId, pages: &Range<u64>) -> bool {
+        self.retained.borrow().frames_among(inode, pages).next().is_some()
+    }
+
+    fn take_late_stores(&self, inode: InodeId, pages: &mut Range<u64>) -> Vec<(u64, Bytes)> {
+        self.retained.borrow_mut().take_safe_stores(inode, pages)
+    }
+
+    fn pages_leave(&self, inode: InodeId, pages: Range<u64>, turn: Option<u64>, size: u64) {
+        self.retained.borrow_mut().note_departure(inode, &pages, turn, size);
+    }
+
+    fn bytes_will_change(&self, inode: InodeId, bytes: Range<u64>) {
+        self.retained.borrow_mut().overtake(inode, &bytes);
     }
 
     fn recall_progress(&self, inode: InodeId) -> u64 {

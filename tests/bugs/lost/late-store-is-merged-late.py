@@ -1,12 +1,9 @@
 # needs: kind=waits cores=2 seconds=4
 """Another node reads old bytes after a direct read into a shared mapping has returned, if the mapped page left the cache during that read.
-And if that node then writes a whole page there and syncs it, the file can end up with a mixture of the two, with no error.
-The other disk is a second mount, paused for a moment. Right: every node sees the bytes at once, and the later write wins."""
+The other disk is a second mount, paused for a moment. Right: every node sees the bytes at once."""
 from tools import *
 
 OLD, NEW = b"old." * 1024, b"new!" * 1024
-# Each of the two changes only a sector that the other has as it was.
-BLANK, EARLIER, LATER = b"." * 4096, b"ab".ljust(4096, b"."), b"yz".rjust(4096, b".")
 
 
 def seen_elsewhere(name):
@@ -33,20 +30,11 @@ def is_stale(name):
     return at_once == OLD
 
 
-def after_later_write(name):
-    mapping = read_into_dropped_page(name, BLANK, "record")
-    elsewhere = os.open(f"{M[1]}/{name}", os.O_WRONLY)
-    os.pwrite(elsewhere, LATER, 0), os.fsync(elsewhere), os.close(elsewhere)
-    error, record = attempt(mapping.flush), seen_elsewhere(name)
-    return error, record[:2] + record[-2:]
-
-
 def main():
-    save(f"{M[2]}/source", NEW), save(f"{M[2]}/record", EARLIER)
+    save(f"{M[2]}/source", NEW)
     stale = [is_stale(f"file-{number}") for number in range(5)]
-    outcomes = [after_later_write(f"table-{number}") for number in range(5)]
-    print("stale:", stale, "\nmsync's error, and the file's two ends, after a later write:", outcomes)
-    return any(stale) or (None, b"abyz") in outcomes
+    print("stale:", stale)
+    return any(stale)
 
 
 run(main)

@@ -104,6 +104,7 @@ pub(crate) fn attributes_of(inode: &Inode) -> Attributes {
         modified: time(inode.modified),
         changed: time(inode.changed),
         contents_version: inode.contents_version(),
+        writers_turn: inode.writers_turn(),
     }
 }
 
@@ -138,6 +139,9 @@ fn apply(change: &mut Transaction, inode: InodeId, changes: &AttributeChanges) -
     require_sure(change, inode)?;
     if let Some(size) = changes.size {
         touch(change.inode_mut(inode)?);
+        if size < change.inode(inode)?.size.get() {
+            change.note_writer(inode)?;
+        }
         data::resize(change, inode, size)?;
     }
     let stored = change.inode_mut(inode)?;
@@ -188,6 +192,7 @@ impl Node {
     pub(crate) async fn describe(self: &Rc<Self>, state: &InodeState) -> Attempt<Attributes> {
         let mut attributes = answer!(Description, self.perform(state, Work::Describe).await?);
         if let Some(deferred) = state.deferred() {
+            self.note_turn(state, attributes.writers_turn);
             deferred.described_at.set(glockworks_runtime::now());
             let seen = deferred.last_seen.note(attributes);
             // A host does make a directory smaller.
@@ -249,6 +254,9 @@ impl Node {
         }
         if sets_a_date(&changes) && !resizes {
             self.recall_pages(&held.state, ALL_PAGES, true).await;
+        }
+        if let Some(size) = changes.size {
+            self.upper.bytes_will_change(inode, size..u64::MAX);
         }
         let changed = self.transact_resizing(&held.state, |change| {
             let old_size = change.inode(inode)?.size.get();

@@ -1,16 +1,19 @@
 //! What must happen before each kind of lock can go to another node.
 
+use std::ops::Range;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, join};
 use glockworks_cluster::{DemoteFailed, Demoter, Kind, LockId, Mode};
+use glockworks_format::Inode;
+use glockworks_runtime::yield_now;
 
 use super::{ALL_PAGES, InodeState, lock_of};
 use crate::interface::{InodeId, Result};
 use crate::node::Node;
-use crate::volume::{Owner, Settling};
+use crate::volume::{Owner, Settling, View};
 
 type Demotion = LocalBoxFuture<'static, Result<()>>;
 
@@ -95,6 +98,40 @@ impl Node {
         Ok(())
     }
 
+    pub(crate) fn note_turn(&self, state: &InodeState, turn: u64) {
+        state.own_turn.set(Inode::is_turn_of(turn, self.member.slot()).then_some(turn));
+    }
+
+    /// Call when `pages` have been recalled for another node. Their late stores so far go into the
+    /// file first. Any that follow must be checked against what that node does.
+    pub(super) async fn let_pages_go(self: &Rc<Self>, state: &InodeState, pages: Range<u64>) {
+        let inode = state.id;
+        if state.mode() == Mode::Shared || !self.upper.retains(inode, &pages) {
+            return;
+        }
+        let mut rest = pages.clone();
+        while !rest.is_empty() {
+            for (offset, data) in self.upper.take_late_stores(inode, &mut rest) {
+                let store = async || self.write_back(inode, offset, data.clone()).await;
+                if let Err(error) = Box::pin(self.call_patiently(store)).await {
+                    self.refusals.note(inode, error);
+                }
+            }
+            if !rest.is_empty() {
+                yield_now().await;
+            }
+        }
+        let least_size = match state.deferred() {
+            Some(deferred) => deferred.last_seen.size(),
+            None => {
+                let read = Box::pin(self.inspect(View::Current, |at| at.inode(inode))).await;
+                read.inspect(|it| self.note_turn(state, it.writers_turn()))
+                    .map_or(0, |it| it.size.get())
+            }
+        };
+        self.upper.pages_leave(inode, pages, state.own_turn.get(), least_size);
+    }
+
     async fn demote_inode(self: Rc<Self>, state: Rc<InodeState>, to: Mode) -> Result<()> {
         let (inode, owner) = (state.id, Owner::Inode(state.id));
         // Its mode is unlocked already if the call that asked for the lock was dropped.
@@ -102,6 +139,7 @@ impl Node {
         state.start_recall();
         if (state.mode(), to) == (Mode::Exclusive, Mode::Shared) {
             self.recall_pages(&state, ALL_PAGES, true).await;
+            self.let_pages_go(&state, ALL_PAGES).await;
             self.drop_refused_pages(&state, ALL_PAGES).await;
             self.tell_own_kernel(&state).await;
             self.finish_telling(&state).await;
@@ -116,6 +154,7 @@ impl Node {
         let pages = self.recall_pages(&state, ALL_PAGES, false);
         let metadata = self.upper.recall_metadata(inode);
         join(pages, self.recalls.watch((inode, self.next_number()), metadata)).await;
+        self.let_pages_go(&state, ALL_PAGES).await;
         if let Some(deferred) = state.deferred() {
             // In this order, because sending the last pages may make this node the host.
             deferred.outbox.drain().await;

@@ -145,7 +145,7 @@ impl Node {
     }
 
     pub(super) async fn demote_page(
-        &self,
+        self: &Rc<Self>,
         state: &InodeState,
         deferred: &Deferred,
         page: u64,
@@ -165,6 +165,7 @@ impl Node {
             join_all(runs.map(recall)).await;
         }
         self.recall_pages(state, page..page + 1, to == Mode::Shared).await;
+        self.let_pages_go(state, page..page + 1).await;
         deferred.outbox.drain().await;
         self.drop_refused_pages(state, page..page + 1).await;
         self.tell_if_durable(state.id);

@@ -93,6 +93,8 @@ pub(crate) struct InodeState {
     pub(crate) only_here: Cell<bool>,
     /// When the inode last changed by the wall clock, if it has been read. Only ever a hint.
     pub(crate) modified_seconds: Cell<i64>,
+    /// The latest [`crate::interface::Attributes::writers_turn`] that was seen to be this node's.
+    pub(super) own_turn: Cell<Option<u64>>,
     pub(crate) opens: Cell<u32>,
     pins: Cell<u32>,
     /// Tells a node that deletes the inode that it is in use here. See [`super::in_use`].
@@ -119,6 +121,7 @@ impl InodeState {
             demoting: Cell::default(),
             only_here: Cell::default(),
             modified_seconds: Cell::new(i64::MAX),
+            own_turn: Cell::default(),
             opens: Cell::default(),
             pins: Cell::default(),
             open_holder: RefCell::default(),

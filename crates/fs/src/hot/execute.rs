@@ -209,6 +209,8 @@ impl<'a> Site<'a> {
             if self.until.is_some_and(|until| now() >= until) {
                 return Err(Setback::NotHost.into());
             }
+            let view = self.node.member.view();
+            change.author = view.members.get(&self.caller).and_then(|it| it.slot);
             Ok((body(change)?, self.hosted_size(change)?))
         };
         Ok(self.note_size(self.node.transact(checked).await?))

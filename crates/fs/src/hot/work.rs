@@ -79,6 +79,12 @@ pub(crate) struct Segment {
     pub(crate) drop_privileges: bool,
 }
 
+impl Segment {
+    pub(crate) fn bytes(&self) -> Range<u64> {
+        self.offset..self.offset.saturating_add(self.data.len() as u64)
+    }
+}
+
 /// A rename of anything but a directory, between two that are both hot.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Move {

@@ -153,6 +153,9 @@ pub(crate) fn write_segment(
     } else {
         write_blocks(change, inode, offset, &data, size)?;
     }
+    if offset < size {
+        change.note_writer(inode)?;
+    }
     let stored = change.inode_mut(inode)?;
     stored.size.set(new_size);
     touch(stored);

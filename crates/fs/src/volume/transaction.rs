@@ -93,6 +93,8 @@ pub(crate) struct Transaction<'a> {
     pub(crate) space: &'a Space,
     /// Whether the last few blocks of a full volume may be used, as they may to delete something.
     pub(crate) may_use_reserve: bool,
+    /// The slot of the node that it is made for.
+    pub(crate) author: Option<u32>,
     /// Its changes are thrown away even if it succeeds.
     pub(crate) is_rehearsal: bool,
     pub(crate) search: Search,
@@ -121,6 +123,7 @@ impl<'a> Transaction<'a> {
             geometry,
             space,
             may_use_reserve,
+            author: None,
             is_rehearsal: false,
             search,
             zeroed_pages: 0..0,
@@ -145,6 +148,13 @@ impl<'a> Transaction<'a> {
     pub(crate) fn inode(&mut self, inode: InodeId) -> Step<Inode> {
         let found = *self.tree(inode).inode(self)?;
         if found.is(inode.0) { Ok(found) } else { Err(Error::Stale.into()) }
+    }
+
+    /// Call when bytes that the file had are replaced or cut off.
+    pub(crate) fn note_writer(&mut self, inode: InodeId) -> Step<()> {
+        // No node has the last slot.
+        let author = self.author.unwrap_or(u32::MAX);
+        self.inode_mut(inode).map(|stored| stored.note_writer(author))
     }
 
     pub(crate) fn inode_mut(&mut self, inode: InodeId) -> Step<&mut Inode> {

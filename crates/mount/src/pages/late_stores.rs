@@ -24,7 +24,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Mutex, Notify};
 
 use super::punches::Phase;
-use super::retained::{Difference, FrameId, Retained};
+use super::retained::{COMPARED_AT_ONCE, Difference, FrameId, Retained};
 use crate::admission::deadlines::in_time;
 use crate::barriers::own_calls::Purpose;
 use crate::callers::intents::{Pins, may_have_pinned};
@@ -52,8 +52,6 @@ const ROOM_PATIENCE: Duration = Duration::from_secs(1);
 const INCOMPLETE_SEARCHES: u64 = 3;
 /// A fill of ours can be refused, or meet a punch.
 const MERGE_TRIES: usize = 3;
-/// Each takes some microseconds of the thread that must also renew the lease.
-const COMPARED_AT_ONCE: usize = 32;
 
 /// Held during a merge. It has the number with which the last one that succeeded began.
 type Turn = Rc<Mutex<u64>>;
@@ -175,6 +173,18 @@ impl<F: Operations> Session<F> {
         }
     }
 
+    /// For a fill that has just fetched these pages writable. Returns whether it has waited to learn
+    /// what other nodes have done to them, and so must fetch them again.
+    pub(crate) async fn check_absences(&self, inode: InodeId, pages: &Range<u64>) -> Outcome<bool> {
+        if !self.retained().awaits_a_return(inode, pages) {
+            return Ok(false);
+        }
+        let locked = self.retained().number();
+        let turn = Box::pin(self.filesystem.attributes(inode)).await?.value.writers_turn;
+        self.retained().note_return(inode, pages, locked, turn);
+        Ok(true)
+    }
+
     /// For a fill that has handed these pages out writable. Puts their late stores into both the
     /// file and `parts`.
     pub(super) async fn merge_into_fill(
@@ -183,7 +193,6 @@ impl<F: Operations> Session<F> {
         pages: &Range<u64>,
         parts: &mut [Bytes; 2],
     ) -> Outcome {
-        self.retained().note_handed_out(inode, pages, (parts[0].len() + parts[1].len()) as u64);
         // The wipe could take the store from the page, and leave it in the file.
         if self.cache.punch_over(inode, pages).is_some() {
             return Ok(());
@@ -197,7 +206,7 @@ impl<F: Operations> Session<F> {
             let place = |page: u64| (((page - pages.start) * PAGE_BYTES) as usize).min(data.len());
             let (start, end) = (place(store.page), place(store.page + 1));
             match store.merge_into(&mut data[start..end]) {
-                None => self.lose_late_stores(inode, "its sectors have been written since"),
+                None => self.lose_late_stores(inode, "the file may have been changed since"),
                 Some(span) if span.is_empty() => {}
                 Some(span) => {
                     let so_far = changed.map_or((usize::MAX, 0), |it| (it.start, it.end));

@@ -22,6 +22,8 @@ use crate::session::Session;
 
 /// A raise of the kernel's size that takes longer is waiting for a caller that has no processor.
 const USUAL_RAISE: Duration = Duration::from_millis(50);
+/// A late store is given up if its page's lock leaves again during so many checks in a row.
+const MOST_CHECKS: u32 = 8;
 
 impl<F: Operations> Session<F> {
     pub(crate) async fn fill(self: &Rc<Self>, call: &mut Call) -> Outcome {
@@ -45,12 +47,16 @@ impl<F: Operations> Session<F> {
         } else {
             self.read_ahead(inode, &pages);
         }
-        let mut passed = Vec::new();
+        let (mut passed, mut checks) = (Vec::new(), 0);
         let (mut parts, writable) = loop {
             Box::pin(self.wait_for_punch((inode, handle), &pages)).await?;
             let punch =
                 self.cache.punch_over(inode, &pages).filter(|it| it.has_reached(Phase::Held));
             let (parts, writable) = self.fetch_pages(inode, &pages).await?;
+            if writable && checks < MOST_CHECKS && self.check_absences(inode, &pages).await? {
+                checks += 1;
+                continue;
+            }
             // Pages that were fetched as a punch began may be from before it.
             let is_known = |it| punch.as_ref().is_some_and(|known| Rc::ptr_eq(known, &it));
             if !(self.cache.punch_over(inode, &pages).is_none_or(is_known)

@@ -5,11 +5,17 @@
 //! that belongs to no file. But pinning makes the page dirty, so it is always written back first. At
 //! that moment we *retain* its [`Frame`], and the bytes that were written. Where a dropped frame
 //! differs from those, there has been a late store.
+//!
+//! Nobody can tell when it landed, so it may go into the file only where nothing has changed since
+//! the write-back. Bytes are never compared for that, since a change can put the old ones back. This
+//! node's changes are noted one by one. Other nodes' show in the file's *writer's turn*, and count for
+//! all of it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use glockworks_fs::interface::{InodeId, PAGE_BYTES};
 use glockworks_runtime::{Instant, now};
 use rangemap::RangeSet;
@@ -21,6 +27,8 @@ const PAGE: usize = PAGE_BYTES as usize;
 /// A smaller limit would be reached by one write-back, and a greater one take too many descriptors.
 const LIMITS: Range<usize> = 1 << 10..1 << 14;
 
+/// Each takes some microseconds of the thread that must also renew the lease.
+pub const COMPARED_AT_ONCE: usize = 32;
 /// For each file, of the threads that have lately opened it or faulted on it.
 const MOST_USERS: usize = 64;
 
@@ -40,26 +48,32 @@ pub struct Retained {
     searches: u64,
     /// The latest comes first.
     users: BTreeMap<InodeId, Vec<u32>>,
-    /// Where each file ended when its last page was handed out. That page is recalled before it grows.
-    ends: BTreeMap<InodeId, u64>,
 }
 
 struct Entry {
     /// `None` until the write-back is answered.
     frame: Option<Box<dyn Frame>>,
     written: Vec<u8>,
-    /// How much of that the file had. The kernel sends zeros after it if its own size is too great.
-    in_the_file: usize,
     /// The bytes whose changes reach the file in another way, or are not stores.
     excused: RangeSet<usize>,
     /// No fill of the page has come since. The kernel may have dropped it all the same.
     may_be_cached: bool,
-    /// It may have stores that a fencing has lost, which must not land afterwards.
-    is_fenced: bool,
+    /// The bytes that may have changed in the file since, or whose stores a fencing may have lost.
+    overtaken: RangeSet<usize>,
+    /// Set from when the page's lock leaves until the writer's turn has been checked.
+    absence: Option<Absence>,
     merges: u64,
     written_at: Instant,
     searches_before: u64,
     is_unpinned: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Absence {
+    /// As it was when the lock first left.
+    turn: u64,
+    /// A [`Retained::number`] from when the lock last left.
+    since: u64,
 }
 
 impl Entry {
@@ -75,13 +89,37 @@ impl Entry {
         (stored != self.written).then_some(Some(stored))
     }
 
-    fn excuse(&mut self, page: u64, bytes: &Range<u64>) {
-        let length = self.written.len() as u64;
-        let within = |byte: u64| byte.saturating_sub(page * PAGE_BYTES).min(length) as usize;
-        if within(bytes.start) < within(bytes.end) {
-            self.excused.insert(within(bytes.start)..within(bytes.end));
+    fn late_store(&self, page: u64) -> Option<LateStore> {
+        let stored = self.difference()?.map(|frame| {
+            let places = (0..frame.len()).filter(|&at| frame[at] != self.written[at]).collect();
+            (frame, places)
+        });
+        let mut overtaken = self.overtaken.clone();
+        overtaken.extend(self.absence.map(|_| 0..PAGE));
+        Some(LateStore { page, stored, overtaken })
+    }
+
+    fn note_taken(&mut self, store: &LateStore) {
+        match &store.stored {
+            Some((frame, _)) => self.written.clone_from(frame),
+            None => self.frame = None,
         }
     }
+
+    fn is_overtaken(&self) -> bool {
+        self.overtaken.gaps(&(0..PAGE)).next().is_none()
+    }
+
+    fn overtake_all(&mut self) {
+        self.overtaken.insert(0..PAGE);
+        self.absence = None;
+    }
+}
+
+/// The part of a file's `bytes` that lies in the first `length` of a page.
+fn within(page: u64, length: usize, bytes: &Range<u64>) -> Option<Range<usize>> {
+    let place = |byte: u64| byte.saturating_sub(page * PAGE_BYTES).min(length as u64) as usize;
+    Some(place(bytes.start)..place(bytes.end)).filter(|part| !part.is_empty())
 }
 
 /// A frame that was seen to differ from what was written.
@@ -96,18 +134,21 @@ fn ids(inode: InodeId, pages: &Range<u64>) -> Range<FrameId> {
     first_of(pages.start)..first_of(pages.end.max(pages.start))
 }
 
+fn pages_of(bytes: &Range<u64>) -> Range<u64> {
+    bytes.start / PAGE_BYTES..bytes.end.div_ceil(PAGE_BYTES)
+}
+
 impl Retained {
     /// It counts as full with more than about this many bytes.
     pub fn new(bytes: u64) -> Self {
         let limit = ((bytes / PAGE_BYTES) as usize).clamp(LIMITS.start, LIMITS.end);
-        Self {
-            frames: BTreeMap::new(),
-            next_number: 0,
-            limit,
-            searches: 0,
-            users: BTreeMap::new(),
-            ends: BTreeMap::new(),
-        }
+        Self { frames: BTreeMap::new(), next_number: 0, limit, searches: 0, users: BTreeMap::new() }
+    }
+
+    /// Greater than all that came before.
+    pub fn number(&mut self) -> u64 {
+        self.next_number += 1;
+        self.next_number
     }
 
     /// Call as a write-back comes. Returns the entries that need [`Self::attach`].
@@ -116,23 +157,23 @@ impl Retained {
         for (page, written) in (first..).zip(data.chunks(PAGE)) {
             let latest = self.frames.range(ids(inode, &(page..page + 1))).next_back();
             let same_frame = latest.filter(|(_, entry)| entry.may_be_cached).map(|(&id, _)| id);
-            self.next_number += 1;
-            let id = same_frame.unwrap_or(FrameId { inode, page, number: self.next_number });
-            let (frame, merges, is_fenced) = match self.frames.remove(&id) {
-                Some(entry) => (entry.frame, entry.merges, entry.is_fenced),
-                None => (None, 0, false),
+            let id = same_frame.unwrap_or(FrameId { inode, page, number: self.number() });
+            let (frame, merges, overtaken) = match self.frames.remove(&id) {
+                Some(entry) => (entry.frame, entry.merges, entry.overtaken),
+                None => (None, 0, RangeSet::new()),
             };
+            // Any of its bytes may have been stored to, even those that look the same.
+            self.among(inode, &(page..page + 1)).for_each(|(_, older)| older.overtake_all());
             if frame.as_ref().is_none_or(|frame| frame.length() < written.len()) {
                 wanted.push(id);
             }
-            let end = self.ends.get(&inode).filter(|&end| end / PAGE_BYTES == page);
             let entry = Entry {
                 frame,
                 written: written.to_vec(),
-                in_the_file: end.map_or(PAGE, |end| (end % PAGE_BYTES) as usize),
                 excused: RangeSet::new(),
                 may_be_cached: true,
-                is_fenced,
+                overtaken,
+                absence: None,
                 merges,
                 written_at: now(),
                 searches_before: self.searches,
@@ -154,21 +195,63 @@ impl Retained {
 
     /// Call as a fill comes. It proves that all earlier frames of its pages have been dropped.
     pub fn note_fill(&mut self, inode: InodeId, pages: &Range<u64>) {
-        self.frames.range_mut(ids(inode, pages)).for_each(|(_, it)| it.may_be_cached = false);
+        self.among(inode, pages).for_each(|(_, it)| it.may_be_cached = false);
     }
 
-    /// Call as a fill hands out this many bytes of these pages writable.
-    pub fn note_handed_out(&mut self, inode: InodeId, pages: &Range<u64>, length: u64) {
-        let end = pages.start * PAGE_BYTES + length;
-        if end / PAGE_BYTES < pages.end {
-            self.ends.insert(inode, end);
-        } else if self.ends.get(&inode).is_some_and(|end| pages.contains(&(end / PAGE_BYTES))) {
-            self.ends.remove(&inode);
+    fn among(
+        &mut self,
+        inode: InodeId,
+        pages: &Range<u64>,
+    ) -> impl Iterator<Item = (u64, &mut Entry)> {
+        self.frames.range_mut(ids(inode, pages)).map(|(id, entry)| (id.page, entry))
+    }
+
+    pub fn overtake(&mut self, inode: InodeId, bytes: &Range<u64>) {
+        for (page, entry) in self.among(inode, &pages_of(bytes)) {
+            entry.overtaken.extend(within(page, PAGE, bytes));
+        }
+    }
+
+    /// See [`glockworks_fs::interface::UpperCache::pages_leave`].
+    pub fn note_departure(
+        &mut self,
+        inode: InodeId,
+        pages: &Range<u64>,
+        turn: Option<u64>,
+        size: u64,
+    ) {
+        let since = self.number();
+        for (page, entry) in self.among(inode, pages).filter(|(_, it)| !it.is_overtaken()) {
+            match (&mut entry.absence, turn) {
+                (Some(absence), _) => absence.since = since,
+                (None, Some(turn)) => {
+                    // An append takes no turn.
+                    entry.overtaken.extend(within(page, PAGE, &(size..u64::MAX)));
+                    entry.absence = Some(Absence { turn, since });
+                }
+                (None, _) => entry.overtake_all(),
+            }
+        }
+    }
+
+    /// Whether any has a late store that needs [`Self::note_return`] first.
+    pub fn awaits_a_return(&mut self, inode: InodeId, pages: &Range<u64>) -> bool {
+        self.among(inode, pages).any(|(_, it)| it.absence.is_some() && it.difference().is_some())
+    }
+
+    /// The pages' lock was here when the number `locked` was drawn, and `turn` was read after that.
+    pub fn note_return(&mut self, inode: InodeId, pages: &Range<u64>, locked: u64, turn: u64) {
+        for (_, entry) in self.among(inode, pages) {
+            match entry.absence {
+                Some(absence) if absence.turn != turn => entry.overtake_all(),
+                Some(absence) if absence.since < locked => entry.absence = None,
+                _ => {}
+            }
         }
     }
 
     pub fn note_fencing(&mut self) {
-        self.frames.values_mut().for_each(|entry| entry.is_fenced = true);
+        self.frames.values_mut().for_each(Entry::overtake_all);
     }
 
     pub fn note_user(&mut self, inode: InodeId, thread: u32) {
@@ -184,30 +267,40 @@ impl Retained {
 
     /// No change to these bytes of the present frames is a late store.
     pub fn excuse(&mut self, inode: InodeId, bytes: &Range<u64>) {
-        let pages = bytes.start / PAGE_BYTES..bytes.end.div_ceil(PAGE_BYTES);
-        self.frames.range_mut(ids(inode, &pages)).for_each(|(id, it)| it.excuse(id.page, bytes));
+        self.overtake(inode, bytes);
+        for (page, entry) in self.among(inode, &pages_of(bytes)) {
+            entry.excused.extend(within(page, entry.written.len(), bytes));
+        }
     }
 
     /// For a fill, which must merge the result or report its loss. A page's oldest come first.
     pub fn take_late_stores(&mut self, inode: InodeId, pages: &Range<u64>) -> Vec<LateStore> {
-        let take = |(id, entry): (&FrameId, &mut Entry)| {
+        let take = |(page, entry): (u64, &mut Entry)| {
             entry.merges += 1;
-            let after = entry.difference()?;
-            let before = entry.written.clone();
-            match &after {
-                Some(stored) => entry.written.clone_from(stored),
-                None => entry.frame = None,
-            }
-            let mut beside = entry.excused.clone();
-            beside.insert(entry.in_the_file..usize::MAX);
-            Some(LateStore {
-                page: id.page,
-                before,
-                after: after.filter(|_| !entry.is_fenced),
-                beside,
-            })
+            entry.late_store(page).inspect(|store| entry.note_taken(store))
         };
-        self.frames.range_mut(ids(inode, pages)).filter_map(take).collect()
+        self.among(inode, pages).filter_map(take).collect()
+    }
+
+    /// See [`glockworks_fs::interface::UpperCache::take_late_stores`]. Those that may have been
+    /// overtaken are left for a fill, which can see whether the file has them already.
+    pub fn take_safe_stores(
+        &mut self,
+        inode: InodeId,
+        pages: &mut Range<u64>,
+    ) -> Vec<(u64, Bytes)> {
+        let last = self.frames_among(inode, pages).nth(COMPARED_AT_ONCE);
+        let some = pages.start..last.map_or(pages.end, |id| id.page + 1);
+        pages.start = some.end;
+        let mut writes = Vec::new();
+        for (page, entry) in self.among(inode, &some).filter(|(_, it)| !it.is_overtaken()) {
+            let Some(store) = entry.late_store(page) else { continue };
+            let Some(runs) = store.as_writes() else { continue };
+            let place = |(at, run)| (page * PAGE_BYTES + at as u64, Bytes::copy_from_slice(run));
+            writes.extend(runs.into_iter().map(place));
+            entry.note_taken(&store);
+        }
+        writes
     }
 
     pub fn frames_among(
@@ -316,7 +409,6 @@ impl Retained {
 
     pub fn forget(&mut self, inode: InodeId) {
         self.users.remove(&inode);
-        self.ends.remove(&inode);
         self.frames.extract_if(ids(inode, &(0..u64::MAX)), |_, _| true).for_each(drop);
     }
 }
@@ -328,6 +420,8 @@ mod tests {
     use super::*;
 
     const FILE: InodeId = InodeId(7);
+    const PAGES: Range<u64> = 0..1;
+    const TURN: u64 = 5;
 
     struct Dropped(&'static [u8]);
 
@@ -341,29 +435,81 @@ mod tests {
         }
     }
 
-    /// Whether a store to the first two bytes is kept after the next two have been written.
-    fn is_kept(filled: &[u64], excused: Range<u64>) -> bool {
+    /// A page of dots has been written back, and `a..d` has then been stored at its start.
+    fn with_a_late_store(story: impl FnOnce(&mut Retained)) -> Retained {
         block_on(async {
             let mut retained = Retained::new(0);
-            filled.iter().for_each(|&length| retained.note_handed_out(FILE, &(0..1), length));
-            for id in retained.note_written(FILE, 0, b"..\0\0") {
-                retained.attach(id, Some(Box::new(Dropped(b"ab\0\0"))));
+            for id in retained.note_written(FILE, 0, b"......") {
+                retained.attach(id, Some(Box::new(Dropped(b"a..d.."))));
             }
-            retained.excuse(FILE, &excused);
-            retained.take_late_stores(FILE, &(0..1))[0].merge_into(&mut b"..yz".to_vec()).is_some()
+            retained.note_fill(FILE, &PAGES);
+            story(&mut retained);
+            retained
         })
     }
 
-    #[test]
-    fn an_append_is_no_rival_of_a_store_even_if_the_kernels_size_was_too_great() {
-        assert!(is_kept(&[2], 0..0));
-        assert!(!is_kept(&[2, 4], 0..0));
-        assert!(!is_kept(&[2, PAGE_BYTES], 0..0));
+    /// What a fill that finds `file` makes of it, or `None` for a loss.
+    fn merged(file: &str, story: impl FnOnce(&mut Retained)) -> Option<String> {
+        let mut page = file.as_bytes().to_vec();
+        let stores = with_a_late_store(story).take_late_stores(FILE, &PAGES);
+        let outcome = stores[0].merge_into(&mut page);
+        assert!(outcome.is_some() || page == file.as_bytes(), "half of a store was merged");
+        outcome.map(|_| String::from_utf8(page).unwrap())
+    }
+
+    fn leave_and_return(retained: &mut Retained, size: u64, turn_then: u64) {
+        retained.note_departure(FILE, &PAGES, Some(TURN), size);
+        let locked = retained.number();
+        retained.note_return(FILE, &PAGES, locked, turn_then);
     }
 
     #[test]
-    fn what_the_daemon_has_written_for_a_pin_is_no_rival_of_a_store() {
-        assert!(is_kept(&[4], 2..4));
-        assert!(!is_kept(&[4], 2..3));
+    fn a_late_store_is_kept_beside_this_nodes_changes_and_never_replaces_one() {
+        assert_eq!(merged("......", |_| ()).unwrap(), "a..d..");
+        assert_eq!(merged(".xy...", |it| it.overtake(FILE, &(1..3))).unwrap(), "axyd..");
+        assert_eq!(merged("......", |it| it.overtake(FILE, &(3..4))), None);
+        assert_eq!(merged("......", |it| drop(it.note_written(FILE, 0, b"......"))), None);
+        assert_eq!(merged("......", Retained::note_fencing), None);
+    }
+
+    #[test]
+    fn a_late_store_that_the_file_has_already_or_has_cut_off_is_no_loss() {
+        assert_eq!(merged("axyd..", Retained::note_fencing).unwrap(), "axyd..");
+        assert_eq!(merged("..", |it| it.overtake(FILE, &(2..u64::MAX))).unwrap(), "a.");
+    }
+
+    #[test]
+    fn a_late_store_outlasts_its_lock_only_if_the_turn_is_seen_to_be_the_same() {
+        assert_eq!(merged("......", |it| leave_and_return(it, 6, TURN)).unwrap(), "a..d..");
+        assert_eq!(merged("......", |it| leave_and_return(it, 6, TURN + 1)), None);
+        assert_eq!(merged("......", |it| leave_and_return(it, 3, TURN)), None);
+        assert_eq!(merged("......", |it| it.note_departure(FILE, &PAGES, None, 6)), None);
+        assert_eq!(merged("......", |it| it.note_departure(FILE, &PAGES, Some(TURN), 6)), None);
+    }
+
+    #[test]
+    fn a_turn_says_nothing_if_the_lock_has_left_again_or_was_never_checked() {
+        let leaves_meanwhile = |retained: &mut Retained| {
+            retained.note_departure(FILE, &PAGES, Some(TURN), 6);
+            let locked = retained.number();
+            retained.note_departure(FILE, &PAGES, Some(TURN), 6);
+            retained.note_return(FILE, &PAGES, locked, TURN);
+        };
+        assert_eq!(merged("......", leaves_meanwhile), None);
+        let takes_a_new_turn = |retained: &mut Retained| {
+            retained.note_departure(FILE, &PAGES, Some(TURN - 1), 6);
+            leave_and_return(retained, 6, TURN);
+        };
+        assert_eq!(merged("......", takes_a_new_turn), None);
+    }
+
+    #[test]
+    fn a_demote_writes_a_late_store_once_and_around_what_has_changed() {
+        let take = |it: &mut Retained| it.take_safe_stores(FILE, &mut PAGES.clone());
+        let mut beside = with_a_late_store(|it| it.overtake(FILE, &(1..2)));
+        assert_eq!(take(&mut beside), [(0, "a".into()), (2, ".d".into())]);
+        assert!(take(&mut beside).is_empty() && beside.take_late_stores(FILE, &PAGES).is_empty());
+        let mut over = with_a_late_store(|it| it.overtake(FILE, &(0..1)));
+        assert!(take(&mut over).is_empty() && over.take_late_stores(FILE, &PAGES).len() == 1);
     }
 }

@@ -84,6 +84,7 @@ impl Volume {
             modified: time,
             changed: time,
             contents_version: 0,
+            writers_turn: 0,
         };
         let (data, names, holders) = Default::default();
         self.0

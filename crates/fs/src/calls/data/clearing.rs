@@ -143,6 +143,7 @@ fn clear_some(
     method: Method,
 ) -> Step<Range<u64>> {
     change.may_use_reserve = true;
+    change.note_writer(inode)?;
     let whole = bytes.start.div_ceil(PAGE_BYTES)..bytes.end / PAGE_BYTES;
     let head_end = (whole.start * PAGE_BYTES).min(bytes.end);
     zero_part(change, inode, bytes.start..head_end)?;
@@ -195,6 +196,7 @@ impl Node {
         mut bytes: Range<u64>,
         kind: SpaceChange,
     ) -> Result<()> {
+        self.upper.bytes_will_change(inode, bytes.clone());
         let mut method = Method::of(kind);
         while !bytes.is_empty() {
             let step = |change: &mut Transaction| clear_some(change, inode, &bytes, method);

@@ -77,6 +77,7 @@ impl Node {
                 holders.extend(self.lock_pages(state, pages.clone(), Mode::Exclusive).await?);
                 self.recall_pages(state, pages, false).await;
             }
+            self.upper.bytes_will_change(state.id, segment.bytes());
             let written = match state.deferred() {
                 Some(deferred) => {
                     let deadline = Some(Deadline::current());
@@ -189,6 +190,7 @@ impl Site<'_> {
                 last_page: None,
                 drop_privileges,
             };
+            self.node.upper.bytes_will_change(inode, segment.bytes());
             let append = |change: &mut Transaction| {
                 if change.inode(inode)?.size != offset {
                     return Err(Setback::Changed.into());
