@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, FileTimes, Permissions};
 use std::io::{Seek, SeekFrom, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
@@ -22,12 +23,12 @@ type Paths = [PathBuf; 2];
 type Case = (&'static str, fn(Paths));
 type Step<'a> = &'a mut (dyn FnMut() + Send);
 
-/// A shared mapping that is used through `/proc`, where a failed fault is an error and no signal.
+/// A shared mapping that is used through system calls, where a failed fault is an error and no signal.
 pub struct Mapping(MmapRaw, File);
 
 impl Mapping {
     pub fn of(file: &File) -> Self {
-        let memory = File::options().read(true).write(true).open("/proc/self/mem").unwrap();
+        let memory = File::open("/proc/self/mem").unwrap();
         Self(MmapOptions::new().len(1 << 28).map_raw(file).unwrap(), memory)
     }
 
@@ -36,8 +37,16 @@ impl Mapping {
         Self(MmapOptions::new().len(1 << 28).map_raw_read_only(file).unwrap(), memory)
     }
 
+    /// By a read from a pipe. A write through `/proc` pins the page, and so may lose to another node's truncate.
+    #[expect(unsafe_code, reason = "the buffer is a raw mapping")]
     pub fn store(&self, offset: u64, bytes: &[u8]) {
-        self.1.write_all_at(bytes, self.0.as_ptr().addr() as u64 + offset).unwrap();
+        let (from, mut to) = std::io::pipe().unwrap();
+        to.write_all(bytes).unwrap();
+        assert!(offset as usize + bytes.len() <= self.0.len());
+        let place = self.0.as_mut_ptr().wrapping_add(offset as usize).cast();
+        // SAFETY: the buffer lies within the mapping, into which there is no reference.
+        let read = unsafe { libc::read(from.as_raw_fd(), place, bytes.len()) };
+        assert_eq!(read, bytes.len() as isize);
     }
 
     fn load<const N: usize>(&self, offset: u64) -> [u8; N] {

@@ -1,14 +1,17 @@
-//! Truncates and punches beside stores to a mapping, through real mounts on the kernel's model.
+//! Truncates, punches and syncs beside stores to a mapping, through real mounts on the kernel's model.
 
 use std::time::Duration;
 
 use futures::future::{join, join_all, join3};
 use glockworks_fs::interface::PAGE_BYTES as PAGE;
 use glockworks_mount::abi::opcode;
+use glockworks_sim::devices::Host;
 use glockworks_sim::files::races::{Actor, Stage};
 use glockworks_sim::kernel::{Answer, Call, Temper};
 use glockworks_sim::world::world;
-use libc::{FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, FALLOC_FL_ZERO_RANGE, O_CREAT, O_RDWR};
+use libc::{
+    FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, FALLOC_FL_ZERO_RANGE, O_CREAT, O_RDWR, O_WRONLY,
+};
 use nix::errno::Errno;
 
 use crate::followers::{open, pause, play};
@@ -255,5 +258,32 @@ fn stores_to_a_hole_outlast_a_group_lock_that_is_refused_at_once() {
             assert_eq!(stage.call(&far, Call::Read(page * PAGE)).await, Ok(Answer::Number(NEW)));
         }
         sync_and_close(stage, [storer, far]).await;
+    });
+}
+
+/// The storer has told only the old host of its page. The new one is either of the other two nodes.
+#[test]
+fn a_sync_covers_another_nodes_store_after_the_host_has_changed() {
+    play(24, async |stage, seed| {
+        let farm = &stage.simulation.farm;
+        let syncer = open(stage, 1, O_CREAT | O_RDWR, Temper::PROMPT).await;
+        let first_host = open(stage, 2, O_WRONLY, Temper::PROMPT).await;
+        for writer in [&first_host, &syncer].repeat(4) {
+            stage.call(writer, Call::Write(64 * PAGE, OLD)).await.unwrap();
+        }
+        let storer = map(stage, 0, Temper::PROMPT).await;
+        stage.call(&storer, Call::Store(0, OLD)).await.unwrap();
+        let crashes = async {
+            farm.kill(Host::Node(2));
+            let next_host = [&syncer, &storer][seed as usize % 2];
+            stage.call(next_host, Call::Write(64 * PAGE, OLD)).await.unwrap();
+            stage.call(&storer, Call::Store(0, NEW)).await.unwrap();
+            stage.call(&syncer, Call::Sync).await.unwrap();
+            farm.kill(Host::Node(0));
+            assert_eq!(stage.call(&syncer, Call::Read(0)).await, Ok(Answer::Number(NEW)));
+            sync_and_close(stage, [syncer]).await;
+            [0, 2].into_iter().for_each(|node| farm.start(Host::Node(node)));
+        };
+        farm.episode(vec![Host::Node(0), Host::Node(2)], false, crashes).await;
     });
 }
