@@ -40,4 +40,4 @@ The unit tests of `cache::late_store` and `cache::retained` pin the edges. [Two 
 
 ## What is left
 
-A write that leaves all of the store's sectors as they had been [is still undone there](late-store-is-merged-late.md).
+A write that left all of the store's sectors as they had been [was still undone](late-store-undoes-synced-change.md). The cure for that has replaced the judging by sectors.

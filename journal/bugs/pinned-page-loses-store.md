@@ -21,7 +21,7 @@ Pinning makes the page dirty, so it is written back before it can be dropped.
 1. Before it answers a write-back, the daemon splices the page into a pipe (`machine::shelves`), and keeps the bytes that were written (`cache::retained`).
 2. The page's next fill compares the two, and writes the bytes that differ (`session::late_stores`). A sync, a close, a read, a write, a truncate and a punch cause such a fill first if
    there is a difference, and so does a task once a second.
-3. A store is merged only if the file still has [the sectors](late-store-mixes-with-write.md) that were written back. Otherwise none of it is merged, and the next sync gives `EIO`. So does a store from before a fencing.
+3. A store is merged only where [nothing has changed since](../when-a-late-store-may-be-merged.md). Otherwise none of it is merged, and the next sync gives `EIO`. So does a store from before a fencing.
 4. A page is let go when its file can no longer be mapped, or when two searches of the machine have found no call that may have it pinned (`session::intents::pins`).
    Searches run only while pages are over five seconds old, or many, or one has been dropped six times.
 5. The pages are limited to a sixteenth of the memory budget, between 4 and 64 MiB. Past that, write-backs wait for a search, except [a recall's](suspect-flood-fences-node.md). If suspects keep the room full for a second,
@@ -55,7 +55,6 @@ No format or protocol changed.
 ## What is left
 
 - **A late store can be seen late:** by other nodes for up to a second, unless it is synced, and by loads on this node if another thread has faulted the page in again.
-- **A write of the very bytes that were there before leaves no trace,** so a late store that is merged after it wins, though it may have landed up to a second earlier.
 - **[A search does not see every pin, and some pages are not retained](unseen-pin-loses-store.md).** It misses an `ioctl`, a `process_vm_writev` that sleeps, asynchronous reads from NFS, and those whose entry or descriptor has gone.
   It ignores a starved thread while room is short.
 - **[A store breaks its program's own write lease](store-breaks-own-lease.md).**

@@ -1,5 +1,5 @@
 +++
-status = "open"
+status = "limit"
 class = "false-errors"
 issue = "**`msync` gives `EIO` though nothing is lost** if a program that uses AIO and has a direct file open stores to more of a mapping than the daemon can retain, or one direct read fills that much. Give the node more memory, or read in smaller pieces."
 races = ["suspect-flood-fails-sync"]
@@ -22,7 +22,7 @@ The background is in [A store to a pinned page was lost](pinned-page-loses-store
 To let the pages go without an error would lose stores in silence, so a cure must learn which are pinned.
 [Evicting them](unseen-pin-loses-store.md#what-was-tried) was tried on a small FUSE server. It picked out the one pinned page of 256, and none once a second process had them mapped.
 
-That fix is left to try in the daemon. It would have to give up its own hold on a page before the test, while the kernel may drop the page, and would make the program read all its pages again.
+On a real mount it then picked out nothing, since the program has all of its pages mapped. So the error stays: the only other choice is a silent loss.
 
 ## The test
 

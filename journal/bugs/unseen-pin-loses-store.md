@@ -1,5 +1,5 @@
 +++
-status = "open"
+status = "limit"
 class = "lost-data"
 grave = true
 issue = "**A store to a pinned page of a mapping is lost, though `msync` returns 0**, if a pin that the daemon cannot see, such as an `ioctl`'s, meets a flood of stores, or the page could not be retained, as when the node's lease lapses. Read into a private buffer."
@@ -35,7 +35,20 @@ Retaining pages, [heeding the kernel's total of pins](counted-pin-loses-store.md
   With a second process that mapped them, all 256 stayed. Nor does it say anything of a page that has been dropped already, as the script's has.
 - **Reading `/dev/fuse` with `splice`.** On the same server, the pipe then held the written page itself, and showed a later store to it.
 
-Two fixes are left to try. The supervisor could retain pages by that `splice`, and hand its pipes to the daemon. And eviction could clear a flood's cached pages, so that only those that stay, and the dropped ones, are kept or reported.
+- **Eviction again, on a real mount** (COMMITS). One page was pinned, and 3,840 were flooded and synced.
+
+  | Evicted with `POSIX_FADV_DONTNEED` | Unpinned pages that stayed | The pinned one |
+  |---|---|---|
+  | As the daemon would find them | 3,840 | Stayed |
+  | Once the program itself had unmapped them | 0 | Stayed |
+  | After a second `mmap` | 0 | Gone |
+
+  So the test works only if the daemon unmaps pages in other processes, which would be a new way of reaching into them. Even then it is not exact. The daemon must let go of its frame first,
+  and a pinned page that the kernel drops in that moment, with no request, looks like one that was evicted.
+
+The supervisor could retain pages by that `splice`. That was not built, for two reasons from reading. It helps only with a lapse, and not with this script. And frames that it held would be let go by the same searches, so the loss would stay.
+
+No fix is left to try, unless Linux shows whether a given page is pinned.
 
 ## The test
 
