@@ -41,7 +41,8 @@ pub fn run(arguments: &Arguments) -> Result<()> {
             grow_store(&config, &wiring, size).await?;
         }
         grow_volume(&config, &wiring).await
-    })?;
+    })
+    .map_err(crate::volume::advise_on_failure)?;
     let (before, after) = (before.volume_bytes(), after.volume_bytes());
     if after == before {
         println!(

@@ -3,14 +3,14 @@
 use std::net::Ipv4Addr;
 use std::rc::Rc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use glockworks_cluster::slots_recorded;
 use glockworks_disk::salvage::SalvagingDisk;
 use glockworks_disk::{Disk, DiskError, StoreClient};
 use glockworks_format::{
-    CLUSTER_AREA, Geometry, Layout, MkfsError, MkfsOptions, Report, SuperblockError, ToolKey,
-    VolumeError, check_blank, check_cluster, is_tool_key, mkfs, read_cluster_area, read_geometry,
-    read_superblock, read_tool_claim,
+    CLUSTER_AREA, Geometry, Layout, MkfsError, MkfsOptions, RepairError, Report, SuperblockError,
+    ToolKey, VolumeError, check_blank, check_cluster, is_tool_key, mkfs, read_cluster_area,
+    read_geometry, read_superblock, read_tool_claim,
 };
 use glockworks_runtime::{block_on, random};
 use glockworks_store::{Store, StoreSettings};
@@ -209,6 +209,23 @@ struct Verdict {
     report: Report,
 }
 
+/// Adds the way out to a failure of the disk. A tool cannot know that a sector will never be read
+/// again, so it does not take one for damage, and discard it.
+pub fn advise_on_failure(error: anyhow::Error) -> anyhow::Error {
+    let cause = match (error.downcast_ref(), error.downcast_ref()) {
+        (Some(VolumeError::Disk(cause)), _)
+        | (_, Some(RepairError::Volume(VolumeError::Disk(cause)))) => Some(cause),
+        _ => error.downcast_ref(),
+    };
+    match cause {
+        Some(DiskError::Failed(_)) => anyhow!(
+            "{error:#}; if that lasts, copy the disk with a tool that skips bad sectors, and run \
+             `glockworks fsck --repair` on the copy"
+        ),
+        _ => error,
+    }
+}
+
 pub fn fsck(arguments: &FsckArguments) -> Result<()> {
     let config = arguments.config.load()?;
     block_on(async {
@@ -227,6 +244,7 @@ pub fn fsck(arguments: &FsckArguments) -> Result<()> {
             check(&disk, if own_store.is_some() { 0 } else { users }, arguments.json).await
         }
     })
+    .map_err(advise_on_failure)
 }
 
 /// Nothing else shows them, and they keep other programs from writing to the disk.
