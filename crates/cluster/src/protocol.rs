@@ -8,7 +8,6 @@ use glockworks_net::MAX_FRAME_BYTES;
 use serde::{Deserialize, Serialize};
 
 use crate::gauge::Grade;
-use crate::ledger::Renewal;
 use crate::observer::Question;
 use crate::view::{Candidate, Mark, Update};
 use crate::{Order, View};
@@ -52,8 +51,6 @@ pub enum ToMaster {
     },
     /// Gives the link something to carry. One with padding is answered with as much.
     Probe(Bytes),
-    /// Written in that slot after the changes under a lock that is about to be given up.
-    Mark(u32, Renewal),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -81,8 +78,6 @@ pub enum ToMember {
     /// Answers a wish to leave. The master has read all that came before it, and will remember it.
     Farewell,
     Probe(Bytes),
-    /// Another member's, sent before any grant that follows from it.
-    Mark(u32, Renewal),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -81,7 +81,6 @@ pub async fn serve(server: Rc<Server>, connection: Connection) {
             return link.dismiss();
         }
         unlink(state, member);
-        state.marks.iter().for_each(|(&slot, &mark)| link.send(&ToMember::Mark(slot, mark)));
         state.links.insert(member, link);
         state.evidence.linked(member, candidate);
         if is_on_trial && !state.view.members.contains_key(&member) {
@@ -164,10 +163,6 @@ fn handle(server: &Server, state: &mut State, member: Incarnation, message: ToMa
             state.links[&member].send(&ToMember::Probe(padding));
         }
         ToMaster::Probe(_) => state.links[&member].send(&ToMember::Probe(full_size_padding())),
-        ToMaster::Mark(slot, mark) => {
-            state.marks.insert(slot, mark);
-            state.links.values().for_each(|link| link.send(&ToMember::Mark(slot, mark)));
-        }
         ToMaster::View(_) => unreachable!("views are taken by the caller"),
     }
 }

@@ -76,7 +76,6 @@ pub async fn run_master_until<T>(
         evidence: Evidence::new(judge.id, &view, clock.now()),
         locks: lock::Master::new(settings.locks),
         links: FxHashMap::default(),
-        marks: Default::default(),
         view: Rc::new(view),
         adopted_at: Instant::ORIGIN,
         rebuilding_since: None,
@@ -130,7 +129,6 @@ struct State {
     rebuilding_since: Option<Instant>,
     locks: lock::Master,
     links: FxHashMap<Incarnation, Link>,
-    marks: std::collections::BTreeMap<u32, crate::ledger::Renewal>,
     evidence: Evidence,
 }
 

@@ -8,10 +8,9 @@
 //! that start later, and those whose renewal has just covered the evidence. The verdict lasts for
 //! the era, so it ends when an operator empties the view store to go back on purpose.
 
-use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::cell::Cell;
 
-use futures::future::{try_join_all, try_join3};
+use futures::future::try_join;
 use glockworks_disk::{Disk, DiskError};
 
 use crate::Era;
@@ -22,8 +21,6 @@ use crate::ledger::{self, Ledger, Renewal};
 pub struct Hindsight {
     last: Cell<Option<Footprint>>,
     has_seen_it_go_back: Cell<bool>,
-    /// By slot, what members wrote there before they gave up locks.
-    marks: RefCell<BTreeMap<u32, Renewal>>,
 }
 
 /// What the device had confirmed by the end of one renewal.
@@ -39,26 +36,6 @@ impl Hindsight {
         self.last.set(Some(footprint));
     }
 
-    pub(super) fn expect(&self, slot: u32, mark: Renewal) {
-        let mut marks = self.marks.borrow_mut();
-        if marks.get(&slot).is_none_or(|old| old.by != mark.by || old.number < mark.number) {
-            marks.insert(slot, mark);
-        }
-    }
-
-    async fn lacks_a_mark(&self, disk: &dyn Disk, era: Era) -> Result<bool, DiskError> {
-        let lacks = async |(slot, mark): (u32, Renewal)| {
-            let found = ledger::read_renewal(disk, slot).await?;
-            Ok::<_, DiskError>(found.is_some_and(|it| it.by == mark.by && it.number < mark.number))
-        };
-        let marks = self.marks.borrow().clone();
-        let lacks_one = try_join_all(marks.into_iter().map(lacks)).await?.contains(&true);
-        if lacks_one {
-            ledger::condemn(disk, era).await?;
-        }
-        Ok(lacks_one)
-    }
-
     /// Once true, it stays so: this process may have read from the old copy, or written to it.
     pub(super) async fn has_gone_back(
         &self,
@@ -67,9 +44,9 @@ impl Hindsight {
         slots: u32,
     ) -> Result<bool, DiskError> {
         if !self.has_seen_it_go_back.get() {
-            let (own, others) = (self.is_behind(disk, era, slots), self.lacks_a_mark(disk, era));
-            let verdicts = try_join3(ledger::is_condemned(disk, era), own, others).await?;
-            self.has_seen_it_go_back.update(|had| had || verdicts != (false, false, false));
+            let (is_condemned, is_behind) =
+                try_join(ledger::is_condemned(disk, era), self.is_behind(disk, era, slots)).await?;
+            self.has_seen_it_go_back.update(|had| had || is_condemned || is_behind);
         }
         Ok(self.has_seen_it_go_back.get())
     }

@@ -32,8 +32,6 @@ pub struct Lease {
     until: Cell<Instant>,
     revoked: Cell<bool>,
     renewals: Cell<u64>,
-    /// Counts renewals and marks.
-    writes: Cell<u64>,
     /// A notice has been seen, and is not yet known to be durably down.
     on_notice: Cell<bool>,
 }
@@ -41,15 +39,7 @@ pub struct Lease {
 impl Lease {
     pub fn new(disk: Rc<dyn Disk>, length: Duration) -> Self {
         let (until, revoked, renewals, on_notice) = Default::default();
-        Self {
-            disk,
-            pace: Pace::new(length).into(),
-            until,
-            revoked,
-            renewals,
-            writes: Cell::new(0),
-            on_notice,
-        }
+        Self { disk, pace: Pace::new(length).into(), until, revoked, renewals, on_notice }
     }
 
     pub fn left(&self) -> Duration {
@@ -106,22 +96,6 @@ impl Core {
         }
     }
 
-    fn next_renewal(&self) -> Renewal {
-        self.lease.writes.update(|writes| writes + 1);
-        Renewal { by: self.incarnation, number: self.lease.writes.get() }
-    }
-
-    /// Dates what a demote has written, for whoever has the lock next.
-    pub(super) async fn leave_mark(&self) -> Result<(), DiskError> {
-        let (Some(_), Some(slot)) = (&self.environment.hindsight, self.slot()) else {
-            return Ok(());
-        };
-        let mark = self.next_renewal();
-        ledger::renew_lease(&*self.lease.disk, slot, mark).await?;
-        self.masters.broadcast(&crate::protocol::ToMaster::Mark(slot, mark));
-        Ok(())
-    }
-
     pub(super) fn pace_of_renewals(&self) -> Grade {
         self.lease.pace.borrow().grade(self.moment())
     }
@@ -152,7 +126,7 @@ impl Core {
             self.give_up(&JoinError::DiskWentBack.to_string());
             return Ok(false);
         }
-        let renewal = self.next_renewal();
+        let renewal = Renewal { by: self.incarnation, number: lease.renewals() };
         if let Some(written) = taking_down.as_mut().and_then(FutureExt::now_or_never) {
             *taking_down = None;
             written?;

@@ -343,11 +343,7 @@ impl Core {
                 };
                 let core = Rc::clone(&self);
                 self.tasks.spawn(async move {
-                    let work = async {
-                        work.await?;
-                        core.leave_mark().await.map_err(|it| crate::DemoteFailed(it.to_string()))
-                    };
-                    let outcome = Actor::Demote(lock).awaits(Box::pin(work)).await;
+                    let outcome = Actor::Demote(lock).awaits(work).await;
                     core.outwait_unreachable_cache().await;
                     match outcome {
                         Ok(()) => drop(core.drive(|client, now| client.demoted(lock, now))),

@@ -322,9 +322,6 @@ impl Core {
                 },
                 ToMember::Echo(echo) => self.note_echo(master, echo),
                 ToMember::Probe(_) => {}
-                ToMember::Mark(slot, mark) => {
-                    self.environment.hindsight.iter().for_each(|it| it.expect(slot, mark));
-                }
                 ToMember::View(update) => {
                     let epoch = update.epoch();
                     self.masters.edit(master, |link| link.epoch = link.epoch.map(|e| e.max(epoch)));
