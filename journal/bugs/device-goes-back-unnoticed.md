@@ -1,8 +1,8 @@
 +++
-status = "open"
+status = "limit"
 class = "lost-data"
 issue = "**A SAN device that has gone back by less than half a second is believed** until a node misses its last renewal, and for good if none does. Replicate synchronously."
-races = ["device-goes-back-unnoticed"]
+races = ["device-goes-back-unnoticed", "device-goes-back-under-writer"]
 +++
 
 # A SAN device that has gone back by a moment is believed
@@ -25,11 +25,23 @@ They now fail. By reading, each read from a device takes a second round trip, fo
 **A renewal before each load of an inode was built on top of that, and dropped.** The script then did not show in three runs of three, since the reader's renewal follows the other node's write. But a device that goes back
 after that write, and before the reader takes the lock, still passes. So it would silence the script for two more round trips, and not end the bug.
 
-To end it, each grant of a lock would have to carry a mark that the last holder had written after its changes, through a change of master too. That has not been built, and is the fix that is left to try.
+**A mark with each lock was built, and dropped** (TRIAL, reverted by REVERT). It was thought to be the cure. A demote ends by writing one more renewal, and sends it to every master. They pass it to every member before any grant,
+and each read from the device checks all the marks. That is about 70 lines.
+
+| Script | Without marks | With marks |
+|---|---|---|
+| The device goes back after the lock has moved | Old data in 5 of 5 runs | `EIO` in 5 of 5 |
+| It goes back while the writer still has the lock | Old data in 5 of 5 | Old data in 5 of 5 |
+
+In the second case the mark is written on the old copy, and vouches for nothing. A mark after every commit, read back before the next, would close that. It would still miss a writer that crashes after its `fsync`,
+unless each `fsync` also waited for a master, and [then a crash of everything](recent-copy-of-disk-believed.md). By reading, the trial already cost a write for each demote, a message to every member from every master, and a sector for each writer after every read.
+
+So this stays as a limit. The device has dropped writes that it confirmed, and it can do so just after any check.
 
 ## The test
 
 [`device-goes-back-unnoticed`](../../tests/bugs/lost/device-goes-back-unnoticed.py) is expected to fail, though it may pass by chance. It puts the device back within one renewal, and another node reads old data.
+So is [`device-goes-back-under-writer`](../../tests/bugs/lost/device-goes-back-under-writer.py), for the second case.
 
 What was kept is tested by `a_read_from_a_device_that_has_lost_a_renewal_fails_without_waiting_for_the_next`, in `crates/cluster/tests/processes/the_past.rs`.
 

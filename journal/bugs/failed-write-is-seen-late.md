@@ -22,7 +22,9 @@ A write that is on its way to the disk cannot be called back, and a call may not
 
 [Deadlines at the host](failed-write-lands-later.md) stop every change that has not been made in time.
 
-One way is left: a host could hold `stat` back while it has a change whose deadline has passed. That would not reach `sendfile` or a mapping, which go by their kernel's size and ask nobody.
+A host could hold `stat` back while it has a change whose deadline has passed. That would not reach `sendfile` or a mapping, which go by their kernel's size and ask nobody, so it was not built.
+
+This stays as a limit, which P44 allows. A local file system avoids it only by having no deadline.
 
 ## The test
 
