@@ -33,16 +33,17 @@ These come from reading, unless it says otherwise. None has been shown to be a b
 
 | Part | Lead |
 |---|---|
-| Journals | A vacant slot may be handed over before a freed inode has left its journal. With a stuck recall and then a crash, the replay could overwrite that sector's next inode |
-| Journals | A tree's leaf that is freed after its inode was written in place may escape the reaper's wait |
-| Inodes | `open` of a hot inode skips the check that it is dying. A rotten node in a slot's tree may fail all of that node's deletions |
+| Inodes | A rotten node in a slot's tree may fail all of that node's deletions |
 | Membership | More than 256 changes of the view during an outage of the store may look like a fork, and fence every node |
 | Fence agents | In a new era, machines are still told apart by name alone. A joiner that reads an old view may miss its predecessor. Emptying etcd may power off a machine that takes over 15 s to join |
 | SAN | A read that always fails is tried for ever, and enough of them would take every worker, and the lease. The tools' keys have not been tried on real reservations |
 | etcd | A surviving member that rejoins two emptied ones diverged from them in three of six runs. The runbook now says to empty all |
-| `fsck` | It may check a leftover local store while the real one is down. A repair after a crash was seen to put a deleted file in `lost+found`. A repair still waits for a busy device |
+| `fsck` | A repair after a crash was seen to put a deleted file in `lost+found`. A repair still waits for a busy device |
 | `grow` | Past 512 TiB it was seen to give only `error 5` |
 | Crashes | A second crash just as the successor mounts, or a clean restart of that, may forget an unreported loss. An `O_TRUNC` that finds its file may mark only the directory |
 | Lost locks | Broken handles that are passed over sockets, and loop devices on the volume, were not tried |
 | Names | Calls in a removed directory were each seen once to give `EACCES`, `EPERM` or `EINVAL` in place of `ENOENT`. `/proc/self/fd` says "(deleted)" after another node's rename |
 | Data | An append of under 1 MiB that spans over 256 pages may be cut short. Retained pages may exhaust a small control group. `sendfile` by a 32-bit program may give `EAGAIN` |
+
+Four leads have since been followed, and each was real: [the vacant slot](bugs/vacant-slot-replays-freed-inode.md), [the freed leaf](bugs/freed-leaf-escapes-wait.md),
+[the dying inode](bugs/hot-open-of-dying-inode.md) and [the leftover store](bugs/fsck-checks-leftover-store.md).

@@ -37,5 +37,5 @@ can be cut short gives a safe state. Nothing was found.
 
 ## What is left
 
-[This is an open bug](repair-outgrows-reserve.md). Both limits need the volume's reserve, a five-hundredth of its blocks, to be too small or to be owned by files. Only calls that free space draw on it.
+[Both cases are refused](repair-outgrows-reserve.md). Both limits need the volume's reserve, a five-hundredth of its blocks, to be too small or to be owned by files. Only calls that free space draw on it.
 A repair is then still refused, with nothing written, if the names in `/lost+found` need more blocks than the lost directories had. And it is unsafe to interrupt, and so made only if the operator insists, if its new trees exceed half of all journals, which by default is at least 64 MiB.

@@ -23,7 +23,7 @@ A repair that follows an unfinished one may have made its plan while the other w
 
 A device with `fencing = "agent"` has no keys. There a repair that follows an unfinished one is refused without `--fence-crashed`, by which the operator
 says that the other has ended or its machine is off, as for crashed nodes. Nothing on such a device can stop a tool that the operator has wrongly given up for dead.
-That includes a format, and a repair that stood still just before its first write, since neither has left a mark. Such a repair stops if a node has been in since, but has by then written its old superblock. That is [an open bug](stalled-tool-cannot-be-fenced.md).
+That includes a format, and a repair that stood still just before its first write, since neither has left a mark. Such a repair stops if a node has been in since, but has by then written its old superblock. [A claim has since cured that](stalled-tool-cannot-be-fenced.md).
 
 ## The test
 
