@@ -60,7 +60,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         // `up` does this by itself, once it has started etcd.
         if config.local.is_none() {
             let upgraded = upgrade_view(arguments, &config, still_mounted).await;
-            upgraded.context("the volume is ready, but not etcd; mend that, and run this again")?;
+            upgraded.context("the volume is ready, but not the view in etcd, so run this again")?;
         }
         Ok(())
     })
@@ -156,7 +156,7 @@ async fn upgrade_volume(arguments: &Arguments, config: &Config) -> Result<usize>
 fn beside_the_store(config: &Config) -> Result<PathBuf> {
     ensure!(
         config.device.is_none(),
-        "the volume has to be copied; name a blank device with --to, a twentieth larger if the \
+        "the volume has to be copied; name a blank device with --to, a tenth larger if the \
          volume is nearly full"
     );
     let folder = config.store_folder()?.canonicalize()?;

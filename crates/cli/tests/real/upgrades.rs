@@ -99,6 +99,29 @@ fn a_folder_of_the_first_release_needs_only_up() {
     }
 }
 
+#[test]
+fn up_replaces_no_view_while_a_process_that_may_be_the_earlier_releases_runs() {
+    let farm = unpack("77438c8-full");
+    farm.up("--only store,etcd-0").succeeds();
+    assert!(farm.up("").fails().contains("glockworks down"));
+    assert!(farm.run("status").fails().contains("an earlier version"));
+}
+
+#[test]
+fn a_copy_in_another_folder_is_made_again_only_until_it_has_been_used() {
+    let farm = unpack("5eb8357-crashed");
+    let (earlier, mut later) = (farm.config(), farm.config());
+    later.store.as_mut().unwrap().folder = farm.path("elsewhere");
+    let upgrade = format!("upgrade --fence-crashed --to {}", farm.path("elsewhere").display());
+    for _ in 0..2 {
+        assert!(farm.run(&upgrade).succeeds().contains("Now set folder"));
+    }
+    later.save().unwrap();
+    runs_again_whole(&farm);
+    earlier.save().unwrap();
+    assert!(farm.run(&upgrade).fails().contains("holds something already"));
+}
+
 /// Copies the block store's disk to a file.
 fn take_image(farm: &Farm, image: &Path) {
     const PIECE: usize = 1 << 20;
