@@ -13,6 +13,7 @@ pub mod farm;
 pub mod files;
 pub mod kernel;
 pub mod locks;
+mod power;
 mod report;
 pub mod world;
 
@@ -25,6 +26,8 @@ use world::Detail;
 pub enum Subject {
     /// Lock clients and masters.
     Locks,
+    /// Members and masters, with a fence agent.
+    Power,
     /// The whole file system.
     Files,
     /// The same, through real mounts and supervisors.
@@ -55,6 +58,7 @@ impl Subject {
     pub fn name(self) -> &'static str {
         match self {
             Self::Locks => "locks",
+            Self::Power => "power",
             Self::Files => "files",
             Self::Mounts => "mounts",
             Self::Repair => "repair",
@@ -79,6 +83,7 @@ impl Subject {
         );
         match self {
             Self::Locks => world::run(seed, replay, detail, locks::simulate()),
+            Self::Power => world::run(seed, replay, detail, power::simulate()),
             Self::Files => world::run(seed, replay, detail, files::simulate(Upper::StandIn)),
             Self::Mounts => world::run(seed, replay, detail, files::simulate(Upper::RealMount)),
             Self::Repair => world::run(seed, replay, detail, files::repair::simulate()),

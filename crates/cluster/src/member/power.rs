@@ -16,12 +16,14 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use glockworks_disk::Key;
 use glockworks_lock::Incarnation;
+use glockworks_net::Service;
 use glockworks_runtime::{sleep, timeout};
 
 use super::duties::Failure;
 use super::{Core, Member};
 use crate::ledger::{Ledger, Use};
-use crate::timing::{ABANDONED, PULSE, STORE_POLL};
+use crate::protocol::is_refusal;
+use crate::timing::{ABANDONED, ATTEMPT, Backoff, PULSE, STORE_POLL};
 use crate::{Cause, FenceAgent, MemberEntry, MemberState};
 
 /// For a machine that may be running to join again, once its kernel's cache is empty.
@@ -31,11 +33,12 @@ impl Member {
     /// Ends when no fence agent can be on its way to this machine, or this incarnation is over.
     pub async fn outwait_own_fencing(&self) {
         let (core, own) = (&self.core, &self.core.candidate);
-        let is_safe = || {
-            core.is_over()
-                || core.agent().is_none()
-                || !core.view.borrow().has_to_fence(&own.name, &own.predecessors)
-        };
+        if core.agent().is_none() {
+            return;
+        }
+        let mut ended = core.ended_namesakes().await;
+        ended.extend(&own.predecessors);
+        let is_safe = || core.is_over() || !core.view.borrow().has_to_fence(&own.name, &ended);
         if timeout(2 * RESTART_PATIENCE, core.until(is_safe)).await.is_err() {
             tracing::warn!(node = own.name, "serving nothing while this machine is being fenced");
             core.until(is_safe).await;
@@ -46,6 +49,33 @@ impl Member {
 impl Core {
     fn agent(&self) -> Option<&dyn FenceAgent> {
         self.environment.fence_agent.as_deref()
+    }
+
+    /// A quick restart is admitted before any master has noticed the death. But an incarnation listens
+    /// for as long as it lasts, so one that refuses a connection has ended.
+    async fn ended_namesakes(&self) -> Vec<Incarnation> {
+        let (view, own) = (self.view(), &self.candidate);
+        let has_ended = async |address| {
+            // It may have left us its port.
+            if address == own.address {
+                return true;
+            }
+            let mut backoff = Backoff::new();
+            loop {
+                match self.environment.network.connect(address, Service::Calls).await {
+                    Ok(_) => return false,
+                    Err(error) if is_refusal(&error) => return true,
+                    // One that is ending just now breaks the connection, and refuses only the next.
+                    Err(_) => backoff.wait().await,
+                }
+            }
+        };
+        let if_ended = async |(member, entry): (Incarnation, &MemberEntry)| {
+            timeout(ATTEMPT, has_ended(entry.address)).await.unwrap_or(false).then_some(member)
+        };
+        let namesakes =
+            view.live().filter(|&(id, it)| id != self.incarnation && it.name == own.name);
+        join_all(namesakes.map(if_ended)).await.into_iter().flatten().collect()
     }
 
     /// If the disk has fenced the member, returns only when its machine has no caches either.

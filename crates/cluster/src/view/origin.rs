@@ -49,11 +49,11 @@ impl View {
         self.live().find(|(_, other)| other.predecessors.contains(&member)).map(|(id, _)| id)
     }
 
-    /// Whether a member on `machine` is being fenced. One of its `predecessors` soon will be, even
-    /// if no master has noticed its end yet.
-    pub(crate) fn has_to_fence(&self, machine: &str, predecessors: &[Incarnation]) -> bool {
+    /// Whether a member on `machine` is being fenced. One that has `ended` soon will be, even if no
+    /// master has noticed yet.
+    pub(crate) fn has_to_fence(&self, machine: &str, ended: &[Incarnation]) -> bool {
         self.dead().any(|(_, entry)| entry.name == machine)
-            || predecessors.iter().any(|member| self.members.contains_key(member))
+            || ended.iter().any(|member| self.members.contains_key(member))
     }
 
     /// All the proof that a new era can have, which knows nothing of the old members.

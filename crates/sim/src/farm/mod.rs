@@ -3,9 +3,10 @@
 mod faults;
 mod lives;
 mod nemesis;
+mod power;
 mod tempo;
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::error::Error;
 use std::net::SocketAddr;
@@ -61,6 +62,7 @@ pub struct Farm {
     pub view_store: Rc<SharedViewStore>,
     /// Set by workloads that expect to be refused for lack of space.
     pub may_fill_store: Cell<bool>,
+    power: OnceCell<Rc<power::Power>>,
     processes: RefCell<BTreeMap<Host, ProcessId>>,
     program: RefCell<Option<Rc<Program>>>,
     /// Told which node starts the next replay.
@@ -85,6 +87,7 @@ impl Farm {
             links,
             plan,
             may_fill_store: Cell::new(false),
+            power: OnceCell::new(),
             processes: RefCell::default(),
             program: RefCell::default(),
             on_replay: Cell::default(),
@@ -168,16 +171,22 @@ impl Farm {
     }
 
     async fn run_node(self: Rc<Self>, host: Host) {
-        let environment = self.environment(host);
+        let (environment, power) = (self.environment(host), self.power.get());
+        let origin = power.map(|power| power.start_daemon(host));
         loop {
             let Some(program) = self.program.borrow().clone() else { return };
             let mut settings =
                 MemberSettings::new(host.to_string(), host.address(), self.plan.slots);
-            settings.locks = self.plan.client_locks;
+            (settings.locks, settings.origin) = (self.plan.client_locks, origin);
             let member = Member::join(&environment, settings).await.expect("the node must join");
             let life = self.lives.begin(&member, host, &self.disk);
             note(format_args!("is incarnation {} in slot {}", life.incarnation, life.slot));
+            if let Some(power) = power {
+                member.outwait_own_fencing().await;
+                power.begin_serving(&life);
+            }
             program(Rc::clone(&member), Rc::clone(&life)).await;
+            power.inspect(|power| power.clean_up_after(&life));
             if life.stage.get() != Stage::Left {
                 world().count("incarnations fenced alive", 1);
                 let reason = member.end_reason().unwrap_or_default();
@@ -200,6 +209,7 @@ impl Farm {
             Rc::new(open_disk),
             Rc::new(WatchedRecovery { farm: Rc::clone(self), host }),
         );
+        environment.fence_agent = self.power.get().map(|it| Rc::new(power::Agent(it.clone())) as _);
         environment.trace = Some(Rc::new(WatchedTrace(Rc::clone(self))));
         environment
     }
@@ -240,10 +250,16 @@ impl Recovery for WatchedRecovery {
         let (farm, host) = (Rc::clone(&self.farm), self.host);
         let owner = farm.lives.in_slot(slot).filter(|life| life.stage.get() == Stage::Joined);
         let is_early = owner.as_ref().is_some_and(|life| !life.is_preempted() || life.has_lease());
+        let is_stale = farm
+            .power
+            .get()
+            .zip(owner.as_ref())
+            .is_some_and(|(power, life)| power.may_show_old_data(life));
         Box::pin(async move {
             // A replayer that has itself been fenced may believe anything, and can do no harm.
             disk.read(0, disk.sector_bytes()).await?;
             assert!(!is_early, "slot {slot} was replayed while its owner could still use it");
+            assert!(!is_stale, "slot {slot} was replayed while its machine could show old data");
             if let Some(on_replay) = farm.on_replay.take() {
                 _ = on_replay.send(host);
             }

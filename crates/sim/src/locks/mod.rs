@@ -167,7 +167,7 @@ impl Simulation {
 }
 
 /// There is no journal here, but a replay takes time, and fails if the replayer is fenced.
-struct SlowReplay;
+pub(crate) struct SlowReplay;
 
 impl Recovery for SlowReplay {
     fn replay(

@@ -1,0 +1,20 @@
+//! A short, fixed set of simulations with a fence agent.
+
+mod common;
+
+use glockworks_sim::Subject;
+
+#[test]
+fn machines_lose_their_power_when_they_must_and_only_then() {
+    let tally = common::run_seeds(Subject::Power, 0..400);
+    for what in
+        ["power cuts by the agent", "runs of the agent ended early", "restarts without proof"]
+    {
+        assert!(tally.get(what) > 0, "the seeds had no {what}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    common::check_replay(Subject::Power, 1);
+}
