@@ -6,7 +6,7 @@ use glockworks_sim::Subject;
 
 #[test]
 fn machines_lose_their_power_when_they_must_and_only_then() {
-    let tally = common::run_seeds(Subject::Power, 0..400);
+    let tally = common::run_seeds(Subject::Power, (0..400).chain([944]));
     for what in
         ["power cuts by the agent", "runs of the agent ended early", "restarts without proof"]
     {

@@ -213,8 +213,10 @@ impl Member {
         }
     }
 
-    /// If the machine has members that are being fenced, joins for as long as that takes, to offer
-    /// its proof. Call before the agent is tried: a machine whose power controller has failed may not
+    /// If the machine has members that are being fenced, or an era is beginning, joins for as long as
+    /// that takes, to offer its proof.
+    ///
+    /// Call before the agent is tried: a machine whose power controller has failed may not
     /// mount, but its return must still free its locks.
     pub async fn answer_for_predecessors(
         environment: &Environment,
@@ -228,7 +230,7 @@ impl Member {
                 () = &mut stop => return Err(JoinError::Stopped),
                 view = first_view(&*environment.store, &settings.name) => view,
             };
-            if !view.has_to_fence(&settings.name, &view.predecessors_of(settings)) {
+            if view.swept && !view.has_to_fence(&settings.name, &view.predecessors_of(settings)) {
                 return Ok(());
             }
             let member = Self::join_unless(environment, settings.clone(), &mut stop).await?;

@@ -145,7 +145,12 @@ impl Core {
         let machines = agent.machines();
         let is_in = |name: &str| self.view.borrow().has_clean_mount_on(name);
         _ = timeout(ABANDONED, self.until(|| machines.iter().all(|name| is_in(name)))).await;
-        join_all(machines.iter().map(|name| self.insist(agent, name, None, || is_in(name)))).await;
+        // Its own comes last, since the next sweeper would have to begin again.
+        let (own, others): (Vec<_>, Vec<_>) =
+            machines.iter().filter(|it| !is_in(it)).partition(|&it| *it == self.candidate.name);
+        for some in [others, own] {
+            join_all(some.iter().map(|name| self.insist(agent, name, None, || is_in(name)))).await;
+        }
         if may_write {
             // The disk may know of no keys of theirs, so any will do to settle their last writes.
             self.disk.preempt(Key(u64::MAX)).await?;
