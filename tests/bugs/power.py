@@ -24,8 +24,8 @@ def use_agent(off):
 
 
 def use_power_switch():
-    """An agent for node-0 that takes a second, and then kills the processes that have been put on its machine."""
-    use_agent(f"test $GLOCKWORKS_NODE = node-0 || exit; sleep 1; kill -KILL $(cat {MACHINE}); touch {POWERED_OFF}")
+    """An agent for node-0 that takes longer than a lease, and then kills the processes that have been put on its machine."""
+    use_agent(f"test $GLOCKWORKS_NODE = node-0 || exit; sleep 3; kill -KILL $(cat {MACHINE}); touch {POWERED_OFF}")
 
 
 def put_on_machine(*processes):

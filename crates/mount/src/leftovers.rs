@@ -70,6 +70,15 @@ impl Leftovers {
         self.origin.get()
     }
 
+    /// For a node that has been fenced, and could not find all the holders of its locks.
+    pub fn note_living_holders(&self) {
+        let Some(last) = self.origin.get() else { return };
+        tracing::warn!("some programs that held locks may be alive, so this machine has no proof");
+        let origin = Origin { has_leftovers: true, ..Origin::new(last.boot) };
+        self.proof.set_origin(origin);
+        self.origin.set(Some(origin));
+    }
+
     /// Call before the new mount is served.
     pub fn note_mount(&self, connection: u64) -> io::Result<()> {
         let _only_once = self.switch.set((connection, abort_switch::open(connection)?));

@@ -186,7 +186,11 @@ impl Mount {
             let detach = move || mount_table::detach(&mount_point, connection);
             served.anchor = blocking::start(detach).await.ok().flatten();
         };
-        self.service.serve(filesystem, membership, stop, detach).await
+        let ended = self.service.serve(filesystem, membership, stop, detach).await?;
+        if ended == Ended::Fenced && !self.service.are_old_holders_dead() {
+            self.leftovers.note_living_holders();
+        }
+        Ok(ended)
     }
 
     /// Frees whatever is left of the mount. Calls on files that are still open fail from now on.

@@ -81,6 +81,7 @@ async fn live(environment: &Environment, mut settings: NodeSettings) -> Result<(
             return Ok(());
         }
         loop {
+            settings.member.origin = mount.leftovers.origin();
             let node = Incarnation::begin(environment, &settings, &mount, stop.clone()).await?;
             let Some(node) = node else { return Ok(()) };
             let (relief, filesystem) = (Tasks::default(), node.filesystem.clone());

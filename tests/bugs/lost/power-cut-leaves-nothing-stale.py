@@ -1,5 +1,5 @@
 # needs: kind=waits cores=2 seconds=100
-"""Each of these faults leaves a program with old data on a farm that has chosen no fence agent. Here a mock agent kills the machine's programs, after a second.
+"""Each of these faults leaves a program with old data on a farm that has chosen no fence agent. Here a mock agent kills the machine's programs, after 3 s.
 Right: once another node's change has returned, no program there gives the old answer."""
 from power import *
 from proc_lock import hold_lock_of_proc

@@ -7,5 +7,6 @@ def main():
         configure(f'fence_agent = "{agent}"'); up = gw("up", DIR); print(up.stderr)
         if up.returncode == 0: return True
         assert expected in up.stderr and not any(map(os.path.ismount, M)) and not os.path.exists(POWERED_OFF)
+    configure('fence_agent = ""'), start()                       # as in a folder that version 0.1.0's `up` made
 del M[2:]
 run(main, "--size", "1G")
