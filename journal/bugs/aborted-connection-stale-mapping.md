@@ -1,11 +1,10 @@
 +++
-status = "open"
-class = "wrong-data"
-issue = "**Mappings show old data for good** if root aborts a mount's connection by hand. Kill the volume's programs first."
-races = ["aborted-connection-stale-mapping"]
+status = "fixed"
 +++
 
 # Mappings show old data for good
+
+**With a fence agent, [no lock leaves a machine that has power](../no-lock-leaves-a-machine-with-power.md).** After an abort that it did not make, a node gives up no lock, writes back, and fails. The case `abort` of [`power-cut-leaves-nothing-stale`](../../tests/bugs/lost/power-cut-leaves-nothing-stale.py) covers it. What follows is still true of [a farm that chooses `"none"`](no-fence-agent.md).
 
 ## How it shows
 
@@ -44,4 +43,4 @@ So this kills programs that were doing no harm, and still gives old data. It was
 
 ## The test
 
-[`aborted-connection-stale-mapping`](../../tests/bugs/lost/aborted-connection-stale-mapping.py) is expected to fail.
+[`aborted-connection-stale-mapping`](../../tests/bugs/lost/aborted-connection-stale-mapping.py) is expected to fail without a fence agent.

@@ -1,11 +1,10 @@
 +++
-status = "open"
-class = "wrong-data"
-issue = "**Mappings and `sendfile` show old data for seconds** if a node with gigabytes mapped is cut off from the node that fences it, on a farm with no fence agent. Configure a fence agent that powers it off."
-races = ["big-cache-stale-mapping"]
+status = "fixed"
 +++
 
 # Mappings and `sendfile` show old data for seconds
+
+**With a fence agent, [no lock leaves a machine that has power](../no-lock-leaves-a-machine-with-power.md).** The case `cut_off_in_a_long_purge` of [`power-cut-leaves-nothing-stale`](../../tests/bugs/lost/power-cut-leaves-nothing-stale.py) covers it, with a purge that a filter holds up in place of 8 GB. What follows is still true of [a farm that chooses `"none"`](no-fence-agent.md).
 
 ## How it shows
 
@@ -27,4 +26,4 @@ One that can still reach the shared disk could not say so there either, since it
 
 ## The test
 
-[`big-cache-stale-mapping`](../../tests/bugs/lost/big-cache-stale-mapping.py) is expected to fail.
+[`big-cache-stale-mapping`](../../tests/bugs/lost/big-cache-stale-mapping.py) is expected to fail without a fence agent.

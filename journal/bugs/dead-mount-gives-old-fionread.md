@@ -1,11 +1,10 @@
 +++
-status = "open"
-class = "wrong-data"
-issue = "**`FIONREAD` misses what other nodes have written** since its own node died or was fenced, and gives no error. Call `fstat` first."
-races = ["dead-mount-gives-old-fionread"]
+status = "fixed"
 +++
 
 # `FIONREAD` misses what other nodes have written since its own node died or was fenced
+
+**With a fence agent, [no lock leaves a machine that has power](../no-lock-leaves-a-machine-with-power.md).** The case `bytes_left` of [`power-cut-leaves-nothing-stale`](../../tests/bugs/lost/power-cut-leaves-nothing-stale.py) covers it. It still shows on [a machine that is spared](spared-machine-gives-old-fionread.md). What follows is still true of [a farm that chooses `"none"`](no-fence-agent.md).
 
 ## How it shows
 
@@ -24,4 +23,4 @@ So the call cannot be made to wait or to fail, and the only right number is one 
 
 ## The test
 
-[`dead-mount-gives-old-fionread`](../../tests/bugs/wrong/dead-mount-gives-old-fionread.py) is expected to fail.
+[`dead-mount-gives-old-fionread`](../../tests/bugs/wrong/dead-mount-gives-old-fionread.py) is expected to fail without a fence agent.

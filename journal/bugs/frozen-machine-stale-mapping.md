@@ -1,11 +1,10 @@
 +++
-status = "open"
-class = "wrong-data"
-issue = "**A machine shows old pages for a second, and believes an old reply** when it wakes from a freeze past its lease, on a farm with no fence agent. Configure a fence agent that powers it off."
-scripts = ["frozen-machine-stale-mapping"]
+status = "fixed"
 +++
 
 # A machine shows old pages for a second, and believes an old reply
+
+**With a fence agent, [no lock leaves a machine that has power](../no-lock-leaves-a-machine-with-power.md).** The case `freeze` of [`power-cut-leaves-nothing-stale`](../../tests/bugs/lost/power-cut-leaves-nothing-stale.py) covers it. What follows is still true of [a farm that chooses `"none"`](no-fence-agent.md).
 
 ## How it shows
 
@@ -26,4 +25,4 @@ That is no gain, and a large purge at that priority could starve a daemon that h
 
 ## The test
 
-[`frozen-machine-stale-mapping`](../../tests/bugs/lost/frozen-machine-stale-mapping.py) is expected to fail.
+[`frozen-machine-stale-mapping`](../../tests/bugs/lost/frozen-machine-stale-mapping.py) is expected to fail without a fence agent.

@@ -1,11 +1,10 @@
 +++
-status = "open"
-class = "wrong-data"
-issue = "**`getcwd` keeps a removed or old path on a node that is fenced,** and until it has caught up. Call `stat` on `.` first."
-races = ["getcwd-on-fenced-node"]
+status = "fixed"
 +++
 
 # `getcwd` keeps a removed or old path on a node that is fenced
+
+**With a fence agent, [no lock leaves a machine that has power](../no-lock-leaves-a-machine-with-power.md).** `rmdir` now waits until the node has left the view, and then tells the node that answers for it. The cases `working_directory` of [`power-cut-leaves-nothing-stale`](../../tests/bugs/lost/power-cut-leaves-nothing-stale.py) cover it. A rename [does not wait](getcwd-lags-behind-rename.md), and [a dead mount that is spared](spared-machine-gives-old-fionread.md) hears nothing. What follows is still true of [a farm that chooses `"none"`](no-fence-agent.md).
 
 ## How it shows
 
@@ -25,7 +24,7 @@ For the same reason, catching up before serving again would hold no `getcwd` bac
 
 ## The test
 
-[`getcwd-on-fenced-node`](../../tests/bugs/wrong/getcwd-on-fenced-node.py) is expected to fail.
+[`getcwd-on-fenced-node`](../../tests/bugs/wrong/getcwd-on-fenced-node.py) is expected to fail without a fence agent.
 
 ## Attempts to break it
 

@@ -1,12 +1,10 @@
 +++
-status = "open"
-class = "wrong-data"
-grave = true
-issue = "**Mappings and `sendfile` show old data for good, and `fstat` can give an old size,** if a node's daemon, supervisor and undertaker are killed together, on a farm with no fence agent, or if the node is started again before the agent has succeeded. Configure a fence agent that powers it off."
-races = ["killed-node-stale-mapping"]
+status = "fixed"
 +++
 
 # Mappings and `sendfile` show old data for good, and `fstat` can give an old size
+
+**With a fence agent, [no lock leaves a machine that has power](../no-lock-leaves-a-machine-with-power.md).** A restart no longer spares the machine. The cases `kill` and `kill_and_restart` of [`power-cut-leaves-nothing-stale`](../../tests/bugs/lost/power-cut-leaves-nothing-stale.py) cover it. What follows is still true of [a farm that chooses `"none"`](no-fence-agent.md).
 
 ## How it shows
 
@@ -32,4 +30,4 @@ A second reader of `fuse_dev_release` and `fuse_chan_abort` agrees.
 
 ## The test
 
-[`killed-node-stale-mapping`](../../tests/bugs/lost/killed-node-stale-mapping.py) is expected to fail.
+[`killed-node-stale-mapping`](../../tests/bugs/lost/killed-node-stale-mapping.py) is expected to fail without a fence agent.

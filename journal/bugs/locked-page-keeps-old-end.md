@@ -1,11 +1,10 @@
 +++
-status = "open"
-class = "wrong-data"
-issue = "**`sendfile` stops at a file's old end** on a node that is fenced, for as long as a thread there keeps one of that file's pages locked. Call `fstat` first."
-races = ["locked-page-keeps-old-end"]
+status = "fixed"
 +++
 
 # `sendfile` stops at a file's old end while one of its pages is locked
+
+**With a fence agent, [no lock leaves a machine that has power](../no-lock-leaves-a-machine-with-power.md).** The case `lock_page` of [`power-cut-leaves-nothing-stale`](../../tests/bugs/lost/power-cut-leaves-nothing-stale.py) covers it. What follows is still true of [a farm that chooses `"none"`](no-fence-agent.md).
 
 ## How it shows
 
@@ -42,4 +41,4 @@ No other fix is known. For a locked last page none is possible by a size: the tr
 
 ## The test
 
-[`locked-page-keeps-old-end`](../../tests/bugs/lost/locked-page-keeps-old-end.py) is expected to fail.
+[`locked-page-keeps-old-end`](../../tests/bugs/lost/locked-page-keeps-old-end.py) is expected to fail without a fence agent.

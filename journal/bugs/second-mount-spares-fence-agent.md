@@ -19,12 +19,12 @@ A machine that has joined again is spared. Any live member with the dead one's n
 ## The fix
 
 A member that joins first tries to connect to each member of its own name and address. An incarnation listens for as long as it lasts, so one that refuses has ended.
-The newcomer names those as its *predecessors* in the view, and only they are spared. See `crates/cluster/src/member/predecessors.rs`.
+The newcomer names those as its *predecessors* in the view, and only they are spared. [Proof has since taken the place of that probe](../no-lock-leaves-a-machine-with-power.md).
 
 Two smaller cures were reasoned about and dropped. Counting only those that joined after the verdict would power off a machine whose restart was quicker than the verdict.
 Comparing mount points would miss a mount that was made after `umount -l`, and containers.
 
-A mount that joins after the death still spares its machine, as the documents say, though programs there may [still map the dead mount](killed-node-stale-mapping.md).
+A mount that joined after the death still spared its machine then, though programs there could [still map the dead mount](killed-node-stale-mapping.md).
 
 ## The cost
 

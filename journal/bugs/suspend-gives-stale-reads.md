@@ -1,11 +1,10 @@
 +++
-status = "open"
-class = "wrong-data"
-issue = "**Cached names, attributes and mappings are briefly stale** after a suspend to RAM that bypasses systemd. Do not suspend a node."
-cannot_show = "The machine itself would have to be suspended."
+status = "fixed"
 +++
 
 # Cached names, attributes and mappings are briefly stale
+
+**With a fence agent, [no lock leaves a machine that has power](../no-lock-leaves-a-machine-with-power.md).** No test suspends a machine. To the others it is a frozen one, which is the case `freeze` of [`power-cut-leaves-nothing-stale`](../../tests/bugs/lost/power-cut-leaves-nothing-stale.py). What follows is still true of [a farm that chooses `"none"`](no-fence-agent.md).
 
 ## How it shows
 

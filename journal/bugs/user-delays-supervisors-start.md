@@ -1,8 +1,8 @@
 +++
 status = "open"
 class = "users"
-issue = "**A user can delay the start of a supervisor or an undertaker, or the reopening of a SAN device**, by holding the lock of `/proc` itself. If both have died meanwhile, a node that loses its lease keeps stale mappings. No way round is known."
-races = ["user-delays-supervisors-start", "user-leaves-node-unwatched"]
+issue = "**A user can delay the start of a supervisor or an undertaker, or the reopening of a SAN device**, by holding the lock of `/proc` itself. No way round is known."
+races = ["user-delays-supervisors-start"]
 +++
 
 # A user can delay the start of a supervisor or an undertaker, or the reopening of a SAN device
@@ -11,7 +11,7 @@ races = ["user-delays-supervisors-start", "user-leaves-node-unwatched"]
 
 A user can delay the start of a supervisor or an undertaker, or the reopening of a SAN device, by holding the lock of `/proc` itself. No way round is known.
 
-If both die meanwhile, [nobody empties the cache](user-stalls-replacement.md#what-is-left) of a node that loses its lease, and its mappings show old data.
+If both die meanwhile, [nobody empties the cache](user-stalls-replacement.md#what-is-left) of a node that loses its lease, and on [a farm with no fence agent](no-fence-agent.md) its mappings show old data. With an agent they do not: see the case `leave_unwatched` of [`power-cut-leaves-nothing-stale`](../../tests/bugs/lost/power-cut-leaves-nothing-stale.py).
 
 ## The cause
 
