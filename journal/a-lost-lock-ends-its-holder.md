@@ -75,6 +75,8 @@ An open reads the clock. A lock and its unlock each write 48 bytes to `/run`, as
 ## How it is tested
 
 Only on real mounts, and by unit tests of the rule. The simulator's kill does nothing: its programs take no locks and run no files, and its seeded runs end them all at a fencing anyway.
+Eight workers took turns at one `flock`, beside six loops of shells that opened the file in the same mode, and 1,000 idle processes. Each of eight fencings killed just the worker whose turn it was.
+The search took 44 to 107 ms on four cores, in a build that is not optimised in full. The first version, with one thread and 20 files for each process, took 1.2 s.
 The audit blames any kill of a client that had neither a lock nor a writable mapping.
 
 ## What failed on the way
