@@ -23,7 +23,7 @@ pub(crate) enum Message<W> {
     Grown(Growth),
     /// The same, once the file has been made shorter and its lock is free.
     Shrunk(InodeId),
-    /// The next four are from `names::announce`. This one's answer may hold a receipt.
+    /// The next four are from `peers::directories`. This one's answer may hold a receipt.
     Moving {
         from: (InodeId, Bytes),
         to: MovedDirectory,
@@ -36,7 +36,7 @@ pub(crate) enum Message<W> {
     Removed(InodeId),
     /// For the holder of a record lock that is in the way. Its answer is empty.
     ReportCloses(Target),
-    /// For every node, from `space::census`, with orphans that it may be using.
+    /// For every node, from `peers::census`, with orphans that it may be using.
     Count(Vec<InodeId>),
     /// For a storer, which answers whether it still is one.
     SendStores(InodeId),

@@ -1,5 +1,5 @@
 //! `fallocate`. A punch or a zeroing keeps the file's lock until the kernel has wiped the range from
-//! its cache. `cache::punches` has the rules.
+//! its cache. `pages::punches` has the rules.
 
 use std::ops::Range;
 use std::rc::Rc;

@@ -237,7 +237,7 @@ async fn direct_read(process: &Process<'_>, device: u64) -> Option<Sighting> {
     (waits_for_fuse || is_direct(process, descriptor).await).then_some(())?;
     let mappings = writable_mappings(process.regions().await?, device);
     let pages = pages_under(process, &mappings, &[intent]).await?;
-    // `session::reads` sees to a read from our own mount.
+    // `pages::direct_reads` sees to a read from our own mount.
     (device_of(process, descriptor).await != Some(device)).then_some(())?;
     let reads_ended = process.field("io", "syscr:").await.and_then(|count| count.parse().ok());
     Some(Sighting { call: reads_ended.unwrap_or(0), pages })

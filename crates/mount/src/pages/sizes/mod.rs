@@ -11,7 +11,7 @@
 //! - [`watches`] raises it as other nodes grow a file that is open here.
 //! - This module raises the size, which cuts nothing, lowers it, and reads it.
 //!
-//! The rules for using them are in `session::sizes`.
+//! The rules for using them are in `pages::sizes::gate`.
 
 mod ends;
 pub(crate) mod gate;
