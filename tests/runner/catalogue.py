@@ -104,3 +104,7 @@ def rust_tests(profile):
         if message.get("executable") and message["profile"]["test"]:
             yield from tests_of(message)
     yield Test("doc-tests", [*cargo, "--doc", "--no-fail-fast"], Needs())
+
+
+def own_tests():
+    yield Test("runner", [sys.executable, "-B", "-m", "unittest", "runner.own_tests"], Needs(cores=1, seconds=5), folder=PROJECT / "tests")
