@@ -136,6 +136,10 @@ impl Tape {
         TAPES.lock().remove(&self.directory);
     }
 
+    pub fn has_tried_to_change(&self, name: &str) -> bool {
+        self.events.lock().iter().any(|it| it.name == name && !matches!(it.action, Action::Sync))
+    }
+
     pub fn tick(&self) -> u64 {
         self.clock.fetch_add(1, SeqCst)
     }
@@ -153,10 +157,18 @@ impl Tape {
                 .and_modify(|at| *at = event.began.max(*at))
                 .or_insert(event.began);
         }
+        // Otherwise a change that was tried many times would always land.
+        let unwritten = Vec::from_iter(self.first.keys().filter(|_| random.random_bool(0.3)));
         for event in events.iter().filter(|event| event.began < moment) {
             let is_durable = event.is_forced && event.ended < moment
                 || synced.get(&*event.name).is_some_and(|at| event.ended < *at);
-            let chance = if is_durable { 1.0 } else { [0.0, 0.5, 1.0][random.random_range(0..3)] };
+            let chance = if is_durable {
+                1.0
+            } else if unwritten.contains(&&event.name) {
+                0.0
+            } else {
+                [0.0, 0.5, 1.0][random.random_range(0..3)]
+            };
             let file = files.entry(event.name.clone()).or_default();
             let (offset, data) = match &event.action {
                 Action::Write { offset, data } => (*offset, data),

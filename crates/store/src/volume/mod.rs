@@ -450,7 +450,7 @@ impl Volume {
     async fn discard(&self, offset: u64, length: u32) -> u64 {
         let (range, record) =
             (offset..offset + u64::from(length), Record::Discard { offset, length });
-        self.regions.begin_discard(&range).await;
+        self.regions.begin_discard(&range);
         let room = self.log.reserve(Lane::Bulk, &record).await;
         let position = self.append(room, &record, offset, Content::Zeros(length.into()));
         self.regions.end_discard(range, position);

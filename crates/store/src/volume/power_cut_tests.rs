@@ -104,13 +104,15 @@ fn live(directory: &TempDir, tape: &Tape, history: &RefCell<Vec<Change>>, seed: 
         scope.spawn(|| volume.run_log_writer());
         scope.spawn(|| now_and_then(seed, &|random| drop(volume.checkpoint(random.random()))));
         scope.spawn(|| {
-            now_and_then(seed + 1, &|random| {
-                tape.is_full.store(random.random_bool(0.1), SeqCst);
+            now_and_then(seed + 1, &|random| tape.is_full.store(random.random_bool(0.1), SeqCst));
+            tape.is_full.store(false, SeqCst);
+        });
+        scope.spawn(|| {
+            now_and_then(seed + 2, &|random| {
                 if volume.is_converted.load(SeqCst) && random.random_bool(0.1) {
                     drop(volume.sum_for(Duration::ZERO));
                 }
             });
-            tape.is_full.store(false, SeqCst);
         });
         let clients = || {
             block_on(join_all((0..5).map(|number| client(&volume, tape, history, seed ^ number))))
@@ -186,5 +188,33 @@ fn no_power_cut_looks_like_rot_or_loses_what_was_durable() {
     for seed in 0..seeds {
         println!("seed {seed}");
         cut_power_at_random(seed);
+    }
+}
+
+#[test]
+fn half_of_a_long_write_that_has_failed_does_not_look_like_rot_after_a_power_cut() {
+    let (directory, mut random) = (folder(), StdRng::seed_from_u64(0));
+    Volume::create(directory.path(), FIRST_SIZE as u64, || Ok(())).unwrap();
+    let tape = Tape::start(directory.path());
+    run(&directory, async |volume| {
+        let mut data = Buffer::new(MIB);
+        data.fill(1);
+        tape.is_full.store(true, SeqCst);
+        let write = volume.change(0, Content::Data(data.freeze()), Lane::Bulk, Route::ThroughCache);
+        let make_room = async {
+            // The write has then failed for good, and its sums are waiting for room.
+            while !tape.has_tried_to_change("sums-000") {
+                glockworks_runtime::sleep(Duration::from_millis(1)).await;
+            }
+            tape.is_full.store(false, SeqCst);
+        };
+        assert!(futures::join!(write, make_room).0.is_err());
+        assert!(volume.checkpoint(false).unwrap());
+    });
+    tape.stop();
+    for _ in 0..10 {
+        let after = folder();
+        tape.cut_power(tape.tick(), &mut random, after.path());
+        assert_eq!(run(&after, read_all).1, []);
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! It may not where the log still holds an older change, which a replay would put back over it. Nor
 //! may one that skips the page cache run beside a cached write to the same folio, because the kernel
-//! then cannot drop the stale page. And nothing else may change its sectors meanwhile, or they could
+//! then cannot drop the stale page. And no other may write its sectors meanwhile, or they could
 //! end up with the data of one change and the sums of the other.
 
 use std::ops::Range;
@@ -131,16 +131,9 @@ impl Regions {
         region.logged_until = region.logged_until.max(position);
     }
 
-    /// As [`Self::begin_logged`].
-    pub async fn begin_discard(&self, range: &Range<u64>) {
+    /// Shuts out new unlogged writes. Those under way hold checkpoints back, so they land first.
+    pub fn begin_discard(&self, range: &Range<u64>) {
         self.state.lock().discards.push((range.clone(), NOT_YET_LOGGED));
-        loop {
-            let ended = self.unlogged_write_ended.notified();
-            if !self.state.lock().unlogged.iter().any(|(other, _)| overlap(range, other)) {
-                return;
-            }
-            ended.await;
-        }
     }
 
     pub fn end_discard(&self, range: Range<u64>, position: u64) {
