@@ -2,11 +2,11 @@
 status = "limit"
 class = "lost-data"
 grave = true
-issue = "**Damage that the disk does not report is believed** if it changes a file's data, or puts an inode back to an older copy. Use a disk, or a file system under the store, that keeps checksums."
+issue = "**On a SAN, damage that the device does not report is believed** if it changes a file's data, or puts an inode back to an older copy. Use an array that keeps checksums, or the block store, which does."
 races = ["silent-damage-is-believed"]
 +++
 
-# Damage that the disk does not report is believed
+# Damage that a SAN does not report is believed
 
 ## How it shows
 
@@ -22,6 +22,8 @@ File data has no checksums, and an old copy of a sector has a good one. Only a r
 Witnesses were built for those two cases, in which damage to one file would show or destroy another's data. Nothing has been built for the rest, which needs a disk that breaks its own promises.
 A fix is left to try: a checksum for each block of data, and a witness for every inode. Data is overwritten in place, so it would have to go through the journal or be copied on write to stay in step with its checksum. That is a new format.
 
+The block store [keeps checksums of its own](../checksums-in-the-store.md), so there both cases [give `EIO`](store-serves-rot.md).
+
 ## The test
 
-[`silent-damage-is-believed`](../../tests/bugs/lost/silent-damage-is-believed.py) is expected to fail. It shows the first two cases.
+[`silent-damage-is-believed`](../../tests/bugs/lost/silent-damage-is-believed.py) is expected to fail. It shows the first two cases. It used to edit the store's files, and now writes the same damage through the store, which plays a device that lies.
