@@ -79,10 +79,10 @@ groups:
           runbook: The disk does not answer
 
       - alert: GlockworksStoreFailing
-        expr: increase(glockworks_store_failures_total[5m]) > 0
+        expr: increase(glockworks_store_failures_total[5m]) > 0 or increase(glockworks_store_rotten_sectors_total[5m]) > 0
         labels: { severity: critical }
         annotations:
-          summary: "The store's own disk is failing requests, or is full"
+          summary: "The store's own disk is failing requests, is full, or has rotted"
           runbook: The disk does not answer
 
       - alert: GlockworksLeasesLate
