@@ -65,8 +65,7 @@ A killed thread's request may still be waiting. It is refused only while that th
 The first version (`a6906774`) compared the time of writing. That killed a program whose file had only been touched, and missed an overwrite that put the time back. The time of change moves with a `chmod` too, and to hash each program at its `exec` would read all of it.
 So an inode now has a version of its contents, in a field that only slot inodes used. It follows the clock, since a count that a crash had undone could be reached again by another node's write.
 
-A program also dies if a writer still has its file open a second after the rejoin, since nothing could stop the write, or if the file has been removed and freed. It misses bytes that were overwritten in place by a node that then crashed before its commit.
-If the file is out of reach at the rejoin, the program is judged when it is back.
+A program also dies if a writer still has its file open a second after the rejoin, since nothing could stop the write, or if the file has been removed and freed. It misses [bytes whose writer crashed before its commit](bugs/crashed-writer-changes-program.md).
 
 ## The cost
 

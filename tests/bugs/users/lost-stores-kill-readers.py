@@ -10,7 +10,7 @@ def mapper(): _view = view_of("written", os.O_RDWR, mmap.ACCESS_WRITE); mark("ma
 def main():
     for name in "stored", "written": save(f"{M[0]}/{name}", bytes(4096))
     *others, victim = [fork(it) and marker(it.__name__) for it in (reader, writer, mapper, storer)]
-    file = os.open(M[0] + "/written", os.O_WRONLY); os.write(file, b"old")
+    file = os.open(M[0] + "/written", os.O_WRONLY); os.write(file, b"old"), os.kill(pid("node-0"), signal.SIGSTOP)   # before the next commit
     lose_locks("pause", lambda: save(M[1] + "/stored", b"new")); assert attempt(os.fsync, file) == "EIO"
     mark("go"); ends = [wait(it) for it in others]; print("the others ended with", ends)
     assert was_killed(victim, "stores") and open(M[1] + "/stored", "rb").read(3) == b"new"
