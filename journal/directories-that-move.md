@@ -107,11 +107,10 @@ The simulator cannot show the second, because it gives each job a new thread. On
 
 In these cases the entry is discarded and brought back, so `getcwd` can give `ENOENT` in between, and mounts beneath the directory are detached:
 
-- The kernel shows no stacks.
 - The node took over 1 s to hear of the move, or the entry over 2 s to move, or the walker got no processor for 2 s.
 - The walker got no processor at one point during an exchange. A lookup does not say which of the two entries it checks, and we wait only 1 ms for it.
 - A racing rename has to be refused at that name. On older kernels, the same goes for a check of the name that fails with `EIO`.
-- Three or more directories take each other's names before the first has been followed.
+- Three or more directories take each other's names before the first has been followed, [unless one went through a spare name](bugs/getcwd-fails-beside-moves.md#what-was-tried).
 
 A removed directory has no entry to rename. If it moved just before its removal, and a walk then starts from it, it shows a name of tildes while we give it
 its last parent. A node that was fenced checks the directories that its kernel knows, a hundred each second, and shows old paths until then.

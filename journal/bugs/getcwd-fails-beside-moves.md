@@ -1,5 +1,5 @@
 +++
-status = "open"
+status = "limit"
 class = "wrong-data"
 issue = "**`getcwd` gives `ENOENT` or tildes, and mounts beneath a directory are detached** in some races with another node's move of it. Do not mount on directories that move."
 races = ["getcwd-fails-beside-moves"]
@@ -13,7 +13,7 @@ races = ["getcwd-fails-beside-moves"]
 
 ## The cause
 
-A moved directory's entry is normally renamed in the kernel. In six cases it is discarded and brought back, as when three directories take each other's names. Four failures of the races are not traced.
+A moved directory's entry is normally renamed in the kernel. In five cases it is discarded and brought back, as when three directories take each other's names by exchanges. Four failures of the races are not traced.
 
 The background is in [Directories that move](../directories-that-move.md).
 
@@ -23,11 +23,20 @@ A rename now [waits for the other kernels to follow it](getcwd-lags-behind-renam
 One mover that passed three names round had given `ENOENT` in 4 of 6 runs of 10 s, and now did so in none of 6.
 
 For a node that has fallen behind, FUSE gives only renames, exchanges and lookups to move an entry with. None of them turns a ring of three in one step, so one directory must be discarded or bear a false name meanwhile.
-One fix is left to try for rings: to replay every announced move in its order, through the names that the mover used. For the other cases none is known, since `lookup_fast` calls `d_invalidate` whenever `fuse_dentry_revalidate` is told of another inode or of none.
+
+**A ring that was made by renames is now cured.** Replaying every announced move would not do: a move is announced before it is made, and may fail, so `getcwd` could show a name that never existed.
+But each announcement also gives the name that the directory *has*. So one member of the ring now steps aside to a name that it has had since the one in the kernel, if that is free and in the same parent. The others then follow one by one.
+`getcwd` can show that name for a moment, which is true and newer than the one that it showed before.
+
+The first build still gave `ENOENT` in 5 of 5 runs. Each member has an errand, all three found the ring, and the two that could not step aside discarded an entry. A discard now needs every member to have lain still. The script then passed 6 of 6 runs.
+
+A ring of exchanges, or one through another parent, has no such free name, and still discards an entry: 6 of 6 runs. Replaying an exchange would need proof that it was made, which no message gives.
+For the other cases no fix is known, since `lookup_fast` calls `d_invalidate` whenever `fuse_dentry_revalidate` is told of another inode or of none.
 
 ## The test
 
-[`getcwd-fails-beside-moves`](../../tests/bugs/wrong/getcwd-fails-beside-moves.py) is expected to fail, though it may pass by chance. It pauses its node during each round of moves.
+[`getcwd-fails-beside-moves`](../../tests/bugs/wrong/getcwd-fails-beside-moves.py) is expected to fail, though it may pass by chance. It pauses its node during each round of exchanges.
+Its earlier round, of four renames, is now `getcwd-fails-in-a-ring-of-renames`, which must pass.
 
 `the_kernel_follows_what_other_nodes_do_to_directories` must pass, but can meet this bug on an overloaded machine. At b8222f7, with 8 or 12 copies and four spinning programs on four cores, 1 of 336 runs failed:
 a directory that two nodes renamed in turn, beside a walker, showed as deleted. The logs did not say which case that was.

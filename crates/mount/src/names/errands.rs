@@ -13,6 +13,8 @@ use glockworks_fs::interface::{InodeId, MovedDirectory};
 use super::changes::Name;
 use crate::cache::KernelCache;
 
+const MOST_NAMES_LEFT: usize = 8;
+
 /// Resolves, with an error, once the directory has been put where it was at some time since.
 pub type End = oneshot::Receiver<()>;
 pub type Waiters = Vec<oneshot::Sender<()>>;
@@ -31,6 +33,8 @@ struct Errand {
     latest: MovedDirectory,
     waiters: Waiters,
     parents: Vec<InodeId>,
+    /// The latest names from which other nodes have set out to move it. It really had each of them.
+    left: VecDeque<Name>,
     trust: Trust,
     /// A walk is about to use its `..`, which even a removed directory has.
     is_parent_needed: bool,
@@ -59,8 +63,8 @@ impl Errands {
         let errand = self.all.entry(moved.directory).or_insert_with(|| {
             self.unstarted.push_back(moved.directory);
             self.runner.take().into_iter().for_each(Waker::wake);
-            let (latest, (waiters, parents)) = (moved.clone(), Default::default());
-            Errand { latest, waiters, parents, trust: Trust::No, is_parent_needed: false }
+            let (latest, (waiters, parents, left)) = (moved.clone(), Default::default());
+            Errand { latest, waiters, parents, left, trust: Trust::No, is_parent_needed: false }
         });
         if !moved.name.is_empty() {
             errand.latest = moved;
@@ -107,7 +111,7 @@ impl Errands {
         self.closers_of(parent).into_iter().for_each(|directory| self.distrust(directory));
     }
 
-    fn distrust(&mut self, directory: InodeId) {
+    pub(super) fn distrust(&mut self, directory: InodeId) {
         self.all.entry(directory).and_modify(|errand| errand.trust = Trust::No);
     }
 
@@ -121,6 +125,12 @@ impl Errands {
     /// See [`Trust`].
     pub fn is_trusted(&self, directory: InodeId) -> bool {
         self.all.get(&directory).is_some_and(|errand| errand.trust == Trust::Yes)
+    }
+
+    /// Those that it has had since it last left `place`. The latest comes first.
+    pub(super) fn names_since(&self, directory: InodeId, place: &Name) -> Vec<Name> {
+        let left = || self.all.get(&directory).into_iter().flat_map(|it| &it.left);
+        left().take(left().position(|it| it == place).unwrap_or(0)).cloned().collect()
     }
 
     pub fn need_parent(&mut self, directory: InodeId) {
@@ -188,6 +198,8 @@ impl KernelCache {
         drop(self.follow(to));
         let mut moves = self.moves.borrow_mut();
         let (errand, receipt) = (moves.all.get_mut(&directory)?, self.number());
+        errand.left.push_front(from.clone());
+        errand.left.truncate(MOST_NAMES_LEFT);
         let is_there = self.tree.borrow().occupant((from.0, &from.1)) == Some(directory);
         if is_there && errand.trust != Trust::Yes {
             errand.trust = Trust::IfHeardInTime(receipt);

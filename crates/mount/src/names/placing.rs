@@ -279,8 +279,17 @@ impl<F: Operations> Session<F> {
         }
         let this = (directory, self.cache.tree.borrow().version(directory));
         if earlier.contains(&this) || earlier.len() >= MOST_IN_THE_WAY {
-            // They form a ring, so one must do without an entry for a moment.
-            self.cache.discard(directory).await;
+            // They form a ring. Unless one can step aside, one must do without an entry for a moment.
+            let ring = || earlier.iter().skip_while(|&&it| it != this);
+            for &(member, _) in ring() {
+                if self.step_aside(member).await? {
+                    return Ok(());
+                }
+            }
+            // Each member has an errand, and another may have opened the ring meanwhile.
+            if ring().all(|it| self.cache.tree.borrow().has_lain_still(it.0, it.1)) {
+                self.cache.discard(directory).await;
+            }
             return Ok(());
         }
         match Box::pin(self.place(&moved, &[earlier, &[this]].concat())).await {
@@ -288,6 +297,21 @@ impl<F: Operations> Session<F> {
             Ok(_) | Err(Error::Stale) => Ok(()),
             Err(error) => Err(error),
         }
+    }
+
+    /// Renames an entry to a name in the same parent through which its mover took it, if one is free.
+    async fn step_aside(&self, directory: InodeId) -> Result<bool> {
+        let Some(from) = self.find_entry(directory).await else { return Ok(false) };
+        let version = self.cache.tree.borrow().version(directory);
+        let step = Step { directory, parent: from.0, is_removed: false, version };
+        let names = self.cache.moves.borrow().names_since(directory, &from);
+        for to in names.into_iter().filter(|to| to.0 == from.0 && !self.is_taken(place_of(to))) {
+            if self.filesystem.resolve(to.0, &to.1).await?.is_none() {
+                self.cache.moves.borrow_mut().distrust(directory);
+                return Ok(self.rename_entry(Plan { step, from, to, exchanged: None }).await);
+            }
+        }
+        Ok(false)
     }
 
     /// Its entry has to be given a name in order to move, and is then discarded again.
