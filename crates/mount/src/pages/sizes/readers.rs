@@ -76,17 +76,6 @@ impl Reader {
     }
 }
 
-/// Any thread of a reader's process can use its descriptor, and send no request.
-async fn with_siblings(worker: &dyn Worker, threads: Vec<u32>) -> std::collections::BTreeSet<u32> {
-    let mut all = std::collections::BTreeSet::new();
-    for thread in threads {
-        if all.insert(thread) {
-            all.extend(worker.threads_of(thread).await);
-        }
-    }
-    all
-}
-
 impl Readers {
     pub fn note_use(&mut self, handle: u64, thread: u32) {
         let file = self.handles.get(&handle).and_then(|inode| self.files.get_mut(inode));
@@ -145,11 +134,9 @@ impl KernelCache {
             return;
         }
         let ReadFile { threads, ends, .. } = self.readers.borrow().files[&inode].clone();
-        let began = now();
+        let watch = |thread| Watch::new(Caller { thread, inode, may_block: false }, now());
+        let watches: Vec<_> = threads.into_iter().map(watch).collect();
         let look = async move |worker: &dyn Worker| {
-            let watch = |thread| Watch::new(Caller { thread, inode, may_block: false }, began);
-            let watches: Vec<_> =
-                with_siblings(worker, threads).await.into_iter().map(watch).collect();
             let mut running = Vec::new();
             for mut watch in watches {
                 if !watch.has_run(worker).await {
