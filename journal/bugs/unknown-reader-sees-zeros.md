@@ -1,5 +1,5 @@
 +++
-status = "open"
+status = "limit"
 class = "wrong-data"
 issue = "**A cached read shows zeros in place of an append** if its thread has sent no request for the file, and loses its processor at one point in the kernel. Read through a handle that is open for writing too."
 stories = ["zeros::a_reader_that_64_others_have_followed_sees_no_zeros_in_place_of_an_append"]
@@ -24,7 +24,16 @@ Waiting for every thread of the machine was built, and the test then passed. But
 One `tail -f` would so slow a log's writers on all nodes, and any starved thread could [hold them up](starved-reader-holds-up-appends.md), whether or not its user may read the log. So it was taken out.
 The bug itself has been seen only in the simulator, and needs a kernel that preempts its own code.
 
-A partial fix is left to try: to watch all the threads of each known reader's process. It would miss a descriptor that was inherited.
+Watching all the threads of each known reader's process was built too, and taken out. It is not exact: it misses a descriptor that another process has inherited or been sent,
+and the story's readers, which are processes of their own. It also lets one reader's idle threads slow the log's writers on every node. These are medians of 40 appends beside one reader on another node, in two runs of an unoptimised build on a busy machine:
+
+| Idle threads in the reader's process | Known readers only | Their whole processes |
+|---|---|---|
+| 0 | 3.7 and 3.0 ms | 4.4 and 3.4 ms |
+| 64 | 3.5 and 2.8 ms | 5.4 and 4.6 ms |
+| 2,000 | 3.4 and 2.9 ms | 50 and 50 ms |
+
+No fix is left to try, short of keeping every read out of the page cache.
 
 ## The test
 
