@@ -137,7 +137,9 @@ async fn relieve_the_starved(filesystem: Filesystem, cache: Rc<KernelCache>) {
     loop {
         let (answered, stall) = (cache.answered.take(), filesystem.longest_stall());
         if stall >= EXCUSED_STALL && reliever.has_found_a_cause() {
-            tracing::warn!("a starved program holds up other nodes; has the daemon CAP_SYS_NICE?");
+            tracing::warn!(
+                "a starved program holds up other nodes; does its cgroup allow real time?"
+            );
             cache.excuse_recalls();
         }
         reliever.tell(Report {
