@@ -65,6 +65,9 @@ A first version of `up` looked at the view only after it had reached the disk. B
 
 The test of power cuts judges every request to the new disk. It fails if the last flush is left out, or the feature bit, or if loose inodes are not settled.
 
+The changelog's steps for separate machines were followed with the three earlier programs, on the store and on loop devices with sectors of 4 KiB, after clean stops and crashes. A live node made `--fence-crashed`
+refuse, and 0.1.0 refused a volume with an incompatible bit and opened one with a compatible bit. No device with reservations has been upgraded.
+
 One larger trial used a 40 TiB volume of 49bafaa with 500,007 files, a directory of 250,000 names and another of 200,000, 1 GiB of random data and 1 TiB preallocated. The upgrade was killed after
 0.3, 1, 2, 3 and 5 s, and the earlier fsck still passed the earlier volume. The sixth run finished, and the names, inode numbers, sizes, times and the data's checksum were the same. It took at most 264 MB,
 both stores included, where fsck of the copy took 159 MB. A full 40 TB with 30 million files has not been tried. fsck's bit for each block and 24 bytes for each inode would come to 2 GB.
