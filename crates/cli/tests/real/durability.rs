@@ -15,6 +15,7 @@ fn sync_afresh(path: &Path) -> std::io::Result<()> {
 }
 
 #[test]
+// needs: kind=waits seconds=31
 fn no_sync_confirms_names_or_attributes_that_a_fencing_undid() {
     let farm = Farm::start("--nodes 2 --size 4G");
     let here = |name| farm.on(0, name);
@@ -59,6 +60,7 @@ fn no_sync_confirms_names_or_attributes_that_a_fencing_undid() {
 }
 
 #[test]
+// needs: kind=waits seconds=11
 fn a_strangers_syncfs_does_not_use_up_the_error_of_a_program_whose_child_lost_a_change() {
     let farm = Farm::start("--nodes 2 --size 4G");
     let run = |script| shell(script).current_dir(farm.on(0, "")).output().unwrap().status.success();

@@ -37,7 +37,7 @@ fn assert_undisturbed(report: &Value, longest_wait_ms: f64) {
 }
 
 #[test]
-// needs: cores=8 seconds=30
+// needs: cores=8 seconds=40
 fn clients_work_on_while_masters_are_killed_paused_and_cut_off() {
     let farm = Farm::start("--nodes 0");
     let all = clients(&farm, 0, 96, 34, "--held 20000");
@@ -61,7 +61,7 @@ fn clients_work_on_while_masters_are_killed_paused_and_cut_off() {
 }
 
 #[test]
-// needs: cores=8 seconds=30
+// needs: cores=8 seconds=24
 fn a_second_master_dies_while_the_first_ones_locks_are_rebuilt() {
     let farm = Farm::start("--nodes 0");
     let slow = clients(&farm, 95, 1, 20, "");
@@ -81,7 +81,7 @@ fn a_second_master_dies_while_the_first_ones_locks_are_rebuilt() {
 }
 
 #[test]
-// needs: cores=8 seconds=30
+// needs: cores=8 seconds=49
 fn clients_work_on_while_others_are_killed_paused_and_cut_off() {
     let farm = Farm::start("--nodes 0");
     let killed = clients(&farm, 94, 1, 60, "");
@@ -112,7 +112,7 @@ fn clients_work_on_while_others_are_killed_paused_and_cut_off() {
 }
 
 #[test]
-// needs: cores=8 seconds=30
+// needs: cores=8 seconds=31
 fn clients_work_on_while_etcd_has_no_quorum_and_members_return_empty_or_old() {
     let farm = Farm::start("--nodes 0 --etcd-members 3");
     farm.kill("etcd-2");
@@ -171,16 +171,19 @@ fn nobody_holds_a_lock_twice_after(damage: impl Fn(&Farm)) {
 }
 
 #[test]
+// needs: cores=8 seconds=22
 fn nobody_holds_a_lock_twice_after_etcd_comes_back_empty() {
     nobody_holds_a_lock_twice_after(|_| {});
 }
 
 #[test]
+// needs: cores=8 seconds=22
 fn nobody_holds_a_lock_twice_after_etcd_comes_back_old() {
     nobody_holds_a_lock_twice_after(|farm| copy_folder(&farm.path("backup"), &farm.path("etcd-0")));
 }
 
 #[test]
+// needs: kind=waits seconds=13
 fn a_client_that_ignores_a_callback_is_shown_and_then_fenced() {
     let farm = Farm::start("--nodes 0");
     let wiring = Wiring::new(&farm.config(), None).unwrap();

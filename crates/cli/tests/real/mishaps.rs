@@ -242,6 +242,7 @@ fn a_hot_file_can_be_shortened_after_an_allocation_and_a_store() {
 }
 
 #[test]
+// needs: kind=waits seconds=32
 fn a_file_that_was_freed_while_its_reader_was_fenced_gives_an_io_error() {
     let farm = Farm::start("--nodes 2");
     write_synced(&farm, 0, "doomed", b"contents").unwrap();
@@ -292,6 +293,7 @@ fn a_bad_checksum_fails_only_its_own_file() {
 }
 
 #[test]
+// needs: kind=waits seconds=13
 fn a_deleted_file_lives_until_its_last_user_closes_it_or_crashes() {
     const SIZE: u64 = 64 * MIB;
     let farm = Farm::start("--nodes 3 --size 4G");
@@ -358,6 +360,7 @@ fn down_keeps_unsynced_files_even_with_a_paused_node_and_a_busy_mount() {
 }
 
 #[test]
+// needs: kind=waits seconds=35
 fn down_does_not_hang_on_mounts_that_are_stuck() {
     let farm = Farm::start("--nodes 2");
     let pids = [farm.pid("node-0"), farm.pid("node-1")];

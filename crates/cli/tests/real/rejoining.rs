@@ -78,6 +78,7 @@ fn a_node_that_is_stopped_while_it_waits_to_join_leaves_no_key() {
 }
 
 #[test]
+// needs: kind=waits seconds=12
 fn a_node_that_was_fenced_learns_what_became_of_the_directories_in_use() {
     let farm = Farm::start("--nodes 2");
     let in_use = ["draft", "scratch"].map(|name| {

@@ -50,6 +50,7 @@ fn append(farm: &Farm, node: usize, name: &str) {
 }
 
 #[test]
+// needs: kind=waits seconds=14
 fn a_chain_of_waits_leads_to_a_frozen_node_and_then_to_its_fencing() {
     // Without etcd nobody is fenced, and the agent holds the fencing up for as long as we like.
     let farm = Farm::start("--nodes 0");
@@ -110,6 +111,7 @@ fn a_chain_of_waits_leads_to_a_frozen_node_and_then_to_its_fencing() {
 }
 
 #[test]
+// needs: kind=waits seconds=18
 fn a_frozen_master_host_or_disk_is_named_as_the_root() {
     let farm = Farm::start("--nodes 3 --masters 1");
     let root_of_wait = |frozen: &[&str], node, script, cause: &str| {

@@ -19,7 +19,7 @@ fn sh(script: &str, farm: &Farm, node: usize) -> Job {
 }
 
 #[test]
-// needs: cores=8 seconds=30
+// needs: cores=8 seconds=25
 fn the_main_job_gives_right_answers_under_both_policies() {
     for policy in ["defer", "bounce"] {
         let farm = Farm::start(&format!("--nodes 8 --hot-policy {policy}"));
@@ -48,6 +48,7 @@ fn the_main_job_goes_on_when_a_node_is_killed() {
 }
 
 #[test]
+// needs: seconds=65
 fn fsx_with_mappings_while_another_node_keeps_taking_the_file_away() {
     let farm = Farm::start("--nodes 2");
     let weights = "[weights]\nclose_open = 1\nread = 10\nwrite = 10\nmapread = 10\nmapwrite = 10\n\
@@ -87,6 +88,7 @@ fn fio_verifies_from_another_node() {
 }
 
 #[test]
+// needs: seconds=24
 fn dbench_on_two_nodes() {
     let farm = Farm::start("--nodes 2");
     let dbench = |node| sh(&format!("mkdir {node}; dbench -D {node} -t 10 4"), &farm, node);
@@ -121,6 +123,7 @@ fn ping_pong_sees_every_nodes_increments() {
 }
 
 #[test]
+// needs: seconds=52
 fn sqlite_written_from_four_nodes() {
     const ROUNDS: usize = 50;
     let farm = Farm::start("--nodes 5");
@@ -147,6 +150,7 @@ fn sqlite_written_from_four_nodes() {
 }
 
 #[test]
+// needs: seconds=31
 fn git_clone_on_one_node_passes_git_fsck_on_another() {
     let farm = Farm::start("--nodes 3");
     let crates = concat!(env!("CARGO_MANIFEST_DIR"), "/..");
@@ -162,6 +166,7 @@ fn git_clone_on_one_node_passes_git_fsck_on_another() {
 }
 
 #[test]
+// needs: seconds=31
 fn populate_makes_exactly_the_files_asked_for() {
     let farm = Farm::start("--nodes 2 --node-memory 16M");
     let mut populate = glockworks("bench populate --files 30500 --file-size 0");

@@ -18,6 +18,7 @@ use crate::tools::{PAGE, eventually, together};
 
 const LONGEST_CALL: Duration = Duration::from_secs(30);
 
+// needs: kind=waits seconds=32
 pub fn each_call_ends_in_time_and_fails_only_what_it_waited_behind() {
     let cases = [
         a_call_that_runs_out_of_time_spares_its_neighbours,
@@ -33,6 +34,7 @@ pub fn each_call_ends_in_time_and_fails_only_what_it_waited_behind() {
 }
 
 /// Each holds the folder's kernel lock for one slow lookup, so no user's own requests are slow for long.
+// needs: kind=waits seconds=26
 pub fn a_call_ends_in_time_behind_the_calls_of_other_users() {
     let farm = Farm::start(1);
     nix::sys::stat::umask(nix::sys::stat::Mode::empty());

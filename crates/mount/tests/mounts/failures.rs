@@ -86,6 +86,7 @@ pub fn a_fenced_node_shows_nothing_old_and_writes_nothing_late() {
     }
 }
 
+// needs: kind=waits seconds=26
 pub fn calls_on_a_frozen_daemon_end_in_time_even_when_queued_behind_each_other() {
     let farm = Farm::start(1);
     fs::create_dir(farm.path(0, "folder")).unwrap();
@@ -98,6 +99,7 @@ pub fn calls_on_a_frozen_daemon_end_in_time_even_when_queued_behind_each_other()
     eventually("the mount works again", || File::create(farm.path(0, "folder/later")).is_ok());
 }
 
+// needs: kind=waits seconds=33
 pub fn a_call_ends_in_time_though_it_is_several_slow_requests_or_queues_behind_others() {
     let farm = Farm::start(3);
     fs::create_dir(farm.path(0, "folder")).unwrap();
@@ -120,6 +122,7 @@ pub fn a_call_ends_in_time_though_it_is_several_slow_requests_or_queues_behind_o
     assert_eq!(outcomes[5..], [(false, true), (true, false)]);
 }
 
+// needs: kind=waits seconds=26
 pub fn a_call_that_is_old_already_when_its_daemon_freezes_ends_in_time() {
     let farm = Farm::start(1);
     let names = ["contested-0", "contested-1"];

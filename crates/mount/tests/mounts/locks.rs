@@ -107,6 +107,7 @@ pub fn a_signal_ends_a_wait_and_leaves_no_lock() {
 }
 
 /// Late in a long outage the supervisor fails calls that the daemon has yet to finish, or to see.
+// needs: kind=waits seconds=26
 pub fn calls_that_failed_in_an_outage_leave_no_lock_behind() {
     let farm = Farm::start(2);
     let [(awaited, closed), (their_awaited, their_closed)] = [0, 1]

@@ -340,6 +340,7 @@ pub fn appends_are_whole_and_in_order() {
 
 /// Replies that race make the kernel drop some, and with them the size that the caller was shown.
 /// The mount forgets idle inodes, and took its next reply for the kernel's first sight of the file.
+// needs: kind=waits seconds=11
 pub fn a_size_shown_after_a_long_rest_can_be_read() {
     let farm = Farm::start(2);
     fs::write(farm.path(0, "log"), [1; 8]).unwrap();
