@@ -57,7 +57,9 @@ fuzz:
 	@scripts/install-missing build
 	FUZZ_SECONDS=$(SECONDS_EACH) cargo test --workspace --locked --no-fail-fast -- fuzz --nocapture
 
-demo: build
+demo:
+	@scripts/install-missing build run
+	cargo build --release --locked --bin glockworks
 	@scripts/isolated target/release/glockworks demo --plot target/demo.svg
 
 deb: build
