@@ -16,7 +16,7 @@ A repair that discards the journal takes that inode for the truth. A punch did t
 
 ## The fix
 
-The cache notes each commit that takes data blocks from a file. Before the [reaper](../../crates/fs/src/space/reaper/pending.rs) discards or frees any blocks, it waits until those files' inodes and trees
+The cache notes each commit that takes data blocks from a file. Before the [reaper](../../crates/fs/src/calls/reaper/pending.rs) discards or frees any blocks, it waits until those files' inodes and trees
 are in place. So without its journal, a file claims only blocks that nobody else has had. A node that takes over a slot needs no such note, since the replay has put everything in place.
 
 To have the repair drop the extents that the bitmap calls free was not enough. The bitmap in place may be older or newer than the inode, so that would miss blocks that were marked for their next owner, and drop sound ones of a file that had grown.

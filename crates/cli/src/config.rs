@@ -91,7 +91,7 @@ pub struct Device {
     // whose reservations fall short, or that has none. They were not measured against it for speed.
     // They are off, and never detected, because then only a fence agent is sure to stop a dead
     // node's writes. Choose one only for such a device. See journal/fencing-on-a-san.md and
-    // journal/weak-reservations-late-write.md.
+    // journal/bugs/weak-reservations-late-write.md.
     pub fencing: Fencing,
 }
 
@@ -177,7 +177,7 @@ pub enum HotPolicy {
     // and 884 with `defer`. It is off because it does not grow with the farm: 96 nodes did 161
     // render tasks a second with it, and 797 with `defer`. Those are single runs on a busy machine
     // (journal/bounce-against-defer.md), from before `bounce` too deferred a lock with a long line
-    // (journal/bounce-gives-eio.md). Turn it on for a farm of up to about 8 nodes that mostly
+    // (journal/bugs/bounce-gives-eio.md). Turn it on for a farm of up to about 8 nodes that mostly
     // append to shared files, or for a test that needs locks to move.
     Bounce,
 }

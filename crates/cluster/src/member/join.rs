@@ -48,7 +48,7 @@ pub struct Environment {
     // This notices a device that has gone back to an old copy, whose data nodes would otherwise
     // believe. The gain was not measured. It is off because it makes a renewal two round trips, and
     // the block store's client has a check of its own. It is turned on for every `[device]`. See
-    // journal/san-reverts-under-nodes.md.
+    // journal/bugs/san-reverts-under-nodes.md.
     /// For a disk whose every write is durable, and that can go back without a sign.
     pub hindsight: Option<Rc<Hindsight>>,
     // `trace` under `[nodes]` sets this, so that an audit can check who held each lock
