@@ -44,7 +44,8 @@ The calling thread therefore gets descriptors of its own, without the device, be
 ## The tests
 
 `unfit-machine-is-mounted` takes each thing away with a filter of system calls, a hidden device or a preloaded `sysconf`, and requires the refusal's words. It also kills a node during the trial, and mounts on a seemingly old kernel with no loop device or capability.
-A missing function is tested only by the unit test of the search. Debian's 6.1 and 6.12 pass the trial in `tests/guest`. Ninety-six nodes passed it at once on four busy cores, twice.
+A missing function is tested only by the unit test of the search. Debian's 6.1 and 6.12 pass the trial in `tests/guest`. Ninety-six nodes passed it at once on four cores, twice, and 64 did three times beside 24 spinning programs.
+All the checks took 92 ms in one run of an unoptimised build under `strace`.
 
 The refusals ended some scripts' ways of showing other bugs. Their loads and verdicts are unchanged.
 

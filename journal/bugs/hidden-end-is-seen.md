@@ -37,7 +37,7 @@ So two fixes are left to try, each for a part of the bug: the list of threads, a
 A raise of the kernel's size must wait for the caller of any reply that would take it back, such as a `chmod`'s. After 3.2 s the raise used to *overtake* that reply, so that the writer on another node could go on.
 When the caller ran, the kernel had the old size again until the daemon noticed, and a page that was wanted meanwhile could be refused with `EIO`.
 
-The overtaking is deleted, about 50 lines. The writer now [waits for that caller](starved-caller-holds-up-other-nodes.md), who is lent a processor, or gets `EIO` at its deadline. After the change 1,500 seeds of `growth` and 1,000 of `sizes` passed.
+The overtaking is deleted (f7c19238), about 50 lines. The writer now [waits for that caller](starved-caller-holds-up-other-nodes.md), who is lent a processor, or gets `EIO` at its deadline. After the change 1,500 seeds of `growth` and 1,000 of `sizes` passed.
 
 Two stories in `followers.rs` changed, and both fail on the old code:
 

@@ -24,7 +24,7 @@ Waiting for every thread of the machine was built, and the test then passed. But
 One `tail -f` would so slow a log's writers on all nodes, and any starved thread could [hold them up](starved-reader-holds-up-appends.md), whether or not its user may read the log. So it was taken out.
 The bug itself has been seen only in the simulator, and needs a kernel that preempts its own code.
 
-Watching all the threads of each known reader's process was built too, and taken out. It is not exact: it misses a descriptor that another process has inherited or been sent,
+Watching all the threads of each known reader's process was built too (d1b69418), and taken out (3f7da5f2). It is not exact: it misses a descriptor that another process has inherited or been sent,
 and the story's readers, which are processes of their own. It also lets one reader's idle threads slow the log's writers on every node. These are medians of 40 appends beside one reader on another node, in two runs of an unoptimised build on a busy machine:
 
 | Idle threads in the reader's process | Known readers only | Their whole processes |
