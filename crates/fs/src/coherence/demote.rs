@@ -99,20 +99,7 @@ impl Node {
     }
 
     pub(crate) fn note_turn(&self, state: &InodeState, turn: u64) {
-        if Inode::is_turn_of(turn, self.member.slot()) {
-            state.own_turn.set(Some(turn));
-        }
-    }
-
-    /// Call when a host has taken this node's writes, and before any demote can count them as delivered.
-    ///
-    /// It asks only until it has seen one turn, since a trip to the host would slow each page's
-    /// handover. An old turn does no harm, and is still right if no other node writes.
-    pub(crate) async fn learn_turn(self: &Rc<Self>, state: &InodeState) {
-        if state.own_turn.get().is_none() && self.upper.retains(state.id, &ALL_PAGES) {
-            let describe = async || self.describe(state).await;
-            let _notes_the_turn = Box::pin(self.call_patiently(describe)).await;
-        }
+        state.own_turn.set(Inode::is_turn_of(turn, self.member.slot()).then_some(turn));
     }
 
     /// Call when `pages` have been recalled for another node. Their late stores so far go into the
@@ -135,10 +122,7 @@ impl Node {
             }
         }
         let least_size = match state.deferred() {
-            Some(deferred) => {
-                deferred.outbox.drain().await;
-                deferred.last_seen.size()
-            }
+            Some(deferred) => deferred.last_seen.size(),
             None => {
                 let read = Box::pin(self.inspect(View::Current, |at| at.inode(inode))).await;
                 read.inspect(|it| self.note_turn(state, it.writers_turn()))

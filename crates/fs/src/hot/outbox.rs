@@ -108,7 +108,6 @@ impl Node {
                     }
                 }
             };
-            self.learn_turn(&state).await;
             outbox.bytes.update(|queued| queued - bytes);
             outbox.delivered.update(|delivered| delivered + count);
             for (Posted { segment, waiter, .. }, outcome) in batch.into_iter().zip(outcomes) {
