@@ -192,7 +192,6 @@ impl Node {
     pub(crate) async fn describe(self: &Rc<Self>, state: &InodeState) -> Attempt<Attributes> {
         let mut attributes = answer!(Description, self.perform(state, Work::Describe).await?);
         if let Some(deferred) = state.deferred() {
-            self.note_turn(state, attributes.writers_turn);
             deferred.described_at.set(glockworks_runtime::now());
             let seen = deferred.last_seen.note(attributes);
             // A host does make a directory smaller.

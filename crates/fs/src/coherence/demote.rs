@@ -122,7 +122,11 @@ impl Node {
             }
         }
         let least_size = match state.deferred() {
-            Some(deferred) => deferred.last_seen.size(),
+            Some(deferred) => {
+                // The host's answers bring the turn.
+                deferred.outbox.drain().await;
+                deferred.last_seen.size()
+            }
             None => {
                 let read = Box::pin(self.inspect(View::Current, |at| at.inode(inode))).await;
                 read.inspect(|it| self.note_turn(state, it.writers_turn()))

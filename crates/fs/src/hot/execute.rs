@@ -82,7 +82,7 @@ impl<'a> Site<'a> {
             Work::Append { data, only_at, drop_privileges, serial } => {
                 self.append(data, *only_at, *drop_privileges, *serial).await.map(Answer::Offset)
             }
-            Work::Write(segments) => self.write(segments).await.map(Answer::Written),
+            Work::Write(segments) => self.write(segments).await,
             Work::Locate(pages) => self.locate(pages).await.map(Answer::Layout),
             Work::Move(work) => Box::pin(self.move_name(work)).await,
             Work::Attract(directory) => Box::pin(self.attract(*directory)).await,

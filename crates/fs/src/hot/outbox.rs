@@ -99,7 +99,10 @@ impl Node {
             let outcomes = loop {
                 batch.retain(|it| it.deadline.is_none() || !it.waiter.is_closed());
                 match self.send_batch(&state, &deferred, &mut batch).await {
-                    Some(Ok(Answer::Written(outcomes))) => break outcomes,
+                    Some(Ok(Answer::Written(outcomes, turn))) => {
+                        turn.inspect(|&turn| self.note_turn(&state, turn));
+                        break outcomes;
+                    }
                     Some(Err(Setback::Failed(Error::Fenced))) => return,
                     _ => {
                         // Otherwise the first copy could arrive late, and undo newer writes.

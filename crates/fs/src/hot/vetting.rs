@@ -125,7 +125,7 @@ impl Work {
             (Self::Append { data, .. }, Answer::Offset(offset)) => {
                 *offset <= SIZE_MAX - data.len() as u64
             }
-            (Self::Write(segments), Answer::Written(outcomes)) => {
+            (Self::Write(segments), Answer::Written(outcomes, _)) => {
                 let mut setbacks = outcomes.iter().filter_map(|it| it.as_ref().err());
                 outcomes.len() == segments.len()
                     && setbacks.all(|setback| is_setback_of_a_host(setback, geometry))

@@ -202,8 +202,8 @@ pub(crate) enum Answer {
     Declined,
     Layout(Layout),
     Offset(u64),
-    /// One outcome for each segment.
-    Written(Vec<Attempt<()>>),
+    /// One outcome for each segment, and the writer's turn after the last that was written.
+    Written(Vec<Attempt<()>>, Option<u64>),
 }
 
 impl Answer {

@@ -13,7 +13,7 @@ use glockworks_runtime::sleep;
 use super::{pages_of, regular_file};
 use crate::coherence::shortage::Search;
 use crate::coherence::{InodeState, lock_of};
-use crate::hot::{Segment, Serial, Site, Work, answer};
+use crate::hot::{Answer, Segment, Serial, Site, Work, answer};
 use crate::interface::{Error, InodeId, PAGE_BYTES, WriteAt};
 use crate::node::Node;
 use crate::setback::{Attempt, Setback};
@@ -218,16 +218,21 @@ impl Site<'_> {
     }
 
     /// One segment's lack of space is not the others', so each has its own outcome.
-    pub(crate) async fn write(&self, segments: &[Segment]) -> Attempt<Vec<Attempt<()>>> {
-        let mut outcomes = Vec::with_capacity(segments.len());
+    pub(crate) async fn write(&self, segments: &[Segment]) -> Attempt<Answer> {
+        let (mut outcomes, mut last_turn) = (Vec::with_capacity(segments.len()), None);
         let mut search = Search::Always;
         for segment in segments {
             let write = |change: &mut Transaction| {
                 change.search = search;
-                write_segment(change, self.inode(), segment)
+                write_segment(change, self.inode(), segment)?;
+                Ok(change.inode(self.inode())?.writers_turn())
             };
             match self.transact(write).await {
-                outcome @ (Ok(()) | Err(Setback::EndsIn(_))) => outcomes.push(outcome),
+                Ok(turn) => {
+                    last_turn = Some(turn);
+                    outcomes.push(Ok(()));
+                }
+                Err(setback @ Setback::EndsIn(_)) => outcomes.push(Err(setback)),
                 Err(Setback::Failed(error))
                     if !matches!(error, Error::Fenced | Error::Unavailable(_)) =>
                 {
@@ -240,6 +245,6 @@ impl Site<'_> {
                 Err(setback) => return Err(setback),
             }
         }
-        Ok(outcomes)
+        Ok(Answer::Written(outcomes, last_turn))
     }
 }
