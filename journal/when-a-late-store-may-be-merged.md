@@ -46,19 +46,35 @@ and a node gives its lock up altogether on the way to DF.
 ## The design
 
 A regular file's inode has a *writer's turn*: the slot for which bytes were last replaced or cut off, and a count of the times that this slot has changed. It lies in a field that only slot inodes had used, so old files need no conversion.
-A host notes its caller's slot, so a hot file has turns too. A node's own writes leave its turn as it is, which is what `ctime` lacked. An append takes no turn.
+A host notes its caller's slot, and answers a write with the turn, so a hot file has turns too. A node's own writes leave its turn as it is, which is what `ctime` lacked. An append takes no turn.
 
 1. This node's writes, appends, punches and truncates mark their bytes in the retained frames as *overtaken*. The write-back of a newer frame overtakes the whole page, since any byte of it may have been stored to.
 2. Before a page's lock leaves, the stores that have landed are written to the file. The frame is then stamped with the turn, and all past the file's end is overtaken.
 3. A fill that finds a store in a stamped frame reads the turn again, after it has had the page's lock. If that has moved, the whole page is overtaken.
 4. A store that changed an overtaken byte is dropped whole, and the next sync or close gives `EIO`, unless the file has those very bytes already.
 
+**A hot file's turn took three tries.** At first a node learnt it only from descriptions that happened to pass. Every script passed, but real direct reads beside a mere reader then failed 33 of 67 times, for want of a stamp.
+Asking the host once cured that (ASKED), but such a turn goes stale, and asking each time would slow every page's handover. The answer to a write brings it for nothing.
+
 The judging by sectors has gone, and so has the record of where each mapped file ended.
 
 ## The cost
 
 A store that lands after its page's lock has left is now lost, with `EIO`, if another node overwrites *any* part of the file before it is merged. It used to be kept if the two shared no sector.
-A hot file's pages have locks of their own, so nodes that each read into their own part pay only at the edges, and while the file turns hot. By reading, a hot file's frame also has no stamp until the node has seen its own turn in a description.
+That is a real price for nodes that each load their own part of one mapped file by direct reads. These are loads of 8 MiB from a local disk, in reads of 1 MiB, for five seconds each on four busy cores:
+
+| Meanwhile | Loads that gave `EIO` before | Now |
+|---|---|---|
+| `stat` on the same node | 0 of 36 | 0 of 41 |
+| `stat` on another | 0 of 17 | 0 of 27 |
+| The same, with unaligned reads of 64 KiB | 0 of 20 | 0 of 32 |
+| Reads on another | 0 of 8 | 0 of 12 |
+| Two nodes load a half each | 0 of 10 | **17 of 22** |
+| Four nodes load a quarter each | 0 of 24 | **10 of 42** |
+
+None was lost in silence. I had guessed that page locks would spare such loads. By reading, they fail as the file turns hot: the whole lock moves while pages are pinned, and the next holder's pinned pages are written back when it moves again.
+For the same reason a host's memory of ranges would not do, since that write has no host. The ranges would have to be on the disk. Such programs must read into a private buffer, or leave out `O_DIRECT`.
+
 A store is also lost if this node dirties the same page again while the pin lasts, as two unaligned reads can.
 
 A change of bytes costs one more comparison in its transaction, and a lookup among the retained frames. A demote compares the file's retained frames once. Speed was not measured.
@@ -71,6 +87,6 @@ Whoever reads the page between the store and its merge [sees the old bytes](bugs
 
 - `late-store-is-merged-late` had the mixed page too. That case is now `other-sector` in `late-store-undoes-synced-change`, which also demands the later write whole.
 - In `long-pin-loses-store`, `beside` demanded that a store be kept beside another node's write. It now demands that beside this node's write. The new `far` accepts the store kept, or lost with `EIO`, and the other write intact in both.
-- [`late-store-is-given-up`](../tests/bugs/lost/late-store-is-given-up.py) is new. It has nine cases that were kept before, and must stay so.
+- [`late-store-is-given-up`](../tests/bugs/lost/late-store-is-given-up.py) is new. It has 18 cases that were kept before, and must stay so. [`late-store-is-lost-to-a-reader`](../tests/bugs/lost/late-store-is-lost-to-a-reader.py) has two rows of the table above.
 - `Mapping::store` in the real tests of sizes wrote through `/proc/self/mem`, beside other nodes' truncates. It now reads from a pipe, which pins nothing. The tests' assertions are the same.
 - The unit tests of sectors have given way to tests of the four rules.

@@ -35,7 +35,7 @@ Retaining pages, [heeding the kernel's total of pins](counted-pin-loses-store.md
   With a second process that mapped them, all 256 stayed. Nor does it say anything of a page that has been dropped already, as the script's has.
 - **Reading `/dev/fuse` with `splice`.** On the same server, the pipe then held the written page itself, and showed a later store to it.
 
-- **Eviction again, on a real mount** (COMMITS). One page was pinned, and 3,840 were flooded and synced.
+- **Eviction again, on a real mount** (c8fc45a9, taken out by bb0bda1c). One page was pinned, and 3,840 were flooded and synced.
 
   | Evicted with `POSIX_FADV_DONTNEED` | Unpinned pages that stayed | The pinned one |
   |---|---|---|
