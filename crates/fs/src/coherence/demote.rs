@@ -104,8 +104,11 @@ impl Node {
 
     /// Call when `pages` have been recalled for another node. Their late stores so far go into the
     /// file first. Any that follow must be checked against what that node does.
+    ///
+    /// The inode's lock must still be here, since the inode may be read into the cache.
     pub(super) async fn let_pages_go(self: &Rc<Self>, state: &InodeState, pages: Range<u64>) {
         let inode = state.id;
+        let deferred = state.deferred();
         if state.mode() == Mode::Shared || !self.upper.retains(inode, &pages) {
             return;
         }
@@ -121,7 +124,7 @@ impl Node {
                 yield_now().await;
             }
         }
-        let least_size = match state.deferred() {
+        let least_size = match deferred {
             Some(deferred) => {
                 // The host's answers bring the turn.
                 deferred.outbox.drain().await;

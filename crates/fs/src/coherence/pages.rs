@@ -165,7 +165,10 @@ impl Node {
             join_all(runs.map(recall)).await;
         }
         self.recall_pages(state, page..page + 1, to == Mode::Shared).await;
-        self.let_pages_go(state, page..page + 1).await;
+        // Otherwise the inode's own demote has ended meanwhile, and has seen to all of its pages.
+        if state.deferred().is_some_and(|present| std::ptr::eq(&*present, deferred)) {
+            self.let_pages_go(state, page..page + 1).await;
+        }
         deferred.outbox.drain().await;
         self.drop_refused_pages(state, page..page + 1).await;
         self.tell_if_durable(state.id);
