@@ -54,7 +54,10 @@ A host notes its caller's slot, and answers a write with the turn, so a hot file
 4. A store that changed an overtaken byte is dropped whole, and the next sync or close gives `EIO`, unless the file has those very bytes already.
 
 **A hot file's turn took three tries.** At first a node learnt it only from descriptions that happened to pass. Every script passed, but real direct reads beside a mere reader then failed 33 of 67 times, for want of a stamp.
-Asking the host once cured that (ASKED), but such a turn goes stale, and asking each time would slow every page's handover. The answer to a write brings it for nothing.
+Asking the host once cured that (228baa69, taken out by 357b848e), but such a turn goes stale, and asking each time would slow every page's handover. The answer to a write brings it for nothing.
+
+**The first version lost appends** (13d5349d, mended by e1247067). A page's demote can outlast its inode's. It then took the file for a cold one, and read the inode for its turn, with no lock. That copy stayed in the cache, and was later written over newer ones.
+The scripts, the stories and the real tests had all passed. The simulator's `sizes` showed it in 10 of 174 seeds, and none of 400 afterwards. Run the seeds after any change to a demote.
 
 The judging by sectors has gone, and so has the record of where each mapped file ended.
 
