@@ -25,7 +25,7 @@ They now fail. By reading, each read from a device takes a second round trip, fo
 **A renewal before each load of an inode was built on top of that, and dropped.** The script then did not show in three runs of three, since the reader's renewal follows the other node's write. But a device that goes back
 after that write, and before the reader takes the lock, still passes. So it would silence the script for two more round trips, and not end the bug.
 
-**A mark with each lock was built, and dropped** (TRIAL, reverted by REVERT). It was thought to be the cure. A demote ends by writing one more renewal, and sends it to every master. They pass it to every member before any grant,
+**A mark with each lock was built, and dropped** (9752ffb, reverted by 28ff4c1). It was thought to be the cure. A demote ends by writing one more renewal, and sends it to every master. They pass it to every member before any grant,
 and each read from the device checks all the marks. That is about 70 lines.
 
 | Script | Without marks | With marks |
