@@ -21,11 +21,13 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Record locks only rise at the master](record-locks-only-rise-at-the-master.md)
 
 **Membership and fencing**
+- [A lost lock ends its holder](a-lost-lock-ends-its-holder.md)
 - [A thousand nodes](a-thousand-nodes.md): what was measured, what only simulated, and what gives out first
 - [Detecting failures without fencing the healthy](detecting-failures.md)
 - [Errors that outlasted their cause](errors-that-outlasted-their-cause.md)
 - [A link's health is its progress](health-is-progress.md)
 - [Leases from the disk](leases-from-the-disk.md)
+- [No lock leaves a machine that has power](no-lock-leaves-a-machine-with-power.md)
 - [Running a cluster on one machine](running-a-cluster-on-one-machine.md)
 - [Shortening the stall](shortening-the-stall.md)
 - [When etcd, or the disk, comes back from the past](when-etcd-forgets.md)
@@ -33,6 +35,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 
 **The block store and the network**
 - [A store that fills](a-store-that-fills.md)
+- [Checksums in the block store](checksums-in-the-store.md)
 - [Fencing on a real SAN](fencing-on-a-san.md): a SAN has no store
 - [Hiding the store's restarts, and refusing one that went back in time](hiding-store-restarts.md)
 - [Making the store's writes durable](making-the-stores-writes-durable.md)
@@ -50,6 +53,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [One B+tree for each inode, for everything](one-tree-for-each-inode.md)
 - [Repairing a volume](repairing-a-volume.md)
 - [Thirty million files](thirty-million-files.md)
+- [Upgrading an earlier release's volume](upgrading-volumes.md)
 
 **The file system**
 - [A lock for each page](a-lock-for-each-page.md)
@@ -73,10 +77,13 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Names that change during a call](names-that-change-during-a-call.md)
 - [Notice of a truncate](notice-of-a-truncate.md)
 - [One gate for sizes](one-gate-for-sizes.md)
+- [Punching before the reply](punching-before-the-reply.md)
 - [Punching beside stores](punching-beside-stores.md)
 - [Readers of a growing file](readers-of-a-growing-file.md)
 - [Recalling names from the kernel](recalling-names.md)
 - [Recalling pages from the kernel](recalling-pages.md)
+- [Refusing an unfit machine](refusing-an-unfit-machine.md)
+- [Refusing file leases](refusing-file-leases.md)
 - [Inodes that are removed but still held](removed-but-still-held.md)
 - [Sizes that come late](sizes-that-come-late.md)
 - [Telling readers of growth](telling-readers-of-growth.md)
@@ -84,6 +91,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [The supervisor](the-supervisor.md)
 - [What a sync answers for](what-a-sync-answers-for.md)
 - [What FUSE leaves no way to do](what-fuse-leaves-no-way-to-do.md): and what only seemed so
+- [When a late store may be merged](when-a-late-store-may-be-merged.md)
 
 **Running it**
 - [A hostile user](a-hostile-user.md)
@@ -131,52 +139,41 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Independent testers](testers.md): what they found, and the leads that are left
 - [Two gaps in the audit: syncs of names, and slow runs](two-gaps-in-the-audit.md)
 
+**Working on it**
+- [Three builds: to ship, to test and to try](build-profiles.md): thin against fat link-time optimisation, and the quick build
+- [Lists that nobody edits](lists-that-nobody-edits.md)
+- [One queue for all tests](one-queue-for-all-tests.md)
+
 ## Open bugs
 
 They are in the order of the [known issues](../docs/known-issues.md).
 
 **Lost data**
-- [A store to a pinned page reaches the file late, and can undo a later change](bugs/late-store-is-merged-late.md)
-- [Damage that the disk does not report is believed](bugs/silent-damage-is-believed.md)
-- [SQLite in WAL mode loses sight of a committed transaction](bugs/sqlite-wal-hides-commit.md)
-- [On a device that only an agent fences, a format or a repair that has stood still can still write late](bugs/stalled-tool-cannot-be-fenced.md)
+- [Damage that a SAN does not report is believed](bugs/silent-damage-is-believed.md)
 - [A store to a pinned page of a mapping is lost, though `msync` returns 0](bugs/unseen-pin-loses-store.md)
 - [A SAN device that has gone back by a moment is believed](bugs/device-goes-back-unnoticed.md)
-- [A read-only remount that bypasses the helper hides a loss from `syncfs` and `umount`](bugs/direct-remount-hides-loss.md)
-- [`fsync` succeeds for a file whose mapped stores a crashed node has lost](bugs/fsync-hides-lost-store.md)
-- [`fsync` misses another node's store to a mapping of a hot file](bugs/fsync-misses-store-after-one-open.md)
-- [A mapping loses a store, and shows the bytes from before it again](bugs/lent-page-brings-old-bytes-back.md)
-- [A punch that starts or ends within a page can wipe a store that another thread makes during the call](bugs/punch-edge-is-not-atomic.md)
+- [A read-only remount that bypasses the helper hides a loss from `syncfs`](bugs/direct-remount-hides-loss.md)
 - [An old copy of the disk is believed](bugs/recent-copy-of-disk-believed.md)
 
 **Two holders of one lock**
 - [A `flock` on a directory holds only within one node](bugs/directory-lock-two-holders.md)
+- [A holder is taken for a reader, and outlives its lock](bugs/holder-is-taken-for-reader.md)
 - [A lease (`F_SETLEASE`) can have a holder on each node](bugs/lease-two-holders.md)
-- [A daemon that has given up root goes on after it has lost its lock](bugs/daemon-escapes-lost-lock.md)
-- [A file is run and open for writing at once if a master is full, or the node that runs it is fenced](bugs/full-master-loses-etxtbsy.md)
-- [Some mappings of a program that has lost a lock go on working](bugs/lost-lock-leaves-some-mappings.md)
-- [After a daemon's restart, only the process that took a lost lock is stopped](bugs/restart-spares-holders-helpers.md)
 
 **Stale or wrong data**
-- [Mappings and `sendfile` show old data for good, and `fstat` can give an old size](bugs/killed-node-stale-mapping.md)
 - [Another node's truncate or write comes between the pieces of a long write](bugs/long-write-is-split.md)
-- [Mappings show old data for good](bugs/aborted-connection-stale-mapping.md)
-- [Mappings and `sendfile` show old data for seconds](bugs/big-cache-stale-mapping.md)
-- [`FIONREAD` misses what other nodes have written since its own node died or was fenced](bugs/dead-mount-gives-old-fionread.md)
+- [With no fence agent, a failed machine can show old data](bugs/no-fence-agent.md)
+- [A program runs bytes whose writer crashed before its commit](bugs/crashed-writer-changes-program.md)
 - [A hot file grows after an append has given `EIO`](bugs/failed-write-is-seen-late.md)
-- [A write through an `io_uring` at an offset of 2^62 is appended](bugs/far-ring-write-is-appended.md)
 - [`FIONREAD` on two nodes disagrees during a third's append](bugs/fionread-beside-growth.md)
 - [`FIONREAD` counts from an old size during another node's truncate](bugs/fionread-beside-truncate.md)
-- [A machine shows old pages for a second, and believes an old reply](bugs/frozen-machine-stale-mapping.md)
 - [`getcwd` gives `ENOENT` or tildes, and mounts beneath a directory are detached](bugs/getcwd-fails-beside-moves.md)
 - [`getcwd` can give an old path just after another node's rename](bugs/getcwd-lags-behind-rename.md)
-- [`getcwd` keeps a removed or old path on a node that is fenced](bugs/getcwd-on-fenced-node.md)
-- [`stat` or `SEEK_END` gives 2^62, or an old size for 50 ms](bugs/hidden-end-is-seen.md)
-- [`sendfile` stops at a file's old end while one of its pages is locked](bugs/locked-page-keeps-old-end.md)
+- [`stat` or `SEEK_END` gives 2^62](bugs/hidden-end-is-seen.md)
+- [A store to a pinned page reaches the file late](bugs/late-store-is-merged-late.md)
 - [The file position is wrong after appends that race](bugs/racing-append-position-is-wrong.md)
 - [A write through an `io_uring` that races a growth is in doubt](bugs/racing-ring-write-is-in-doubt.md)
-- [Cached names, attributes and mappings are briefly stale](bugs/suspend-gives-stale-reads.md)
-- [An asynchronous append whose pieces cannot be counted is torn](bugs/uncounted-append-is-torn.md)
+- [`FIONREAD` is old on the dead mount of a machine that was spared](bugs/spared-machine-gives-old-fionread.md)
 - [A reader that the daemon does not know sees zeros in place of an append](bugs/unknown-reader-sees-zeros.md)
 - [A cached read shows zeros past the end](bugs/zeros-past-the-end.md)
 
@@ -198,7 +195,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A node can stand still, and be fenced](bugs/event-loop-waits-for-starved-program.md)
 - [One failure has cost other nodes 12.6 s, and 22.5 s on a SAN](bugs/failure-costs-over-ten-seconds.md)
 - [Programs cannot be killed](bugs/killed-node-leaves-unkillable-programs.md)
-- [A repair that was killed leaves the store read-only to NBD tools](bugs/killed-repair-blocks-restore.md)
 - [A page that stays locked for a minute gets its node fenced](bugs/long-locked-page-fences-node.md)
 - [A call outlasts 30 s](bugs/long-queue-outlasts-deadline.md)
 - [Many nodes that mount on a full store can use up a small reserve](bugs/many-late-nodes-eat-reserve.md)
@@ -213,45 +209,40 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A starved program holds up other nodes](bugs/starved-caller-holds-up-other-nodes.md)
 - [Every node empties its cache, which stalled a busy farm for 16 s](bugs/store-restart-empties-caches.md)
 - [Others get `EIO` while a node with one stuck recall is excused](bugs/stuck-holder-is-excused.md)
-- [An etcd backup that the disk's serial cannot date gets every node fenced](bugs/undated-etcd-backup-fences-nodes.md)
-- [A block that the disk cannot read stops `fsck`](bugs/unreadable-block-stops-repair.md)
+- [A block that the disk cannot read stops a replay](bugs/unreadable-block-stops-replay.md)
 - [A wait of 10.9 s, 270 broken connections, an abort of the store and a soak that did not end were each seen once](bugs/untraced-failures.md)
 
 **False errors**
 - [A rename onto a directory gives `EINVAL` just after another node's move](bugs/cached-source-gives-einval.md)
-- [A `chown` that names neither owner nor group keeps the set-id bits](bugs/chown-of-nothing-keeps-set-id.md)
 - [Both the old and the new owner are refused](bugs/chown-refuses-both-owners.md)
 - [After a crash, a sync gives `EIO` though nothing was lost](bugs/crash-raises-false-alarm.md)
 - [An open file description's lock is misreported](bugs/description-lock-is-misreported.md)
 - [A call gives `EIO` before its 25 s](bugs/early-eio-in-outage.md)
-- [A volume that was formatted again with fewer slots is refused as old](bugs/fewer-slots-make-disk-look-old.md)
 - [A write gives `ENOSPC` though it has room](bugs/full-store-refuses-allocated-space.md)
 - [Filling the volume gave other nodes `EIO` and `SIGBUS`](bugs/full-volume-gives-eio.md)
 - [An append under `RLIMIT_FSIZE` gets `SIGXFSZ`](bugs/hidden-end-kills-appender.md)
-- [Some calls give false errors on a kernel that shows no stacks](bugs/no-stacks-give-false-errors.md)
 - [Shared writable mappings are refused](bugs/old-kernels-refuse-mappings.md)
-- [A sync or a `close` gives `EIO`, mostly though nothing is lost](bugs/overwritten-late-store-gives-eio.md)
+- [A store to a pinned page is refused beside another node's write](bugs/overwritten-late-store-gives-eio.md)
 - [A punch gives `EBUSY` or `EOPNOTSUPP`, and a slow punch or shrink fails a fault or the next sync](bugs/punch-beside-faults-gives-ebusy.md)
+- [A reader is taken for a holder, and killed](bugs/reader-is-taken-for-holder.md)
 - [An `exec` gives `ETXTBSY`](bugs/refused-writer-refuses-exec.md)
 - [A removed inode behind `O_PATH` or a working directory gives `ESTALE`](bugs/removed-inode-gives-estale.md)
 - [A healthy node's rename, create or `stat` gives `ESTALE`](bugs/rename-behind-fencing-gives-estale.md)
-- [A very large repair of a full volume is unsafe to interrupt, or is refused](bugs/repair-outgrows-reserve.md)
-- [`grow` brings back groups that a repair gave up after both superblocks had gone back](bugs/repaired-volume-revives-groups.md)
 - [A rename is refused for two files that were never there together](bugs/returning-name-gives-eexist.md)
 - [A lock gives `ENOLCK` if its `struct flock` is in secret memory](bugs/secret-range-gives-enolck.md)
-- [`cp` and `sendfile` fail while a broken handle has the file mapped](bugs/stale-mapping-fails-copies.md)
 - [A program's store to a mapping breaks its own write lease](bugs/store-breaks-own-lease.md)
 - [`msync` gives `EIO` though nothing is lost](bugs/suspect-flood-fails-sync.md)
 - [A range of user numbers that a node does not know of can deny everybody record locks](bugs/unknown-user-numbers-deny-locks.md)
-- [`up` and `status` give false reasons when another version has written the view](bugs/upgrade-is-misdiagnosed.md)
 
 ## Fixed bugs
 
 - [A node that was killed whole could not be started again](bugs/abandoned-mount-blocks-restart.md)
+- [Mappings show old data for good](bugs/aborted-connection-stale-mapping.md)
 - [A long append was torn after one that had ended early](bugs/append-after-a-fault-is-torn.md)
 - [The file position was wrong after an append](bugs/append-position-is-wrong.md): the file position was wrong after an append that followed another node's
 - [A bad sector in a free slot kept nodes from working](bugs/bad-free-slot-blocks-mounts.md)
 - [A restart uncovered the mount point](bugs/bare-mount-point.md)
+- [Mappings and `sendfile` show old data for seconds](bugs/big-cache-stale-mapping.md)
 - [A blank record in the ledger skipped a replay](bugs/blank-ledger-skips-replay.md)
 - [A blank record in the ledger spared a machine the fence agent](bugs/blank-record-spares-fence-agent.md)
 - [A supervisor that could not read `/proc` missed its daemon's death](bugs/blind-supervisor-misses-death.md)
@@ -263,6 +254,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [The lease queued behind the node's own data](bugs/busy-store-link-fences-writers.md)
 - [Recalls queued behind waits that a user controlled](bugs/busy-threads-fence-node.md)
 - [A call gave `EIO` as the store came back from a pause of 12 s](bugs/chmod-in-outage-gives-eio.md)
+- [A `chown` that names neither owner nor group keeps the set-id bits](bugs/chown-of-nothing-keeps-set-id.md)
 - [A change of owner had three deadlines](bugs/chown-outlasts-deadline.md)
 - [`chown` waited for a member that served no calls](bugs/chown-waits-for-lock-client.md)
 - [Claims piled up while the masters were away](bugs/claims-pile-up.md)
@@ -280,11 +272,13 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`O_CREAT` with `O_TRUNC` emptied a file and gave `EIO`](bugs/create-empties-and-fails.md)
 - [Many nodes on one machine spent it on searching its threads](bugs/crowded-machine-collapses.md)
 - [`grow` blanked the map that guards live groups, so a second `grow` wiped them](bugs/cut-growth-wipes-live-groups.md)
+- [A daemon that has given up root goes on after it has lost its lock](bugs/daemon-escapes-lost-lock.md)
 - [A damaged journal header kept a dead member from being recovered](bugs/damaged-header-stops-replay.md)
 - [One bad bit in the group map made an empty volume full](bugs/damaged-map-gives-enospc.md)
 - [A damaged group map still gave `ENOSPC` on a disk that had been formatted before](bugs/damaged-map-on-used-disk.md)
 - [A dead descriptor, or an `O_PATH` one, was taken for a lost lock](bugs/dead-descriptor-is-taken-for-lost-lock.md)
 - [`FIONREAD` gave zero or less on a node without a lease](bugs/dead-mount-gives-false-fionread.md)
+- [`FIONREAD` misses what other nodes have written since its own node died or was fenced](bugs/dead-mount-gives-old-fionread.md)
 - [An open file description's lock gave `EDEADLK`](bugs/description-lock-gives-edeadlk.md)
 - [A long append through an `io_uring` was torn if its file had `O_DIRECT`](bugs/direct-ring-append-is-torn.md)
 - [After a repair had discarded a journal, a file held another user's bytes](bugs/discarded-journal-shows-other-file.md)
@@ -300,14 +294,17 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A load from a page that was kept from its node never ended](bugs/failed-page-faults-for-ever.md)
 - [An unlock gave `ENOLCK`, and the lock stayed held](bugs/failed-unlock-keeps-lock.md)
 - [A write to a hot file took effect after it had given `EIO`](bugs/failed-write-lands-later.md): a write to a hot file reached its host, and took effect, after it had given `EIO`
+- [A write through an `io_uring` at an offset of 2^62 is appended](bugs/far-ring-write-is-appended.md)
 - [An `fcntl` deadlock over two files was never found](bugs/fcntl-deadlock-of-two-files.md)
 - [A node was fenced for losing the disk after it had the disk again](bugs/fenced-after-disk-returned.md)
 - [`fstat` gave a size of 2^62 after a fencing](bugs/fenced-fstat-gives-huge-size.md)
 - [`linkat` gave `ESTALE` through the handle of a file that was freed during a fencing](bugs/fenced-link-gives-estale.md)
 - [`linkat` still gave `ESTALE` after a fencing, through `O_PATH` or into a removed directory](bugs/fenced-path-link-gives-estale.md)
+- [A program ran the bytes that were written over it while its node was fenced](bugs/fenced-program-runs-new-bytes.md)
 - [A rename gave `ESTALE` as its node was fenced](bugs/fenced-rename-gives-estale.md)
 - [A program that had lost its lock went on changing what the lock guarded](bugs/fenced-sqlite-spoils-journal.md)
 - [A fencing hid the ends of files under a running `stat`](bugs/fencing-hides-end-at-once.md)
+- [A volume that was formatted again with fewer slots was refused as old](bugs/fewer-slots-make-disk-look-old.md)
 - [`FIONREAD` counted from an old size](bugs/fionread-gives-old-size.md): `FIONREAD` counted from an old size after another node's truncate
 - [`FIONREAD` gave nothing for a log that was left open](bugs/fionread-of-idle-reader.md)
 - [A lock that the close of an earlier file undid](bugs/flock-two-holders.md)
@@ -317,45 +314,62 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`format` waited in silence for a device that was in use, and formatted it when its holder let go](bugs/format-waits-for-busy-device.md)
 - [A starved program freed a large inode, and the node was fenced](bugs/freed-cache-fences-node.md)
 - [`getxattr` gave `ESTALE` and then `ENOENT`, in place of `EIO`](bugs/freed-file-gives-estale-after-fencing.md)
+- [Blocks were freed while a file's leaf in place still claimed them](bugs/freed-leaf-escapes-wait.md)
 - [`sendfile` showed an old page if the daemon froze just as it had read its writeback](bugs/frozen-daemon-keeps-page.md)
+- [A machine shows old pages for a second, and believes an old reply](bugs/frozen-machine-stale-mapping.md)
 - [A pause that fenced nobody failed a read](bugs/frozen-read-is-failed.md)
 - [A store whose disk had stopped got the one busy node fenced](bugs/frozen-store-disk-fences-writer.md)
+- [`fsck` checked an old copy of the store's folder, and called the volume clean](bugs/fsck-checks-leftover-store.md)
 - [`fsync` succeeded for a file whose changes a crashed node had lost](bugs/fsync-hides-crash.md)
+- [`fsync` succeeded for a file whose mapped stores a crashed node had lost](bugs/fsync-hides-lost-store.md)
+- [`fsync` missed another node's store to a mapping of a hot file](bugs/fsync-misses-store-after-one-open.md)
+- [A full etcd looked healthy](bugs/full-etcd-looks-healthy.md)
 - [A full or stalled log ended or froze any process](bugs/full-log-disk.md)
 - [A running program could be changed if a master had no room for its user's claims](bugs/full-master-lets-program-change.md)
+- [A file is run and open for writing at once if a master is full, or the node that runs it is fenced](bugs/full-master-loses-etxtbsy.md)
 - [Journals used up the store's reserve](bugs/full-store-journals-eat-reserve.md)
 - [A healthy node was fenced while its write gathered busy pages](bugs/gathering-pages-fences-writer.md)
 - [`getcwd` kept the path of a removed directory](bugs/getcwd-keeps-removed-path.md)
+- [`getcwd` keeps a removed or old path on a node that is fenced](bugs/getcwd-on-fenced-node.md)
 - [`grow` spared a dead mount's machine the fence agent](bugs/grow-spares-agent.md)
 - [`grow` wiped live groups if both superblocks had gone back](bugs/grow-wipes-live-groups.md)
 - [Writeback waited behind reads that the daemon held](bugs/held-writeback-may-wait.md)
 - [A holder that waited long for a fault elsewhere was fenced](bugs/holder-outwaits-its-excuses.md)
 - [After a crash, `fsync` failed for a hot file whose store another node had synced](bugs/hot-file-fails-fsync.md)
 - [A rename between hot directories gave `EIO` with no fault](bugs/hot-moves-give-eio.md)
+- [A hot file could be opened while it was being freed](bugs/hot-open-of-dying-inode.md)
 - [A hung node made a `chown` give `EIO` after it had taken effect](bugs/hung-node-holds-up-chown.md)
 - [A hung node was excused by waits that had nothing to do with it](bugs/hung-node-is-excused-too-long.md)
 - [Loans were too short for a program that frees a large inode](bugs/idle-lookup-fences-node.md)
 - [A wait that had been interrupted gave another process `EDEADLK`](bugs/interrupted-wait-gives-edeadlk.md)
 - [A lock's holder in a `chroot` escaped by using a descriptor again during the look](bugs/jailed-holder-escapes-lost-lock.md)
+- [Jobs could start before the mount, and outlast it](bugs/jobs-start-before-mount.md)
 - [A replay failed if a journal's records ran on for more than a lap](bugs/journal-under-old-header.md)
 - [A key with no member was never preempted](bugs/key-outlives-its-node.md)
+- [Mappings and `sendfile` show old data for good, and `fstat` can give an old size](bugs/killed-node-stale-mapping.md)
+- [A repair that was killed left the store read-only to NBD tools, with no word of why](bugs/killed-repair-blocks-restore.md)
 - [A long recall was taken for a hang](bugs/large-file-recall-fences-node.md)
 - [A cure for one node's fencing stopped the whole farm](bugs/large-probes-stopped-the-farm.md)
+- [A fence agent that was no longer wanted still cut the power](bugs/late-agent-kills-returned-node.md)
 - [Nodes that mounted on a full store used up its reserve](bugs/late-journals-eat-reserve.md)
 - [A rename's late reply brought back the path of a removed directory](bugs/late-rename-revives-path.md)
 - [A store to a pinned page was mixed with a later write, byte by byte](bugs/late-store-mixes-with-write.md)
+- [A store to a pinned page undid a later change that had been synced](bugs/late-store-undoes-synced-change.md)
 - [Late threads overflowed the daemon's stack](bugs/late-threads-abort-daemon.md)
 - [A range of user numbers that was given out after the mount could deny everybody record locks](bugs/late-user-numbers-deny-locks.md)
 - [A node that unmounted while flushes stalled was fenced](bugs/leaving-node-is-fenced.md)
 - [One bad bit in the ledger ended every daemon, or fenced every node](bugs/ledger-bit-ends-every-node.md)
+- [A mapping loses a store, and shows the bytes from before it again](bugs/lent-page-brings-old-bytes-back.md)
 - [A `link` that found its file without a name](bugs/link-beside-unlink-gives-enoent.md)
 - [`link` gave `ENOENT` beside the removal of a name that the kernel had not counted](bugs/link-count-too-low.md)
+- [A copy of a mounted volume succeeded, and was damaged](bugs/live-image-is-damaged.md)
 - [A user could keep a loan of real-time priority](bugs/loan-kept-for-good.md)
 - [A program kept real-time priority when the daemon was killed](bugs/loan-outlives-daemon.md)
 - [A bystander's children lost their niceness](bugs/loan-resets-niceness.md)
 - [A lock from the position after an append covered the wrong bytes](bugs/lock-after-append-two-holders.md)
 - [A lock from `SEEK_END` covered the wrong bytes](bugs/lock-from-end-two-holders.md)
 - [A starved thread's page got its node fenced](bugs/locked-page-fences-node.md)
+- [`sendfile` stops at a file's old end while one of its pages is locked](bugs/locked-page-keeps-old-end.md)
 - [The connection was aborted before the kernel's cache was empty](bugs/lone-daemon-stale-mapping.md)
 - [An append of over 1 MiB or 256 segments was torn](bugs/long-append-is-torn.md)
 - [A user with no right to a file made others' mappings of it give `SIGBUS`](bugs/long-maps-deny-others-pages.md)
@@ -365,17 +379,20 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A link that lost a quarter of the store's answers could take 8 s to be found out](bugs/lossy-link-is-graded-late.md)
 - [An append that a crash had undone came back when its file grew](bugs/lost-append-returns-in-hole.md)
 - [A mapping that had lost its lock stored over the new holder's data](bugs/lost-lock-keeps-mapping.md)
+- [Some mappings of a program that has lost a lock go on working](bugs/lost-lock-leaves-some-mappings.md)
 - [One user's idle lost lock stalled another user's server](bugs/lost-lock-stalls-busy-server.md)
 - [One user's lock on an inherited descriptor stopped all users' jobs](bugs/lost-lock-stops-launchers-jobs.md)
 - [A lock's new holder was taken for the old one](bugs/lost-lock-stops-new-holder.md)
 - [Somebody with a range of user numbers could deny everybody record locks](bugs/many-user-numbers-deny-locks.md)
 - [A mapped dynamic loader gave writers `ETXTBSY`](bugs/mapped-loader-gives-etxtbsy.md)
 - [Another member's message could abort a node](bugs/members-message-aborts-node.md)
+- [A mistyped fence agent passed in silence](bugs/mistyped-fence-agent-stops-farm.md)
 - [`mkdir` of a name that existed gave `ESTALE`](bugs/mkdir-gives-estale.md)
 - [An `mmap` that deadlocked with a write](bugs/mmap-beside-write-deadlocks.md)
 - [A node mounted another farm's disk](bugs/mount-of-other-farms-disk.md)
 - [A new program's first call lasted 40 s, on a machine with several nodes](bugs/new-program-is-overtaken.md)
 - [`nice rm` of a cached file got the node fenced](bugs/nice-rm-fences-node.md)
+- [Some calls gave false errors on a kernel that shows no stacks](bugs/no-stacks-give-false-errors.md)
 - [A short pause while the disk's flushes stalled got a node fenced](bugs/notice-in-a-stall-fences-node.md)
 - [A lock that outlived its close when a node was slow](bugs/ofd-lock-outlives-close.md)
 - [An old copy of an inode showed another file's data](bugs/old-inode-shows-other-file.md)
@@ -397,6 +414,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A program that polled a lock file freed a daemon that had lost the lock](bugs/polled-lock-frees-daemon.md)
 - [A user could lock a folder of `/proc`, and the daemon waited for it](bugs/proc-read-stops-daemon.md)
 - [A short page that lowered the kernel's size unseen](bugs/punch-beside-shrink.md)
+- [A punch that starts or ends within a page can wipe a store that another thread makes during the call](bugs/punch-edge-is-not-atomic.md)
 - [A writeback that waited for a punch through a whole outage](bugs/punch-holds-up-writeback.md)
 - [A replay that put an old page over another node's](bugs/punch-replayed-over-others.md)
 - [A punch that failed after it had returned 0](bugs/punch-undone-by-outage.md)
@@ -417,8 +435,13 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A repair still called a sound volume damaged if a node woke just before the plan](bugs/repair-condemns-waking-node.md)
 - [A repair put rescued files into a user's `/lost+found`](bugs/repair-into-users-lost-found.md)
 - [A repair of a full volume could be refused, or be unsafe to interrupt](bugs/repair-of-full-volume.md)
+- [A very large repair of a full volume went ahead though it was unsafe to interrupt](bugs/repair-outgrows-reserve.md)
 - [Masters kept inodes from before a repair](bugs/repair-undone-by-master.md)
+- [`grow` brought back groups that a repair had given up after both superblocks had gone back](bugs/repaired-volume-revives-groups.md)
 - [Replay took a bad record header for the end of the journal](bugs/replay-stops-at-bad-header.md)
+- [A SAN's reservation ended when its holder was retired](bugs/reservation-ends-with-its-holder.md)
+- [A second restart forgot a loss that nobody had been told of](bugs/restart-forgets-untold-loss.md)
+- [After a daemon's restart, only the process that took a lost lock is stopped](bugs/restart-spares-holders-helpers.md)
 - [A program that had lost its lock with its daemon spoiled the next holder's data](bugs/restarted-mount-forgets-lost-locks.md)
 - [The search for starved threads spent its rests in a busy loop](bugs/resting-reliever-spins.md)
 - [A name gave `ENOENT` after another node had put it back](bugs/restored-name-gives-enoent.md)
@@ -446,17 +469,22 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A fenced node's locks moved while its kernel was still dropping pages](bugs/slow-purge-stale-mapping.md)
 - [A node that was slow to open its files again gave their handles up for good](bugs/slow-reopen-breaks-handles.md)
 - [A small punch that wiped a later store](bugs/small-punch-wipes-later-store.md)
+- [SQLite in WAL mode loses sight of a committed transaction](bugs/sqlite-wal-hides-commit.md)
+- [`cp` and `sendfile` fail while a broken handle has the file mapped](bugs/stale-mapping-fails-copies.md)
 - [A disk that completed no flush for ten minutes got a holder fenced](bugs/stalled-flushes-fence-holder.md)
 - [A repair that had stood still destroyed files that were synced since](bugs/stalled-repair-writes-late.md)
+- [On a device that only an agent fences, a format or a repair that had stood still wrote late](bugs/stalled-tool-cannot-be-fenced.md)
 - [A master that started on an empty etcd got every node fenced](bugs/starting-master-begins-an-era.md)
 - [A starved reader made other nodes' appends fail](bugs/starved-reader-fails-appends.md)
 - [A starved reader saw zeros in place of an append](bugs/starved-reader-sees-zeros.md): a reader that was starved for 3 s saw zeros in place of an append
 - [A starved thread that was handed a directory's lock went unnoticed](bugs/starved-thread-is-handed-a-directory.md)
+- [`stat` and `SEEK_END` showed growth that another node's kernel did not have yet](bugs/stat-shows-untold-growth.md)
 - [`statfs` was late just after one that was abandoned](bugs/statfs-after-abandoned-one.md)
 - [`statfs` was up to 3 s late, and briefly counted a deleted, open file as free](bugs/statfs-is-late.md)
 - [`status` said that all was well on a full store](bugs/status-misses-full-store.md)
 - [A rename was refused by a new sticky bit and an old name](bugs/sticky-bit-judges-an-old-name.md)
 - [The ends of open files were hidden late, or never](bugs/stopped-node-gives-old-end.md)
+- [The block store served rot](bugs/store-serves-rot.md)
 - [A store under a write lease failed the next sync](bugs/store-under-lease-fails-sync.md)
 - [A healthy node lost unsynced stores to a mapping](bugs/stores-lost-while-masters-away.md)
 - [A stranger with many addresses could displace a member's handshake](bugs/stranger-displaces-handshake.md)
@@ -472,6 +500,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A write that a frozen daemon had just read was lost with its supervisor](bugs/supervisor-dies-with-unlisted-write.md)
 - [A node stopped whenever its supervisor died](bugs/supervisor-is-not-replaced.md)
 - [A flood of stores held up a recall, and got the node fenced](bugs/suspect-flood-fences-node.md)
+- [Cached names, attributes and mappings are briefly stale](bugs/suspend-gives-stale-reads.md)
 - [A daemon trusted its lease after suspend to RAM](bugs/suspended-daemon-trusts-lease.md)
 - [`symlink` of a name that existed gave `ESTALE`](bugs/symlink-gives-estale.md)
 - [`fsync` did not cover what another node had changed](bugs/sync-misses-other-nodes-changes.md)
@@ -485,20 +514,27 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`umount` succeeded after changes had been lost](bugs/umount-hides-lost-changes.md)
 - [`umount` of a dead mount succeeded, though the crash had lost files](bugs/umount-of-dead-mount-hides-crash.md)
 - [With the store away, `umount` took longer than 80 s](bugs/umount-outlasts-its-limit.md)
+- [An asynchronous append whose pieces cannot be counted is torn](bugs/uncounted-append-is-torn.md)
+- [An etcd backup that is later than the disk gets every node fenced](bugs/undated-etcd-backup-fences-nodes.md): a refusal that is kept
 - [A removed directory came back, but stayed dead on its node](bugs/undone-rmdir-stays-dead.md)
 - [A lock was refused after a close that its holder's daemon could not wait for](bugs/unheard-close-refuses-lock.md)
+- [A machine that the agent could not find was let in](bugs/unlisted-machine-is-never-fenced.md)
 - [An unlock after an append freed the wrong bytes, and two nodes held one range](bugs/unlock-after-append-frees-wrong-bytes.md)
 - [An unlock after an append and a relative seek freed the wrong bytes](bugs/unlock-after-relative-seek-frees-wrong-bytes.md)
 - [An unlock that a fencing cut short did not give the lock up](bugs/unlock-at-fencing-stays-lost.md)
 - [An unmount left a few blocks waiting to be freed](bugs/unmount-leaves-blocks-pending.md)
+- [A block that the disk cannot read stopped `fsck` and `grow` with no advice](bugs/unreadable-block-stops-repair.md)
 - [With one unreadable group header, a full volume stalled a mapped file](bugs/unreadable-header-stalls-full-volume.md)
 - [One block that the disk could not read stopped every recovery](bugs/unreadable-sector-stops-farm.md)
 - [A thread that could not be looked at was taken to have ended](bugs/unreadable-thread-taken-for-ended.md)
 - [A removal that was not recognised was refused by a new mode and an old name](bugs/unrecognised-removal-is-refused.md)
+- [`up` and `status` gave false reasons when another version had written the view](bugs/upgrade-is-misdiagnosed.md)
 - [The wait for a dead node's purge could keep its locks for good](bugs/user-holds-up-fencing.md)
 - [A user could make a fencing skip the wait for a purge](bugs/user-skips-wait-for-purge.md)
 - [A user could hang a daemon or a supervisor that was starting a process](bugs/user-stalls-replacement.md)
 - [Users who blocked the search for pins together lost a store in silence](bugs/users-in-league-lose-pinned-store.md)
+- [A freed inode was written over the new file that had its sector](bugs/vacant-slot-replays-freed-inode.md)
+- [A waiter could drop the state of an inode that had been locked since](bugs/waiter-drops-newer-state.md)
 - [Waiting for pinned pages let a user stall a node, and got healthy nodes fenced](bugs/waiting-for-pins-stalls-a-node.md)
 - [A node that woke during a repair stopped that repair](bugs/waking-node-stops-repair.md)
 - [A fenced node's write could land, and a failed agent was ignored](bugs/weak-reservations-late-write.md)
