@@ -1,6 +1,7 @@
 //! Random changes of every kind race each other, reads, checkpoints, growth, kills and a full host.
 //! Then the power is cut at random moments of that past, recoveries included. No sector may look
-//! rotten, and none may be older than its last change that was confirmed as durable.
+//! rotten, and none may be older than its last change that was confirmed as durable. Nor may a read
+//! miss a change that was confirmed before it began.
 
 use std::cell::RefCell;
 use std::ops::Range;
@@ -31,7 +32,15 @@ struct Change {
     stamp: u64,
     began: u64,
     ended: u64,
+    is_confirmed: bool,
     durable: u64,
+}
+
+/// What a read of the sectors from `first` on found, and when.
+struct Reading {
+    first: usize,
+    stamps: Vec<u64>,
+    moments: Range<u64>,
 }
 
 fn folder() -> TempDir {
@@ -43,8 +52,13 @@ fn stamp_of(sector: &[u8]) -> u64 {
     u64::from_le_bytes(sector[..8].try_into().unwrap())
 }
 
-async fn client(volume: &Arc<Volume>, tape: &Tape, history: &RefCell<Vec<Change>>, seed: u64) {
-    let mut random = StdRng::seed_from_u64(seed);
+async fn client(
+    volume: &Arc<Volume>,
+    tape: &Tape,
+    history: &RefCell<Vec<Change>>,
+    seed: u64,
+) -> Vec<Reading> {
+    let (mut random, mut readings) = (StdRng::seed_from_u64(seed), Vec::new());
     for _ in 0..random.random_range(1..25) {
         let (unit, most) = [(SECTOR, 20), (SECTOR, 300), (64 << 10, 20), (256 << 10, 6)]
             [random.random_range(0..4)];
@@ -58,8 +72,15 @@ async fn client(volume: &Arc<Volume>, tape: &Tape, history: &RefCell<Vec<Change>
         let offset = unit * random.random_range(0..=(end - length) / unit);
         let (stamp, content) = match random.random_range(0..20) {
             0..5 => {
+                let began = tape.tick();
                 let read = volume.read(seed, offset as u64, length).await.unwrap();
                 assert_eq!(read.rotten, [], "a read that raced changes gave a false alarm");
+                let stamps = read.buffer.chunks(SECTOR).map(stamp_of).collect();
+                readings.push(Reading {
+                    first: offset / SECTOR,
+                    stamps,
+                    moments: began..tape.tick(),
+                });
                 continue;
             }
             5 if volume.size_bytes() < 2 * FIRST_SIZE as u64 => {
@@ -78,7 +99,14 @@ async fn client(volume: &Arc<Volume>, tape: &Tape, history: &RefCell<Vec<Change>
         let route = [Route::Direct, Route::ThroughCache][random.random_range(0..2)];
         let began = tape.tick();
         let outcome = volume.change(offset as u64, content, Lane::Bulk, route).await;
-        let mut change = Change { sectors, stamp, began, ended: tape.tick(), durable: NEVER };
+        let mut change = Change {
+            sectors,
+            stamp,
+            began,
+            ended: tape.tick(),
+            is_confirmed: outcome.is_ok(),
+            durable: NEVER,
+        };
         if let Ok(position) = outcome
             && random.random_bool(0.6)
         {
@@ -87,6 +115,7 @@ async fn client(volume: &Arc<Volume>, tape: &Tape, history: &RefCell<Vec<Change>
         }
         history.borrow_mut().push(change);
     }
+    readings
 }
 
 /// One run of the store, which ends as a kill does.
@@ -120,8 +149,33 @@ fn live(directory: &TempDir, tape: &Tape, history: &RefCell<Vec<Change>>, seed: 
         let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(clients));
         is_over.store(true, SeqCst);
         volume.stop();
-        outcome.unwrap();
+        for reading in outcome.unwrap().iter().flatten() {
+            let is_settled =
+                |change: &Change| change.is_confirmed && change.ended < reading.moments.start;
+            explain(reading, &history.borrow(), is_settled);
+        }
+        // The kill may lose the rest.
+        history.borrow_mut().iter_mut().for_each(|it| it.is_confirmed = it.durable != NEVER);
     });
+}
+
+/// Each sector must be from a change that no settled one has come wholly after.
+fn explain(reading: &Reading, history: &[Change], is_settled: impl Fn(&Change) -> bool) {
+    let Reading { first, stamps, moments } = reading;
+    let places = |change: &Change| {
+        change.sectors.start.saturating_sub(*first)
+            ..change.sectors.end.saturating_sub(*first).min(stamps.len())
+    };
+    let (mut floors, mut is_explained) = (vec![0; stamps.len()], vec![false; stamps.len()]);
+    for change in history.iter().filter(|change| is_settled(change)) {
+        places(change).for_each(|at| floors[at] = change.began.max(floors[at]));
+    }
+    for change in history.iter().filter(|change| change.began < moments.end) {
+        for at in places(change) {
+            is_explained[at] |= stamps[at] == change.stamp && change.ended >= floors[at];
+        }
+    }
+    assert_eq!(is_explained.iter().position(|it| !it), None, "a sector has gone back in time");
 }
 
 /// Returns what the disk holds.
@@ -132,21 +186,10 @@ fn check(directory: &TempDir, history: &[Change], moment: u64) -> Vec<u8> {
         read_all(volume).await
     });
     assert_eq!(rotten, [], "a false alarm");
-    let stamps = Vec::from_iter(bytes.chunks(SECTOR).map(stamp_of));
-    let (mut floors, mut is_explained) =
-        (vec![0; 3 * FIRST_SIZE / SECTOR], vec![false; stamps.len()]);
-    for change in history.iter().filter(|change| change.durable < moment) {
-        floors[change.sectors.clone()]
-            .iter_mut()
-            .for_each(|floor| *floor = change.began.max(*floor));
-    }
-    for change in history.iter().filter(|change| change.began < moment) {
-        for sector in change.sectors.clone().filter(|sector| *sector < stamps.len()) {
-            is_explained[sector] |=
-                stamps[sector] == change.stamp && change.ended >= floors[sector];
-        }
-    }
-    assert_eq!(is_explained.iter().position(|it| !it), None, "a sector has gone back in time");
+    let stamps = bytes.chunks(SECTOR).map(stamp_of).collect();
+    explain(&Reading { first: 0, stamps, moments: moment..moment }, history, |it| {
+        it.durable < moment
+    });
     bytes
 }
 
@@ -166,6 +209,7 @@ fn cut_power_at_random(seed: u64) {
             stamp,
             began: 0,
             ended: 0,
+            is_confirmed: true,
             durable: 0,
         });
         let (history, tape) = (RefCell::new(found.collect()), Tape::start(directory.path()));
