@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=25
+# needs: kind=busy cores=4 seconds=5
 """A crashed node is started again while a program watches its mount point from a namespace that the mount propagates to, as in a container.
 The second time, the kernel seems unable to attach a mount beneath another, as before Linux 6.5.
 Right: the bare folder never shows, the new mount works there, and nothing stays mounted once the node has stopped."""

@@ -1,4 +1,4 @@
-# needs: kind=waits cores=2 seconds=15
+# needs: kind=waits cores=2 seconds=5
 """A hot log's host commits an append, and dies with the other appender before it can tell a reader. No next host is chosen. Other nodes see the append,
 but the reader's `sendfile` gives the old end for good. Right: it finds the append."""
 from tools import *

@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=30
+# needs: kind=busy cores=4 seconds=14
 """A volume is grown a long way and used. Then both superblocks go back to before the growth. `grow` blanks the sectors of the map that list the live groups,
 and is killed before it writes the superblock. Run again, it takes those groups for abandoned, and wipes them. Right (P115): every file is there, and `fsck` is clean."""
 from tools import *

@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=30
+# needs: kind=busy cores=4 seconds=6
 """A program appends to a file and closes it. Its node crashes and is started again, and the program opens the file and syncs it.
 Right: the append is there, or the sync fails, once, even after a second crash. A file that a sync had confirmed just before the crash raises no alarm."""
 from tools import *

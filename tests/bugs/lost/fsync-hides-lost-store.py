@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=30
+# needs: kind=busy cores=4 seconds=3
 """A program stores to a mapping. Its node crashes before the page is written back, and is started again. The file is opened again and synced.
 Right: the store is there, or the sync fails, as it does after a fencing."""
 from tools import *

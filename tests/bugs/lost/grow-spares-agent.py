@@ -1,4 +1,4 @@
-# needs: kind=waits cores=2 seconds=60
+# needs: kind=waits cores=2 seconds=37
 """A farm's device is fenced only by the agent, which fails for now. A mount's three processes are killed together, and its locks rightly stay.
 Then `grow` is run on that machine. It joins under the machine's name and is taken for the mount's return, so the locks move and a mapping shows old data for good.
 Right (P132): a command spares nobody, and the locks stay until the agent succeeds."""

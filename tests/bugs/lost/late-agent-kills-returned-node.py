@@ -1,4 +1,4 @@
-# needs: kind=waits cores=2 seconds=55
+# needs: kind=waits cores=2 seconds=40
 """A fence agent takes 8 s to reach its power controller. A daemon is killed and started again, so its machine is spared and its locks move.
 The agent that was already running is not ended, so it then cuts the power of the healthy node. The second time, the daemon that runs the agent is killed too.
 Right: once a node has been let back in and has taken writes, no earlier run of the agent takes effect."""

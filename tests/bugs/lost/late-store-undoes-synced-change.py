@@ -1,4 +1,4 @@
-# needs: kind=waits cores=2 seconds=20
+# needs: kind=waits cores=2 seconds=5
 """A direct read into a shared mapping returns, after the mapped page has left the cache. Then some node changes those bytes and syncs them, but leaves them looking as they did.
 The read's bytes went into the file afterwards, with no error. Right: the later change stands, whichever node made it and however, and whether the file is hot or not.
 And if the change came during the read, `msync` fails."""

@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=20
+# needs: kind=busy cores=4 seconds=10
 """The store let `nbdcopy` copy a volume that was being written, and the copy succeeded, but `fsck` found it damaged.
 Right: such a copy fails, even if it is made a piece at a time, while a copy of the stopped volume can be put back."""
 from tools import *

@@ -1,4 +1,4 @@
-# needs: kind=waits cores=2 seconds=60
+# needs: kind=waits cores=2 seconds=21
 """On a device that only an agent fences, a format stands still at one of its writes. The operator formats again from another machine, and a node syncs a file.
 The first format woke, and wrote its empty volume over that. Right: before its first write, the first format fails, and the file stays. After it, the second format,
 a repair and a mount are refused and name the first, until it has ended or the operator says so."""

@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=30
+# needs: kind=busy cores=4 seconds=5
 """A program locks a whole log, appends a record while another node appends too, and unlocks what lies after its record with `lockf(F_ULOCK, 0)`.
 The position is too low, so the unlock succeeds and frees the record too, and the other node is granted a lock on it.
 Right: the record stays locked, or the unlock fails."""

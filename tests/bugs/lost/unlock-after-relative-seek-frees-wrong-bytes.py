@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=30
+# needs: kind=busy cores=4 seconds=3
 """A program locks a whole log, appends a record while another node appends too, steps back over it and the newline before it with a relative seek, and unlocks those bytes.
 The position is too low, so the unlock succeeds but frees an earlier record, and the other node is granted a lock on that. Right: the unlock frees only what was meant, or fails."""
 from tools import *

@@ -1,4 +1,4 @@
-# needs: kind=waits cores=2 seconds=20
+# needs: kind=waits cores=2 seconds=7
 """A node from fstab has its daemon, supervisor and undertaker killed together, while a thread of theirs waits for a page whose read the daemon had taken.
 That thread keeps the connection open, so the reader cannot be killed, and the next node finds the mount point in use.
 Right: the reader gets an error, and the volume comes back by itself."""

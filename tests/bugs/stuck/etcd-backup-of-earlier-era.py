@@ -1,4 +1,4 @@
-# needs: kind=waits cores=2 seconds=20
+# needs: kind=waits cores=2 seconds=8
 """etcd is backed up. Later its data is lost in a power cut, so it is started empty and a new era begins. While the farm works, the backup is put back.
 The masters took its view, which is of the earlier era, in place of their own. Every node was fenced, and lost what it had not synced.
 Right (docs/failures.md): they write their view back, and nobody is fenced."""

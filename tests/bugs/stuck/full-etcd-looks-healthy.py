@@ -1,4 +1,4 @@
-# needs: kind=waits cores=2 seconds=30
+# needs: kind=waits cores=2 seconds=15
 """etcd has reached its quota, so it answers reads and refuses writes. `status` finds nothing wrong, and the masters flood their logs.
 Right: `status` says that etcd is full, each master says so once, and after the runbook's commands a node that has died meanwhile is fenced.
 The quota is made small, and is filled by this script, to save weeks."""

@@ -1,4 +1,4 @@
-# needs: kind=waits cores=2 seconds=34
+# needs: kind=waits cores=2 seconds=34 gigabytes=5
 """Many programs each remove a directory from one folder. The store's answers are 0.15 s late, so each holds the folder's lock in the kernel for under a second,
 and nobody's time seems to run out. Right: every call ends within 30 s."""
 from watch import *

@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=20
+# needs: kind=busy cores=4 seconds=8
 """A small store's own disk fills, and then more nodes mount than its reserve has MiB. Even their short journals use the reserve up, and some nodes' commits wait for good.
 Right (docs/block-store.md): "Reads, overwrites, deletions, leases and fencing go on"."""
 from tools import *

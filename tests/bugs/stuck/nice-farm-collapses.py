@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=32
+# needs: kind=busy cores=4 seconds=32 gigabytes=7
 """Many nodes share two overloaded cores. The same short render is done twice, the second time at a niceness of 10. Nothing else wants those cores,
 but the render now takes over twice as long. Right: it takes about as long."""
 from watch import *

@@ -1,4 +1,4 @@
-# needs: kind=waits cores=2 seconds=30
+# needs: kind=waits cores=2 seconds=6
 """The store's own disk rots a directory's inode, and loses the checksums of the superblocks, the ledger, the root and the inodes beside it.
 Right: `fsck` says so, and a repair mends all of it, and loses nothing but that directory's name."""
 from tools import *

@@ -1,4 +1,4 @@
-# needs: kind=waits cores=2 seconds=30
+# needs: kind=waits cores=2 seconds=18
 """The disk is put back to a snapshot, and etcd is emptied. While the farm works, a backup of etcd that is later than the snapshot is put back.
 By that backup the disk is an old one. Right: either the masters write their own view back, or the node refuses the disk and names the way out. No synced file is lost."""
 from tools import *

@@ -1,4 +1,4 @@
-# needs: kind=waits cores=2 seconds=60
+# needs: kind=waits cores=2 seconds=29
 """A node changes a file's mode and crashes, and the disk cannot read that file's inode. The replay needs it, and is tried for ever, so the dead node keeps all its locks.
 Right: the dead node's other files can be read."""
 from bad_block import *

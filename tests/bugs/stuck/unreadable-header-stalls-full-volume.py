@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=30
+# needs: kind=busy cores=4 seconds=5
 """The store's own disk cannot read one block, the header of a group that nobody has used, and the volume fills. A program stores to 8 MiB of a sparse file's mapping.
 Each page then makes a search for room of its own, so another node's read of the file gives EIO after 25 s. And a write does not wait for the room that a truncate has just made.
 Right (P13, P52): the stores fail at once, the other node reads the file, and the write succeeds."""

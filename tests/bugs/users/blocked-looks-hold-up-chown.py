@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=10
+# needs: kind=busy cores=4 seconds=10 gigabytes=4
 """Programs under 128 user numbers, which lie too far apart to have one share, each keep eight of the daemon's threads reading their memory. A filter holds those
 reads here, as memory that is mapped from a stalled file system would. A `chown` on another node must not wait for a free thread on that node."""
 from tools import *

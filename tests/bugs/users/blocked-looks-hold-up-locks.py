@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=8
+# needs: kind=busy cores=4 seconds=8 gigabytes=4
 """Somebody with a range of subordinate user numbers keeps a thousand reads of their programs' memory blocked. A filter holds those reads here, as memory
 that is mapped from a stalled file system would. Right: another user's lock, which needs such a read too, does not wait for a free thread."""
 from watch import *

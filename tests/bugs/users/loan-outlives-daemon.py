@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=6
+# needs: kind=busy cores=4 seconds=23
 """The daemon is killed while it lends a processor to a starved program. A filter holds the call that would end the loan, so that the kill comes in time.
 Right: the program soon has its own policy again."""
 from watch import *

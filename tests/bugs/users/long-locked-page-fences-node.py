@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=85
+# needs: kind=busy cores=4 seconds=85 gigabytes=4
 """As locked-page-fences-node, but the threads are starved for longer than an excuse lasts."""
 import pathlib, runpy, sys
 sys.argv.append("long")

@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=12
+# needs: kind=busy cores=4 seconds=12 gigabytes=3
 """A user who may only read a log starves readers of it, and cuts short each loan of a processor that they get. Appends on other nodes then wait.
 Right: a reader on one node does not hold up writers on others."""
 from tools import *

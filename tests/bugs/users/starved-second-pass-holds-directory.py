@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=10
+# needs: kind=busy cores=4 seconds=21
 """A user's renames lose races to another node's, and then get no processor in their second pass, on a node whose daemon may not lend them one. Their directories stay frozen,
 so root's calls there, on another node, wait for 3 s. Right: only that user is slow, as with the argument `control`, where the user's calls never start over.
 Root's calls in another directory show that the machine itself did not pause."""

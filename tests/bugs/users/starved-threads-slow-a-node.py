@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=17
+# needs: kind=busy cores=4 seconds=5
 """A user's programs of the lowest priority make names in a shared directory, from a core that the same user keeps busy. Each holds the directory's lock
 in the kernel while it waits for that core, so root's call there, from a core of its own, waits for seconds. Right: only that user is slow,
 as with the argument `control`, where the programs have the usual priority. Root's calls in another directory show that the machine itself did not pause."""

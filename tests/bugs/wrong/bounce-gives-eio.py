@@ -1,4 +1,4 @@
-# needs: kind=busy cores=2 seconds=30
+# needs: kind=busy cores=2 seconds=30 gigabytes=3
 """Under `--hot-policy bounce`, all nodes change the same directory. The store's answers are 0.1 s late, so that 16 nodes make the lock's round as long
 as 96 would. A rename needs several rounds, runs out of time, and gives `EIO` with nothing wrong. Right: no call fails, as with the argument `defer`."""
 from watch import *

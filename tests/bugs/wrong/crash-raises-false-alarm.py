@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=30
+# needs: kind=busy cores=4 seconds=3
 """A program has synced its file, and still has it open for reading and writing when the node crashes and is started again.
 Nothing is lost, but the next `syncfs` gives EIO. Right: it succeeds."""
 from tools import *

@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=30
+# needs: kind=busy cores=4 seconds=3
 """A program locks a log's first bytes with `lockf`, appends while another node does too, seeks back to the start, and unlocks.
 The unlock gives ENOLCK and frees nothing, so other nodes wait until the file is closed. Right: the unlock frees the lock."""
 from tools import *

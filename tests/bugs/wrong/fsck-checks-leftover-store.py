@@ -1,4 +1,4 @@
-# needs: kind=waits cores=2 seconds=20
+# needs: kind=waits cores=2 seconds=3
 """The store has moved to another machine, and its old folder is still here. While the real store is down, `fsck` here checked the old folder, and called the volume clean.
 Right: it says that the store is away, as `format` does, and so does a repair. On the store's own machine it still needs no store."""
 from tools import *

@@ -1,4 +1,4 @@
-# needs: kind=busy cores=2 seconds=30
+# needs: kind=busy cores=2 seconds=30 gigabytes=3
 """Programs on 16 nodes make files in four nested directories, and move them into the deepest. The store's answers are 40 ms late, as on a busy farm.
 With the default policy and no fault, some call runs out of time and gives `EIO`. Right: no call fails."""
 from watch import *

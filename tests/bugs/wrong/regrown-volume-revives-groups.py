@@ -1,4 +1,4 @@
-# needs: kind=waits cores=2 seconds=25
+# needs: kind=waits cores=2 seconds=9
 """The disk is backed up, the volume is grown and used, and then the backup is copied back over the larger disk. `fsck` is clean.
 When the volume is grown again, nodes take the abandoned groups past its old end for their own, and `fsck` finds it damaged.
 Right: the new groups are empty, and the volume stays clean."""

@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=25
+# needs: kind=busy cores=4 seconds=11
 """Renames lose races to another node's, and then get no processor for over 3 s in their second pass, on a node whose daemon may not lend them one.
 They give ESTALE, though no node is fenced. Right: they succeed, or give ENOENT."""
 from tools import *

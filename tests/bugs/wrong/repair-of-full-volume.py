@@ -1,4 +1,4 @@
-# needs: kind=waits cores=2 seconds=6
+# needs: kind=waits cores=2 seconds=25
 """A directory's inode rots on a volume whose bitmaps have no free block, not even in the reserve. A repair needs blocks for the names that it adds to
 `/lost+found`, and was refused. Right: it mends the volume, and keeps the files. The reserve is hard to use up, so the script sets the bits itself."""
 from tools import *

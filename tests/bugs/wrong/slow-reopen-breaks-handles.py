@@ -1,4 +1,4 @@
-# needs: kind=waits cores=2 seconds=60
+# needs: kind=waits cores=2 seconds=45
 """A fenced node joins again while files that it has open are held by another node, which has stopped and cannot be fenced for 35 s.
 It gave the handles up for good, though they held no lock and lost nothing. Right: they work once the other node has been fenced."""
 from tools import *

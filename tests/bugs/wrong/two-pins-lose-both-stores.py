@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=30
+# needs: kind=busy cores=4 seconds=2
 """Two direct reads fill the first and the last sector of a mapped page, while another node writes a sector between them. No two share a sector.
 Both stores are dropped, and `msync` gives EIO. Right: all three are kept, with no error."""
 from pins import *

@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=30
+# needs: kind=busy cores=4 seconds=2
 """A program locks a whole log, appends while another node does too, and unlocks what lies after its record with `lockf(F_ULOCK, 0)`.
 Its position is wrong, so the unlock gives ENOLCK and frees nothing. Right: it frees those bytes."""
 from tools import *

@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=30
+# needs: kind=busy cores=4 seconds=7
 """One sector of the group map that is not in use yet cannot be read. It might list live groups, so `grow` must not write over it.
 Right: it fails with the disk's error and names the way out, and the volume goes on working."""
 from bad_block import *

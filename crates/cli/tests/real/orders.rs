@@ -14,7 +14,7 @@ fn stop(farm: &Farm, name: &str) {
 }
 
 #[test]
-// needs: cores=8 seconds=30
+// needs: cores=8 seconds=16
 fn draining_restarting_and_unmounting_under_load_give_no_error_and_fence_nobody() {
     let farm = Farm::start("--nodes 4");
     let mut job = render(&farm, 3, "--seconds 12 --textures 128 --rate 50");

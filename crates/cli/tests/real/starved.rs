@@ -36,7 +36,7 @@ fn crowd_in(thread: Pid, policy: &str) {
 /// Each lookup keeps the directory locked until its thread has run again. No other node is involved,
 /// so there is no recall whose delay would show that.
 #[test]
-// needs: seconds=21
+// needs: seconds=8
 fn lookups_that_get_no_processor_do_not_keep_others_out_of_a_directory() {
     const BUSY_THREADS: usize = 8;
     const STARVED_THREADS: usize = 16;

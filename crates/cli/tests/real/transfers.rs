@@ -254,7 +254,7 @@ fn a_read_into_a_mapping_survives_whatever_drops_its_pages(farm: &Farm, way: Opt
 }
 
 #[test]
-// needs: seconds=34
+// needs: seconds=21
 fn reads_and_writes_do_what_was_asked_in_every_way_of_asking() {
     let farm = &Farm::start("--nodes 2 --size 4G");
     let mut ways = Way::visible();

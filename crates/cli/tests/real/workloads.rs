@@ -29,7 +29,7 @@ fn the_main_job_gives_right_answers_under_both_policies() {
 }
 
 #[test]
-// needs: cores=8 seconds=30
+// needs: cores=8 seconds=19
 fn the_main_job_goes_on_when_a_node_is_killed() {
     let farm = Farm::start("--nodes 4");
     let mut job = render(&farm, 4, "--seconds 12 --textures 128 --rate 50");
@@ -48,7 +48,7 @@ fn the_main_job_goes_on_when_a_node_is_killed() {
 }
 
 #[test]
-// needs: seconds=65
+// needs: seconds=101
 fn fsx_with_mappings_while_another_node_keeps_taking_the_file_away() {
     let farm = Farm::start("--nodes 2");
     let weights = "[weights]\nclose_open = 1\nread = 10\nwrite = 10\nmapread = 10\nmapwrite = 10\n\
@@ -123,7 +123,7 @@ fn ping_pong_sees_every_nodes_increments() {
 }
 
 #[test]
-// needs: seconds=52
+// needs: seconds=17
 fn sqlite_written_from_four_nodes() {
     const ROUNDS: usize = 50;
     let farm = Farm::start("--nodes 5");
@@ -150,7 +150,7 @@ fn sqlite_written_from_four_nodes() {
 }
 
 #[test]
-// needs: seconds=31
+// needs: seconds=19
 fn git_clone_on_one_node_passes_git_fsck_on_another() {
     let farm = Farm::start("--nodes 3");
     let crates = concat!(env!("CARGO_MANIFEST_DIR"), "/..");
