@@ -21,6 +21,9 @@ def main():
     cases = [(larger_pages, "4 KiB pages"), (lambda: hide(b"io"), "CONFIG_TASK_IO_ACCOUNTING"), (no_nice, "CAP_SYS_NICE"), (no_real_time, "allows real time"),
              (silent_syncfs, "`syncfs`"), (lambda: at_a_raise(lambda _, answer: answer(errno.EFAULT)), "raise a file's size")]
     mounted = [refusal for change, refusal in cases if mounts_after(change, refusal)]
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "ro", "none", "/run"], check=True)
+    if mounts_after(lambda: None, "make /run writable"): mounted.append("make /run writable")
+    subprocess.run(["umount", "/run"], check=True)
     loop_devices(False)
     if mounts_after(lambda: None, "modprobe loop"): mounted.append("modprobe loop")
     assert mounts_after(lambda: (seem_old(), no_nice()))

@@ -4,12 +4,15 @@
 
 mod trial;
 
-use std::io::{self, BufRead, BufReader};
+use std::fs::{DirBuilder, File};
+use std::io::{self, BufRead, BufReader, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 
 use glockworks_fs::interface::PAGE_BYTES;
 use nix::unistd::{SysconfVar, sysconf};
 
 use crate::callers::stacks::{LOADING, WORKING_FOR_A_RING};
+use crate::durability::exposure::FOLDER;
 use crate::fuse::handshake;
 use crate::linux::loop_device::LoopDevice;
 use crate::linux::{procfs, starvation};
@@ -50,6 +53,11 @@ pub enum Unfit {
          be mistaken for others; use another, and report this one"
     )]
     Function(&'static str),
+    #[error(
+        "cannot write in {FOLDER} ({0}), so after a crash `fsync` would hide what was lost, and \
+         programs would outlive their locks; make /run writable, with some room"
+    )]
+    Records(io::Error),
     #[error("cannot try this kernel's FUSE ({0}); run as the machine's own root")]
     Trial(#[from] io::Error),
 }
@@ -69,6 +77,7 @@ pub fn check() -> Result<Fit, Unfit> {
     }
     procfs::read("thread-self/stack").map_err(Unfit::Stacks)?;
     trial::written_bytes()?;
+    try_keeping_a_record().map_err(Unfit::Records)?;
     let is_new = handshake::passes_syncfs_on();
     if is_new && !starvation::may_lend()? {
         return Err(Unfit::Loans);
@@ -79,6 +88,11 @@ pub fn check() -> Result<Fit, Unfit> {
     // The way round a discarded entry is right on any kernel, so an old one is not trusted.
     let refusal_leaves_entry = trial::run(loop_device.as_ref())? && is_new;
     Ok(Fit { loop_device, refusal_leaves_entry })
+}
+
+fn try_keeping_a_record() -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(FOLDER)?;
+    File::options().write(true).custom_flags(libc::O_TMPFILE).open(FOLDER)?.write_all(&[0])
 }
 
 /// For functions that the trial does not reach. The list is slow to read, so this stops at the last.
