@@ -109,7 +109,11 @@ impl Node {
     pub(super) async fn let_pages_go(self: &Rc<Self>, state: &InodeState, pages: Range<u64>) {
         let inode = state.id;
         let deferred = state.deferred();
-        if state.mode() == Mode::Shared || !self.upper.retains(inode, &pages) {
+        // A grant that no call has taken up may be a deferred one, whose inode is its host's to read.
+        // The pages left with the lock before it.
+        if matches!(state.mode(), Mode::Shared | Mode::Unlocked)
+            || !self.upper.retains(inode, &pages)
+        {
             return;
         }
         let mut rest = pages.clone();
