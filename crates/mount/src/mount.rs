@@ -187,6 +187,8 @@ impl Mount {
             served.anchor = blocking::start(detach).await.ok().flatten();
         };
         let ended = self.service.serve(filesystem, membership, stop, detach).await?;
+        // The supervisor's purge has done nothing if the mount was aborted first.
+        self.device.look_for_cut();
         if ended == Ended::Fenced && !self.service.are_old_holders_dead() {
             self.leftovers.note_living_holders();
         }

@@ -94,10 +94,17 @@ impl Device {
         self.0.has_been_cut.load(SeqCst)
     }
 
+    /// Brings [`Self::has_been_cut`] up to date, for a mount that another process has been looking after.
+    pub fn look_for_cut(&self) {
+        if !self.is_connected() {
+            self.0.has_been_cut.store(true, SeqCst);
+        }
+    }
+
     fn note(&self, error: Errno) -> Errno {
         // That one is common, and says that the kernel has no such inode or request.
-        if error != Errno::ENOENT && !self.is_connected() {
-            self.0.has_been_cut.store(true, SeqCst);
+        if error != Errno::ENOENT {
+            self.look_for_cut();
         }
         error
     }
