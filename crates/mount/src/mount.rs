@@ -173,6 +173,10 @@ impl Mount {
     ) -> Result<Ended, MountError> {
         if self.served.is_none() {
             let served = self.mount(membership).await;
+            if served.is_err() {
+                // To vanish would cost the machine its power.
+                let _has_served_nothing = membership.leave().await;
+            }
             let path = self.mount_point.clone();
             self.served = Some(served.map_err(|source| MountError::Mount { path, source })?);
         }

@@ -6,7 +6,8 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use glockworks_cluster::{
-    Environment, JoinError, Member, MemberSettings, RecordLocks, SHUNNED_SLOTS_MAX, Silences,
+    AgentRefusal, Environment, JoinError, Member, MemberSettings, RecordLocks, SHUNNED_SLOTS_MAX,
+    Silences,
 };
 use glockworks_fs::interface::{Error, Operations};
 use glockworks_fs::{Filesystem, StartError};
@@ -29,6 +30,10 @@ const EXCUSED_STALL: Duration = Duration::from_millis(1500);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// In an unmount, the kernel lets go of the mount just after it has ended the connection.
 const UNMOUNT_PATIENCE: Duration = Duration::from_secs(1);
+/// For a node that is stopped while it joins, to finish that and then leave. A member that just
+/// vanishes, or was fenced and has not come back, costs its machine the power.
+const JOINING_PATIENCE: Duration = Duration::from_secs(5);
+const TRIAL_PAUSE: Duration = Duration::from_secs(3);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug)]
@@ -36,6 +41,8 @@ pub struct NodeSettings {
     pub member: MemberSettings,
     pub filesystem: glockworks_fs::Settings,
     pub mount: MountSettings,
+    /// Whether to wait for good, in place of failing, while the fence agent cannot give a status.
+    pub awaits_controller: bool,
 }
 
 /// Joins, mounts and serves, and rejoins whenever the node is fenced. Stops cleanly on `SIGTERM`,
@@ -61,6 +68,13 @@ async fn live(environment: &Environment, mut settings: NodeSettings) -> Result<(
         }
     };
     let stop = stop.shared();
+    let stop_joining = async {
+        stop.clone().await;
+        if environment.fence_agent.is_some() {
+            sleep(JOINING_PATIENCE).await;
+        }
+    };
+    let stop_joining = stop_joining.shared();
 
     let buffer_bytes = settings.filesystem.memory_bytes / BUFFER_SHARE;
     let mut mount = Mount::prepare(
@@ -77,13 +91,13 @@ async fn live(environment: &Environment, mut settings: NodeSettings) -> Result<(
     let environment = &Environment { has_unreachable_cache, ..environment.clone() };
     let serve = async {
         settings.member.origin = mount.leftovers.origin();
-        if !is_fit_to_mount(environment, &settings.member, stop.clone()).await? {
+        if !is_fit_to_mount(environment, &settings, stop.clone(), stop_joining.clone()).await? {
             return Ok(());
         }
         loop {
             settings.member.origin = mount.leftovers.origin();
-            let node = Incarnation::begin(environment, &settings, &mount, stop.clone()).await?;
-            let Some(node) = node else { return Ok(()) };
+            let node = Incarnation::begin(environment, &settings, &mount, stop_joining.clone());
+            let Some(node) = node.await? else { return Ok(()) };
             let (relief, filesystem) = (Tasks::default(), node.filesystem.clone());
             relief.spawn(relieve_the_starved(filesystem.clone(), mount.cache()));
             match mount.serve(filesystem, &node, stop.clone()).await? {
@@ -116,18 +130,30 @@ async fn live(environment: &Environment, mut settings: NodeSettings) -> Result<(
 /// Fails if this machine could not be fenced. False if the node was stopped first.
 async fn is_fit_to_mount(
     environment: &Environment,
-    settings: &MemberSettings,
-    stop: impl Future<Output = ()> + Clone,
+    settings: &NodeSettings,
+    stop: impl Future<Output = ()>,
+    stop_joining: impl Future<Output = ()>,
 ) -> Result<bool, MountError> {
     let Some(agent) = &environment.fence_agent else { return Ok(true) };
-    match Member::answer_for_predecessors(environment, settings, stop.clone()).await {
+    match Member::answer_for_predecessors(environment, &settings.member, stop_joining).await {
         Err(JoinError::Stopped) => return Ok(false),
         outcome => outcome?,
     }
+    let trial = async {
+        loop {
+            match agent.try_out(&settings.member.name).await {
+                Err(error @ AgentRefusal::NoStatus { .. }) if settings.awaits_controller => {
+                    tracing::error!(%error, "cannot mount yet");
+                    sleep(TRIAL_PAUSE).await;
+                }
+                verdict => return verdict,
+            }
+        }
+    };
     tokio::select! {
         biased;
         () = stop => Ok(false),
-        verdict = agent.try_out(&settings.name) => Ok(verdict.map(|()| true)?),
+        verdict = trial => Ok(verdict.map(|()| true)?),
     }
 }
 

@@ -16,7 +16,7 @@ name=NAME: what `glockworks status` calls this node. The default is the machine'
 
 address=IP: where other nodes reach it. The default is the address that reaches the store.
 
-timeout=SECONDS: how long to wait for the cluster. The default is 60, and 0 waits for good.
+timeout=SECONDS: how long to wait for the cluster. The default is 60, and 0 waits for good, for the machine's power controller too.
 
 log=FILE: where the node logs. The default for /mnt/farm is /var/log/glockworks/mnt-farm.log.";
 

@@ -48,6 +48,7 @@ pub(super) fn arguments(
     words.push(format!("--source={source}").into());
     words.extend(options.name.iter().map(|name| format!("--name={name}").into()));
     words.extend(options.address.iter().map(|address| format!("--address={address}").into()));
+    words.extend(options.timeout.is_none().then(|| "--await-controller".into()));
     Ok(words)
 }
 

@@ -44,6 +44,12 @@ pub struct Arguments {
     /// What the mount table shows. `mount -a` compares it with the line in fstab.
     #[arg(long, hide = true, default_value = "glockworks")]
     source: String,
+    // With this a farm comes back from a power cut whose controllers start late. It is off because a
+    // wrong address looks the same, and should be refused at once. The mount helper turns it on for
+    // `timeout=0`. See journal/bugs/late-controller-fails-boot.md.
+    /// Wait for good while the fence agent cannot give this machine's status.
+    #[arg(long, hide = true)]
+    await_controller: bool,
     /// Where the volume appears
     #[arg(value_name = "FOLDER")]
     mount_point: PathBuf,
@@ -112,6 +118,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
                 on_mounted: announce,
                 supervisor_arguments: vec!["supervise".into()],
             },
+            awaits_controller: arguments.await_controller,
         };
         Ok(glockworks_mount::run(&environment, settings).await?)
     })
