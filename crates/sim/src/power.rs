@@ -14,7 +14,11 @@ async fn idle(member: Rc<Member>, life: Rc<Life>) {
     tokio::select! {
         biased;
         () = member.fenced() => {}
-        () = life.until_asked_to_leave() => member.leave().await,
+        () = life.until_asked_to_leave() => {
+            // A node empties its kernel's cache before it begins to leave, but a paused one has not.
+            life.has_wound_down.set(true);
+            member.leave().await;
+        }
     }
 }
 

@@ -29,6 +29,8 @@ pub struct Life {
     pub slot: u32,
     pub stage: Cell<Stage>,
     pub is_asked_to_leave: Cell<bool>,
+    /// It has heeded that, as far as emptying its kernel's cache.
+    pub has_wound_down: Cell<bool>,
     /// A write of mapped pages timed out, so the stand-in kernel has ended this incarnation.
     pub has_lost_stores: Cell<bool>,
     asked_to_leave: Notify,
@@ -113,6 +115,7 @@ impl Lives {
             slot: member.slot(),
             stage: Cell::new(Stage::Joined),
             is_asked_to_leave: Cell::new(false),
+            has_wound_down: Cell::new(false),
             has_lost_stores: Cell::new(false),
             asked_to_leave: Notify::new(),
             is_hung: Cell::new(false),

@@ -83,8 +83,7 @@ impl Power {
     }
 
     pub(super) fn may_show_old_data(&self, life: &Life) -> bool {
-        // A node empties its kernel's cache before it begins to leave.
-        !life.is_asked_to_leave.get()
+        !life.has_wound_down.get()
             && self.with(life.host, |machine| machine.uncleaned.contains(&life.incarnation))
     }
 
