@@ -89,3 +89,16 @@ After those changes, seeds 0 to 7,999 pass.
 `proof-spares-machine` has the other side, and [`spared-machine-gives-old-fionread`](bugs/spared-machine-gives-old-fionread.md) what is left.
 
 Tests that gave `fence_agent` a shell command now wrap the same command in a mock agent. `a_machine_that_joins_again_needs_no_agent` became `a_machine_that_joins_again_with_proof_needs_no_agent`, beside `a_restart_without_proof_spares_nobody_and_may_not_serve`.
+
+## A second reader's check
+
+It found [a false proof](bugs/abort-during-purge-counts-as-proof.md), [a power cut after a plain stop](bugs/stop-while-joining-cuts-power.md) and [a mount that a late controller failed](bugs/late-controller-fails-boot.md), which are fixed.
+[Machines that boot late](bugs/late-boot-loses-power.md) and [a frozen command's run](bugs/frozen-command-fires-late-agent.md) are open.
+
+Under a load of writes, no machine lost its power for a restart of the store after 1 or 12 s, a pause of it, a master's death or pause, a crash of one daemon or of all, a daemon killed with its supervisor, or a pause of 3.5 s.
+A pause of 7 s did cost it, as decided. Nine aborts during a recall of 32 MiB left nothing stale, and eight successors that were killed while they started cost no power.
+
+After `umount -l` and a new mount, the machine counts as having leftovers until its next boot, even when the old node has left cleanly. So it loses its power in the next new era. That errs on the safe side, and was left.
+
+The wrapped mock agents run the same commands as before, and `a_machine_that_joins_again_with_proof_needs_no_agent` with its two new siblings is stricter than the test that it replaced.
+The simulator's excuse for a leaving node was too wide: it began when the node was asked, though a paused node has emptied nothing. It now begins when the node heeds that, as in the product.
