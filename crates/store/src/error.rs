@@ -8,6 +8,11 @@ use std::time::Duration;
 pub enum StoreError {
     #[error("{0} holds no disk; check the path, or give a size to create a new one")]
     NoDisk(PathBuf),
+    #[error(
+        "{0} is in the way of a new disk; name an empty folder, or if this one has lost its \
+         manifest, restore all of its files"
+    )]
+    NoManifest(PathBuf),
     #[error("another block store is running on {0}")]
     InUse(PathBuf),
     #[error("a disk cannot have {0} bytes; give a positive multiple of 512")]

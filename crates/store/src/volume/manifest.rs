@@ -1,14 +1,18 @@
-//! A disk's identity, shape and history. Its file is written last when a disk is created.
+//! A disk's identity, shape and history. A new disk's file gets its name last.
 
+use std::fs;
 use std::ops::Range;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
+use crate::error::AtPath;
 use crate::{StoreError, host};
 use glockworks_disk::nbd::{Refusal, SECTOR_BYTES, Witness};
 
 const FILE: &str = "manifest";
+/// Its name while the disk is being created, which shows that the files beside it hold nothing.
+const UNFINISHED_FILE: &str = "unfinished";
 /// It had no sums. Its programs would leave them stale, and refuse any other version.
 const FIRST_VERSION: u32 = 1;
 const FORMAT_VERSION: u32 = 2;
@@ -76,10 +80,29 @@ impl Manifest {
     }
 
     pub fn save(&self, directory: &Path) -> Result<(), StoreError> {
+        self.save_as(&directory.join(FILE))
+    }
+
+    fn save_as(&self, path: &Path) -> Result<(), StoreError> {
         match self.is_first_version() {
-            true => host::save(&directory.join(FILE), self),
-            false => host::save(&directory.join(FILE), &(self, &self.unsummed)),
+            true => host::save(path, self),
+            false => host::save(path, &(self, &self.unsummed)),
         }
+    }
+
+    pub fn is_unfinished(directory: &Path) -> bool {
+        host::load::<(Self, Range<u64>)>(&directory.join(UNFINISHED_FILE)).is_ok()
+    }
+
+    pub fn begin_creation(&self, directory: &Path) -> Result<(), StoreError> {
+        self.save_as(&directory.join(UNFINISHED_FILE))
+    }
+
+    /// In one step, so that no disk that has been served can pass for an unfinished one.
+    pub fn finish_creation(directory: &Path) -> Result<(), StoreError> {
+        let path = directory.join(FILE);
+        fs::rename(directory.join(UNFINISHED_FILE), &path).at(&path)?;
+        host::sync_directory(directory)
     }
 
     pub fn is_first_version(&self) -> bool {

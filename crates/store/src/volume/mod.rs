@@ -26,6 +26,7 @@ mod sums;
 #[cfg(test)]
 mod tests;
 
+use std::fs;
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -50,7 +51,7 @@ use self::regions::Regions;
 use self::ring::{Cursor, Record, Ring};
 use self::sectors::Sectors;
 pub use self::stripes::Route;
-use self::stripes::{STRIPE_BYTES, Stripes};
+use self::stripes::{STRIPE_BYTES, STRIPES_PREFIX, Stripes};
 use self::sums::Sums;
 use super::buffer::{ALIGNMENT, Buffer};
 use super::error::{AtPath, StoreError};
@@ -109,20 +110,32 @@ impl Volume {
         Manifest::exists(directory)
     }
 
-    /// Overwrites nothing, so a directory that has only lost its manifest is not made blank.
+    /// Overwrites only a creation that was cut short, and never a disk that has lost its manifest.
     /// `create_the_rest` runs just before the disk comes to [exist](Self::exists).
     pub fn create(
         directory: &Path,
         size_bytes: u64,
         create_the_rest: impl FnOnce() -> Result<(), StoreError>,
     ) -> Result<(), StoreError> {
+        let is_unfinished = Manifest::is_unfinished(directory);
+        for entry in fs::read_dir(directory).at(directory)? {
+            let entry = entry.at(directory)?;
+            let (path, name) = (entry.path(), entry.file_name());
+            if name == LOG_FILE || name.as_encoded_bytes().starts_with(STRIPES_PREFIX.as_bytes()) {
+                if !is_unfinished {
+                    return Err(StoreError::NoManifest(path));
+                }
+                fs::remove_file(&path).at(&path)?;
+            }
+        }
         let manifest = Manifest::new(size_bytes);
+        manifest.begin_creation(directory)?;
         Stripes::create(directory, &manifest)?;
         Sums::create(directory, &manifest)?;
         let log = directory.join(LOG_FILE);
         Ring::create(&log, manifest.log_bytes, manifest.witness(0).run_id).at(&log)?;
         create_the_rest()?;
-        manifest.save(directory)
+        Manifest::finish_creation(directory)
     }
 
     /// Replays the log and begins a new run. A crash at any point leaves that to be done again.

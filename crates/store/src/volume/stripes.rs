@@ -17,6 +17,7 @@ use crate::error::{AtPath, StoreError};
 use crate::host::{self, BadBlock};
 
 pub const STRIPE_BYTES: u64 = 1 << 20;
+pub const STRIPES_PREFIX: &str = "stripes-";
 
 /// Where a stripe, or a part of one, starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -195,7 +196,7 @@ impl Stripes {
 }
 
 fn paths(directory: &Path, manifest: &Manifest) -> impl Iterator<Item = PathBuf> {
-    (0..manifest.file_count).map(move |index| directory.join(format!("stripes-{index:03}")))
+    (0..manifest.file_count).map(move |index| directory.join(format!("{STRIPES_PREFIX}{index:03}")))
 }
 
 fn file_bytes(manifest: &Manifest) -> u64 {

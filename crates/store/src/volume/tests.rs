@@ -15,7 +15,7 @@ use glockworks_runtime::{block_on, timeout};
 use rustix::fs::Advice;
 use tempfile::TempDir;
 
-use super::{Buffer, Content, LOG_FILE, Lane, Record, Route, Volume, blocking};
+use super::{Buffer, Content, LOG_FILE, Lane, Record, Route, StoreError, Volume, blocking};
 
 pub(super) const MIB: usize = 1 << 20;
 /// A disk this small has one file, with every byte at its own offset, and a log of 32 MiB.
@@ -259,4 +259,21 @@ fn leases_are_renewed_while_bulk_waits_for_a_checkpoint() {
             () = leases => {}
         }
     });
+}
+
+#[test]
+fn only_a_creation_that_was_cut_short_is_made_again() {
+    let directory = TempDir::new().unwrap();
+    let (path, size) = (directory.path(), SIZE as u64);
+    Volume::create(path, 4 * size, || Err(StoreError::BadSize(0))).unwrap_err();
+    assert!(!Volume::exists(path));
+    Volume::create(path, size, || Ok(())).unwrap();
+    Volume::open(path).unwrap();
+
+    fs::write(path.join("stripes-000"), "frame").unwrap();
+    fs::remove_file(path.join("manifest")).unwrap();
+    for _ in 0..2 {
+        assert!(matches!(Volume::create(path, size, || Ok(())), Err(StoreError::NoManifest(_))));
+    }
+    assert_eq!(fs::read(path.join("stripes-000")).unwrap(), b"frame");
 }
