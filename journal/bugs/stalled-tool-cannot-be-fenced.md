@@ -43,4 +43,6 @@ Three writes and two reads for each tool, and one read for each join, only on su
 
 ## What is left
 
-`--fence-crashed` is the operator's word, as it is for crashed nodes, and a program of release 0.1.0 leaves no claim. By reading, a node that is turned away in the seconds of a `format --force` can raise the serial past the ledger that the format keeps. Nodes then refuse the disk as old, and say what to do.
+`--fence-crashed` is the operator's word, as it is for crashed nodes, and a program of release 0.1.0 leaves no claim.
+
+A second reader found the script's replacement stricter than the one before, and [mended a gap](format-takes-ledger-back.md) for a node that is turned away during a format.

@@ -8,9 +8,9 @@ use glockworks_cluster::slots_recorded;
 use glockworks_disk::salvage::SalvagingDisk;
 use glockworks_disk::{Disk, DiskError, StoreClient};
 use glockworks_format::{
-    CLUSTER_AREA, Geometry, Layout, MkfsError, MkfsOptions, RepairError, Report, SuperblockError,
-    ToolKey, VolumeError, check_blank, check_cluster, is_tool_key, mkfs, read_cluster_area,
-    read_geometry, read_superblock, read_tool_claim,
+    Geometry, Layout, MkfsError, MkfsOptions, RepairError, Report, SuperblockError, ToolKey,
+    VolumeError, check_blank, check_cluster, is_tool_key, mkfs, read_cluster_area, read_geometry,
+    read_superblock, read_tool_claim,
 };
 use glockworks_runtime::{block_on, random};
 use glockworks_store::{Store, StoreSettings};
@@ -71,7 +71,8 @@ pub fn format(arguments: &FormatArguments) -> Result<()> {
             "{users} nodes are using the disk; unmount it everywhere first. If they crashed, \
              fence them: mount and unmount it once, or run `glockworks fsck --repair --fence-crashed`"
         );
-        check_layout(&*disk, layout, ledger.is_some()).await?;
+        let keeps_ledger = ledger.is_some();
+        check_layout(&*disk, layout, keeps_ledger).await?;
         if config.store.is_none() {
             // A preempt is already a change to a device that may be somebody else's.
             if !arguments.force {
@@ -86,7 +87,8 @@ pub fn format(arguments: &FormatArguments) -> Result<()> {
                 outcome => outcome?,
             }
         }
-        let options = MkfsOptions { force: arguments.force, layout, cluster_id: config.cluster_id };
+        let (force, cluster_id) = (arguments.force, config.cluster_id);
+        let options = MkfsOptions { force, keeps_ledger, layout, cluster_id };
         let work = format_under_key(&*disk, options, ledger);
         claim::alone(&config, &*disk, "format", arguments.fence_crashed, work).await
     })?;
@@ -127,11 +129,7 @@ async fn format_under_key(
         if options.force && read_own_ledger(disk).await? != ledger {
             return Err(MkfsError::Disk(DiskError::Fenced));
         }
-        let geometry = mkfs(disk, options).await?;
-        if let Some(ledger) = ledger {
-            disk.write_forced(CLUSTER_AREA.start, ledger.into()).await?;
-        }
-        Ok(geometry)
+        mkfs(disk, options).await
     };
     match key.hold(disk, work).await {
         Err(MkfsError::Disk(DiskError::Fenced)) => bail!(

@@ -11,8 +11,8 @@ use crate::journal::Ring;
 use crate::tool_claim::TOOL_AREA;
 use crate::volume::write_durably;
 use crate::{
-    BLOCK_BYTES, FileType, Geometry, GroupHeader, GroupMap, Inode, Layout, LayoutError,
-    SUPERBLOCK_BYTES, SuperblockError, Time, read_superblock, seal, superblock,
+    BLOCK_BYTES, CLUSTER_AREA, FileType, Geometry, GroupHeader, GroupMap, Inode, Layout,
+    LayoutError, SUPERBLOCK_BYTES, SuperblockError, Time, read_superblock, seal, superblock,
 };
 
 /// Many formats leave a disk's first block empty, and put their signature within this much of its
@@ -26,6 +26,8 @@ pub struct MkfsOptions {
     // entry covers the switch itself; P141 in docs/numbered-promises.md does.
     /// Destroy what the disk holds.
     pub force: bool,
+    /// Leave the cluster's area as it is, for a cluster that remembers how far its ledger has come.
+    pub keeps_ledger: bool,
     pub layout: Layout,
     /// No other cluster will use the volume.
     pub cluster_id: u128,
@@ -76,7 +78,8 @@ pub async fn mkfs(disk: &dyn Disk, options: MkfsOptions) -> Result<Geometry, Mkf
     }
 
     // Other formats keep signatures just past the first block, so that goes too.
-    disk.discard(0, TOOL_AREA.start).await?;
+    disk.discard(0, if options.keeps_ledger { CLUSTER_AREA.start } else { TOOL_AREA.start })
+        .await?;
     empty_journals(disk, &geometry).await?;
     let others = [slot_table(&geometry, 0, 1), first_group(&geometry), root(&geometry)];
     let map = map_sectors(&geometry, 0..geometry.map_sectors());

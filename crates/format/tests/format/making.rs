@@ -7,8 +7,12 @@ use proptest::prelude::*;
 
 use crate::interrupted::{Rationed, at_every_point};
 
-const FORCE: MkfsOptions =
-    MkfsOptions { force: true, layout: Layout { slots: None, journal_bytes: None }, cluster_id: 0 };
+const FORCE: MkfsOptions = MkfsOptions {
+    force: true,
+    keeps_ledger: false,
+    layout: Layout { slots: None, journal_bytes: None },
+    cluster_id: 0,
+};
 
 #[test]
 fn a_volume_is_refused_to_any_cluster_but_its_own() {
