@@ -71,3 +71,15 @@ refuse, and 0.1.0 refused a volume with an incompatible bit and opened one with 
 One larger trial used a 40 TiB volume of 49bafaa with 500,007 files, a directory of 250,000 names and another of 200,000, 1 GiB of random data and 1 TiB preallocated. The upgrade was killed after
 0.3, 1, 2, 3 and 5 s, and the earlier fsck still passed the earlier volume. The sixth run finished, and the names, inode numbers, sizes, times and the data's checksum were the same. It took at most 264 MB,
 both stores included, where fsck of the copy took 159 MB. A full 40 TB with 30 million files has not been tried. fsck's bit for each block and 24 bytes for each inode would come to 2 GB.
+
+## A second reader's check
+
+Each earlier program made seven volumes with other contents: a tree 300 deep, 100 attributes on one file, data at 2^62, a name for every byte, and nine programs changing two hot directories at random.
+Six of each seven ended in a crash of everything. After the upgrade each file was as the earlier program showed it after its own recovery, apart from the blocks that its tree takes.
+The changelog's steps also held on a device with a fence agent, and with the earlier masters only paused: they woke, and left the new view alone.
+
+Two things were mended. An upgrade that was [killed while it made the copy's folder](bugs/killed-upgrade-cannot-start-again.md) could not be run again.
+And with a device of format 4, `--fence-crashed` replaced the view under a live node of 0.1.0, since only a copy looked for signs of life.
+
+The test of archives was right to ignore a directory's size in a copy, but did so for 0.1.0's volumes too, and no longer does.
+`a_superblock_that_is_not_ours_is_refused_with_the_reason` is as strict: format 5 now has a meaning, so it asks for 6.

@@ -30,6 +30,8 @@ would have left, and that must be accepted. So a cure must have each `fsync` wai
 **Requiring every vacant slot to be free was kept.** A member leaves the view only once its record is durably free. So whoever joins an empty view reads the whole ledger, and refuses the disk if a slot is taken under a mark of this view's own past.
 It needs nothing new in the view. The first draft asked only that the newest mark be known. But a member of a forgotten line of views can leave a taken record under an older mark, and that calls for a new era, not a refusal. So each record's own mark is asked too.
 
+A second reader tried to make it refuse a good disk, in 137 rounds that each stopped four nodes. Within 0.4 s the store, the servers or everything lost power, or afterwards etcd was emptied or put back to an earlier round. None was refused.
+
 ## What is left
 
 The crash, for which no fix keeps the other promises. And, by reading, a copy from a stop of over 256 nodes is still believed if one of them crashed in it, or if the view has changed over 256 times since the copy's newest record.

@@ -125,7 +125,11 @@ async fn upgrade_volume(arguments: &Arguments, config: &Config) -> Result<usize>
         Err(error) => bail!(error),
         Ok(_) => {
             println!("The volume has format {FORMAT_VERSION}, and needs no change.");
-            return users(config, &*disk).await;
+            let users = users(config, &*disk).await?;
+            if arguments.fence_crashed {
+                refuse_live_nodes(config, &*disk, users).await?;
+            }
+            return Ok(users);
         }
     };
     ensure!(
@@ -175,12 +179,19 @@ async fn fence_crashed_nodes(
 ) -> Result<()> {
     let users = users(config, disk).await?;
     refuse_mounted(arguments, users)?;
-    // No node can reach a store of our own.
+    refuse_live_nodes(config, disk, users).await?;
     if users > 0 && config.device.is_some() {
-        repair::refuse_live_nodes(disk, &read_cluster_area(disk).await?).await?;
         for key in disk.keys().await? {
             disk.preempt(key).await?;
         }
+    }
+    Ok(())
+}
+
+async fn refuse_live_nodes(config: &Config, disk: &dyn Disk, users: usize) -> Result<()> {
+    // No earlier release's node can reach this release's store.
+    if users > 0 && config.device.is_some() {
+        repair::refuse_live_nodes(disk, &read_cluster_area(disk).await?).await?;
     }
     Ok(())
 }

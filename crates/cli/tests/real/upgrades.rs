@@ -23,30 +23,36 @@ fn unpack(name: &str) -> Farm {
     farm
 }
 
-/// A directory's size is that of its tree, which an upgrade builds anew.
-fn lasting_fields(line: &str) -> Vec<&str> {
+#[derive(Clone, Copy, PartialEq)]
+enum Volume {
+    Same,
+    Copied,
+}
+
+/// A directory's size is that of its tree, which a copy builds anew.
+fn lasting_fields(line: &str, volume: Volume) -> Vec<&str> {
     let mut fields: Vec<_> = line.split(' ').collect();
-    if fields[1].starts_with("0o4") {
+    if volume == Volume::Copied && fields[1].starts_with("0o4") {
         fields.remove(6);
     }
     fields
 }
 
 #[track_caller]
-fn assert_lists_as_it_did(farm: &Farm, mount: &Path) {
+fn assert_lists_as_it_did(farm: &Farm, mount: &Path, volume: Volume) {
     let found = Job::start(Command::new(volumes("list")).arg(mount)).succeeds();
     let expected = fs::read_to_string(farm.path("contents")).unwrap();
     assert!(expected.lines().count() > 300);
     for (found, expected) in found.lines().zip(expected.lines()) {
-        assert_eq!(lasting_fields(found), lasting_fields(expected));
+        assert_eq!(lasting_fields(found, volume), lasting_fields(expected, volume));
     }
     assert_eq!(found.lines().count(), expected.lines().count());
 }
 
-fn runs_again_whole(farm: &Farm) {
+fn runs_again_whole(farm: &Farm, volume: Volume) {
     assert_eq!(farm.run("fsck --json").json()["clean"], true);
     farm.up("").succeeds();
-    assert_lists_as_it_did(farm, &farm.on(0, ""));
+    assert_lists_as_it_did(farm, &farm.on(0, ""), volume);
 
     // Each kind of tree is changed, and on the full volume that takes the room of what is deleted.
     fs::remove_file(farm.on(0, "filler")).ok();
@@ -78,7 +84,7 @@ fn a_full_volume_of_an_earlier_format_says_what_to_run_and_then_runs_again() {
         farm.run("upgrade").succeeds();
         assert!(farm.path(&format!("store.format-{format}")).exists());
         assert!(farm.run("upgrade").succeeds().contains("needs no change"));
-        runs_again_whole(&farm);
+        runs_again_whole(&farm, Volume::Copied);
     }
 }
 
@@ -88,14 +94,14 @@ fn a_crashed_volume_of_an_earlier_format_keeps_all_that_was_synced() {
         let farm = unpack(name);
         assert!(farm.run("upgrade").fails().contains("mounted on 3 nodes"));
         assert!(farm.run("upgrade --fence-crashed").succeeds().contains("journals of 3 nodes"));
-        runs_again_whole(&farm);
+        runs_again_whole(&farm, Volume::Copied);
     }
 }
 
 #[test]
 fn a_folder_of_the_first_release_needs_only_up() {
     for name in ["77438c8-full", "77438c8-crashed"] {
-        runs_again_whole(&unpack(name));
+        runs_again_whole(&unpack(name), Volume::Same);
     }
 }
 
@@ -117,7 +123,7 @@ fn a_copy_in_another_folder_is_made_again_only_until_it_has_been_used() {
         assert!(farm.run(&upgrade).succeeds().contains("Now set folder"));
     }
     later.save().unwrap();
-    runs_again_whole(&farm);
+    runs_again_whole(&farm, Volume::Copied);
     earlier.save().unwrap();
     assert!(farm.run(&upgrade).fails().contains("holds something already"));
 }
@@ -176,7 +182,8 @@ fn a_crashed_volume_on_a_device_is_copied_to_another() {
     let node =
         Job::start(glockworks("mount here --name render-01 --config .").current_dir(farm.path("")));
     eventually("it is mounted", seconds(60), || farm.has_mounts());
-    assert_lists_as_it_did(&farm, &farm.path("here"));
+    assert_lists_as_it_did(&farm, &farm.path("here"), Volume::Copied);
+    assert!(farm.run("upgrade --fence-crashed").fails().contains("in use"));
     node.signal(Signal::SIGTERM);
     node.succeeds();
     assert_eq!(farm.run("fsck --json").json()["clean"], true);
