@@ -38,3 +38,14 @@ We took it that a store which races a punch must be kept. ext4 does not keep one
 Seven scripts, one story, one real test and the simulator's judge now accept the refusals of punches and of ring writes. One story and one real case required a racing store
 to be kept, and gave way to `punch-wipes-store-in-silence`. The audit's races set `EBUSY` aside only if a mapped access on the same node overlapped the call and its pages,
 and the rest of the history must then be legal without the punch.
+
+A second reader checked these changes.
+
+| Test | Verdict |
+|---|---|
+| The simulator's judge | Too loose: it set aside every `EBUSY`. It now needs a load, a store or a `sendfile` on the same node during the punch. Asking for a fault on the same page failed 2 of 1,000 seeds of `sizes` and 10 of 273 of `growth`, which showed that [the refusal is wider than was said](bugs/punch-beside-faults-gives-ebusy.md#it-is-wider-than-was-first-said) |
+| `lent-page-brings-old-bytes-back`, `punch-edge-is-not-atomic` | 98% of their punches were refused, and all could have been. Each keeps its race, and adds one in which some punches must succeed. Both still show their bugs in 0.1.0 |
+| `punch-wipes-store-in-silence` | Exact for whole pages, and now fails if every punch is refused. The tests that it replaced also covered edges, where a racing store is no longer promised |
+| The audit's `BusyPunch` | Strict. It does not excuse the wider refusal, and so may report it |
+| `intact-ring-entry-gives-eagain`, and the real test of racing appends | As strict as the decision allows. The script now also checks the file's contents, and the refused case has a script of its own |
+| `description-lock-is-misreported` | Split in two with nothing lost. The fixed half asks eight questions in place of one |

@@ -1,8 +1,8 @@
 +++
 status = "limit"
 class = "false-errors"
-issue = "**A punch gives `EBUSY` while a mapping on its node is faulting on the range.** A store that comes too late for that can be wiped, and the next sync then fails. A slow punch or shrink can fail a fault. Do not punch pages that are in use."
-races = ["punch-beside-faults-gives-ebusy"]
+issue = "**A punch gives `EBUSY` while a mapping on its node is faulting on or near the range,** or a `sendfile` or `posix_fadvise` is fetching it through an `O_RDWR` descriptor. A store that comes too late for that can be wiped, and the next sync then fails. A slow punch or shrink can fail a fault. Do not punch pages that are in use."
+races = ["punch-beside-faults-gives-ebusy", "punch-beside-read-ahead-gives-ebusy"]
 +++
 
 # A punch gives `EBUSY` or `EOPNOTSUPP`, and a slow punch or shrink fails a fault or the next sync
@@ -32,6 +32,14 @@ Only holding the threads is left to try again.
 The refusal [is now the rule](../punching-before-the-reply.md), for any number of threads, and `EOPNOTSUPP` has gone. Holding the threads with `ptrace` is rejected:
 it would be one more way of meddling with other programs. GFS2 is right here, by reading, because it can keep faults out. FUSE does that only for DAX.
 
-## The test
+## It is wider than was first said
 
-[`punch-beside-faults-gives-ebusy`](../../tests/bugs/wrong/punch-beside-faults-gives-ebusy.py) is expected to fail.
+A second reader found that any fill of one of the punch's pages counts, if it comes through a handle that could be mapped writable. The request does not say what it is for.
+Beside two processes that kept sending the page, 130 of 133 punches were refused, and 214 of 221 beside `POSIX_FADV_WILLNEED`. Reading around a fault on another page does it too, if it asks for that page alone.
+0.1.0 refused none of these. Plain reads, read-only descriptors and other nodes cause no refusal.
+
+Failing the fill, as is done when it is for several pages, would kill a program whose fault had no reading around it.
+
+## The tests
+
+[`punch-beside-faults-gives-ebusy`](../../tests/bugs/wrong/punch-beside-faults-gives-ebusy.py) and [`punch-beside-read-ahead-gives-ebusy`](../../tests/bugs/wrong/punch-beside-read-ahead-gives-ebusy.py) are expected to fail.

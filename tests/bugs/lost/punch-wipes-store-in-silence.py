@@ -32,7 +32,7 @@ int main(int count, char **words) {
     }
     kill(other, SIGKILL);
     printf("%ld punches, %d refused, %d stores wiped, %d wrong answers from fsync\n", turns[0], refused, wiped, wrong);
-    return wrong > 0;
+    return wrong ? 1 : refused == turns[0] ? 3 : 0;
 }
 '''
 def main():

@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use glockworks_lock::HotPolicy;
+use nix::errno::Errno;
 
 use self::judge::Event;
 pub use self::scenes::Theme;
@@ -151,17 +152,29 @@ impl Stage {
         let actors = self.actors.take();
         join_all(actors.iter().map(|actor| self.call(actor, Call::Close))).await;
         let mut history = self.history.take();
-        // A punch may be refused beside a fault, and must then have changed no byte.
-        history.retain(|it| {
-            !matches!(
-                (&it.call, &it.answer),
-                (Call::Allocate(1.., ..), Err(nix::errno::Errno::EBUSY))
-            )
-        });
+        // Such a punch must have changed no byte.
+        let is_excused = |it| is_punch_refused_beside_a_fill(it, &history);
+        let mut excused = history.iter().map(is_excused).collect::<Vec<_>>().into_iter();
+        history.retain(|_| excused.next() == Some(false));
         if let Err(verdict) = judge::judge(&history) {
             verdict.story.iter().for_each(|event| note(format_args!("{event}")));
             panic!("no order of the calls explains {}", verdict.culprit);
         }
         world().count("scenes judged", 1);
     }
+}
+
+/// On any page, since these files are shorter than what the kernel reads around a fault.
+fn is_punch_refused_beside_a_fill(punch: &Event, history: &[Event]) -> bool {
+    let (Call::Allocate(mode, ..), Err(Errno::EBUSY)) = (&punch.call, &punch.answer) else {
+        return false;
+    };
+    let fills = |it: &Event| {
+        matches!(it.call, Call::Load(_) | Call::Store(..) | Call::Send(_))
+            && it.node == punch.node
+            && it.during.start <= punch.during.end
+            && punch.during.start <= it.during.end
+    };
+    mode & (libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_ZERO_RANGE) != 0
+        && history.iter().any(fills)
 }
