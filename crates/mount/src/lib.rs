@@ -44,7 +44,7 @@ mod supervisor;
 use std::io;
 use std::path::PathBuf;
 
-pub use durability::exposure::{forget_losses, may_have_lost_changes};
+pub use durability::exposure::{forget_losses, is_a_bind, may_have_lost_changes};
 pub use fuse::abi;
 pub use fuse::abi::opcode::name as operation_name;
 pub use fuse::device::Device;

@@ -124,7 +124,7 @@ impl Service {
     /// Call once mounted, before any request is served.
     pub(crate) fn take_over(&self, mount_point: &Path, connection: u64, legacy: Legacy) {
         let mut handles = self.handles.borrow_mut();
-        handles.exposure.keep_mark(mount_point, &self.cache.at_risk);
+        handles.exposure.keep_mark(mount_point, connection, &self.cache.at_risk);
         handles.inherit(legacy);
         handles.review_exposure(|_| true);
         handles.exposure.replace_the_last(mount_point);

@@ -214,8 +214,9 @@ fn tell_libmount(source: &str, mount_point: &Path) -> bool {
 fn sync_and_remount(mount_point: &Path, restrictions: Restrictions) -> Result<()> {
     let name = mount_point.display();
     let found = connection_at(mount_point)?.zip(restrictions_at(mount_point)?);
-    let (_, before) = found.with_context(|| format!("no volume is on {name}; mount it first"))?;
-    let synced = if before.read_only { Ok(()) } else { sync(mount_point) };
+    let (connection, before) =
+        found.with_context(|| format!("no volume is on {name}; mount it first"))?;
+    let synced = if before.read_only { Ok(()) } else { sync(mount_point, connection) };
     with_any_loss(mount_point, synced, remount(mount_point, restrictions))
 }
 
@@ -240,12 +241,12 @@ fn unmount(arguments: &UnmountArguments) -> Result<()> {
         return outcome.with_context(|| format!("cannot unmount {name}"));
     }
     let deadline = Instant::now() + LEAVING_TIME;
-    let synced = if arguments.lazy { Ok(()) } else { sync(&mount_point) };
+    let synced = if arguments.lazy { Ok(()) } else { sync(&mount_point, connection) };
     let unmounted = unmount_and_wait(arguments, &mount_point, connection, restrictions, deadline);
-    if synced.is_err() && unmounted.is_ok() {
+    if synced.is_err() && matches!(unmounted, Ok(Remains::Nothing)) {
         glockworks_mount::forget_losses(&mount_point);
     }
-    with_any_loss(&mount_point, synced, unmounted)
+    with_any_loss(&mount_point, synced, unmounted.map(drop))
 }
 
 /// The node tells of a loss only once, so that must come out even if what followed has failed.
@@ -265,26 +266,33 @@ fn with_any_loss(
 }
 
 /// A node that has been fenced and has rejoined leaves cleanly, so only this shows what it lost.
-fn sync(mount_point: &Path) -> std::io::Result<()> {
+fn sync(mount_point: &Path, connection: u64) -> std::io::Result<()> {
     match File::open(mount_point).and_then(|root| Ok(nix::unistd::syncfs(&root)?)) {
         // The node has died, and unmounting is how an operator clears up after it. No other node
         // will then take its place and report what it lost.
         Err(error) if error.kind() == ErrorKind::NotConnected => {
-            if glockworks_mount::may_have_lost_changes(mount_point) {
+            if glockworks_mount::may_have_lost_changes(connection) {
                 Err(error)
             } else {
                 Ok(())
             }
         }
-        // Linux passes no `syncfs` of a read-only mount on.
+        // Linux passes no `syncfs` of a read-only mount on. A read-only bind leaves that to the
+        // node's own folder, through which programs may still be writing.
         Ok(())
             if restrictions_at(mount_point)?.is_some_and(|it| it.read_only)
-                && glockworks_mount::may_have_lost_changes(mount_point) =>
+                && !glockworks_mount::is_a_bind(mount_point, connection)
+                && glockworks_mount::may_have_lost_changes(connection) =>
         {
             Err(nix::errno::Errno::EIO.into())
         }
         outcome => outcome,
     }
+}
+
+enum Remains {
+    Nothing,
+    TheFileSystem,
 }
 
 fn unmount_and_wait(
@@ -293,7 +301,7 @@ fn unmount_and_wait(
     connection: u64,
     restrictions: Restrictions,
     deadline: Instant,
-) -> Result<()> {
+) -> Result<Remains> {
     let name = mount_point.display();
     let files = Files::of(mount_point)?;
     let tender = files.tender();
@@ -307,7 +315,8 @@ fn unmount_and_wait(
     match unless_busy(|| Ok(umount2(mount_point, flags)?)) {
         Err(error) if error.kind() == ErrorKind::ResourceBusy => {
             if arguments.read_only {
-                return remount(mount_point, Restrictions { read_only: true, ..restrictions });
+                remount(mount_point, Restrictions { read_only: true, ..restrictions })?;
+                return Ok(Remains::TheFileSystem);
             }
             bail!("{name} is busy; `fuser -vm {name}` lists the programs that use it")
         }
@@ -316,10 +325,10 @@ fn unmount_and_wait(
     // A bind, or a copy in another mount namespace, keeps the file system and so the node.
     let lives_on = entry_before.is_some() && entry() == entry_before;
     if lives_on || arguments.lazy {
-        return Ok(());
+        return Ok(Remains::TheFileSystem);
     }
     // A node that was started in another way has its own parent to wait for it.
-    let Some(tender) = tender else { return Ok(()) };
+    let Some(tender) = tender else { return Ok(Remains::Nothing) };
     tender.signal(Signal::SIGTERM);
     ensure!(
         wait_for(&tender, deadline),
@@ -333,7 +342,7 @@ fn unmount_and_wait(
         "{name} is unmounted, but its node could not leave the cluster; the last seconds' changes \
          may be lost unless they were synced. See its log, and `glockworks status`"
     );
-    Ok(())
+    Ok(Remains::Nothing)
 }
 
 fn find(mount_point: &Path) -> Result<PathBuf> {

@@ -5,7 +5,8 @@
 //!
 //! The mark is the length of a file, which needs no space to change. The file is named after the
 //! mount point, so it lasts through any number of restarts. Only a length of [`SAFE`] clears the dead node,
-//! so a mark that could not be made counts against it.
+//! so a mark that could not be made counts against it. Its second name is after the connection, by
+//! which an unmount finds it from any bind of the mount.
 //!
 //! Beside it lies the list of the inodes that are [`AtRisk`], for `fsync`.
 
@@ -63,12 +64,29 @@ pub fn make_anew(path: &Path, otherwise: &str) -> Option<File> {
     File::create_new(path).inspect_err(complain).ok()
 }
 
-/// For a mount point that has had a node.
-pub fn may_have_lost_changes(mount_point: &Path) -> bool {
-    !fs::metadata(path_of(mount_point, "mark")).is_ok_and(|mark| mark.len() == SAFE)
+fn mark_of(connection: u64) -> PathBuf {
+    Path::new(FOLDER).join(format!("connection-{connection}"))
 }
 
-/// Call once an unmount has reported them.
+fn is_exposed(mark: &Path) -> bool {
+    !fs::metadata(mark).is_ok_and(|mark| mark.len() == SAFE)
+}
+
+fn has_had_a_node(mount_point: &Path) -> bool {
+    path_of(mount_point, "mark").exists()
+}
+
+/// Whether the connection's node is known to have been mounted on another folder.
+pub fn is_a_bind(mount_point: &Path, connection: u64) -> bool {
+    mark_of(connection).exists() && !has_had_a_node(mount_point)
+}
+
+/// For a connection that is still mounted.
+pub fn may_have_lost_changes(connection: u64) -> bool {
+    is_exposed(&mark_of(connection))
+}
+
+/// Call once an unmount has reported them, and only if that has ended the node.
 pub fn forget_losses(mount_point: &Path) {
     for kind in ["inodes", "mark"] {
         let _is_absent = fs::remove_file(path_of(mount_point, kind));
@@ -77,17 +95,21 @@ pub fn forget_losses(mount_point: &Path) {
 
 impl Legacy {
     pub fn of(mount_point: &Path, has_dead_mount: bool) -> Self {
-        let has_had_a_node = has_dead_mount || path_of(mount_point, "mark").exists();
+        let may_have_lost_changes = (has_dead_mount || has_had_a_node(mount_point))
+            && is_exposed(&path_of(mount_point, "mark"));
         let inodes = AtRisk::read(&path_of(mount_point, "inodes"));
-        Self { may_have_lost_changes: has_had_a_node && may_have_lost_changes(mount_point), inodes }
+        Self { may_have_lost_changes, inodes }
     }
 }
 
 impl Exposure {
     /// The last daemon's files stay until [`Self::replace_the_last`].
-    pub fn keep_mark(&mut self, mount_point: &Path, at_risk: &Rc<AtRisk>) {
+    pub fn keep_mark(&mut self, mount_point: &Path, connection: u64, at_risk: &Rc<AtRisk>) {
         let make = |kind, otherwise| make_anew(&path_of(mount_point, kind), otherwise);
         self.mark = make("mark.new", "a `syncfs` will fail after any crash");
+        let _is_absent = fs::remove_file(mark_of(connection));
+        let _counts_as_exposed =
+            fs::hard_link(path_of(mount_point, "mark.new"), mark_of(connection));
         (self.is_safe, self.at_risk) = (false, Rc::clone(at_risk));
         if let Some(list) = make("inodes.new", "no `fsync` will report a crash") {
             at_risk.keep_in(list);
