@@ -58,3 +58,6 @@ The refusals ended some scripts' ways of showing other bugs. Their loads and ver
 ## What it costs
 
 A user can no longer avoid [the side effects of loans](bugs/loan-refuses-scheduler-calls.md) by taking the capability away. A kernel with `CONFIG_RT_GROUP_SCHED` may refuse real time to the mount's unit, which then needs a change.
+
+A second reader started 458 nodes, eight at a time, on four cores with twenty busy programs. Half were stopped and continued every 4 ms meanwhile. None was refused.
+That reader also checked the scripts that now use `refuse_loans` and `seem_old`, and `no-stacks-give-false-errors`. Their verdicts and limits are the same, or demand the refusal and its words.

@@ -93,3 +93,7 @@ Whoever reads the page between the store and its merge [sees the old bytes](bugs
 - [`late-store-is-given-up`](../tests/bugs/lost/late-store-is-given-up.py) is new. It has 18 cases that were kept before, and must stay so. [`late-store-is-lost-to-a-reader`](../tests/bugs/lost/late-store-is-lost-to-a-reader.py) has two rows of the table above.
 - `Mapping::store` in the real tests of sizes wrote through `/proc/self/mem`, beside other nodes' truncates. It now reads from a pipe, which pins nothing. The tests' assertions are the same.
 - The unit tests of sectors have given way to tests of the four rules.
+
+A second reader checked these, and found each as strict as the decision allows. `far` cannot pass with a silent loss or a spoilt write, and `late-store-is-given-up` keeps the cases that must not fail.
+`Mapping::store` no longer pins, so only the scripts now put pins beside truncates. That reader also ran 302 random stories of a pin among stores, writes, punches, truncates and syncs on three nodes, against a model.
+None lost a store in silence or undid a change, and none gave `EIO` without a rival change.
