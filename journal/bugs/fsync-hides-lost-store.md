@@ -15,7 +15,7 @@ A store comes with no request, so the daemon listed its file only once a page ca
 
 ## The fix
 
-A file is listed exactly while the kernel could have a store that the daemon has not seen: it can be mapped, and the kernel has a writable page of it (`durability::at_risk`).
+A file is listed exactly while the kernel could have a store that the daemon has not seen: it can be mapped, and the kernel has a writable page of it, or [one that has gone may be pinned](crash-hides-late-store.md) (`durability::at_risk`).
 While the supervisor covers, and so after a fencing until the kept pages have been dealt with, no such file is struck off.
 
 | Listed | A lost store is reported | False alarms |

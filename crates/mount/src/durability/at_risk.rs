@@ -4,7 +4,7 @@
 //! node's sync can confirm that change. The file is an array of inode numbers, with 0 in a free slot.
 //!
 //! A store to a mapping comes with no request. So a file is also listed for as long as it can be
-//! mapped and the kernel has a writable page of it.
+//! mapped and the kernel has a writable page of it, or a page that has gone may still be pinned.
 
 use std::cell::RefCell;
 use std::collections::hash_map::Entry;

@@ -121,6 +121,9 @@ impl<F: Operations> Session<F> {
     pub fn review_exposure(&self) {
         // First, since an inode whose pages were refused counts as durable.
         self.collect_losses();
+        if self.closing.get() {
+            self.retained().keep_only_late_stores();
+        }
         self.cache.at_risk.review_stores(|inode| self.cache.may_have_unseen_stores(inode));
         self.handles.borrow_mut().review_exposure(|inode| self.filesystem.is_durable(inode));
     }

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, join_all};
-use glockworks_fs::interface::InodeId;
+use glockworks_fs::interface::{InodeId, UpperCache};
 use glockworks_runtime::{Instant, now, sleep, spawn};
 use nix::errno::Errno;
 use rangemap::RangeSet;
@@ -299,9 +299,12 @@ impl KernelCache {
         self.existing(inode, |cached| cached.pages.as_deref().is_some_and(has_any)) == Some(true)
     }
 
-    /// Whether the kernel, or the supervisor in our place, may have stores that we have not seen.
+    /// Whether the kernel, the supervisor in our place, or a pinned page may have stores that we
+    /// have not seen.
     pub fn may_have_unseen_stores(&self, inode: InodeId) -> bool {
-        self.has_writable_pages(inode) || self.link.is_covering()
+        self.has_writable_pages(inode)
+            || self.link.is_covering()
+            || self.retains(inode, &(0..u64::MAX))
     }
 
     /// Any page in the kernel can be changed through a mapping, however it was filled.

@@ -369,6 +369,11 @@ impl Retained {
         });
     }
 
+    /// For a node that is stopping, to whose files no more can be stored.
+    pub fn keep_only_late_stores(&mut self) {
+        self.frames.retain(|_, entry| entry.difference().is_some());
+    }
+
     pub fn unpinned(&self, inode: InodeId) -> Vec<FrameId> {
         let all = self.frames.range(ids(inode, &(0..u64::MAX)));
         all.filter(|(_, entry)| entry.is_unpinned).map(|(&id, _)| id).collect()
