@@ -1,0 +1,26 @@
++++
+status = "open"
+class = "false-errors"
+issue = "**A sync or a `close` gives `EIO` after a punch, though nothing is lost,** if a mapping on that node faults near the range, and the punching thread at once truncates, punches or removes an unsynced file on any file system. Check the file, and sync again."
+races = ["punch-raises-false-alarm"]
++++
+
+# A punch is said to have wiped stores that nobody made
+
+## How it shows
+
+The node logs `a punch has wiped stores that raced with it`, and the file's next sync or `close` gives `EIO`. No program need have stored at all. 0.1.0 did not do this.
+[An outside recorder](../promise-checks.md) found it, in workers that each punch only their own range of one file, and then make the same call on a local disk.
+
+## The cause
+
+[A wiped store is known](../punching-before-the-reply.md) by a rise in the punching thread's `cancelled_write_bytes`. The count is read again only after the reply, when the thread may be several calls further on,
+and it rises for a dirty page of any file. It is consulted once a page of the range has been handed out writable, and reading around a neighbour's fault does that.
+
+## What was tried
+
+Nothing yet. The thread cannot be held at the end of its call, so the second reading cannot be made exact. To hand out no page of the range to a fill of several pages, until the wipe is over, would leave only true faults on the range to start the count.
+
+## The test
+
+[`punch-raises-false-alarm`](../../tests/bugs/wrong/punch-raises-false-alarm.py) is expected to fail. It did so within 20 and 100 punches, and 0.1.0 passed 2,020.
