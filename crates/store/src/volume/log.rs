@@ -3,6 +3,8 @@
 //! Event loops copy records into the open batch. One thread writes batches out, back to back while
 //! anyone is waiting. Another makes checkpoints, which free the ring.
 
+pub mod parity;
+
 use std::mem;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -17,7 +19,8 @@ use crate::host::checksum;
 
 /// The room that each lane has in batches not yet written. It bounds how long one commit takes.
 const LANE_BYTES: [usize; 2] = [4 << 20, 1 << 20];
-const BATCH_BYTES: usize = LANE_BYTES[0] + LANE_BYTES[1] + 2 * ALIGNMENT;
+/// With its padding and its [`parity`].
+const BATCH_BYTES: usize = LANE_BYTES[0] + LANE_BYTES[1] + 3 * ALIGNMENT;
 /// A batch this long is written even if nobody is waiting for it.
 const FULL_BATCH_BYTES: usize = 512 << 10;
 /// A checkpoint syncs every file, however little each has to write, so rare ones are cheaper. This
@@ -157,7 +160,7 @@ impl Log {
         loop {
             let mut state = self.state.lock();
             self.wake_writer.wait_while(&mut state, |state| {
-                let end = state.batch_start + state.padded_length() as u64;
+                let end = state.batch_start + (state.padded_length() + ALIGNMENT) as u64;
                 let fits = end - state.checkpoint <= self.ring.capacity;
                 !(state.stopped || state.is_due() && fits)
             });
@@ -178,7 +181,9 @@ impl Log {
                 let cursor = Cursor { run_id: self.run_id, position: start + at as u64 };
                 record.encode(cursor, checksum(&[]), &mut batch[at..]);
             }
-            if let Err(error) = self.ring.write(start, &batch[..length]) {
+            let blocks = &mut batch[..length + ALIGNMENT];
+            parity::fill(blocks);
+            if let Err(error) = self.ring.write(start, blocks) {
                 crash("writing its log", &error);
             }
 

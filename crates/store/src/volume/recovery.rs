@@ -8,7 +8,8 @@ use glockworks_disk::extents::{Content, Extent, ExtentMap};
 use rustc_hash::FxHashMap;
 
 use super::RETRY_PAUSE;
-use super::ring::{Cursor, Found, Record, Ring};
+use super::log::parity;
+use super::ring::{Cursor, Found, HEADER_BYTES, Record, Ring};
 use super::sectors::Sectors;
 use crate::error::{AtPath, StoreError};
 use crate::host::BadBlock;
@@ -30,7 +31,7 @@ pub fn replay(
 ) -> Result<u64, StoreError> {
     loop {
         let is_last_try = sectors.bad_block() == BadBlock::Replace;
-        let outcome = try_replay(ring, log_path, start, sectors);
+        let outcome = try_replay(ring, log_path, start, sectors, false);
         sectors.note_attempt(outcome.as_ref().err());
         match outcome {
             Err(error @ StoreError::File { .. }) if !is_last_try && !error.is_lack_of_space() => {
@@ -47,11 +48,13 @@ fn try_replay(
     log_path: &Path,
     start: Cursor,
     sectors: &Sectors,
+    was_mended: bool,
 ) -> Result<u64, StoreError> {
     ring.sync().at(log_path)?;
     let durable = ring.last_batch_start(start);
     let (mut changes, mut unfinished) =
         (ExtentMap::default(), FxHashMap::<u64, Vec<Vec<u8>>>::default());
+    let mut open_batch = start;
     let take = |Found { record, position, is_sound }: Found<'_>| {
         if !is_sound {
             if position >= durable {
@@ -80,13 +83,20 @@ fn try_replay(
                     sectors.write_sums(offset, &sums)?;
                 }
             }
-            Record::Padding { .. } | Record::End { .. } => {}
+            Record::End { .. } => open_batch.position = position + HEADER_BYTES as u64,
+            Record::Padding { .. } => {}
         }
         Ok(true)
     };
     let end = ring.replay(start, take).at(log_path)?;
+    // If it is mended twice, the host does not keep what is written there.
+    let is_mended = parity::mend(ring, open_batch).at(log_path)?;
+    if is_mended && !was_mended {
+        tracing::info!(at = end % ring.capacity, "rebuilt a block of the log that was torn or rotten");
+        return try_replay(ring, log_path, start, sectors, true);
+    }
     let consent = log_path.with_file_name(CONSENT_FILE);
-    if end < durable {
+    if end < durable || is_mended {
         let error = StoreError::DamagedLog {
             path: log_path.to_owned(),
             at: end % ring.capacity,
@@ -95,7 +105,7 @@ fn try_replay(
         if !consent.exists() {
             return Err(error);
         }
-        tracing::error!(bytes = durable - end, "giving up the damaged end of the log; run fsck");
+        tracing::error!(bytes = durable.saturating_sub(end), "giving up the damaged end of the log; run fsck");
     }
     let directory = log_path.parent().expect("the log is in the store's directory");
     for (offset, intents) in unfinished {

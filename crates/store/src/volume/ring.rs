@@ -95,7 +95,7 @@ impl Record<'_> {
         buffer[HEADER_BYTES..][..self.data().len()].copy_from_slice(self.data());
     }
 
-    fn decode(run_id: u64, bytes: &[u8]) -> Option<Found<'_>> {
+    pub fn decode(run_id: u64, bytes: &[u8]) -> Option<Found<'_>> {
         let mut fields = unseal(&bytes[..HEADER_BYTES])?;
         if fields.get_u64_le() != run_id {
             return None;
@@ -179,6 +179,13 @@ impl Ring {
         host::write(&self.file, 0, wrapped)
     }
 
+    /// Takes whole blocks.
+    pub fn read(&self, position: u64, blocks: &mut [u8]) -> io::Result<()> {
+        let (first, wrapped) = blocks.split_at_mut(self.before_wrap(position, blocks.len()));
+        self.file.read_exact_at(first, position % self.capacity)?;
+        self.file.read_exact_at(wrapped, 0)
+    }
+
     /// A store that was killed may have left a write that the host's disk has not made durable.
     pub fn sync(&self) -> io::Result<()> {
         host::sync(&self.file)
@@ -214,9 +221,7 @@ impl Ring {
         let mut chunk = Buffer::new(CHUNK_BYTES);
         loop {
             let start = at.position - at.position % ALIGNMENT as u64;
-            let (first, wrapped) = chunk.split_at_mut(self.before_wrap(start, CHUNK_BYTES));
-            self.file.read_exact_at(first, start % self.capacity)?;
-            self.file.read_exact_at(wrapped, 0)?;
+            self.read(start, &mut chunk)?;
             // Read on once the longest record might no longer lie wholly in this chunk.
             while at.position - start + STRIPE_BYTES < (CHUNK_BYTES - HEADER_BYTES) as u64 {
                 let bytes = &chunk[(at.position - start) as usize..];

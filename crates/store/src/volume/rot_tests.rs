@@ -174,6 +174,48 @@ fn rot_in_the_header_of_a_record_stops_the_store_until_the_loss_is_accepted() {
     assert!(!file(&directory, "skip-damaged-log").exists());
 }
 
+/// Confirms a write in a batch of three blocks, and has the host spoil `damage` of those and their
+/// parity while the store is down. Returns whether the write is read back, and the rotten sectors.
+fn after_rot_in_the_last_batch(damage: Range<usize>) -> (bool, Vec<u64>) {
+    let directory = used_disk();
+    let start = run(&directory, async |volume| {
+        write(volume, 64 << 10, 512, 6, Lane::Bulk).await;
+        let start = volume.witness().position as usize;
+        write(volume, 0, 9216, 7, Lane::Bulk).await;
+        start
+    });
+    overwrite(&file(&directory, LOG_FILE), start + damage.start, &vec![0xa5; damage.len()]);
+    let (bytes, rotten) = run(&directory, read_all);
+    (bytes[..9216] == [7; 9216], rotten)
+}
+
+#[test]
+fn rot_in_any_one_block_of_the_last_batch_loses_nothing() {
+    let blocks = (0..4).map(|block| block * 4096..(block + 1) * 4096);
+    for damage in blocks.chain([0..8, 5000..5001, 9000..9001, 12280..12288]) {
+        assert_eq!(after_rot_in_the_last_batch(damage.clone()), (true, vec![]), "{damage:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a confirmed write has gone, and nothing says so")]
+fn rot_in_two_blocks_of_the_last_batch_is_noticed() {
+    let (is_kept, rotten) = after_rot_in_the_last_batch(4000..4200);
+    assert!(is_kept || !rotten.is_empty(), "a confirmed write has gone, and nothing says so");
+}
+
+#[test]
+#[should_panic(expected = "a confirmed write has gone, and nothing says so")]
+fn a_sector_that_goes_back_with_its_sum_is_noticed() {
+    let directory = used_disk();
+    let old = ["stripes-000", "sums-000"].map(|it| (it, fs::read(file(&directory, it)).unwrap()));
+    run(&directory, async |volume| write(volume, 0, 512, 7, Lane::Bulk).await);
+    assert_eq!(run(&directory, read_all).0[0], 7);
+    old.iter().for_each(|(name, bytes)| overwrite(&file(&directory, name), 0, &bytes[..4096]));
+    let (bytes, rotten) = run(&directory, read_all);
+    assert!(bytes[0] == 7 || rotten == [0], "a confirmed write has gone, and nothing says so");
+}
+
 #[test]
 fn a_folder_without_sums_opens_whole_and_gets_them_a_row_at_a_time_once_it_is_changed() {
     let directory = used_disk();

@@ -174,6 +174,15 @@ fn neighbouring_long_writes_by_both_routes_leave_no_stale_page() {
     });
 }
 
+/// Writes a batch in the log's second block. Its parity does not land, so the third stays as it was.
+fn write_before_stale_record(directory: &TempDir) {
+    let log = directory.path().join(LOG_FILE);
+    let before = fs::read(&log).unwrap();
+    let end = run(directory, async |volume| write(volume, 1024, 512, 4, Lane::Bulk).await);
+    assert_eq!(end / 4096, 1);
+    overwrite(&log, 2 * 4096, &before[2 * 4096..3 * 4096]);
+}
+
 #[test]
 fn records_that_were_given_up_are_never_replayed_even_by_a_later_run() {
     let directory = new_disk();
@@ -187,7 +196,7 @@ fn records_that_were_given_up_are_never_replayed_even_by_a_later_run() {
     fs::write(directory.path().join("skip-damaged-log"), "").unwrap();
     overwrite(&directory.path().join("stripes-000"), 0, &[0; 1536]);
     // The next run's batch ends exactly where the stale third record starts.
-    run(&directory, async |volume| write(volume, 1024, 512, 4, Lane::Bulk).await);
+    write_before_stale_record(&directory);
     assert!(recover(&directory)[..1536] == [[1; 512], [0; 512], [4; 512]].concat());
 }
 
@@ -208,8 +217,10 @@ fn records_after_a_torn_one_are_never_replayed_even_by_a_later_run() {
         torn
     });
     overwrite(&directory.path().join(LOG_FILE), torn as usize - 1, &[0]);
+    // Its parity has not landed either.
+    overwrite(&directory.path().join(LOG_FILE), 3 * 4096, &[0; 4096]);
     // The next run's batch ends exactly where the stale record starts.
-    run(&directory, async |volume| write(volume, 1024, 512, 4, Lane::Bulk).await);
+    write_before_stale_record(&directory);
     assert!(recover(&directory)[..1536] == [[1; 512], [0; 512], [4; 512]].concat());
 }
 
