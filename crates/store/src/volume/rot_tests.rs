@@ -238,6 +238,28 @@ fn a_folder_without_sums_opens_whole_and_gets_them_a_row_at_a_time_once_it_is_ch
 }
 
 #[test]
+fn reads_that_fail_while_an_old_folder_gets_its_sums_spoil_nothing_unless_they_go_on_failing() {
+    for is_lasting in [false, true] {
+        let directory = used_disk();
+        make_first_version(&directory);
+        let stripes = file(&directory, "stripes-000");
+        let bytes = fs::read(&stripes).unwrap();
+        run(&directory, async |volume| {
+            volume.convert().unwrap();
+            // Nothing past the first block can be read.
+            File::options().write(true).open(&stripes).unwrap().set_len(4096).unwrap();
+            while volume.sum_for(Duration::ZERO).is_err() && is_lasting {
+                std::thread::sleep(Duration::from_millis(100));
+            }
+            overwrite(&stripes, 0, &bytes);
+            assert!(volume.sum_for(Duration::MAX).unwrap());
+        });
+        let lost = if is_lasting { sectors(4096..MIB) } else { vec![] };
+        assert!(rotten(&directory) == lost, "lasting: {is_lasting}");
+    }
+}
+
+#[test]
 fn a_later_releases_folder_is_refused_as_such() {
     let directory = new_disk();
     host::save(&file(&directory, "manifest"), &3_u32).unwrap();

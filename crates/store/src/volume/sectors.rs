@@ -13,7 +13,7 @@ use std::{iter, thread};
 use glockworks_disk::extents::{Content, Extent, ExtentMap, split};
 use glockworks_disk::nbd::SECTOR_BYTES;
 use parking_lot::{Mutex, RwLock};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::manifest::Manifest;
 use super::pending::Pending;
@@ -49,6 +49,8 @@ pub struct Sectors {
     allocated: Mutex<Allocated>,
     /// When the host began to fail every checkpoint, other than for want of space.
     failing_since: Mutex<Option<Instant>>,
+    /// When each stripe of the row that is being given sums first failed to be read, by its offset.
+    unreadable_since: Mutex<FxHashMap<u64, Instant>>,
     mismatches: AtomicU64,
     /// The sectors that have been logged as rotten, and since when.
     reported: Mutex<(Instant, Vec<Range<u64>>)>,
@@ -79,6 +81,7 @@ impl Sectors {
             unsummed: (manifest.unsummed.start.into(), manifest.unsummed.end),
             allocated: Mutex::default(),
             failing_since: Mutex::new(None),
+            unreadable_since: Mutex::default(),
             mismatches: AtomicU64::new(0),
             reported: Mutex::new((Instant::now(), Vec::new())),
         })
@@ -387,7 +390,11 @@ impl Sectors {
             let mut data = Buffer::new((stripe.end - stripe.start) as usize);
             let _steady = self.steadiness(stripe.start).write();
             let direct = data.len().is_multiple_of(ALIGNMENT);
-            if self.stripes.read(stripe.start, &mut data, direct).is_err() {
+            if let Err(error) = self.stripes.read(stripe.start, &mut data, direct) {
+                // What gets no sums counts as rotten for good, so an outage must be sat out.
+                if self.unreadable_for(stripe.start) < BAD_BLOCK_PATIENCE {
+                    return Err(error);
+                }
                 for (offset, block) in
                     (stripe.start..).step_by(ALIGNMENT).zip(data.chunks_mut(ALIGNMENT))
                 {
@@ -409,7 +416,12 @@ impl Sectors {
             }
         }
         self.unsummed.0.store(row.end, SeqCst);
+        self.unreadable_since.lock().clear();
         Ok(())
+    }
+
+    fn unreadable_for(&self, stripe: u64) -> Duration {
+        self.unreadable_since.lock().entry(stripe).or_insert_with(Instant::now).elapsed()
     }
 }
 
