@@ -126,6 +126,20 @@ fn a_reader_is_refused_once_another_has_changed_the_disk_and_while_a_writer_is_c
 }
 
 #[test]
+#[should_panic(expected = "the copy has parts of two moments")]
+fn a_reader_that_reconnects_after_a_whole_mount_is_refused() {
+    run(async {
+        let rig = Rig::with(8 * MIB, |settings| settings.transport.tls = None);
+        assert_eq!(Plain::connect(&rig).ask(command::READ, 0), 0);
+        let node = rig.join(1).await;
+        node.write(0, filled(1, 1024)).await.unwrap();
+        node.preempt(glockworks_disk::Key(1)).await.unwrap();
+        let rest = Plain::connect(&rig).ask(command::READ, 512);
+        assert_eq!(rest, error::RESERVED, "the copy has parts of two moments");
+    });
+}
+
+#[test]
 fn a_standard_clients_write_outlives_the_store_without_a_flush() {
     run(async {
         let mut rig = Rig::with(8 * MIB, |settings| {
