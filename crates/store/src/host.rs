@@ -25,6 +25,7 @@ use super::tape::{self, Action};
 
 /// Enough to keep a disk's queue full.
 const MOST_WORKERS: usize = 64;
+const PUNCH: FallocateFlags = FallocateFlags::PUNCH_HOLE.union(FallocateFlags::KEEP_SIZE);
 
 /// Every commit and every lease waits for the store, so it must get a core at once when they are
 /// all busy. Niceness does not achieve that, since one process's weight is spread over its threads.
@@ -84,11 +85,17 @@ pub fn open_direct(path: &Path) -> io::Result<File> {
 }
 
 /// Opens a file that is read at random, and refuses one that has been cut short. A crash while the
-/// disk was growing may have left it longer.
+/// disk was growing may have left it longer. The host must be able to punch holes: a discard is
+/// confirmed before that is tried, so each checkpoint, and each start, would fail at it for good.
 pub fn open_sparse(path: &Path, length: u64) -> Result<File, StoreError> {
     let file = open(path, OFlags::empty()).at(path)?;
-    if file.metadata().at(path)?.len() < length {
+    let end = file.metadata().at(path)?.len();
+    if end < length {
         return Err(StoreError::Damaged(path.to_owned()));
+    }
+    if fallocate(&file, PUNCH, end, 1) == Err(Errno::OPNOTSUPP) {
+        let reason = "its file system cannot punch holes; move the folder to ext4 or XFS";
+        return Err(io::Error::new(io::ErrorKind::Unsupported, reason)).at(path);
     }
     // Clients do their own reading ahead, and a file's next stripe is not the disk's.
     fadvise(&file, 0, None, Advice::Random).map_err(io::Error::from).at(path)?;
@@ -119,8 +126,7 @@ pub fn write(file: &File, offset: u64, data: &[u8]) -> io::Result<()> {
 }
 
 pub fn punch(file: &File, offset: u64, length: u64) -> io::Result<()> {
-    let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-    let punch = || Ok(fallocate(file, flags, offset, length)?);
+    let punch = || Ok(fallocate(file, PUNCH, offset, length)?);
     #[cfg(test)]
     let punch = || tape::record(file, || Action::Punch { offset, length }, punch);
     punch()

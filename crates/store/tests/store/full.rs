@@ -15,9 +15,13 @@ struct Host(TempDir);
 
 impl Host {
     fn new(size: &str) -> Self {
+        Self::of_type("tmpfs", size)
+    }
+
+    fn of_type(name: &str, size: &str) -> Self {
         let host = Self(TempDir::new().unwrap());
         let mut mount = Command::new("mount");
-        mount.args(["-t", "tmpfs", "-o", &format!("size={size}"), "store"]).arg(host.0.path());
+        mount.args(["-t", name, "-o", &format!("size={size}"), "store"]).arg(host.0.path());
         assert!(mount.status().unwrap().success());
         host
     }
@@ -79,6 +83,15 @@ fn a_full_host_still_allows_leases_fencing_a_restart_and_discards() {
             }
         });
     }
+}
+
+#[test]
+fn a_host_that_cannot_punch_holes_is_refused_before_it_confirms_a_discard() {
+    let (host, mut rig) = (Host::of_type("ramfs", "128m"), Rig::new(8 * MIB));
+    rig.crash();
+    rig.settings.directory = host.0.path().join("store");
+    let refusal = rig.start().expect_err("it started").to_string();
+    assert!(refusal.contains("cannot punch holes"), "{refusal}");
 }
 
 #[test]
