@@ -43,7 +43,18 @@ A read takes no lock. One that finds a mismatch reads again with its file held s
 A replay used to stop at the first bad record, so rot in the middle silently lost all that came after. Each batch now ends with a mark at a fixed place in its last block, and a start looks for those in the whole ring.
 A bad record before the last batch has rotted. If its header is good, that write's sectors get wrong sums. Otherwise nobody can say what was lost, and the store does not start until told to.
 
-Rot in the very last batch cannot be told from a torn write. Only writing each batch twice, or answering after two writes, would close that. Any batch is behind a checkpoint within two seconds, and a client that survives refuses a store that has gone back.
+Rot in the very last batch cannot be told from a torn write, so it must be mended instead. We first left that open, and a second reader closed it for any one block. Only the last option was built.
+
+| Option | Why not, or why |
+|---|---|
+| Answer after a second write | Doubles the time of a commit |
+| A checksum in each sector of the log | Tells garbage from a tear, but not a sector that has gone back, and brings nothing back |
+| Write each batch twice | Twice the bytes, and half the ring |
+| A block of parity that stays in the ring | Most batches are one block, so that halves the ring too |
+| **A block of parity that the next batch overwrites** | One more block in the same write, and no room. The next batch is then the proof that this one was whole |
+
+A forced write to the host took a median of 153 to 154 µs with 4 KiB, and 146 to 162 with 8 KiB, in three alternated pairs of 1,500 on a busy VM. The store itself was not timed again.
+A start tries the parity on each block in turn, and the records' checksums decide. So a torn batch may be made whole too, which is harmless. [Two bad blocks still pass for a tear](bugs/store-misses-paired-rot.md).
 
 ## What reads metadata
 
@@ -63,9 +74,14 @@ The 19 scripts that damage a volume and were run with real rot in its place all 
 A client used to get the error. Now the write has been confirmed by the time that the host sees it, so the checkpoint is tried again. Our first version did only that. One unreadable block of the host, which a write of one sector must first read,
 would then have filled the log and stopped the farm. After 10 s such a block is now written whole, and its other sectors, which could not be read anyway, count as rotten. A host that fails whole blocks too still stops the store.
 
+That is right, since the log has the only copy of what was confirmed. With every write to the stripes failing for 13 s, the store logged the file and the place each second, and took 26 MiB more. It then made its client wait, went on by itself, and lost nothing.
+
+A host that cannot punch holes would have failed at the first discard for good, restarts included. The store now refuses it at the start.
+
 ## Old folders
 
 Summing 40 TB before serving would take half a day. So the manifest has a mark, below which reads are checked, and a thread moves it on, a row of stripes at a time, past holes.
+That thread first gave up a block at its first failed read, so a moment's outage made good data rotten for good. It now tries for 10 s, as a checkpoint does.
 The version changes only at the first write, so that whoever has merely looked, or copied a volume to upgrade it, can go back.
 Folders that 49bafaa, 5eb8357 and 77438c8 had made gave the same image under the old program, the new, and the old again. After one write each got its sums, gave that image still, and was refused by the old program.
 
@@ -98,12 +114,16 @@ It then builds what a cut at a random moment may leave, sector by sector, and re
 | The sync before a failed write is settled | No. The model let one of its 32 tries land nearly always. It can now lose all of a file's unsynced writes, and a test of its own catches this |
 | A discard's wait for long writes | No, and rightly: the hold on checkpoints already orders them. We removed the wait |
 
-These older tests changed.
+A second reader's model drove the real program from eight connections, with reads, writes of 512 bytes to 3 MiB, discards, zeroing and flushes. It ran on a plain folder, on 3 GiB from 77438c8 while that got its sums, and on a full ext4.
+In 49 kills, and 19 more during starts, 73,000 changes and 49,000 reads showed no stale read, lost write or false alarm. The store never took over 90 MB.
+
+These older tests changed. That reader found each as strict as before, but for two that the new design loosens.
+The space of a discard may now be 10 s late. And the limit for scattered writes rose by just what their length did, which leaves the same 128 KiB of slack.
 
 | Test | Change |
 |---|---|
 | Scripts that use `peek`, `poke` or `flip`, or searched the stripes | They read and write through the store, so the damage has good sums and only the volume's own checks can find it. Three now write before they stop the store, and not after |
 | `frozen-store-disk-fences-writer` | The disk freezes at the log's batch that has the marked write, which is now the first to reach it |
 | `a_petabyte_is_sparse_and_discards_give_space_back` | The space has 10 s to come back, since a checkpoint frees it |
-| `records_after_a_torn_one_are_never_replayed_even_by_a_later_run` | Its torn record was followed by a later batch, which now means rot. It tears one batch, and `records_that_were_given_up_are_never_replayed_even_by_a_later_run` has the old case |
+| `records_after_a_torn_one_are_never_replayed_even_by_a_later_run` | Its torn record was followed by a later batch, which now means rot. It tears one batch, and `records_that_were_given_up_are_never_replayed_even_by_a_later_run` has the old case. Since parity would mend the tear and overwrite the stale record, both now keep it from landing |
 | `scattered_writes_tie_up_no_more_of_the_host_than_they_use` | It goes through the volume, which now takes the space. Its long writes are 256 KiB and not 128, and may take that much more |
