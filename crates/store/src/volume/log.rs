@@ -4,7 +4,10 @@
 //! anyone is waiting. Another makes checkpoints, which free the ring.
 
 pub mod parity;
+#[cfg(test)]
+mod tests;
 
+use std::collections::VecDeque;
 use std::mem;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -13,6 +16,7 @@ use parking_lot::{Condvar, Mutex};
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
 use super::ring::{Cursor, HEADER_BYTES, Record, Ring};
+use super::stripes::STRIPE_BYTES;
 use crate::buffer::{ALIGNMENT, Buffer};
 use crate::error::crash;
 use crate::host::checksum;
@@ -27,6 +31,11 @@ const FULL_BATCH_BYTES: usize = 512 << 10;
 /// much leaves it time to finish before the ring fills.
 const CHECKPOINT_AFTER_SIXTEENTHS: u64 = 3;
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
+/// A discard takes next to no room here, but each of its punches takes a checkpoint a fifth of a
+/// millisecond. Unless they are held back, the ring fills behind that checkpoint, and leases stop.
+const MOST_PUNCHES_OWED: usize = 1024;
+/// A discard needs a punch for each stripe, or at most for each file. Those then have more to free.
+const MOST_PUNCHES_PER_DISCARD: u32 = 128;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
@@ -40,6 +49,7 @@ pub enum Lane {
 pub struct Room<'a> {
     lane: Lane,
     permit: SemaphorePermit<'a>,
+    punches: Option<SemaphorePermit<'a>>,
     data_checksum: u32,
 }
 
@@ -47,6 +57,7 @@ pub struct Log {
     ring: Ring,
     run_id: u64,
     lanes: [Semaphore; 2],
+    punches: Semaphore,
     durable: AtomicU64,
     state: Mutex<State>,
     wake_writer: Condvar,
@@ -63,6 +74,9 @@ struct State {
     waiting_for_write: Vec<oneshot::Sender<()>>,
     /// Bulk room that has been written out, but not given back for want of space in the ring.
     withheld_bytes: usize,
+    /// The position after each discard that no checkpoint has passed, and its punches.
+    discards: VecDeque<(u64, usize)>,
+    punches_owed: usize,
     checkpoint: u64,
     stopped: bool,
 }
@@ -77,7 +91,13 @@ impl State {
     }
 
     fn is_due(&self) -> bool {
-        !self.waiting.is_empty() || self.length() >= FULL_BATCH_BYTES
+        !self.waiting.is_empty()
+            || self.length() >= FULL_BATCH_BYTES
+            || self.owes_many() && self.discards.back().is_some_and(|it| it.0 > self.batch_start)
+    }
+
+    fn owes_many(&self) -> bool {
+        self.punches_owed >= MOST_PUNCHES_OWED / 2
     }
 }
 
@@ -88,6 +108,7 @@ impl Log {
             ring,
             run_id: start.run_id,
             lanes: LANE_BYTES.map(Semaphore::new),
+            punches: Semaphore::new(MOST_PUNCHES_OWED),
             durable: AtomicU64::new(start.position),
             state: Mutex::new(State {
                 batch: Buffer::new(BATCH_BYTES),
@@ -96,6 +117,8 @@ impl Log {
                 waiting: Vec::new(),
                 waiting_for_write: Vec::new(),
                 withheld_bytes: 0,
+                discards: VecDeque::new(),
+                punches_owed: 0,
                 checkpoint: start.position,
                 stopped: false,
             }),
@@ -109,10 +132,16 @@ impl Log {
     }
 
     pub async fn reserve(&self, lane: Lane, record: &Record<'_>) -> Room<'_> {
+        let mut punches = None;
+        if let Record::Discard { length, .. } = record {
+            let count = length.div_ceil(STRIPE_BYTES as u32).min(MOST_PUNCHES_PER_DISCARD);
+            punches = Some(self.punches.acquire_many(count).await.expect("it is never closed"));
+        }
         let permit = self.lanes[lane as usize].acquire_many(record.encoded_bytes() as u32).await;
         Room {
             lane,
             permit: permit.expect("lanes are never closed"),
+            punches,
             data_checksum: checksum(record.data()),
         }
     }
@@ -125,10 +154,16 @@ impl Log {
         let at = Cursor { run_id: self.run_id, position: state.batch_start + length as u64 };
         record.encode(at, room.data_checksum, &mut state.batch[length..]);
         state.batch_bytes[room.lane as usize] += record.encoded_bytes();
+        let end = at.position + record.encoded_bytes() as u64;
+        if let Some(punches) = room.punches {
+            state.discards.push_back((end, punches.num_permits()));
+            state.punches_owed += punches.num_permits();
+            punches.forget();
+        }
         if state.is_due() {
             self.wake_writer.notify_one();
         }
-        at.position + record.encoded_bytes() as u64
+        end
     }
 
     /// Waits until all before `position` is durable.
@@ -230,12 +265,17 @@ impl Log {
         }
         let mut state = self.state.lock();
         state.checkpoint = position;
+        let passed = state.discards.partition_point(|it| it.0 <= position);
+        let punches = state.discards.drain(..passed).map(|it| it.1).sum();
+        state.punches_owed -= punches;
+        self.punches.add_permits(punches);
         self.give_back_room(&mut state);
         self.wake_writer.notify_one();
     }
 
     fn is_checkpoint_due(&self, state: &State) -> bool {
         self.durable() - state.checkpoint >= self.ring.capacity / 16 * CHECKPOINT_AFTER_SIXTEENTHS
+            || state.owes_many() && state.discards.front().is_some_and(|it| it.0 <= self.durable())
     }
 
     fn give_back_room(&self, state: &mut State) {
