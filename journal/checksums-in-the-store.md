@@ -33,6 +33,8 @@ Only the last of these was built; the others fell by argument.
 A checkpoint takes the changes that are durable in the log, joins neighbours, works out their sums and writes both. So a short write now makes no system call and goes to no worker,
 unless it is the first in its 64 KiB, for which the store takes the host's space at once. Checkpoints used to make that call.
 
+A discard waits for the checkpoint too, which at first [let a burst of them stall the store](bugs/discards-stall-leases.md).
+
 A long write logs its sums, waits for that, and then goes to the files. After a crash, each sector of an unfinished one gets the new sum if it has the new data, and keeps the old one otherwise. So rot there still shows.
 A short record says that it has finished, or a start might have to read 32 GiB. That record first repeated the sums, which doubled the log's traffic and failed the test that a stream is not logged.
 
@@ -112,7 +114,7 @@ It then builds what a cut at a random moment may leave, sector by sector, and re
 | The wait for a long write's sums; its hold on checkpoints; the rule against two at once; settling it at a start; the sync of the sums | Yes, by the first seed |
 | Applying only what is durable; the second read | Yes, by the second and third |
 | The sync before a failed write is settled | No. The model let one of its 32 tries land nearly always. It can now lose all of a file's unsynced writes, and a test of its own catches this |
-| A discard's wait for long writes | No, and rightly: the hold on checkpoints already orders them. We removed the wait |
+| A discard's wait for long writes | No, and rightly: the hold on checkpoints already orders them. We removed the wait. A second reader found that a discard from another thread could still slip in before the intent, so that is now logged under the lock. No test can hit that moment |
 
 A second reader's model drove the real program from eight connections, with reads, writes of 512 bytes to 3 MiB, discards, zeroing and flushes. It ran on a plain folder, on 3 GiB from 77438c8 while that got its sums, and on a full ext4.
 In 49 kills, and 19 more during starts, 73,000 changes and 49,000 reads showed no stale read, lost write or false alarm. The store never took over 90 MB.

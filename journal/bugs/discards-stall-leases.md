@@ -24,6 +24,7 @@ So one checkpoint could be left with any number of punches, of a fifth of a mill
 ## The fix
 
 Discards wait while 1,024 punches are owed, and a checkpoint starts at half of that. Other writes pass them.
+Holes count too, so `nbdcopy` put an empty image of 1 TiB back in 22 s, and not in 1.2 s.
 
 ## The test
 

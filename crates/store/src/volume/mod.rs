@@ -435,11 +435,13 @@ impl Volume {
         let intent = Record::Intent { offset, sums: &sums };
         // The write holds checkpoints back, so it must not wait for room in the log meanwhile.
         let room = self.log.reserve(Lane::Bulk, &intent).await;
-        let Some(route) = self.regions.try_begin_unlogged(place, &range, route, self.log.durable())
+        let append = || self.log.append(room, &intent);
+        let Some((route, position)) =
+            self.regions.try_begin_unlogged(place, &range, route, self.log.durable(), append)
         else {
             return Ok(None);
         };
-        self.log.commit(self.log.append(room, &intent)).await;
+        self.log.commit(position).await;
 
         let transfer = self.direct_transfers.acquire().await;
         let (volume, data) = (Arc::clone(self), data.clone());

@@ -66,13 +66,18 @@ impl Regions {
     /// `range` is on the disk and starts at `place`. Returns the route to take, which is the
     /// `preferred` one unless neighbours are under way on the other. No checkpoint passes `durable`
     /// until the write has [landed](Self::note_landing).
+    ///
+    /// `append` logs its intent, whose position is returned too. It runs under the lock, so that a
+    /// discard which overlaps comes later in the log. A checkpoint could otherwise punch the data out
+    /// and stop short of the intent, and a replay would give zeros its sums.
     pub fn try_begin_unlogged(
         &self,
         place: Place,
         range: &Range<u64>,
         preferred: Route,
         durable: u64,
-    ) -> Option<Route> {
+        append: impl FnOnce() -> u64,
+    ) -> Option<(Route, u64)> {
         let mut state = self.state.lock();
         let is_busy = state.discards.iter().any(|(other, _)| overlap(range, other))
             || state.unlogged.iter().any(|(other, _)| overlap(range, other));
@@ -86,7 +91,7 @@ impl Regions {
         region.unlogged_writers += 1;
         let route = region.route;
         state.unlogged.push((range.clone(), Some(durable)));
-        route
+        route.map(|route| (route, append()))
     }
 
     pub fn note_landing(&self, range: &Range<u64>) {
