@@ -92,7 +92,10 @@ fn try_replay(
     // If it is mended twice, the host does not keep what is written there.
     let is_mended = parity::mend(ring, open_batch).at(log_path)?;
     if is_mended && !was_mended {
-        tracing::info!(at = end % ring.capacity, "rebuilt a block of the log that was torn or rotten");
+        tracing::info!(
+            at = end % ring.capacity,
+            "rebuilt a block of the log that was torn or rotten"
+        );
         return try_replay(ring, log_path, start, sectors, true);
     }
     let consent = log_path.with_file_name(CONSENT_FILE);
@@ -105,7 +108,10 @@ fn try_replay(
         if !consent.exists() {
             return Err(error);
         }
-        tracing::error!(bytes = durable.saturating_sub(end), "giving up the damaged end of the log; run fsck");
+        tracing::error!(
+            bytes = durable.saturating_sub(end),
+            "giving up the damaged end of the log; run fsck"
+        );
     }
     let directory = log_path.parent().expect("the log is in the store's directory");
     for (offset, intents) in unfinished {
