@@ -46,6 +46,8 @@ Two stories in `followers.rs` changed, and both fail on the old code:
 | `a_starved_caller_holds_growth_up_for_seconds_and_causes_no_early_end`, now `growth_waits_for_a_starved_caller_and_its_reply_brings_no_old_size_back` | Growth within 6 s of a starvation of 15 s, and one read that may fail | Growth within 2 s of the starvation's end, and then a read every 10 ms that must succeed |
 | `a_caller_that_is_starved_anywhere_causes_no_early_end` | Its reads may fail | They must succeed |
 
+A second reader checked this. The bound on the wait is looser, as the decision requires, and the demand on the answers is stricter.
+
 ## The test
 
 [`hidden-end-is-seen`](../../tests/bugs/wrong/hidden-end-is-seen.py) is expected to fail. It takes the processor from 16 programs for 0.9 s, and 9 or 10 of them get the false size.

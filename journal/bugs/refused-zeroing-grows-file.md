@@ -1,0 +1,28 @@
++++
+status = "open"
+class = "wrong-data"
+issue = "**A `FALLOC_FL_ZERO_RANGE` that gives `EBUSY` has still extended the file**, if its range ends past the file's end. Add `FALLOC_FL_KEEP_SIZE`, and extend the file afterwards."
+races = ["refused-zeroing-grows-file"]
++++
+
+# A zeroing that is refused has still extended the file
+
+## How it shows
+
+`audit races` found it for a second reader, with the seed 151634585. A zeroing raced a mapping's stores on its node, and gave [`EBUSY`](punch-beside-faults-gives-ebusy.md). The file had grown from 4,196 bytes to 8,192, and kept its old bytes.
+The audit sets such a refusal aside as a call that did nothing, so it reports `fstat: wrong size`.
+
+## The cause
+
+The first half of a zeroing, `Operations::change_space`, sets the new size and times. [The refusal](../punching-before-the-reply.md) comes after that, since the pages can be watched only under the hold that the first half returns.
+
+## What is left to try
+
+Nothing has been built. Both of these are by reading.
+
+- Extend the file in the second half, where the blocks are already set aside. The hold must then let its owner change the size, and a fill may no longer assume that the file reaches into each page of the range.
+- Not refusing a zeroing that has extended the file is smaller, but worse. The kernel's wipe would then drop the racing stores, and the next sync would fail.
+
+## The test
+
+[`refused-zeroing-grows-file`](../../tests/bugs/wrong/refused-zeroing-grows-file.py) is expected to fail.
