@@ -1,18 +1,13 @@
 +++
-status = "open"
-class = "wrong-data"
-issue = "**A program can run bytes that were written over it while its node was fenced,** if the writer's node then crashed in the middle of that write, or if the file is out of reach when the program's node rejoins. Replace programs by renaming."
-no_test_yet = "The writer's daemon must die between its write of the data and that of its journal record, which follows at once."
+status = "fixed"
 +++
 
-# A program runs bytes whose writer crashed before its commit
+# A program ran bytes whose writer had crashed before its commit
 
-## How it shows
+## How it showed
 
-It has not been seen. By reading, a node is fenced while it runs a program, and another overwrites that in place, and crashes after the bytes have reached the disk but before its journal record has.
-The first node rejoins, finds the old version, and lets the program go on.
-
-Also by reading, a program whose file is out of reach at the rejoin is judged only when that is back, up to a quarter of a second later. It can use a page that a reader has brought in meanwhile.
+A node was fenced while it ran a program. Another overwrote that in place, and crashed after the bytes had reached the disk but before its journal record had.
+The first node rejoined, found the old version, and let the program go on.
 
 ## The cause
 
@@ -20,5 +15,17 @@ Also by reading, a program whose file is out of reach at the rejoin is judged on
 
 ## What was tried
 
-A script stalled the store's flushes and killed the writer during its `fsync`. The record had been written all the same, and the program was killed.
-To commit a new version before the first write to a file that has ever been executable would end the first case, at the cost of one commit for each such file that is overwritten. That has not been built.
+Two scripts missed the window, which is one round trip to the disk. One stalled the store's flushes and killed the writer during its `fsync`. The other killed it soon after a write of 8 MiB.
+
+The mount could commit a new version when the file is opened, but `touch` opens a file to write. It could do so at the first `write`, but a store to a mapping comes as a writeback, which must not ask for a lock. Neither was built.
+
+## The fix
+
+A transaction that would replace bytes of a file that has ever been executable first has a new version committed. Nobody starts a file while it is being written,
+so that serves until the lock next leaves the node, or a hot file's host next describes it.
+
+That costs one more commit each time. Appends, new files whose lock has never left their node, and files that were never executable pay nothing.
+
+## The test
+
+A second reader wrote [`crashed-writer-changes-program`](../../tests/bugs/lost/crashed-writer-changes-program.py). It pauses the store as the new bytes are sent, and kills the writer before they are answered, for a `write` and for a store.

@@ -157,7 +157,7 @@ impl Node {
         // A group that was fetched stays until it has been used, however many others want it.
         let mut group = None;
         let (mut scraps, mut fetched) = (0, self.storage.nothing_fetched());
-        let mut zeroed_pages = 0..0;
+        let (mut zeroed_pages, mut has_new_version) = (0..0, false);
         loop {
             self.storage.share_the_thread().await;
             if changes {
@@ -165,6 +165,7 @@ impl Node {
             }
             let attempt = |change: &mut Transaction| {
                 change.zeroed_pages = zeroed_pages.clone();
+                change.has_new_version = has_new_version;
                 change.author = Some(self.member.slot());
                 body(change)
             };
@@ -180,6 +181,10 @@ impl Node {
                 }
                 Want::Edge { inode, block } => self.storage.load_edge(inode, block).await?,
                 Want::Commit(inode) => self.storage.commit(Owner::Inode(inode)).await?,
+                Want::NewVersion(inode) => {
+                    Box::pin(self.save_new_version(inode)).await?;
+                    has_new_version = true;
+                }
                 Want::Group(number) => {
                     drop(group.take());
                     group = Some(Box::pin(self.take_group(number)).await?);

@@ -22,7 +22,7 @@ use crate::interface::{
 use crate::node::Node;
 use crate::setback::{Attempt, Setback};
 use crate::volume::growth::require_last_page;
-use crate::volume::{Step, Transaction, View};
+use crate::volume::{Owner, Step, Transaction, View};
 
 /// The longest list of names that `listxattr` can return.
 const NAME_LIST_BYTES_MAX: usize = 64 << 10;
@@ -80,7 +80,7 @@ pub(crate) fn is_directory(inode: &Inode) -> bool {
     inode.file_type() == Some(FileType::Directory)
 }
 
-fn may_be_running(inode: &Inode) -> bool {
+pub(crate) fn may_be_running(inode: &Inode) -> bool {
     !is_directory(inode) && (inode.mode.get() & 0o111 != 0 || inode.has_flag(Inode::WAS_EXECUTABLE))
 }
 
@@ -200,6 +200,19 @@ impl Node {
             }
         }
         Ok(attributes)
+    }
+
+    /// Meets [`crate::volume::Want::NewVersion`]. Nobody starts a file while it is being written, so
+    /// one commit serves until another node can next have learnt its version.
+    pub(crate) async fn save_new_version(self: &Rc<Self>, inode: InodeId) -> Attempt<()> {
+        let state = self.inodes.get(inode);
+        if state.as_ref().is_some_and(|it| it.only_here.get() || it.has_unseen_version.get()) {
+            return Ok(());
+        }
+        self.transact(|change| change.inode_mut(inode).map(Inode::raise_contents_version)).await?;
+        self.storage.commit(Owner::Inode(inode)).await?;
+        state.inspect(|it| it.has_unseen_version.set(true));
+        Ok(())
     }
 
     pub(crate) fn outline(&self, directory: InodeId) -> Option<Attributes> {

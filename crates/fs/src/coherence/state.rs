@@ -91,6 +91,8 @@ pub(crate) struct InodeState {
     demoting: Cell<bool>,
     /// Made here, and the lock has never been anywhere else.
     pub(crate) only_here: Cell<bool>,
+    /// The disk has a version of its contents that no other node has been told.
+    pub(crate) has_unseen_version: Cell<bool>,
     /// When the inode last changed by the wall clock, if it has been read. Only ever a hint.
     pub(crate) modified_seconds: Cell<i64>,
     /// The latest [`crate::interface::Attributes::writers_turn`] that was seen to be this node's.
@@ -120,6 +122,7 @@ impl InodeState {
             demotes: Cell::default(),
             demoting: Cell::default(),
             only_here: Cell::default(),
+            has_unseen_version: Cell::default(),
             modified_seconds: Cell::new(i64::MAX),
             own_turn: Cell::default(),
             opens: Cell::default(),
@@ -174,6 +177,7 @@ impl InodeState {
 
     pub(super) fn lower_mode(&self, mode: Mode) {
         self.mode.set(mode);
+        self.has_unseen_version.set(false);
         self.demoting.set(false);
         self.deferred.take();
     }

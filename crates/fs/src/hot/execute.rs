@@ -125,7 +125,10 @@ impl<'a> Site<'a> {
     fn step(&self, at: &mut Transaction, work: &Work) -> Step<Answer> {
         let inode = self.state.id;
         Ok(match work {
-            Work::Describe => Answer::Description(attributes::describe(at, inode)?),
+            Work::Describe => {
+                self.state.has_unseen_version.update(|it| it && self.hosting.is_none());
+                Answer::Description(attributes::describe(at, inode)?)
+            }
             Work::Watch => {
                 let attributes = attributes::describe(at, inode)?;
                 self.node.watchers(self.state).add(self.caller, attributes.size);

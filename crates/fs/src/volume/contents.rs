@@ -10,8 +10,8 @@ use glockworks_format::inline;
 
 use super::growth::require_last_page;
 use super::space::{self, Room};
-use super::{Step, Transaction};
-use crate::calls::attributes::{drop_privileges, touch};
+use super::{Step, Stop, Transaction, Want};
+use crate::calls::attributes::{drop_privileges, may_be_running, touch};
 use crate::calls::data::clearing::require_zeros_up_to;
 use crate::calls::data::{PAGE, SIZE_MAX, pages_of, regular_file};
 use crate::coherence::shortage::Search;
@@ -124,6 +124,17 @@ pub(crate) fn clear_tail(change: &mut Transaction, inode: InodeId, size: u64) ->
     Ok(())
 }
 
+/// Call before replacing a file's bytes where they lie.
+///
+/// A crash can leave those on the disk without their record. A fenced node that runs the file would
+/// then find its old version, and let the program go on.
+pub(crate) fn require_new_version(change: &mut Transaction, inode: InodeId) -> Step<()> {
+    match !change.has_new_version && may_be_running(&change.inode(inode)?) {
+        true => Err(Stop::Wants(Want::NewVersion(inode))),
+        false => Ok(()),
+    }
+}
+
 pub(crate) fn write_segment(
     change: &mut Transaction,
     inode: InodeId,
@@ -151,6 +162,9 @@ pub(crate) fn write_segment(
         bytes[offset as usize..][..data.len()].copy_from_slice(&data);
         inline::write(change, tree, &bytes)?;
     } else {
+        if offset < size {
+            require_new_version(change, inode)?;
+        }
         write_blocks(change, inode, offset, &data, size)?;
     }
     if offset < size {

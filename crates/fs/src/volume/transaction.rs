@@ -31,6 +31,8 @@ pub(crate) enum Want {
     },
     /// That all changes so far to this inode be durable.
     Commit(InodeId),
+    /// That this file durably have a version of its contents which no running program has seen.
+    NewVersion(InodeId),
     /// The lock of this allocation group.
     Group(u32),
     /// The lock of any group that has such room.
@@ -100,6 +102,8 @@ pub(crate) struct Transaction<'a> {
     pub(crate) search: Search,
     /// The pages for which an earlier attempt's [`Want::Zeros`] has been met.
     pub(crate) zeroed_pages: Range<u64>,
+    /// An earlier attempt's [`Want::NewVersion`] has been met.
+    pub(crate) has_new_version: bool,
     view: View,
     cache: &'a Cache,
     buffer: &'a DataBuffer,
@@ -127,6 +131,7 @@ impl<'a> Transaction<'a> {
             is_rehearsal: false,
             search,
             zeroed_pages: 0..0,
+            has_new_version: false,
             view,
             cache,
             buffer,

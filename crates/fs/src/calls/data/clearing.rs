@@ -19,7 +19,7 @@ use crate::coherence::lock_of;
 use crate::interface::{Error, InodeId, PAGE_BYTES, Result, SpaceChange};
 use crate::node::Node;
 use crate::setback::Attempt;
-use crate::volume::contents::{page_contents, store_pages};
+use crate::volume::contents::{page_contents, require_new_version, store_pages};
 use crate::volume::{Step, Stop, Transaction, Want};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -143,6 +143,7 @@ fn clear_some(
     method: Method,
 ) -> Step<Range<u64>> {
     change.may_use_reserve = true;
+    require_new_version(change, inode)?;
     change.note_writer(inode)?;
     let whole = bytes.start.div_ceil(PAGE_BYTES)..bytes.end / PAGE_BYTES;
     let head_end = (whole.start * PAGE_BYTES).min(bytes.end);
