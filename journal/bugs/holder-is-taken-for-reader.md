@@ -12,6 +12,8 @@ scripts = ["holder-is-taken-for-reader"]
 A shell holds a `flock`, and starts a job by way of a process that ends. Another program has the lock file open in the same mode, by way of a thread that has ended. The node is fenced.
 The shell is killed, but the job goes on, and can overwrite what the next holder has synced.
 
+[A waiter that has ended](ended-waiter-spares-holder.md) no longer has this effect.
+
 By reading, these escape too, if the file has such a second handle:
 
 - An orphan whose new parent had opened the file before the orphan was born.

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use glockworks_fs::interface::InodeId;
 use slab::Slab;
@@ -14,7 +14,7 @@ use zerocopy::{IntoBytes, TryFromBytes};
 
 use super::lockers::Locker;
 use crate::durability::exposure::{FOLDER, make_anew, path_of};
-use crate::linux::stakes::{Kind, Stake};
+use crate::linux::stakes::Stake;
 
 const SLOT_BYTES: usize = size_of::<Stake>();
 
@@ -32,6 +32,12 @@ pub struct LockedFiles {
     slots: BTreeMap<(InodeId, Entry), usize>,
 }
 
+/// A number is given out again only when nobody has a file open on it. Its next mount empties its last
+/// list by this name, since that could only have the new mount's programs killed.
+fn second_name(connection: u64) -> PathBuf {
+    Path::new(FOLDER).join(format!("{connection}.locked"))
+}
+
 impl LockedFiles {
     pub fn left_at(mount_point: &Path) -> Vec<Stake> {
         let bytes = fs::read(path_of(mount_point, "locked")).unwrap_or_default();
@@ -39,7 +45,12 @@ impl LockedFiles {
     }
 
     pub fn keep_for(&mut self, mount_point: &Path, connection: u64) {
-        let made = make_anew(&path_of(mount_point, "locked"), "holders will outlive their locks");
+        let path = path_of(mount_point, "locked");
+        let made = make_anew(&path, "holders will outlive their locks");
+        let by_number = second_name(connection);
+        let _is_absent = File::options().write(true).truncate(true).open(&by_number);
+        let _is_absent = fs::remove_file(&by_number);
+        let _was_logged = fs::hard_link(&path, &by_number);
         self.file = made.map(|file| (file, connection));
     }
 
@@ -65,7 +76,7 @@ impl LockedFiles {
     }
 
     pub fn remove_all_locks(&mut self) {
-        let locks = self.slots.iter().filter(|&(_, &slot)| self.stakes[slot].kind != Kind::Open);
+        let locks = self.slots.iter().filter(|&(_, &slot)| self.stakes[slot].kind.is_loss());
         Vec::from_iter(locks.map(|(&key, _)| key)).into_iter().for_each(|key| self.remove(key));
     }
 
@@ -85,6 +96,28 @@ impl LockedFiles {
             && let Err(error) = file.write_all_at(bytes, (slot * SLOT_BYTES) as u64)
         {
             tracing::warn!(%error, "cannot list a locked file in {FOLDER}");
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::linux::stakes::Kind;
+
+    #[test]
+    fn a_list_is_void_once_another_mount_has_its_number() {
+        let number = u64::MAX - u64::from(std::process::id());
+        let [first, second] = ["/first", "/second"].map(Path::new);
+        let mut locked = LockedFiles::default();
+        locked.keep_for(first, number);
+        locked.add(Entry::Handle(1), Stake { kind: Kind::RecordLock, ..Stake::default() });
+        assert_eq!(LockedFiles::left_at(first).len(), 1);
+
+        LockedFiles::default().keep_for(second, number);
+        assert_eq!(LockedFiles::left_at(first), []);
+        for path in [path_of(first, "locked"), path_of(second, "locked"), second_name(number)] {
+            fs::remove_file(path).unwrap();
         }
     }
 }

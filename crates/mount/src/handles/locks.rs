@@ -199,7 +199,13 @@ impl<F: Operations> Session<F> {
                         Waiting::AsProcess
                     };
                     let set = || self.records.set(target, owner, mode, range, wait, user);
-                    self.wait_for_lock(unique, target, set).await
+                    self.handles.borrow_mut().set_waiting(request.handle, true);
+                    let outcome = self.wait_for_lock(unique, target, set).await;
+                    // A waiter that its node's failure has sent away may end before the search.
+                    if !matches!(outcome, Err(RecordError::Fenced | RecordError::Stopped)) {
+                        self.handles.borrow_mut().set_waiting(request.handle, false);
+                    }
+                    outcome
                 } else {
                     self.try_lock(&wanted, user).await
                 }

@@ -13,7 +13,6 @@ use glockworks_runtime::sleep;
 use nix::errno::Errno;
 
 use crate::fuse::call::{Failure, Outcome};
-use crate::linux::stakes::Kind;
 use crate::session::Session;
 
 const REOPENED_AT_ONCE: usize = 256;
@@ -49,7 +48,7 @@ impl<F: Operations> Session<F> {
     /// Call before any call is served again. See [`super::locked_files`].
     pub async fn kill_the_condemned(&self) {
         let stakes = self.handles.borrow().condemned_on(self.cache.device.get());
-        if stakes.iter().any(|it| it.kind != Kind::Open) {
+        if stakes.iter().any(|it| it.kind.is_loss()) {
             let lost = stakes.clone();
             let barred = self.cache.machine.start(async |it| it.kill_losers(lost).await).await;
             self.handles.borrow_mut().barred.add(barred);

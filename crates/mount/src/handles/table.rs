@@ -92,6 +92,8 @@ struct Handle {
     broken: bool,
     /// Its last append landed elsewhere than the kernel believes, which has moved the position wrongly.
     is_astray: bool,
+    /// A lock is being waited for through it, or was when the node failed.
+    is_waiting: bool,
     /// It can be mapped writable, and the kernel has asked for a page through it.
     has_faulted: bool,
     /// The count of write-backs when it was opened, and when each thread last read through it.
@@ -124,7 +126,8 @@ impl Handle {
     fn stake(&self, number: u64) -> Stake {
         let (inode, access) = (self.inode.0, self.access as u16);
         let Opener { thread: opener, at: opened, .. } = self.opener;
-        Stake { inode, handle: number, opened, opener, access, ..Stake::default() }
+        let kind = if self.is_waiting { Kind::Waiting } else { Kind::Open };
+        Stake { inode, handle: number, opened, opener, access, kind, ..Stake::default() }
     }
 }
 
@@ -152,6 +155,7 @@ impl Handles {
             _watch: watch,
             broken: false,
             is_astray: false,
+            is_waiting: false,
             has_faulted: false,
             opened_at,
             last_reads,
@@ -228,6 +232,14 @@ impl Handles {
         let kind = if is_a_description { Kind::DescriptionLock } else { Kind::RecordLock };
         let stake = Stake { kind, taker: process, account, ..handle.stake(number) };
         self.locked.add(Entry::Lock(locker, account), stake);
+    }
+
+    pub fn set_waiting(&mut self, number: u64, is_waiting: bool) {
+        let Some(handle) = self.handles.get_mut(&number) else { return };
+        handle.is_waiting = is_waiting;
+        if self.files[&handle.inode].is_listed {
+            self.locked.add(Entry::Handle(number), handle.stake(number));
+        }
     }
 
     pub fn note_fill(&mut self, handle: u64) {

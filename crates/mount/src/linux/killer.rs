@@ -58,10 +58,10 @@ impl Barred {
         if self.cases.is_empty() {
             return false;
         }
-        match procfs::status_of(thread, ["Tgid:", "ShdPnd:"]) {
-            Ok([process, pending]) => self.cases.iter().any(|case| {
+        match procfs::status_of(thread, ["Tgid:"]) {
+            Ok([process]) => self.cases.iter().any(|case| {
                 process.parse() == Ok(case.process)
-                    && (case.killed.get().is_none() || has_kill(&pending))
+                    && (case.killed.get().is_none() || !is_alive(thread))
             }),
             Err(_) => {
                 self.cases.iter().filter_map(|it| it.killed.get()).any(|it| it.contains(&thread))
@@ -70,21 +70,34 @@ impl Barred {
     }
 
     pub fn sweep(&mut self) {
-        self.cases.retain(|case| {
-            let status = || procfs::status_of(case.process, ["ShdPnd:", "State:", "Threads:"]);
-            let is_dying = |[pending, state, threads]: [String; 3]| {
-                has_kill(&pending) && !(state.starts_with('Z') && threads == "1")
-            };
-            match case.killed.get() {
-                Some(threads) => !threads.is_empty() && status().is_ok_and(is_dying),
-                None => status() != Err(Unseen::Ended),
+        let is_dying = |thread| fate_of(thread) == Ok(Fate::Dying);
+        self.cases.retain(|case| match case.killed.get() {
+            Some(threads) => {
+                !threads.is_empty() && procfs::threads_of(case.process).into_iter().any(is_dying)
             }
+            None => fate_of(case.process) != Err(Unseen::Ended),
         });
     }
 }
 
-fn has_kill(signals: &str) -> bool {
-    u64::from_str_radix(signals, 16).is_ok_and(|it| it & 1 << (libc::SIGKILL - 1) != 0)
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Fate {
+    Alive,
+    Dying,
+    Zombie,
+}
+
+/// Linux drops a signal to a process that is already ending, as after Ctrl-C or another thread's
+/// `exit`. But each thread that still waits in a call then has a `SIGKILL` of its own.
+fn fate_of(thread: u32) -> Result<Fate, Unseen> {
+    let [state, own, shared] = procfs::status_of(thread, ["State:", "SigPnd:", "ShdPnd:"])?;
+    let has_kill =
+        |set: &str| u64::from_str_radix(set, 16).is_ok_and(|it| it & 1 << (libc::SIGKILL - 1) != 0);
+    Ok(match state.starts_with('Z') {
+        true => Fate::Zombie,
+        false if has_kill(&own) || has_kill(&shared) => Fate::Dying,
+        false => Fate::Alive,
+    })
 }
 
 /// One look at each process that has appeared since the last round.
@@ -132,7 +145,7 @@ fn pid(process: u32) -> Pid {
 
 /// Returns within [`LONGEST_SEARCH`]. A process that is not judged by then still will be.
 pub fn kill_losers(stakes: Vec<Stake>) -> Barred {
-    if stakes.iter().all(|it| it.kind == Kind::Open) {
+    if !stakes.iter().any(|it| it.kind.is_loss()) {
         return Barred::default();
     }
     let (began, mut by_file) = (Instant::now(), FxHashMap::<File, Vec<Stake>>::default());
@@ -183,8 +196,7 @@ pub fn kill_losers(stakes: Vec<Stake>) -> Barred {
 }
 
 fn is_alive(thread: u32) -> bool {
-    procfs::status_of(thread, ["State:", "ShdPnd:"])
-        .is_ok_and(|[state, pending]| !state.starts_with('Z') && !has_kill(&pending))
+    fate_of(thread) == Ok(Fate::Alive)
 }
 
 impl Round {

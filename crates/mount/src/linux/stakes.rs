@@ -20,12 +20,18 @@ pub enum Kind {
     DescriptionLock,
     Stores,
     Program,
+    /// As `Open`, for a handle through which a lock is being waited for.
+    Waiting,
 }
 
 impl Kind {
+    pub fn is_loss(self) -> bool {
+        !matches!(self, Self::Open | Self::Waiting)
+    }
+
     pub fn reason(self) -> &'static str {
         match self {
-            Self::Open => "it had a file open",
+            Self::Open | Self::Waiting => "it had a file open",
             Self::RecordLock => "it has lost an fcntl lock",
             Self::DescriptionLock => "it has lost a flock or an open file description lock",
             Self::Stores => "stores to a file that it has mapped were lost",
@@ -92,7 +98,7 @@ impl Stake {
     /// root's lock ends other users' programs, as only root could.
     pub fn concerns(&self, suspect: &Suspect) -> bool {
         match self.kind {
-            Kind::Open => false,
+            Kind::Open | Kind::Waiting => false,
             Kind::RecordLock => self.taker == suspect.process,
             Kind::DescriptionLock => {
                 self.taker == suspect.process
@@ -130,11 +136,11 @@ pub fn loss_of(
         Use::Mapping { stores: true, .. } if has(Kind::Stores) => Some(Kind::Stores),
         Use::Mapping { runs: true, .. } if has(Kind::Program) => Some(Kind::Program),
         _ => {
-            let fits = |it: &&Stake, kind| it.kind == kind && how.may_be_through(it);
-            let locked = lost.iter().copied().filter(|it| fits(it, Kind::DescriptionLock));
-            let locked = Vec::from_iter(locked);
+            let is_locked =
+                |it: &&Stake| it.kind == Kind::DescriptionLock && how.may_be_through(it);
+            let locked = Vec::from_iter(lost.iter().copied().filter(is_locked));
             let handles = FxHashSet::from_iter(locked.iter().map(|it| it.handle));
-            let others = stakes.iter().filter(|it| fits(it, Kind::Open));
+            let others = stakes.iter().filter(|it| !it.kind.is_loss() && how.may_be_through(it));
             let others = Vec::from_iter(others.filter(|it| !handles.contains(&it.handle)));
             let count = match how {
                 Use::Descriptor { .. } => uses.iter().filter(|&&it| it == how).count(),
@@ -177,8 +183,10 @@ fn descends_from(
     }
     // It is an orphan, was sent the descriptor, or has copied one.
     let is_untraceable = |it: &&Stake| !lives(it.opener) && !lives(it.taker);
+    // Waiters end when their node fails, and whoever shares their handle was to be a holder too.
+    let may_be_its_own = |it: &&Stake| it.kind != Kind::Waiting && is_untraceable(it);
     locked.iter().any(|it| is_untraceable(it) && it.opened <= own.born)
-        || explained == 0 && !others.iter().any(is_untraceable)
+        || explained == 0 && !others.iter().any(may_be_its_own)
 }
 
 #[cfg(test)]
@@ -240,6 +248,13 @@ mod tests {
         assert!(!dies(&[&locked(2, 2), &reader], &[READER], &[(4, 20)]));
         assert!(!dies(&[&locked(ENDED, ENDED), &reader], &[READER], &[(4, 7)]));
         assert!(dies(&[&locked(ENDED, ENDED), &reader], &[READER], &[(4, 20)]));
+    }
+
+    #[test]
+    fn a_waiter_lives_but_its_end_spares_no_orphan() {
+        let waiting = |opener| [Stake { kind: Kind::Waiting, ..handle(2, opener, 15) }];
+        assert!(!dies(&[&locked(2, 2), &waiting(4)], &[READER], &[(4, 12)]));
+        assert!(dies(&[&locked(2, 2), &waiting(ENDED)], &[READER], &[(4, 20)]));
     }
 
     #[test]
