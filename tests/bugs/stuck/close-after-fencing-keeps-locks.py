@@ -14,8 +14,9 @@ def main():
     for n in range(FILES): save(f"{M[0]}/{n}", b"a" * 4096)
     files = [os.open(f"{M[0]}/{n}", os.O_RDWR) for n in range(FILES)]
     def store():                                                 # in a process of its own, which dies with its stores
-        views = [mmap.mmap(file, 4096) for file in files]
-        for view in views: view[0] = 1
+        libc.mmap.restype = ctypes.c_void_p; pages = [libc.mmap(None, 4096, 3, mmap.MAP_SHARED, file, ctypes.c_long(0)) for file in files]
+        for file in files: os.close(file)                        # or the closes at its death would use the errors up
+        for page in pages: ctypes.memset(page, 1, 1)
         idle("stored")
     fork(store), marker("stored")
     resume = stall_flushes(); fill(), time.sleep(2)
