@@ -45,10 +45,10 @@ Each is also one more way of reaching into another process, which we had decided
 ## Where it errs
 
 Only when the locked handle has a twin: another handle of the same file, on the same node, in the same mode. A descriptor is then put down to the nearest of the process and its ancestors that had opened such a handle in time.
-If none has, the process is an orphan or was sent the descriptor. It is killed, unless the lock's opener or taker is still alive, so that its family could have been traced, and the process has opened a twin itself or a twin's opener has ended.
+If none has, the process is an orphan or was sent the descriptor. It is killed, unless the lock's opener or taker is still alive, so that its family could have been traced, and the process has opened a twin itself or a twin's opener has ended. [A waiter's handle](bugs/ended-waiter-spares-holder.md) does not count as such a twin.
 So [a reader can die](bugs/reader-is-taken-for-holder.md), and [a holder can live](bugs/holder-is-taken-for-reader.md). Those files list the cases, and what no search sees at all. A survivor's handle is still broken.
 
-After a restart, a mount in another mount namespace may have been given the dead one's number, if nobody had a file open there any more. By reading, its users of the same inodes would be taken for holders.
+After a restart, another mount may have been given the dead one's number, if nobody had a file open there any more. [That mount empties the old list](bugs/bound-mount-spares-holders.md).
 
 ## The bound
 
@@ -58,14 +58,14 @@ To kill the unseen would end innocent programs, and to wait for them would let a
 
 We expected a process in the middle of an `exec`, closing a file of the mount, to block its look. On Linux 7.3 it did not, so the test holds the daemon's `statx` instead.
 
-A killed thread's request may still be waiting. It is refused only while that thread has `SIGKILL` pending. The first version went by the number until the next sweep, and so could refuse its next owner.
+A killed thread's request may still be waiting. It is refused only while that thread has `SIGKILL` pending, [ours or its process's own](bugs/ending-holders-write-lands.md). The first version went by the number until the next sweep, and so could refuse its next owner.
 
 ## A running program
 
 The first version (`a6906774`) compared the time of writing. That killed a program whose file had only been touched, and missed an overwrite that put the time back. The time of change moves with a `chmod` too, and to hash each program at its `exec` would read all of it.
 So an inode now has a version of its contents, in a field that only slot inodes used. It follows the clock, since a count that a crash had undone could be reached again by another node's write.
 
-A program also dies if a writer still has its file open a second after the rejoin, since nothing could stop the write, or if the file has been removed and freed. It misses [bytes whose writer crashed before its commit](bugs/crashed-writer-changes-program.md).
+A program also dies if a writer still has its file open a second after the rejoin, since nothing could stop the write, or if the file has been removed and freed. A new version is [committed before the first overwrite](bugs/crashed-writer-changes-program.md), so a writer's crash hides nothing. [A file that is out of reach](bugs/unreachable-program-runs-new-bytes.md) is judged late.
 
 ## The cost
 
@@ -81,3 +81,25 @@ The audit blames any kill of a client that had neither a lock nor a writable map
 ## What failed on the way
 
 A clean stop closed every handle, and so struck the twins off the list. The next daemon then took nine of the 21 bystanders for holders.
+
+## A second reader's check
+
+Beside the three bugs linked above, real programs behaved as described: `make -j` with four recipes under one `flock`, `tail -f` of the lock file, idle `sqlite3` shells, and programs with a shared library on the volume, touched from either node.
+Only the recipe that had the lock died, and the shell whose database was in WAL mode, where an idle connection holds a read lock.
+
+To spare a mapper that has stored nothing would need to know who stored. A store to a page that another process has brought in causes no request, so no exact rule was found.
+
+Each case of the ten scripts that `lost-lock-ends-its-holders` replaced is in it:
+
+| Old script | Cases |
+|---|---|
+| `relock-unlists-holder` | `relocked` |
+| `restart-stops-only-holders` | `record`, `whole`, `description`, `partly_unlocked`, `beside_a_close`, and the bystanders that undid or closed a lock. Its reader and its launcher of a locker are now holders, rightly |
+| `jailed-holder-escapes-lost-lock`, `polled-lock-frees-daemon`, `watching-supervisor-frees-daemon`, `daemon-escapes-lost-lock` | `jailed`, `polled` with `poller`, `adopted`, `daemon` |
+| `hidden-holder-goes-on` | `jailed`, `first_of_two`, `heir_of_the_headless`, `storing_daemon` |
+| `lost-lock-leaves-some-mappings` | `storing` |
+| `lost-lock-file-guards-nothing`, `restart-spares-holders-helpers` | `shell`, `orphan`, `command`, `reading_shell` |
+
+Two cases are reversed by the decision: the command of `flock -o`, and a child that has closed the descriptor, used to be refused and now go on.
+The other rewritten tests are as strict as the decided behaviour allows, now that [one has been mended](bugs/close-after-fencing-keeps-locks.md#since-then).
+The audit's judge is stricter than before, but counts a waiter as a holder, so only the scripts show that waiters live.

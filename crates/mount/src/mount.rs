@@ -23,7 +23,6 @@ use crate::leftovers::Leftovers;
 use crate::linux::loop_device::LoopDevice;
 use crate::linux::machine::Linux;
 use crate::linux::own_mount::OwnMount;
-use crate::linux::stakes::{Kind, Stake};
 use crate::linux::{blocking, killer, mount_table, procfs, starvation, tuning};
 use crate::machine::Machine;
 use crate::requirements::{self, Fit};
@@ -84,15 +83,9 @@ impl Mount {
         tuning::join_the_writeback_path();
         let device = Device::open().map_err(MountError::Device)?;
         procfs::mount().map_err(failed)?;
-        let mut lost = LockedFiles::left_at(&mount_point);
-        // A connection's number is given out again only when nobody has a file open on it.
-        let mounted = mount_table::connections().map_err(failed)?;
-        let is_elsewhere =
-            |it: &mut Stake| predecessor != Some(it.device) && mounted.contains(&it.device);
-        let spared = Vec::from_iter(lost.extract_if(.., is_elsewhere));
+        let lost = LockedFiles::left_at(&mount_point);
         let barred = blocking::start(move || killer::kill_losers(lost)).await;
-        let are_holders_dead =
-            barred.is_everybody_judged() && spared.iter().all(|it| it.kind == Kind::Open);
+        let are_holders_dead = barred.is_everybody_judged();
         let leftovers = Leftovers::inherit(
             &mount_point,
             device.clone(),

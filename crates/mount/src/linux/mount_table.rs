@@ -208,13 +208,6 @@ fn connections_at(path: &Path) -> io::Result<Vec<u64>> {
     Ok(fields_at(path, 2)?.iter().filter_map(|device| parse_device(device)).collect())
 }
 
-/// The devices of all the mounts here.
-pub fn connections() -> io::Result<Vec<u64>> {
-    let table = procfs::read("self/mountinfo")?;
-    let table = String::from_utf8_lossy(&table);
-    Ok(table.lines().filter_map(|line| parse_device(line.split(' ').nth(2)?)).collect())
-}
-
 fn parse_device(device: &str) -> Option<u64> {
     let (major, minor) = device.split_once(':')?;
     Some(device_number(major.parse().ok()?, minor.parse().ok()?))
