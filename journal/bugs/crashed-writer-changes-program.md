@@ -29,3 +29,7 @@ That costs one more commit each time. Appends, new files whose lock has never le
 ## The test
 
 A second reader wrote [`crashed-writer-changes-program`](../../tests/bugs/lost/crashed-writer-changes-program.py). It pauses the store as the new bytes are sent, and kills the writer before they are answered, for a `write` and for a store.
+
+The simulator's files are executable, so the fix moved every seed's timing, and seed 7 of `decay` then broke the check that no block changes while it is in another member's journal.
+That run had put back old copies of a freed inode and of its directory. One node changed that inode while another made a new one in its sector, which no lock can prevent.
+The check now excuses just such a sector. Without the fix 100 seeds had passed, and with it 92 other seeds did.

@@ -11,7 +11,7 @@ use futures::FutureExt;
 use glockworks_disk::Disk;
 use glockworks_format::journal::journaled_addresses;
 use glockworks_fs::Filesystem;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::farm::{Life, Stage};
 use crate::world::world;
@@ -21,6 +21,7 @@ pub struct Custody {
     disk: Rc<dyn Disk>,
     /// By address, who changed it last. Nobody before that can still have it, or this would have failed.
     keepers: RefCell<FxHashMap<u64, Rc<Keeper>>>,
+    excused: RefCell<FxHashSet<u64>>,
 }
 
 struct Keeper {
@@ -30,7 +31,12 @@ struct Keeper {
 
 impl Custody {
     pub fn new(disk: Rc<dyn Disk>) -> Rc<Self> {
-        Rc::new(Self { disk, keepers: RefCell::default() })
+        Rc::new(Self { disk, keepers: RefCell::default(), excused: RefCell::default() })
+    }
+
+    /// For a freed inode that damage has brought back. It has another lock than its sector's next inode.
+    pub fn excuse(&self, address: u64) {
+        self.excused.borrow_mut().insert(address);
     }
 
     pub fn watch(self: &Rc<Self>, life: &Rc<Life>, filesystem: &Filesystem) {
@@ -50,6 +56,7 @@ impl Custody {
             if let Some(last) = self.keepers.borrow_mut().insert(address, Rc::clone(taker))
                 && !Rc::ptr_eq(&last, taker)
                 && last.life.stage.get() == Stage::Joined
+                && !self.excused.borrow().contains(&address)
             {
                 taken.entry(last.life.incarnation).or_insert((last, Vec::new())).1.push(address);
             }

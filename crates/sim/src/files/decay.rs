@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use glockworks_format::{BlockKind, Place};
+use glockworks_format::{BlockKind, Inode, Place};
 use glockworks_fs::interface::{ExtendedAttributeMode, InodeId, RenameMode, SpaceChange, WriteAt};
 use libc::{S_IFDIR, S_IFREG};
 
@@ -122,13 +122,16 @@ impl Scene<'_> {
                 let copies = all.entry(place).or_default();
                 copies.retain(|copy| *copy != now);
                 let older = (!copies.is_empty()).then(|| world.dice.pick(copies));
-                copies.push(now);
+                copies.push(now.clone());
                 older
             };
             match (world.dice.below(odds), older) {
                 (0..2, Some(older)) => {
                     note(format_args!("puts back an old copy of the {place}"));
                     world.count("blocks that went back to an old copy", 1);
+                    if place.kind == BlockKind::Inode && !Inode::view(&now).is(place.owner) {
+                        self.simulation.custody.excuse(place.address);
+                    }
                     vandal.disk.medium().decay(place.address, &older);
                 }
                 // With a bad map no group can be opened, which would leave little to test.
