@@ -84,7 +84,7 @@ A clean stop closed every handle, and so struck the twins off the list. The next
 
 ## A second reader's check
 
-Beside the three bugs linked above, real programs behaved as described: `make -j` with four recipes under one `flock`, `tail -f` of the lock file, idle `sqlite3` shells, and programs with a shared library on the volume, touched from either node.
+Beside the bugs linked above, and [a needless kill](bugs/synced-stores-kill-mapper.md), real programs behaved as described: `make -j` with four recipes under one `flock`, `tail -f` of the lock file, idle `sqlite3` shells, and programs with a shared library on the volume, touched from either node.
 Only the recipe that had the lock died, and the shell whose database was in WAL mode, where an idle connection holds a read lock.
 
 To spare a mapper that has stored nothing would need to know who stored. A store to a page that another process has brought in causes no request, so no exact rule was found.

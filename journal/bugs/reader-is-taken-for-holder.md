@@ -17,7 +17,7 @@ By reading, these die too:
 - A reader that has copied its descriptor, or whose opening thread has ended, if it is a child of a holder, or younger than a lock whose opener and taker have both ended.
 - An orphan that shares the handle of a waiter whose opener has ended.
 - The process that took the lock, if it has left that handle to another and opened the file again.
-- A program that has mapped a file to write and has stored nothing, when another's stores to that file are lost. So is one whose stores were synced, when a later change to the file is lost: a second reader saw that for a `touch` on the same node just before a fencing. A store causes no request that says who made it, and their next faults would have raised `SIGBUS` anyway.
+- A program that has mapped a file to write and has stored nothing, when another's stores to that file are lost. A store causes no request that says who made it, and their next faults would have raised `SIGBUS` anyway.
 
 ## The cause
 

@@ -161,6 +161,9 @@ impl<F: Operations> Session<F> {
         if (opens || changed != [None; 2]) && self.handles.borrow().barred.has(call.thread()) {
             return call.fail(Errno::EIO);
         }
+        for inode in changed.into_iter().flatten().map(|node| self.cache.inode_of(node)) {
+            self.handles.borrow_mut().review_stores(inode, || self.filesystem.is_durable(inode));
+        }
         self.list_before_reply(&mut call, changed);
         let is_transfer = call.request.is_write_back() || call.request.pages_to_fill().is_some();
 

@@ -51,6 +51,8 @@ pub struct Handles {
     files: FxHashMap<InodeId, OpenFile>,
     /// Inodes whose changes the last incarnation took with it.
     fenced_with_changes: FxHashSet<InodeId>,
+    /// Open files with pages of mappings that have reached the file system, and may not be durable.
+    stored: FxHashSet<InodeId>,
     /// The lost stores and programs whose processes have yet to be killed.
     condemned: FxHashSet<(InodeId, Kind)>,
     /// The same for all of the `locked`.
@@ -115,8 +117,6 @@ struct OpenFile {
     lockers: Lockers,
     /// A description has been locked, so all of the handles are among the `locked` from now on.
     is_listed: bool,
-    /// A mapping's page has been written back.
-    has_stored: bool,
     last_write_back: u64,
     append: Option<Unfinished>,
     refused: Refused,
@@ -191,6 +191,7 @@ impl Handles {
         claim.into_iter().for_each(|claim| file.claims[claim as usize] -= 1);
         if file.handles.is_empty() {
             self.files.remove(&inode);
+            self.stored.remove(&inode);
         }
         let was_open = !self.to_reopen.remove(&handle) && !broken;
         was_open.then_some(inode)
@@ -310,7 +311,20 @@ impl Handles {
     pub fn note_write_back(&mut self, inode: InodeId) {
         self.write_backs += 1;
         if let Some(file) = self.files.get_mut(&inode) {
-            (file.last_write_back, file.has_stored) = (self.write_backs, true);
+            file.last_write_back = self.write_backs;
+        }
+    }
+
+    pub fn note_stored(&mut self, inode: InodeId) {
+        if self.is_open(inode) {
+            self.stored.insert(inode);
+        }
+    }
+
+    /// Call before a change, whose loss is then not taken for that of earlier stores.
+    pub fn review_stores(&mut self, inode: InodeId, is_durable: impl FnOnce() -> bool) {
+        if self.stored.contains(&inode) && is_durable() {
+            self.stored.remove(&inode);
         }
     }
 
@@ -446,12 +460,16 @@ impl Handles {
     }
 
     pub fn review_exposure(&mut self, is_durable: impl Fn(InodeId) -> bool) {
+        self.stored.retain(|&inode| !is_durable(inode));
         self.exposure.review(is_durable, self.losses.has_untold());
     }
 
     /// Its writers must not go on as if their earlier writes were there.
     pub fn note_fenced_with_changes(&mut self, inode: InodeId) {
         self.fenced_with_changes.insert(inode);
+        if self.stored.remove(&inode) {
+            self.condemn_mappers(inode);
+        }
     }
 
     /// Call for each sync, with its thread.
@@ -469,9 +487,6 @@ impl Handles {
     /// The last incarnation was fenced. Returns the handles to open again.
     pub fn survivors(&mut self) -> Vec<(u64, InodeId)> {
         for inode in std::mem::take(&mut self.fenced_with_changes) {
-            if self.files.get(&inode).is_some_and(|file| file.has_stored) {
-                self.condemn_mappers(inode);
-            }
             self.break_intact_writers(inode);
         }
         let held =

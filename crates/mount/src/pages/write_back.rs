@@ -77,6 +77,7 @@ impl<F: Operations> Session<F> {
         // The kernel may have been told that these are written. So they count as lost if a fencing drops this.
         let session = scopeguard::guard(Rc::clone(self), move |session| {
             let mut handles = session.handles.borrow_mut();
+            handles.note_stored(inode);
             handles.note_fenced_with_changes(inode);
             handles.note_loss(inode, Errno::EIO);
         });
@@ -86,6 +87,7 @@ impl<F: Operations> Session<F> {
             let stored = session.outwait_outages(inode, offset, data).await;
             let outcome = stored.clone().map_err(|error| session.lose_stores(inode, &error));
             if stored != Err(Error::Fenced) {
+                session.handles.borrow_mut().note_stored(inode);
                 ScopeGuard::into_inner(session);
             }
             outcome

@@ -1,0 +1,27 @@
++++
+status = "fixed"
++++
+
+# A mapper whose stores were safe was killed for a lost `touch`
+
+## How it showed
+
+A second reader found it. A program had synced its stores to a mapping. Another on that node touched the file, and a fencing lost that change. The first was killed.
+
+## The cause
+
+The file system says only that an inode has lost changes. The mount took those for stores if a page of that file had ever been written back.
+
+## What was tried
+
+Each `touch` of such a file could be made durable at once, but that leaves a `write` and a rename. It was not built.
+
+## The fix
+
+A file counts from the moment that a page has reached the file system, until it is next seen to be durable: before each later change, and once a second. A page that a fencing drops on its way counts too.
+
+The mapper's handle is still broken, as is every writable one of a file that has lost changes, so its next page fault gives `SIGBUS`.
+
+## The test
+
+[`synced-stores-kill-mapper`](../../tests/bugs/wrong/synced-stores-kill-mapper.py) also has a mapper whose store was written back but not committed, which must die.
