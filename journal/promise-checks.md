@@ -25,9 +25,57 @@ Known bugs are not excused. *Kept* means only that these runs did not show other
 | c03de01 | 88 | 70 | 309 | 7.7 million | 17 | 50 | 81 |
 | 4bf0b25 | 114 | 99 | 464 | 9.4 million | 14 | 53 | 81 |
 | 44210d2 | 43 | 24 | 149 | 3.3 million | 21 | 46 | 81 |
+| 3be1b59d | 126 | 67 | 471 | 9.1 million | 19 | 48 | 81 |
 
 The rows do not compare directly, since they have different shares of runs that were aimed at one kind of call or fault. They give the recorder's own counts, and nothing else.
 Since 4bf0b25, 30 *extra checks* from outside have tried most of the promises that it cannot judge, each on a cluster of its own. Promises are judged by their first wording, and no later note excuses anything.
+
+## At 3be1b59d
+
+This check was made with a release build, on seven cores of a busy machine, with up to five runs at once. The extra checks were not run, and open bugs were not read against the promises.
+**Of the 67 promises that the recorder judges, 11 were broken.** No run showed conflicting modes, a synced change lost, a healthy node fenced, a panic or an unclean `fsck`.
+The fixes that followed 3be1b59d, such as those to the store, the crash list and the killing of holders, are **not covered**.
+
+It made 126 runs with fresh seeds, and met every kind of fault that it has. Of those, 100 drew everything from the seed, 13 were aimed at files, punches and locks under crashes and fencings, and 13 at the store's crashes, growth and a full store.
+The longest call took 3.0 s with no fault and 6.7 s on a bystander of one fault. One took 30.9 s while a cut-off node could not be fenced, which the recorder allows. Three of the 158,887 histories were too tangled to decide.
+Every kind of violation was read.
+
+| Bug | Promises that it broke | Runs | A seed |
+|---|---|---|---|
+| **New, and fixed by c454f773:** [a sound inode is called damaged](bugs/sound-inode-is-called-damaged.md). Four of those seeds were then clean on a quick build with the fix | P89 | 19 | 38380398 |
+| **New, and fixed by 54581270:** [a program is killed though its stores were durable](bugs/synced-stores-kill-mapper.md). The recorder has not run on the fix | P19, P46 | 2 | 38380396 |
+| **New, and open:** [a punch raises a false alarm](bugs/punch-raises-false-alarm.md). One seed was repeated and traced, and the other has the same symptom | P37 | 2 | 38380440 |
+| **New, and open:** [a refused zeroing has extended its file](bugs/refused-zeroing-grows-file.md), which a second reader found at the same time | P37 | 1 | 38380469 |
+| [A sync or a `close` fails after a punch beside its node's stores](bugs/punch-beside-faults-gives-ebusy.md). In three of these the record shows the wiped store. The others may be the false alarm | P19, P25, P37 | 10 | 34692277 (a) |
+| [A punch gives `EBUSY`](bugs/punch-beside-faults-gives-ebusy.md) to a worker whose range ends in a page that it shares with its neighbour | P37 | 2 | 38380450 |
+| [A store to a pinned page is seen late](bugs/late-store-is-merged-late.md), 23 ms after it had returned. It was not lost | P3, P25 | 1 | 38380444 |
+| `sendfile` shows an old end through a mount whose three processes were killed, [with no fence agent](bugs/no-fence-agent.md) | P3, P6, P20, P49 | 1 | 38380458 |
+| [`FIONREAD` during a truncate](bugs/fionread-beside-truncate.md) | P19, P37 | 4 | 38380424 |
+| [A lock on a directory](bugs/directory-lock-two-holders.md) | P30 | 31 | 38380393 |
+| [A refused writer refuses an `exec`](bugs/refused-writer-refuses-exec.md) | P34, P37 | 11 | 38380405 |
+
+The seed marked (a) was aimed, with three nodes. The recorder itself also counts P2, P16, P38, P40 to P42, P45 and P48, for the zeroing's size and the late store, since it cannot tell such answers from losses. Neither was one.
+
+What is now allowed by decision was counted, and not judged: 8 clients killed for a lock, 7 for lost stores, 369 punches refused with `EBUSY`, 547 ring appends with `EAGAIN`, and 12 syncs that reported a late store.
+
+**A build from before e1247067** had 19 aimed runs while the recorder was being changed. Four logged damaged metadata, three of those with `EIO` on healthy nodes, and three left leaked blocks that `fsck` found.
+That fits [the read without a lock](when-a-late-store-may-be-merged.md) which e1247067 removed. Only the false log line outlived it.
+
+### What was changed in the recorder
+
+Its self-test passes, with seven new kinds of doctored record.
+
+- **Dead clients.** A thread polls the clients every 20 ms, notes each death, and starts a new client in its place. The nodes' lines `killed a program` are collected, for their times and reasons.
+- **A death is a violation** unless it was by `SIGKILL`, was logged, came within a fault that fenced or restarted its node, and the client's own record bears the reason out. So is a logged kill of any other process, since no program is overwritten here.
+  - For a lock: within the last quarter of a second it had, or was asking for, a lock that no unlock or `close` had ended.
+  - For stores: the node was fenced, the client had the file mapped writable, and the node's last store to some place in it was neither synced nor ever seen by another node. This rule found the second bug above.
+- **`EBUSY`** is allowed for a punch or a zeroing that overlaps, in time and in pages, another client's load or store on the same node. It must then have had no effect. The comparison with a local folder allows none.
+- **`EAGAIN`** is allowed for an `RWF_APPEND` through a ring that overlaps another node's append, write, truncate or `fallocate` of that file. It too must have had no effect.
+- **A pinned store** that overlapped another client's call may be missing, if its client's next sync or `close` gave `EIO` before any sync of its handle succeeded. Each such store excuses one `EIO` for each handle and kind of sync on its node.
+- **Names.** Violations that belonged to bugs which have since been fixed have lost their names, so that they are read. A failed sync after a punch has gained one, and is not excused.
+- A run whose `fsck` fails keeps a copy of the store's folder.
+
+My first version took a refused punch for one that had happened, in the check that a punch is one step. That was the only violation that proved to be the judge's fault.
 
 ## At 44210d2
 
