@@ -40,6 +40,8 @@ Beside two processes that kept sending the page, 130 of 133 punches were refused
 
 Failing the fill, as is done when it is for several pages, would kill a program whose fault had no reading around it.
 
+`audit races` does not excuse the `EIO` that reports a wiped store, so it fails about one in 70 of the races that have a zeroing.
+
 ## The tests
 
 [`punch-beside-faults-gives-ebusy`](../../tests/bugs/wrong/punch-beside-faults-gives-ebusy.py) and [`punch-beside-read-ahead-gives-ebusy`](../../tests/bugs/wrong/punch-beside-read-ahead-gives-ebusy.py) are expected to fail.

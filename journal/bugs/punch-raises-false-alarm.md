@@ -19,8 +19,9 @@ and it rises for a dirty page of any file. It is consulted once a page of the ra
 
 ## What was tried
 
-Nothing yet. The thread cannot be held at the end of its call, so the second reading cannot be made exact. To hand out no page of the range to a fill of several pages, until the wipe is over, would leave only true faults on the range to start the count.
+The thread cannot be held at the end of its call, so the second reading cannot be made exact. No page of the range is now handed out to a fill of several pages until the wipe is over.
+That made it rare, and did not end it: one run of eight showed it, in about 20,000 punches. The likely remainder is a read around a fault that lacks only one page.
 
 ## The test
 
-[`punch-raises-false-alarm`](../../tests/bugs/wrong/punch-raises-false-alarm.py) is expected to fail. It did so within 20 and 100 punches, and 0.1.0 passed 2,020.
+[`punch-raises-false-alarm`](../../tests/bugs/wrong/punch-raises-false-alarm.py) is expected to fail. Before that change it did so within 20 and 100 punches, and 0.1.0 passed 2,020.

@@ -590,7 +590,7 @@ pub trait Operations: 'static {
     /// reported. Once the incarnation has ended, that includes all that are not durable.
     fn take_losses(&self) -> Vec<(InodeId, Error)>;
 
-    /// A punch or a zeroing only begins here: the file has its new size and times, and its old bytes.
+    /// A punch or a zeroing only begins here: the file keeps its times, its size and its bytes.
     /// It returns a writable hold, as [`Operations::hold_size`] does, for [`Operations::clear`].
     async fn change_space(
         &self,

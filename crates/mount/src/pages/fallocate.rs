@@ -104,12 +104,12 @@ impl<F: Operations> Session<F> {
     ) -> Outcome {
         let Some(punch) = self.cache.punch_over(inode, pages) else { return Ok(()) };
         let may_be_dropped = overlap(&punch.whole, pages) && self.fills_writable(inode);
-        if !punch.has_reached(Phase::Held) && self.handles.borrow().can_map(handle) {
+        if self.handles.borrow().can_map(handle) {
             // The kernel also reads around a fault that is outside the range.
             if pages.end - pages.start > 1 {
                 return Err(Error::OnePageAtATime.into());
             }
-            punch.is_in_use.set(true);
+            punch.is_in_use.update(|was| was || !punch.has_reached(Phase::Held));
         }
         in_time(punch.reach(Phase::Held)).await?;
         if may_be_dropped {

@@ -1,6 +1,6 @@
 //! The second half of a punch or a zeroing, which makes the range read as zeros.
 //!
-//! The caller may have been told of success by then, so this must not fail. The first half rehearses
+//! A range must not be left half cleared, so this must not fail. The first half rehearses
 //! it, and reports what stands in its way. Whatever gets in its way later is waited out or worked round.
 
 use std::ops::{ControlFlow, Range};
@@ -13,8 +13,10 @@ use glockworks_format::extents::{self, Extent};
 use glockworks_format::inline;
 use glockworks_runtime::sleep;
 
+use super::shape::extend;
 use super::unwritten::{BLOCKS_PER_TRANSACTION, ZEROS};
 use super::{cut_out, regular_file};
+use crate::calls::attributes::touch;
 use crate::coherence::lock_of;
 use crate::interface::{Error, InodeId, PAGE_BYTES, Result, SpaceChange};
 use crate::node::Node;
@@ -145,6 +147,7 @@ fn clear_some(
     change.may_use_reserve = true;
     require_new_version(change, inode)?;
     change.note_writer(inode)?;
+    touch(change.inode_mut(inode)?);
     let whole = bytes.start.div_ceil(PAGE_BYTES)..bytes.end / PAGE_BYTES;
     let head_end = (whole.start * PAGE_BYTES).min(bytes.end);
     zero_part(change, inode, bytes.start..head_end)?;
@@ -198,7 +201,7 @@ impl Node {
         kind: SpaceChange,
     ) -> Result<()> {
         self.upper.bytes_will_change(inode, bytes.clone());
-        let mut method = Method::of(kind);
+        let (mut method, end) = (Method::of(kind), bytes.end);
         while !bytes.is_empty() {
             let step = |change: &mut Transaction| clear_some(change, inode, &bytes, method);
             let attempt = async || {
@@ -217,6 +220,18 @@ impl Node {
                 Err(Error::Unavailable(_)) => sleep(RETRY_PAUSE).await,
                 Err(error) => return Err(error),
             }
+        }
+        if matches!(kind, SpaceChange::Zero { keep_size: false }) {
+            let state = self.inodes.get(inode).ok_or(Error::Fenced)?;
+            let step = |change: &mut Transaction| {
+                change.may_use_reserve = true;
+                extend(change, inode, end)
+            };
+            let attempt = async || {
+                self.transact_resizing(&state, step).await?;
+                Ok(self.commit_if_no_sync_will().await?)
+            };
+            self.call_patiently(attempt).await?;
         }
         Ok(())
     }

@@ -50,6 +50,14 @@ pub(crate) fn resize(change: &mut Transaction, inode: InodeId, size: u64) -> Ste
     Ok(())
 }
 
+pub(super) fn extend(change: &mut Transaction, inode: InodeId, size: u64) -> Step<()> {
+    if change.inode(inode)?.size.get() < size {
+        touch(change.inode_mut(inode)?);
+        resize(change, inode, size)?;
+    }
+    Ok(())
+}
+
 /// Gives blocks to the first hole in `pages`, or part of it. Returns the pages of that hole which
 /// are left, and whose start is the page to go on from.
 fn allocate_ahead(change: &mut Transaction, inode: InodeId, pages: Range<u64>) -> Step<Range<u64>> {
@@ -99,11 +107,10 @@ impl Node {
         if !matches!(kind, SpaceChange::Allocate { .. }) {
             kept = Some(self.lock_exactly(inode, Mode::Exclusive).await?);
             self.rehearse_clearing(inode, &bytes, kind).await?;
-            self.transact(|change| change.inode_mut(inode).map(touch)).await?;
         }
-        while let SpaceChange::Allocate { keep_size } | SpaceChange::Zero { keep_size } = kind
-            && !pages.is_empty()
-        {
+        // A zeroing may yet be refused, so it sets the size and the times in its second half.
+        let extends = matches!(kind, SpaceChange::Allocate { keep_size: false });
+        while !matches!(kind, SpaceChange::PunchHole) && !pages.is_empty() {
             let taken;
             let held = match &kept {
                 Some(held) => held,
@@ -114,11 +121,11 @@ impl Node {
             };
             let step = self.transact_resizing(held, |change| {
                 let left = allocate_ahead(change, inode, pages.clone())?;
-                let stored = change.inode_mut(inode)?;
-                stored.changed = now();
-                if left.start >= pages.end && !keep_size && stored.size.get() < bytes.end {
-                    touch(stored);
-                    resize(change, inode, bytes.end)?;
+                if kept.is_none() {
+                    change.inode_mut(inode)?.changed = now();
+                }
+                if left.start >= pages.end && extends {
+                    extend(change, inode, bytes.end)?;
                 }
                 Ok(left)
             });
