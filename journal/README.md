@@ -141,6 +141,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 
 **Working on it**
 - [Three builds: to ship, to test and to try](build-profiles.md): thin against fat link-time optimisation, and the quick build
+- [Folders by topic, in one-way layers](folders-by-topic.md): the layers of `mount` and `fs`, and the list of what breaks them
 - [Lists that nobody edits](lists-that-nobody-edits.md)
 - [One queue for all tests](one-queue-for-all-tests.md)
 
@@ -154,6 +155,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A SAN device that has gone back by a moment is believed](bugs/device-goes-back-unnoticed.md)
 - [A read-only remount that bypasses the helper hides a loss from `syncfs`](bugs/direct-remount-hides-loss.md)
 - [An old copy of the disk is believed](bugs/recent-copy-of-disk-believed.md)
+- [The block store misses two kinds of double damage](bugs/store-misses-paired-rot.md)
 
 **Two holders of one lock**
 - [A `flock` on a directory holds only within one node](bugs/directory-lock-two-holders.md)
@@ -163,7 +165,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 **Stale or wrong data**
 - [Another node's truncate or write comes between the pieces of a long write](bugs/long-write-is-split.md)
 - [With no fence agent, a failed machine can show old data](bugs/no-fence-agent.md)
-- [A program runs bytes whose writer crashed before its commit](bugs/crashed-writer-changes-program.md)
 - [A hot file grows after an append has given `EIO`](bugs/failed-write-is-seen-late.md)
 - [`FIONREAD` on two nodes disagrees during a third's append](bugs/fionread-beside-growth.md)
 - [`FIONREAD` counts from an old size during another node's truncate](bugs/fionread-beside-truncate.md)
@@ -173,8 +174,10 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A store to a pinned page reaches the file late](bugs/late-store-is-merged-late.md)
 - [The file position is wrong after appends that race](bugs/racing-append-position-is-wrong.md)
 - [A write through an `io_uring` that races a growth is in doubt](bugs/racing-ring-write-is-in-doubt.md)
+- [A tool that reconnects across a whole mount makes a damaged copy](bugs/reconnecting-copy-is-damaged.md)
 - [`FIONREAD` is old on the dead mount of a machine that was spared](bugs/spared-machine-gives-old-fionread.md)
 - [A reader that the daemon does not know sees zeros in place of an append](bugs/unknown-reader-sees-zeros.md)
+- [A program whose file was out of reach runs new bytes before it is killed](bugs/unreachable-program-runs-new-bytes.md)
 - [A cached read shows zeros past the end](bugs/zeros-past-the-end.md)
 
 **What one user can do to others**
@@ -194,7 +197,9 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Calls give `EIO`](bugs/dead-master-stays-without-etcd.md)
 - [A node can stand still, and be fenced](bugs/event-loop-waits-for-starved-program.md)
 - [One failure has cost other nodes 12.6 s, and 22.5 s on a SAN](bugs/failure-costs-over-ten-seconds.md)
+- [A frozen command's fence agent goes on](bugs/frozen-command-fires-late-agent.md)
 - [Programs cannot be killed](bugs/killed-node-leaves-unkillable-programs.md)
+- [Machines that boot late are switched off](bugs/late-boot-loses-power.md)
 - [A page that stays locked for a minute gets its node fenced](bugs/long-locked-page-fences-node.md)
 - [A call outlasts 30 s](bugs/long-queue-outlasts-deadline.md)
 - [Many nodes that mount on a full store can use up a small reserve](bugs/many-late-nodes-eat-reserve.md)
@@ -221,9 +226,11 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A write gives `ENOSPC` though it has room](bugs/full-store-refuses-allocated-space.md)
 - [Filling the volume gave other nodes `EIO` and `SIGBUS`](bugs/full-volume-gives-eio.md)
 - [An append under `RLIMIT_FSIZE` gets `SIGXFSZ`](bugs/hidden-end-kills-appender.md)
+- [After a crash, `fsync` fails for a hot file whose store another node has just synced](bugs/hot-file-fails-fsync.md)
 - [Shared writable mappings are refused](bugs/old-kernels-refuse-mappings.md)
 - [A store to a pinned page is refused beside another node's write](bugs/overwritten-late-store-gives-eio.md)
 - [A punch gives `EBUSY` or `EOPNOTSUPP`, and a slow punch or shrink fails a fault or the next sync](bugs/punch-beside-faults-gives-ebusy.md)
+- [A punch is said to have wiped stores that nobody made](bugs/punch-raises-false-alarm.md)
 - [A reader is taken for a holder, and killed](bugs/reader-is-taken-for-holder.md)
 - [An `exec` gives `ETXTBSY`](bugs/refused-writer-refuses-exec.md)
 - [A removed inode behind `O_PATH` or a working directory gives `ESTALE`](bugs/removed-inode-gives-estale.md)
@@ -237,6 +244,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 ## Fixed bugs
 
 - [A node that was killed whole could not be started again](bugs/abandoned-mount-blocks-restart.md)
+- [A purge of an aborted mount counted as proof](bugs/abort-during-purge-counts-as-proof.md)
 - [Mappings show old data for good](bugs/aborted-connection-stale-mapping.md)
 - [A long append was torn after one that had ended early](bugs/append-after-a-fault-is-torn.md)
 - [The file position was wrong after an append](bugs/append-position-is-wrong.md): the file position was wrong after an append that followed another node's
@@ -250,6 +258,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [One person could take all the threads that read callers' memory](bugs/blocked-looks-hold-up-locks.md)
 - [One user's blocked searches lost another's store to a pinned page](bugs/blocked-searches-lose-pinned-store.md)
 - [Calls gave `EIO` under `--hot-policy bounce`](bugs/bounce-gives-eio.md): calls gave `EIO` under `--hot-policy bounce` on 96 nodes
+- [A bind mount of the volume spared the holders of lost locks](bugs/bound-mount-spares-holders.md)
 - [A busy file's calls failed for a thread that was waiting elsewhere](bugs/busy-node-fails-returning-thread.md)
 - [The lease queued behind the node's own data](bugs/busy-store-link-fences-writers.md)
 - [Recalls queued behind waits that a user controlled](bugs/busy-threads-fence-node.md)
@@ -267,8 +276,10 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A user could swap the configuration, which names a command that root runs](bugs/configuration-under-users-folder.md)
 - [A copy of the disk from the middle of a clean stop was believed](bugs/copy-from-clean-stop-believed.md)
 - [A pin that no search could find lost its store after five seconds](bugs/counted-pin-loses-store.md)
+- [After a crash, `fsync` succeeded for a file that had lost a store to a pinned page](bugs/crash-hides-late-store.md)
 - [After a crash, young files needed a search of their whole directory](bugs/crash-in-big-directory.md)
 - [`sendfile` and mappings missed a crashed host's last appends](bugs/crashed-host-leaves-old-end.md): `sendfile` and mappings missed a log's last appends after its host had crashed
+- [A program ran bytes whose writer had crashed before its commit](bugs/crashed-writer-changes-program.md)
 - [`O_CREAT` with `O_TRUNC` emptied a file and gave `EIO`](bugs/create-empties-and-fails.md)
 - [Many nodes on one machine spent it on searching its threads](bugs/crowded-machine-collapses.md)
 - [`grow` blanked the map that guards live groups, so a second `grow` wiped them](bugs/cut-growth-wipes-live-groups.md)
@@ -282,10 +293,13 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [An open file description's lock gave `EDEADLK`](bugs/description-lock-gives-edeadlk.md)
 - [A long append through an `io_uring` was torn if its file had `O_DIRECT`](bugs/direct-ring-append-is-torn.md)
 - [After a repair had discarded a journal, a file held another user's bytes](bugs/discarded-journal-shows-other-file.md)
+- [A burst of discards stalled the block store, leases included](bugs/discards-stall-leases.md)
 - [`down` and `umount -f` cut a long purge short](bugs/down-cuts-purge-short.md)
 - [Earlier bugs, which have no file of their own](bugs/earlier-bugs.md)
 - [`FIONREAD` missed all growth after a node had been without its lease](bugs/end-stays-hidden-after-lapse.md)
 - [A holder whose first thread had ended still stored over the new holder's data](bugs/ended-first-thread-keeps-mapping.md)
+- [A waiter for a `flock` let the holder's background job outlive the lock](bugs/ended-waiter-spares-holder.md)
+- [The write of a holder that was already ending overwrote its successor's data](bugs/ending-holders-write-lands.md)
 - [Running nodes never found a master again after the masters and etcd were rebuilt from a backup of an earlier era](bugs/era-backup-with-new-masters.md)
 - [An etcd backup from an earlier era got every node fenced](bugs/etcd-backup-of-earlier-era.md)
 - [The runbook's cure for a majority of etcd that had lost its data did not work](bugs/etcd-majority-does-not-start-empty.md)
@@ -311,6 +325,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A flood could silence a node's sentry](bugs/flood-silences-sentry.md)
 - [Without `fusectl`, a flood of reads ahead got a node fenced](bugs/flood-without-fusectl.md)
 - [`format` destroyed another file system without `--force`](bugs/format-destroys-other-file-system.md)
+- [`format --force` could take the ledger back, so that nodes refused the new volume as old](bugs/format-takes-ledger-back.md)
 - [`format` waited in silence for a device that was in use, and formatted it when its holder let go](bugs/format-waits-for-busy-device.md)
 - [A starved program freed a large inode, and the node was fenced](bugs/freed-cache-fences-node.md)
 - [`getxattr` gave `ESTALE` and then `ENOENT`, in place of `EIO`](bugs/freed-file-gives-estale-after-fencing.md)
@@ -335,7 +350,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`grow` wiped live groups if both superblocks had gone back](bugs/grow-wipes-live-groups.md)
 - [Writeback waited behind reads that the daemon held](bugs/held-writeback-may-wait.md)
 - [A holder that waited long for a fault elsewhere was fenced](bugs/holder-outwaits-its-excuses.md)
-- [After a crash, `fsync` failed for a hot file whose store another node had synced](bugs/hot-file-fails-fsync.md)
 - [A rename between hot directories gave `EIO` with no fault](bugs/hot-moves-give-eio.md)
 - [A hot file could be opened while it was being freed](bugs/hot-open-of-dying-inode.md)
 - [A hung node made a `chown` give `EIO` after it had taken effect](bugs/hung-node-holds-up-chown.md)
@@ -348,9 +362,11 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A key with no member was never preempted](bugs/key-outlives-its-node.md)
 - [Mappings and `sendfile` show old data for good, and `fstat` can give an old size](bugs/killed-node-stale-mapping.md)
 - [A repair that was killed left the store read-only to NBD tools, with no word of why](bugs/killed-repair-blocks-restore.md)
+- [An upgrade that was killed while it made the copy's folder could not be run again](bugs/killed-upgrade-cannot-start-again.md)
 - [A long recall was taken for a hang](bugs/large-file-recall-fences-node.md)
 - [A cure for one node's fencing stopped the whole farm](bugs/large-probes-stopped-the-farm.md)
 - [A fence agent that was no longer wanted still cut the power](bugs/late-agent-kills-returned-node.md)
+- [A power controller that started late failed the mount for good](bugs/late-controller-fails-boot.md)
 - [Nodes that mounted on a full store used up its reserve](bugs/late-journals-eat-reserve.md)
 - [A rename's late reply brought back the path of a removed directory](bugs/late-rename-revives-path.md)
 - [A store to a pinned page was mixed with a later write, byte by byte](bugs/late-store-mixes-with-write.md)
@@ -425,6 +441,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A user who could only read made other users' calls give `EIO`](bugs/reader-fails-others-calls.md)
 - [A starved thread held up appends though it was in no read](bugs/reader-outside-a-read-holds-up-appends.md)
 - [A file's readers passed its host lock round for ever, and were fenced](bugs/readers-pass-host-lock-round.md)
+- [A zeroing that is refused has still extended the file](bugs/refused-zeroing-grows-file.md)
 - [Growing a restored volume brought back the groups that it had abandoned](bugs/regrown-volume-revives-groups.md)
 - [A second mount spared its machine the fence agent by joining again](bugs/rejoined-sibling-spares-agent.md)
 - [After a read-only remount, `syncfs` and `umount` hid a loss](bugs/remount-hides-loss.md)
@@ -469,6 +486,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A fenced node's locks moved while its kernel was still dropping pages](bugs/slow-purge-stale-mapping.md)
 - [A node that was slow to open its files again gave their handles up for good](bugs/slow-reopen-breaks-handles.md)
 - [A small punch that wiped a later store](bugs/small-punch-wipes-later-store.md)
+- [A healthy node logs that a sound inode has gone back to an older copy](bugs/sound-inode-is-called-damaged.md)
 - [SQLite in WAL mode loses sight of a committed transaction](bugs/sqlite-wal-hides-commit.md)
 - [`cp` and `sendfile` fail while a broken handle has the file mapped](bugs/stale-mapping-fails-copies.md)
 - [A disk that completed no flush for ten minutes got a holder fenced](bugs/stalled-flushes-fence-holder.md)
@@ -483,6 +501,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`statfs` was up to 3 s late, and briefly counted a deleted, open file as free](bugs/statfs-is-late.md)
 - [`status` said that all was well on a full store](bugs/status-misses-full-store.md)
 - [A rename was refused by a new sticky bit and an old name](bugs/sticky-bit-judges-an-old-name.md)
+- [Stopping a node while it joined cut its machine's power](bugs/stop-while-joining-cuts-power.md)
 - [The ends of open files were hidden late, or never](bugs/stopped-node-gives-old-end.md)
 - [The block store served rot](bugs/store-serves-rot.md)
 - [A store under a write lease failed the next sync](bugs/store-under-lease-fails-sync.md)
@@ -504,6 +523,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A daemon trusted its lease after suspend to RAM](bugs/suspended-daemon-trusts-lease.md)
 - [`symlink` of a name that existed gave `ESTALE`](bugs/symlink-gives-estale.md)
 - [`fsync` did not cover what another node had changed](bugs/sync-misses-other-nodes-changes.md)
+- [A mapper whose stores were safe was killed for a lost `touch`](bugs/synced-stores-kill-mapper.md)
 - [A `syncfs` failed once the mount point had gone](bugs/syncfs-after-lazy-umount-fails.md)
 - [`sync` and `syncfs` confirmed nothing before Linux 6.18, or without loop devices](bugs/syncfs-without-loop-device.md)
 - [systemd could suspend a machine that had a volume mounted](bugs/systemd-suspends-a-node.md)
@@ -514,6 +534,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`umount` succeeded after changes had been lost](bugs/umount-hides-lost-changes.md)
 - [`umount` of a dead mount succeeded, though the crash had lost files](bugs/umount-of-dead-mount-hides-crash.md)
 - [With the store away, `umount` took longer than 80 s](bugs/umount-outlasts-its-limit.md)
+- [`umount` removed a running node's crash list, and found no mark from a bind](bugs/umount-removes-live-crash-list.md)
 - [An asynchronous append whose pieces cannot be counted is torn](bugs/uncounted-append-is-torn.md)
 - [An etcd backup that is later than the disk gets every node fenced](bugs/undated-etcd-backup-fences-nodes.md): a refusal that is kept
 - [A removed directory came back, but stayed dead on its node](bugs/undone-rmdir-stays-dead.md)
