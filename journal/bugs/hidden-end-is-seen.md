@@ -30,7 +30,8 @@ For `SEEK_END`, the supervisor could first [take the kernel's lock on the file](
 
 A second reader checked that `fuse_file_llseek` holds that lock from its request until it has read the size, and agrees.
 
-So two fixes are left to try, each for a part of the bug: the list of threads, and the lock.
+Two partial fixes were not built: the list of threads, and the lock. The first would be a new way of watching other processes, which we have ruled out, and the second leaves `stat`.
+A trial in which a mere lapse hid and purged nothing gave none of 16 programs the false size. That is safe only where a fence agent cuts the power, and we decided that a lapse still purges.
 
 ## An old size for 50 ms, which is cured
 

@@ -1,20 +1,23 @@
 +++
-status = "open"
-class = "wrong-data"
-issue = "**A program can briefly run bytes that were written over it while its node was fenced,** if its file is also out of reach when that node rejoins, and another program reads the file first. Replace programs by renaming."
-no_test_yet = "The file must come back within reach, and be read, in the quarter of a second between two tries to open it again."
+status = "fixed"
 +++
 
 # A program whose file was out of reach runs new bytes before it is killed
 
 ## How it shows
 
-It has not been seen. By reading, a program whose file is out of reach at the rejoin is judged only when that is back, up to a quarter of a second later. It can use a page that a reader has brought in meanwhile.
+It was found by reading, and then shown. A program whose file is out of reach at the rejoin is judged only when that is back, up to a quarter of a second later. It can use a page that a reader has brought in meanwhile.
 
 ## The cause
 
 A node [serves without a file that gives no answer](slow-reopen-holds-up-node.md), and [compares a program's version](../a-lost-lock-ends-its-holder.md#a-running-program) only as it opens that handle again. All handles of a file share its pages.
 
-## What was tried
 
-Nothing. A fill could first reopen the file's running handles and kill their programs. But that search reads the mappings of processes that may be waiting for this very fill.
+## The fix
+
+A fill first reopens the file's running handles, and then waits until a condemned program has been killed. It does not search by itself: the loop that reopens handles does that,
+and its search has a time limit, so a process that waits for this fill cannot hold it up for good. While no handle is left to reopen, a fill pays two looks at empty sets.
+
+## The test
+
+[`unreachable-program-runs-new-bytes`](../../tests/bugs/lost/unreachable-program-runs-new-bytes.py) reads the file as soon as it is back, and then lets the program go on.

@@ -12,6 +12,7 @@ use glockworks_fs::interface::{Error, InodeId, Operations, UpperCache};
 use glockworks_runtime::sleep;
 use nix::errno::Errno;
 
+use crate::admission::deadlines::in_time;
 use crate::fuse::call::{Failure, Outcome};
 use crate::session::Session;
 
@@ -62,6 +63,20 @@ impl<F: Operations> Session<F> {
             Box::pin(self.reopen(handle)).await?;
         }
         Ok(self.handles.borrow().check(handle)?)
+    }
+
+    /// Call before pages are handed out. All of a file's handles share them, so a program whose file
+    /// was out of reach would run them before it had been judged.
+    pub(crate) async fn judge_programs(self: &Rc<Self>, inode: InodeId) -> Outcome {
+        let unjudged = || self.handles.borrow().program_to_reopen(inode);
+        while let Some(handle) = unjudged() {
+            Box::pin(self.reopen(handle)).await?;
+        }
+        // `keep_reopening` kills it.
+        while self.handles.borrow().has_condemned_program(inode) {
+            in_time(sleep(RETRY_PAUSE / 10)).await?;
+        }
+        Ok(())
     }
 
     /// Even a handle that is not used must keep its file from being freed.

@@ -503,6 +503,19 @@ impl Handles {
         self.to_reopen.contains(&handle).then(|| self.handles[&handle].inode)
     }
 
+    /// A handle through which the file is being run, and that has yet to be opened in this incarnation.
+    pub fn program_to_reopen(&self, inode: InodeId) -> Option<u64> {
+        if self.to_reopen.is_empty() || !self.has_claim(inode, Claim::Run) {
+            return None;
+        }
+        let mut handles = self.files[&inode].handles.iter().copied();
+        handles.find(|it| self.to_reopen.contains(it) && self.handles[it].claim == Some(Claim::Run))
+    }
+
+    pub fn has_condemned_program(&self, inode: InodeId) -> bool {
+        self.condemned.contains(&(inode, Kind::Program))
+    }
+
     /// False if the handle has meanwhile been closed, broken, or reopened for somebody else.
     pub fn note_reopened(&mut self, handle: u64) -> bool {
         self.to_reopen.remove(&handle)

@@ -32,6 +32,7 @@ impl<F: Operations> Session<F> {
         let TransferIn { handle, offset, length, .. } = call.request.peek()?;
         let mut read = self.cache.read_arrived(inode, pages.clone());
         self.check_handle(handle).await?;
+        self.judge_programs(inode).await?;
         self.cache.readers.borrow_mut().note_use(handle, call.thread());
         self.handles.borrow_mut().note_fill(handle);
         // The kernel is given nothing for our own fills.
