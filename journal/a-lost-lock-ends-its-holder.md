@@ -65,7 +65,7 @@ A killed thread's request may still be waiting. It is refused only while that th
 The first version (`a6906774`) compared the time of writing. That killed a program whose file had only been touched, and missed an overwrite that put the time back. The time of change moves with a `chmod` too, and to hash each program at its `exec` would read all of it.
 So an inode now has a version of its contents, in a field that only slot inodes used. It follows the clock, since a count that a crash had undone could be reached again by another node's write.
 
-A program also dies if a writer still has its file open a second after the rejoin, since nothing could stop the write, or if the file has been removed and freed. A new version is [committed before the first overwrite](bugs/crashed-writer-changes-program.md), so a writer's crash hides nothing. [A file that is out of reach](bugs/unreachable-program-runs-new-bytes.md) is judged late.
+A program also dies if a writer still has its file open a second after the rejoin, since nothing could stop the write, or if the file has been removed and freed. A new version is [committed before the first overwrite](bugs/crashed-writer-changes-program.md), so a writer's crash hides nothing. [A file that is out of reach](bugs/unreachable-program-runs-new-bytes.md) gives out no page until its program has been judged.
 
 ## The cost
 

@@ -56,3 +56,14 @@ So the next gain is in busy scripts that in truth only wait. `usage.tsv` shows w
 
 **What is still shared.** The disk under `/var/tmp`, and the kernel's count of pinned pages, are the whole machine's. Rust tests now meet other tests' pins and flushes, as the scripts always have.
 A test that cannot bear neighbours can ask for more cores than there are, and then runs alone.
+
+## Whole runs
+
+On 32 cores, with the libraries from outside already built. Both passed.
+
+| Commit | Tests | Builds | The queue | In all |
+|---|---|---|---|---|
+| 3be1b59, with guessed needs | 616 | 3.6 minutes | 13.9 | 17.6 |
+| 6bec3af, with needs renewed from that run | 637 | 2.4 | 16.6 | 19.0 |
+
+We expected the renewed needs to shorten the queue. It was longer, and 21 more tests do not seem enough to explain that. The cause has not been traced.
