@@ -117,6 +117,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Moves between directories: one host for both](moves-between-hot-directories.md)
 - [Round trips on separate machines](round-trips-on-separate-machines.md)
 - [Streaming one file](streaming-one-file.md)
+- [What the cures cost](what-the-cures-cost.md)
 - [What the fixes cost](what-the-fixes-cost.md)
 - [Where the main job's time goes](where-the-main-jobs-time-goes.md)
 

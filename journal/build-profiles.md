@@ -41,7 +41,8 @@ A change to a type that much code uses will cost more. A faster linker would not
 ## The demo
 
 `make demo` should show its first result within three minutes. With the shipped build it does on 32 cores: about 100 s to build, 1 s until the cluster is up, and 5 s until the first figure.
-That leaves out fetching crates and packages. **On two cores it does not**, since the build takes about 900 s of processor time. Cheaper builds were tried for that.
+Timed once in a clean checkout of 6bec3af on 32 cores, with packages and crates already fetched, the build ended at 105 s, the cluster was up at 106 s, and the first figure came at 110 s. That run was not followed to its end.
+Those times leave out fetching crates and packages. **On two cores it does not**, since the build takes about 900 s of processor time. Cheaper builds were tried for that.
 
 | Build | Processor time | The demo on two cores |
 |---|---|---|

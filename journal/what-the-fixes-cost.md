@@ -4,7 +4,7 @@ topic = "speed"
 
 # What the fixes cost
 
-Every run of each comparison, newest first. [performance.md](../docs/performance.md#what-the-fixes-cost) sums up the newest, and describes the workloads.
+Every run of each comparison, newest first. [what-the-cures-cost.md](what-the-cures-cost.md) has a later one, and [performance.md](../docs/performance.md) describes the workloads.
 **Each figure is true only of the commit that it names.**
 
 ## From 5eb8357 to c03de01
