@@ -127,5 +127,5 @@ The space of a discard may now be 10 s late. And the limit for scattered writes 
 | Scripts that use `peek`, `poke` or `flip`, or searched the stripes | They read and write through the store, so the damage has good sums and only the volume's own checks can find it. Three now write before they stop the store, and not after |
 | `frozen-store-disk-fences-writer` | The disk freezes at the log's batch that has the marked write, which is now the first to reach it |
 | `a_petabyte_is_sparse_and_discards_give_space_back` | The space has 10 s to come back, since a checkpoint frees it |
-| `records_after_a_torn_one_are_never_replayed_even_by_a_later_run` | Its torn record was followed by a later batch, which now means rot. It tears one batch, and `records_that_were_given_up_are_never_replayed_even_by_a_later_run` has the old case. Since parity would mend the tear and overwrite the stale record, both now keep it from landing |
+| `records_after_a_torn_one_are_never_replayed_even_by_a_later_run` | Its torn record was followed by a later batch, which now means rot. It tears one batch, and `records_that_were_given_up_are_never_replayed_even_by_a_later_run` has the old case. Since parity would mend the tear and overwrite the stale record, both now keep it from landing. Another reader traced both: the stale record still lies exactly where the next run's batch ends, and what they demand is unchanged |
 | `scattered_writes_tie_up_no_more_of_the_host_than_they_use` | It goes through the volume, which now takes the space. Its long writes are 256 KiB and not 128, and may take that much more |

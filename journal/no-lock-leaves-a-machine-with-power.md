@@ -101,4 +101,4 @@ A pause of 7 s did cost it, as decided. Nine aborts during a recall of 32 MiB le
 After `umount -l` and a new mount, the machine counts as having leftovers until its next boot, even when the old node has left cleanly. So it loses its power in the next new era. That errs on the safe side, and was left.
 
 The wrapped mock agents run the same commands as before, and `a_machine_that_joins_again_with_proof_needs_no_agent` with its two new siblings is stricter than the test that it replaced.
-The simulator's excuse for a leaving node was too wide: it began when the node was asked, though a paused node has emptied nothing. It now begins when the node heeds that, as in the product.
+The simulator's excuse for a leaving node was too wide: it began when the node was asked, though a paused node has emptied nothing. It now begins when the node heeds that, as in the product. Another reader found that stricter, since it excuses only a part of what it did.

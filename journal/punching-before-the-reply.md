@@ -49,3 +49,5 @@ A second reader checked these changes.
 | The audit's `BusyPunch` | Strict. It does not excuse the wider refusal, and so may report it |
 | `intact-ring-entry-gives-eagain`, and the real test of racing appends | As strict as the decision allows. The script now also checks the file's contents, and the refused case has a script of its own |
 | `description-lock-is-misreported` | Split in two with nothing lost. The fixed half asks eight questions in place of one |
+
+A third reader found that each of the second's own changes to these tests only adds a demand.

@@ -44,6 +44,11 @@ These come from reading, unless it says otherwise. None has been shown to be a b
 | Lost locks | Broken handles that are passed over sockets, and loop devices on the volume, were not tried |
 | Names | Calls in a removed directory were each seen once to give `EACCES`, `EPERM` or `EINVAL` in place of `ENOENT`. `/proc/self/fd` says "(deleted)" after another node's rename |
 | Data | An append of under 1 MiB that spans over 256 pages may be cut short. Retained pages may exhaust a small control group. `sendfile` by a 32-bit program may give `EAGAIN` |
+| The block store | If the read that looks for the log's parity fails, a rotten last batch passes for a torn one, and nothing is logged. While an old folder gets its sums, a stripe that failed once gets no patience if it fails again in the same row. Discards that wait for a checkpoint may delay their sender's fencing |
+| Zeroing | The step that extends the file is not tried again after an outage or a lack of space, as the clearing is. So the call may fail with its range already cleared |
+| Kills | A handle stays marked as a waiter's after its node has rejoined, so a later fencing may kill an orphan that only reads through it. Of two waiters on one handle, the first to end clears the mark |
+| Programs | A fill of a condemned program's file waits for a whole pass over the handles that are out of reach. Another file that stays out of reach may so make a read of this one fail |
+| Unmounting | A node from before the mark had a second name has none, so a newer `umount` of its read-only mount may report a loss that never was |
 
 Four leads have since been followed, and each was real: [the vacant slot](bugs/vacant-slot-replays-freed-inode.md), [the freed leaf](bugs/freed-leaf-escapes-wait.md),
 [the dying inode](bugs/hot-open-of-dying-inode.md) and [the leftover store](bugs/fsck-checks-leftover-store.md).

@@ -32,3 +32,4 @@ By reading only, and nothing was found. A dropped writeback records its loss bef
 
 [A program that loses stores is killed](../a-lost-lock-ends-its-holder.md), so the script makes its stores in a child. Its checks are the same.
 A second reader saw that the closes at the child's death could use up the kernel's errors, so the child now keeps only its mappings.
+A third found that stricter, by reading. The script still does not demand that any close has failed, and the third did not run it without the fix.

@@ -33,3 +33,6 @@ A second reader wrote [`crashed-writer-changes-program`](../../tests/bugs/lost/c
 The simulator's files are executable, so the fix moved every seed's timing, and seed 7 of `decay` then broke the check that no block changes while it is in another member's journal.
 That run had put back old copies of a freed inode and of its directory. One node changed that inode while another made a new one in its sector, which no lock can prevent.
 The check now excuses just such a sector. Without the fix 100 seeds had passed, and with it 92 other seeds did.
+
+Another reader agrees that the check was wrong for that sector, and found it unchanged for every other, and in every run without such damage.
+The excuse is a little wider than it need be. It lasts for the rest of the run, and does not ask whether the old copy was a live inode.

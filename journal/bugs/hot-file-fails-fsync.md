@@ -38,6 +38,9 @@ and [a recall must not wait for a search](waiting-for-pins-stalls-a-node.md). So
 Those searches begin when a frame is 5 s old. They let go of none while the kernel counts a pin anywhere on the machine.
 A first form of the script below waited 40 s for them. On a machine that was busy with other tests, that was in vain in one run of two.
 
+Another reader found the choice right, and "the same state" too strong. The kernel's count of pins does tell these two scripts apart on a quiet machine, so a file could be struck off as soon as that count is zero. That was not built.
+It would hide the loss under [a pin that is not counted](unseen-pin-loses-store.md), and would leave the alarm on any machine that keeps a pin. So it is no exact cure either.
+
 ## The test
 
 [`hot-file-fails-fsync`](../../tests/bugs/wrong/hot-file-fails-fsync.py) is unchanged, and is expected to fail.
