@@ -236,6 +236,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A removed inode behind `O_PATH` or a working directory gives `ESTALE`](bugs/removed-inode-gives-estale.md)
 - [A healthy node's rename, create or `stat` gives `ESTALE`](bugs/rename-behind-fencing-gives-estale.md)
 - [A rename is refused for two files that were never there together](bugs/returning-name-gives-eexist.md)
+- [A ring's append to a short file gives `EFBIG`](bugs/ring-append-gives-efbig.md)
 - [A lock gives `ENOLCK` if its `struct flock` is in secret memory](bugs/secret-range-gives-enolck.md)
 - [A program's store to a mapping breaks its own write lease](bugs/store-breaks-own-lease.md)
 - [`msync` gives `EIO` though nothing is lost](bugs/suspect-flood-fails-sync.md)

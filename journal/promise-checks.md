@@ -26,9 +26,29 @@ Known bugs are not excused. *Kept* means only that these runs did not show other
 | 4bf0b25 | 114 | 99 | 464 | 9.4 million | 14 | 53 | 81 |
 | 44210d2 | 43 | 24 | 149 | 3.3 million | 21 | 46 | 81 |
 | 3be1b59d | 126 | 67 | 471 | 9.1 million | 19 | 48 | 81 |
+| 6bec3afe | 68 | 49 | 251 | 7.7 million | 5 | 62 | 81 |
 
 The rows do not compare directly, since they have different shares of runs that were aimed at one kind of call or fault. They give the recorder's own counts, and nothing else.
 Since 4bf0b25, 30 *extra checks* from outside have tried most of the promises that it cannot judge, each on a cluster of its own. Promises are judged by their first wording, and no later note excuses anything.
+
+## At 6bec3afe
+
+This check was made with a release build, with eleven runs at once on 32 cores. It started fresh seeds for four and a half minutes, and none was aimed. The recorder was the one of 3be1b59d. The extra checks were not run, and open bugs were not read against the promises.
+**Of the 67 promises that the recorder judges, 5 were broken.** No run showed conflicting modes, a synced `write` lost, a healthy node fenced, a kill that the record did not bear out, a panic or an unclean `fsck`.
+It covers the fixes that followed 3be1b59d, but not c6edabe4, which [holds back a condemned program's pages](bugs/unreachable-program-runs-new-bytes.md).
+
+The 68 runs had 251 faults, as the recorder counts them. That includes 54 for its comparison with a local folder. The longest call took 2.0 s with no fault, 7.7 s on a bystander of one fault, and 25.6 s in all. Every violation that had no name was read.
+
+| Bug | Promises that it broke | Runs | A seed |
+|---|---|---|---|
+| **New, and open:** [a ring's append gives `EFBIG`](bugs/ring-append-gives-efbig.md) just after a pause | P37 | 1 | 29377598 |
+| [A sync or a `close` fails after a punch beside its node's stores](bugs/punch-beside-faults-gives-ebusy.md). In one of these the record shows the wiped store. The others may be [the false alarm](bugs/punch-raises-false-alarm.md) | P19, P25, P37 | 4 | 29377569 |
+| A punch of part of a page wiped a store that had already seen its zeros, and `fsync` succeeded. That is [by decision](punching-before-the-reply.md), but the known issue said that the sync fails, and has been corrected | P25, P37 | 1 | 29377633 |
+| `FIONREAD` gives an old size, beside [a truncate](bugs/fionread-beside-truncate.md) or [a growth](bugs/fionread-beside-growth.md) | P19, P37 | 2 | 29377594 |
+| [A lock on a directory](bugs/directory-lock-two-holders.md) | P30 | 12 | 29377587 |
+| [A refused writer refuses an `exec`](bugs/refused-writer-refuses-exec.md) | P34, P37 | 1 | 29377597 |
+
+What is allowed by decision was counted, and not judged: 2 clients killed for a lock, 4 for lost stores, 110 punches refused with `EBUSY`, 264 ring writes with `EAGAIN`, and 17 syncs that reported a late store.
 
 ## At 3be1b59d
 
