@@ -340,7 +340,7 @@ impl Worker for Linux {
         flags: i32,
     ) -> Blocking<'_, io::Result<Box<dyn OwnFile>>> {
         Box::pin(async move {
-            Ok(self.own_file(node, self.own_mount.at_the_mount_point()?.open(node, flags)?))
+            Ok(self.own_file(node, self.own_mount.open_at_the_mount_point(node, flags)?))
         })
     }
 }

@@ -8,7 +8,7 @@
 
 use std::fs::File;
 use std::io;
-use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
@@ -67,7 +67,7 @@ impl OwnMount {
     pub fn with_root<T>(&self, work: impl Fn(&Root) -> io::Result<T>) -> io::Result<T> {
         let is_the_mounts_doing =
             |error: &io::Error| matches!(error.raw_os_error(), Some(libc::EROFS | libc::EXDEV));
-        match self.at_the_mount_point().map(|root| work(&root)) {
+        match self.root(Place::find_mount_point).map(|root| work(&root)) {
             Ok(Err(error)) if is_the_mounts_doing(&error) => {}
             Ok(outcome) => return outcome,
             Err(_) => {}
@@ -75,9 +75,17 @@ impl OwnMount {
         work(&self.mounted_again()?)
     }
 
-    /// Fails if the mount point is no longer ours.
-    pub fn at_the_mount_point(&self) -> io::Result<Root> {
-        self.root(Place::find_mount_point)
+    /// As [`Root::open`], but fails if the mount point is no longer ours. The root is named as this
+    /// thread's working directory, since opening it would cost two requests.
+    pub fn open_at_the_mount_point(&self, node: u64, flags: i32) -> io::Result<OwnedFd> {
+        self.approach(|place| {
+            let root = place.find_mount_point()?;
+            procfs::enter()?;
+            Ok(nix::unistd::fchdir(root)?)
+        })?;
+        let file = open_by_handle(libc::AT_FDCWD, node, flags);
+        procfs::enter().expect("this has just worked, and needs no more memory");
+        file
     }
 
     /// The kernel makes this wait for any `syncfs` that is under way.
@@ -86,12 +94,14 @@ impl OwnMount {
     }
 
     fn root(&self, find: fn(&Place) -> io::Result<OwnedFd>) -> io::Result<Root> {
-        let open = || {
-            let found = find(self.0.get().ok_or(Errno::ENODEV)?)?;
+        self.approach(|place| {
             let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
-            Ok(Root(openat(found, ".", flags, Mode::empty())?.into()))
-        };
-        open().map_err(|error| {
+            Ok(Root(openat(find(place)?, ".", flags, Mode::empty())?.into()))
+        })
+    }
+
+    fn approach<T>(&self, way: impl FnOnce(&Place) -> io::Result<T>) -> io::Result<T> {
+        self.0.get().ok_or(Errno::ENODEV.into()).and_then(way).map_err(|error| {
             let has_ended = self.0.get().is_some_and(|it| !it.device.is_connected());
             let kind = if has_ended { io::ErrorKind::NotConnected } else { io::ErrorKind::Other };
             io::Error::new(kind, Unreachable(error))
@@ -167,17 +177,21 @@ fn node_of(file: &OwnedFd) -> io::Result<u64> {
     Ok(u64::from(handle[2]) << 32 | u64::from(handle[3]))
 }
 
+#[expect(unsafe_code, reason = "there is no safe wrapper for this call")]
+fn open_by_handle(mount: RawFd, node: u64, flags: i32) -> io::Result<OwnedFd> {
+    let (handle, flags) = (handle_of(node), flags | libc::O_CLOEXEC);
+    // SAFETY: the kernel only reads `handle`, and no more of it than its first field says.
+    let descriptor = Errno::result(unsafe {
+        libc::syscall(libc::SYS_open_by_handle_at, mount, handle.as_ptr(), flags)
+    })?;
+    // SAFETY: the descriptor is new, so nothing else owns it.
+    Ok(unsafe { OwnedFd::from_raw_fd(descriptor as i32) })
+}
+
 impl Root {
     /// Opens an inode with no need for a name. Fails with `ESTALE` if the kernel does not have it.
-    #[expect(unsafe_code, reason = "there is no safe wrapper for this call")]
     pub fn open(&self, node: u64, flags: i32) -> io::Result<OwnedFd> {
-        let (handle, flags) = (handle_of(node), flags | libc::O_CLOEXEC);
-        // SAFETY: the kernel only reads `handle`, and no more of it than its first field says.
-        let descriptor = Errno::result(unsafe {
-            libc::syscall(libc::SYS_open_by_handle_at, self.0.as_raw_fd(), handle.as_ptr(), flags)
-        })?;
-        // SAFETY: the descriptor is new, so nothing else owns it.
-        Ok(unsafe { OwnedFd::from_raw_fd(descriptor as i32) })
+        open_by_handle(self.0.as_raw_fd(), node, flags)
     }
 
     /// A descriptor that only refers to a cached inode, and so causes no request about it.

@@ -5,6 +5,7 @@
 //! takes pages of any files until it is full, so that scattered pages do not cost a descriptor each.
 //! It is closed with the last of its frames.
 
+use std::cell::Cell;
 use std::fs::File;
 use std::io::{self, PipeReader, PipeWriter, Read, pipe};
 use std::ops::Range;
@@ -18,6 +19,12 @@ use nix::fcntl::{PosixFadviseAdvice, SpliceFFlags, posix_fadvise, splice, tee};
 use crate::machine::Frame;
 
 const AT_ONCE: SpliceFFlags = SpliceFFlags::SPLICE_F_NONBLOCK;
+const PAGE: usize = PAGE_BYTES as usize;
+
+thread_local! {
+    /// An empty pipe. After a failure it may not be empty, so it is not put back.
+    static ARRIVALS: Cell<Option<(PipeReader, PipeWriter)>> = const { Cell::new(None) };
+}
 
 /// Nothing that is done under this lock waits, so the node's thread may take it.
 static SHELVES: Mutex<Shelves> =
@@ -29,18 +36,28 @@ struct Shelves {
     window: Option<Window>,
 }
 
-/// An empty pipe, through which shelves are read.
+/// A pipe through which shelves are read.
 struct Window {
     shown: PipeReader,
     entrance: PipeWriter,
     /// Takes the pages ahead of the wanted one, which are not copied then.
     sink: File,
+    /// What is left in it: these bytes of this shelf. They are the pages themselves, and so never old.
+    rest: (Weak<Shelf>, Range<usize>),
 }
 
 impl Window {
     fn new() -> io::Result<Self> {
         let (shown, entrance) = pipe()?;
-        Ok(Self { shown, entrance, sink: File::options().write(true).open("/dev/null")? })
+        let sink = File::options().write(true).open("/dev/null")?;
+        Ok(Self { shown, entrance, sink, rest: Default::default() })
+    }
+
+    fn skip(&mut self, length: usize) -> io::Result<()> {
+        if length > 0 && splice(&self.shown, None, &self.sink, None, length, AT_ONCE)? < length {
+            return Err(Errno::EIO.into());
+        }
+        Ok(())
     }
 }
 
@@ -63,47 +80,67 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 pub fn frames_of(file: BorrowedFd, pages: Range<u64>) -> io::Result<Vec<Box<dyn Frame>>> {
     posix_fadvise(file, 0, 0, PosixFadviseAdvice::POSIX_FADV_RANDOM)?;
     // A splice from a file can block with its pipe locked, so it must not go straight to a shelf.
-    let (arrivals, entrance) = pipe()?;
-    let mut frames = Vec::new();
-    for page in pages {
-        let start = Some(&mut ((page * PAGE_BYTES) as i64));
-        match splice(file, start, &entrance, None, PAGE_BYTES as usize, SpliceFFlags::empty())? {
-            0 => break,
-            length => frames.push(lock(&SHELVES).shelve(&arrivals, length)?),
+    let (arrivals, entrance) = ARRIVALS.take().map_or_else(pipe, Ok)?;
+    let (mut frames, mut place, end) =
+        (Vec::new(), (pages.start * PAGE_BYTES) as i64, pages.end * PAGE_BYTES);
+    while (place as u64) < end {
+        let wanted = (end - place as u64) as usize;
+        let mut left =
+            splice(file, Some(&mut place), &entrance, None, wanted, SpliceFFlags::empty())?;
+        if left == 0 {
+            break;
+        }
+        while left > 0 {
+            let (shelf, bytes) = lock(&SHELVES).shelve(&arrivals, left)?;
+            left -= bytes.len();
+            for start in bytes.clone().step_by(PAGE) {
+                let (shelf, bytes) = (Arc::clone(&shelf), start..bytes.end.min(start + PAGE));
+                frames.push(Box::new(ShelvedPage { shelf, bytes }) as Box<dyn Frame>);
+            }
+            // The file ended there. If it has grown since, what follows is not the start of a page.
+            if !bytes.len().is_multiple_of(PAGE) {
+                return Ok(frames);
+            }
         }
     }
+    ARRIVALS.set(Some((arrivals, entrance)));
     Ok(frames)
 }
 
 impl Shelves {
-    fn shelve(&mut self, from: &PipeReader, length: usize) -> io::Result<Box<dyn Frame>> {
+    /// Moves as many of the pages as one shelf has room for, and says where they are.
+    fn shelve(&mut self, from: &PipeReader, most: usize) -> io::Result<(Arc<Shelf>, Range<usize>)> {
         // Made now, so that reading a frame does not fail for want of descriptors.
         if self.window.is_none() {
             self.window = Some(Window::new()?);
         }
-        let shelf = match self.newest.upgrade() {
-            Some(shelf) if shelf.takes(from, length)? => shelf,
+        let newest = self.newest.upgrade();
+        let (shelf, length) = match newest.as_ref().map_or(Ok(0), |it| it.take(from, most))? {
+            length @ 1.. if let Some(shelf) = newest => (shelf, length),
             _ => {
                 let (pages, entrance) = pipe()?;
+                let length = splice(from, None, &entrance, None, most, AT_ONCE)?;
                 let shelf = Arc::new(Shelf { pages, entrance: Some(entrance).into() });
                 (self.newest, self.newest_bytes) = (Arc::downgrade(&shelf), 0);
-                shelf.takes(from, length)?.then_some(shelf).ok_or(Errno::ENOSPC)?
+                (shelf, length)
             }
         };
         self.newest_bytes += length;
-        Ok(Box::new(ShelvedPage { shelf, bytes: self.newest_bytes - length..self.newest_bytes }))
+        Ok((shelf, self.newest_bytes - length..self.newest_bytes))
     }
 }
 
 impl Shelf {
-    /// False if it is full.
-    fn takes(&self, from: &PipeReader, length: usize) -> io::Result<bool> {
+    /// Returns how many bytes it has taken, which is none if it is full.
+    fn take(&self, from: &PipeReader, most: usize) -> io::Result<usize> {
         let mut entrance = lock(&self.entrance);
-        match entrance.as_ref().map(|to| splice(from, None, to, None, length, AT_ONCE)) {
-            None | Some(Err(Errno::EAGAIN)) => *entrance = None,
-            Some(moved) => _ = moved?,
+        match entrance.as_ref().map(|to| splice(from, None, to, None, most, AT_ONCE)) {
+            None | Some(Err(Errno::EAGAIN)) => {
+                *entrance = None;
+                Ok(0)
+            }
+            Some(moved) => Ok(moved?),
         }
-        Ok(entrance.is_some())
     }
 }
 
@@ -117,11 +154,17 @@ impl Frame for ShelvedPage {
         // After a failure it may not be empty, so it is not put back.
         let mut window = shelves.window.take().map_or_else(Window::new, Ok)?;
         let Range { start, end } = self.bytes;
-        if tee(&self.shelf.pages, &window.entrance, end, AT_ONCE)? < end
-            || splice(&window.shown, None, &window.sink, None, start, AT_ONCE)? < start
-        {
+        // Frames are compared in order, so most are next in the window already.
+        let (shelf, mut rest) = std::mem::take(&mut window.rest);
+        if shelf.as_ptr() != Arc::as_ptr(&self.shelf) || start < rest.start || end > rest.end {
+            window.skip(rest.len())?;
+            rest = 0..tee(&self.shelf.pages, &window.entrance, i32::MAX as usize, AT_ONCE)?;
+        }
+        if rest.end < end {
             return Err(Errno::EIO.into());
         }
+        window.skip(start - rest.start)?;
+        window.rest = (Arc::downgrade(&self.shelf), end..rest.end);
         let mut bytes = vec![0; end - start];
         window.shown.read_exact(&mut bytes)?;
         shelves.window = Some(window);
