@@ -21,6 +21,11 @@ pub enum Kind {
     Slot,
     /// Held shared by every change to the names of some directories.
     Gate,
+    /// A run of a hot file's pages. Exclusive, it covers them all. Shared, it lets each be locked.
+    Span,
+    /// A long run of a large file's pages. Held shared by a node that has them cached without the
+    /// inode's lock, and exclusively by one that is about to change them.
+    Zone,
 }
 
 impl Kind {
@@ -57,7 +62,8 @@ impl LockId {
     /// The inode that this lock belongs to, if any.
     pub const fn inode(self) -> Option<u64> {
         match self.kind {
-            Kind::Inode | Kind::Open | Kind::Watch | Kind::Host | Kind::Page => Some(self.object),
+            Kind::Inode | Kind::Open | Kind::Watch | Kind::Host => Some(self.object),
+            Kind::Page | Kind::Span | Kind::Zone => Some(self.object),
             Kind::Group | Kind::GroupMap | Kind::Rename | Kind::Slot | Kind::Gate => None,
         }
     }

@@ -204,6 +204,9 @@ impl Snapshot {
             Kind::Open => format!("the open lock of {}", self.path_or_number(object)),
             Kind::Host => format!("the host lock of {}", self.path_or_number(object)),
             Kind::Page => format!("page {index} of {}", self.path_or_number(object)),
+            Kind::Span | Kind::Zone => {
+                format!("the pages from {index} of {}", self.path_or_number(object))
+            }
             Kind::Group => format!("allocation group {object}"),
             Kind::GroupMap => "the map of allocation groups".to_owned(),
             Kind::Rename => "the lock for moving directories".to_owned(),

@@ -88,6 +88,7 @@ impl Node {
                 }
                 .boxed_local()
             }
+            Kind::Span | Kind::Zone => return None,
             Kind::Open | Kind::Watch | Kind::GroupMap | Kind::Rename | Kind::Gate => return None,
         })
     }

@@ -124,7 +124,7 @@ fn may_hold_up(awaited: LockId, demoting: LockId) -> bool {
     match awaited.kind {
         // A rename takes its directories' host locks in order, and keeps each meanwhile.
         Kind::Host if demoting.kind == Kind::Host => awaited.object > demoting.object,
-        Kind::Page | Kind::Host => awaited.object == demoting.object,
+        Kind::Page | Kind::Span | Kind::Zone | Kind::Host => awaited.object == demoting.object,
         kind => kind.may_hold_up_a_demote(),
     }
 }
