@@ -34,10 +34,10 @@ use crate::linux::stakes::Stake;
 
 pub struct BlockedThread {
     pub thread: u32,
-    pub process: u32,
     pub user: u32,
-    /// It is seen to wait for something other than a page or a FUSE daemon.
-    pub may_want_a_lock: bool,
+    /// It is probably another node's caller. That node sees its calls end, but to us they would add
+    /// up to one call that is overtaken for ever.
+    pub is_a_stranger: bool,
     /// How often it has ever gone to sleep.
     pub sleeps: u64,
 }
@@ -90,9 +90,6 @@ pub trait Machine {
 
     /// How long to put off a search of all the machine's threads, if it can wait, after the last one.
     fn rest_between_searches(&self) -> Duration;
-
-    /// Whether another node was mounted on this machine at the last such search.
-    fn has_other_nodes(&self) -> bool;
 
     /// Runs `job` to its end on another thread. Callers use `start`.
     fn start_job(&self, lane: Lane, job: Job);
@@ -178,6 +175,7 @@ pub trait Worker {
     /// Each thread of the machine that is in an uninterruptible sleep, as it is in a queue for a
     /// kernel lock. Ours are left out: a worker goes from one queue to the next, and would look like
     /// one very old call. So are those that are seen to be frozen, or to wait for something else.
+    /// Where many nodes share the machine, so are those that have never sent this one a request.
     fn blocked_threads(&self) -> Blocking<'_, Vec<BlockedThread>>;
 
     /// The ids of all the machine's threads.

@@ -26,10 +26,8 @@ use super::jams::Jams;
 use super::outages::Outages;
 use crate::cache::KernelCache;
 use crate::callers::ages::{Ages, Step};
-use crate::callers::clients::Clients;
 use crate::fuse::abi::opcode;
 use crate::fuse::request::Request;
-use crate::machine::BlockedThread;
 
 const TICK: Duration = Duration::from_millis(250);
 /// Ages are followed from when a request is found to be this old, or quicker ones have followed
@@ -40,8 +38,6 @@ const CALM: Duration = Duration::from_secs(2);
 /// the queue has taken less than `OVERTIME` to empty.
 const LAST_CHANCE: Duration = Duration::from_millis(20);
 const OVERTIME: Duration = Duration::from_secs(3);
-/// A call can be taken for as old as the last census, and so be failed this much too early.
-const LONGEST_REST: Duration = Duration::from_secs(5);
 
 /// Bounds a wait in a handler by the deadline of its call.
 pub async fn in_time<T>(work: impl Future<Output = T>) -> Result<T, Errno> {
@@ -54,7 +50,6 @@ pub struct Deadlines {
     parked: RefCell<Slab<Parked>>,
     first_parked: Notify,
     ages: RefCell<Option<Ages>>,
-    clients: RefCell<Clients>,
     last_slow: Cell<Instant>,
     outages: Cell<Outages>,
     jams: RefCell<Jams>,
@@ -85,7 +80,6 @@ pub struct Timing {
 impl Deadlines {
     pub fn start(self: &Rc<Self>, request: &Request, errand: &Errand) -> Timing {
         let &Errand { thread, operation, inode, ref name, .. } = errand;
-        self.clients.borrow_mut().note(thread);
         // A wait for a record lock may last for ever, and holds no kernel lock.
         let is_timed = operation != opcode::SETLKW;
         // Writeback belongs to no call, though calls can queue behind it.
@@ -183,27 +177,9 @@ impl Deadlines {
             if self.follow(|ages| ages.needs_a_census(taken)) == Some(true) {
                 let blocked =
                     cache.machine.start(async |worker| worker.blocked_threads().await).await;
-                self.count(blocked, taken, cache.machine.has_other_nodes());
-                let rest = cache.machine.rest_between_searches().min(LONGEST_REST);
-                if rest > TICK {
-                    sleep(rest - TICK).await;
-                }
+                self.follow(|ages| ages.count(blocked, taken));
             }
         }
-    }
-
-    /// A program whose names are all cached can go from one lock's queue to another's without ever
-    /// asking us anything. So only waits for pages are doubted, and a lone node doubts none.
-    fn count(&self, blocked: Vec<BlockedThread>, taken: Instant, has_other_nodes: bool) {
-        let clients = self.clients.borrow();
-        let strangers = blocked
-            .iter()
-            .filter(|it| has_other_nodes && !it.may_want_a_lock && !clients.include(it));
-        let strangers = Vec::from_iter(strangers.map(|it| it.thread));
-        self.follow(|ages| {
-            ages.count(blocked, taken);
-            strangers.into_iter().for_each(|thread| ages.disown(thread));
-        });
     }
 
     fn observe(&self, silences: Silences) {

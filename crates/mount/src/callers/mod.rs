@@ -1,7 +1,6 @@
 //! What is known of the thread behind a request.
 
 pub(crate) mod ages;
-pub(crate) mod clients;
 mod credentials;
 pub(crate) mod identify;
 pub(crate) mod intents;

@@ -1,64 +1,120 @@
-//! How often a daemon may search all of the machine's threads, when other nodes share the machine.
+//! Which threads a daemon may search, and how much of the machine it may spend on helping them.
 //!
-//! Each daemon searches the same threads, and does so more often when calls are slow. With many
-//! nodes on one machine the searches would take all of its processors, which makes calls slower
-//! still. So they rest between searches, for long enough to leave most of the machine to others.
-//! Nodes that have a processor each never rest, so this changes nothing on a real farm.
+//! Daemons that share a machine would all search the same threads, at a cost that grows with the
+//! square of their number. So on a *crowded* machine each looks only at its own mount's callers.
+//! A real farm has a few nodes on a machine at most, and is never crowded.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32};
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::time::{Duration, Instant};
 
 use nix::sched::{CpuSet, sched_getaffinity};
+use nix::time::ClockId;
 use nix::unistd::Pid;
 
 use super::{blocking, mount_table};
 
-/// About what the kernel takes to open and fill one of a thread's files in `/proc`.
-const LOOK: Duration = Duration::from_micros(20);
-/// One kind of search, by all the daemons together, gets about one part in this many of the processors.
-const SHARE: u32 = 32;
-const LONGEST_REST: Duration = Duration::from_secs(10);
+const MOST_NODES_WITHOUT_A_CROWD: u32 = 8;
+/// For each node of a crowd, so that the machine as a whole searches at one rate.
+const REST: Duration = Duration::from_millis(250);
+/// All the daemons' relievers together get one part in so many of the processors.
+const SHARE: u32 = 8;
+const SHARE_OF_A_CROWD: u32 = 100;
+/// How much of its share a thread can save up.
+const SAVINGS: Duration = Duration::from_secs(2);
+/// A node is fenced for a recall that has stood still for 5 s, so help must come well before.
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+/// Linux gives no thread a higher number.
+const MOST_THREADS: u32 = 1 << 22;
 
-static REST_MILLISECONDS: AtomicU32 = AtomicU32::new(0);
-static HAS_OTHER_NODES: AtomicBool = AtomicBool::new(false);
+static NODES: AtomicU32 = AtomicU32::new(1);
 static IS_COUNTING: AtomicBool = AtomicBool::new(false);
+/// One bit for each thread that has sent a request. A number that is used again may keep its bit.
+static CALLERS: [AtomicU64; (MOST_THREADS / u64::BITS) as usize] = [const { AtomicU64::new(0) }; _];
 
-/// How long to put off a search that can wait, after one of the same kind.
+/// As of the last [`count_nodes`].
+pub fn nodes() -> u32 {
+    NODES.load(Relaxed)
+}
+
+pub fn is_crowded() -> bool {
+    nodes() > MOST_NODES_WITHOUT_A_CROWD
+}
+
+/// How long to put off a search of the whole machine that can wait, after one of the same kind.
 pub fn rest() -> Duration {
-    Duration::from_millis(REST_MILLISECONDS.load(Relaxed).into())
+    if is_crowded() { nodes() * REST } else { Duration::ZERO }
 }
 
-pub fn has_other_nodes() -> bool {
-    HAS_OTHER_NODES.load(Relaxed)
-}
-
-/// Call with the threads that a search is about to look at, and never on the event loop.
-pub fn note_search(threads: impl Iterator<Item = u32>) -> Vec<u32> {
-    let threads = Vec::from_iter(threads);
-    let count = threads.len();
-    // The table of mounts has one lock for the whole machine, which a starved program can hold.
+/// It does not wait. The table of mounts has one lock, which a starved program can hold.
+pub fn count_nodes() {
     if !IS_COUNTING.swap(true, Relaxed) {
-        drop(blocking::start(move || {
-            reckon_rest(count);
+        drop(blocking::start(|| {
+            if let Ok(count) = mount_table::count_of_nodes() {
+                NODES.store(count.max(1) as u32, Relaxed);
+            }
             IS_COUNTING.store(false, Relaxed);
         }));
     }
-    threads
 }
 
-fn reckon_rest(threads: usize) {
-    let allowed = sched_getaffinity(Pid::from_raw(0)).unwrap_or_default();
-    let processors = (0..CpuSet::count()).filter(|&it| allowed.is_set(it) == Ok(true)).count();
-    let nodes = mount_table::count_of_nodes().unwrap_or(0);
-    HAS_OTHER_NODES.store(nodes > 1, Relaxed);
-    let rest = rest_for(nodes, threads, processors.max(1));
-    REST_MILLISECONDS.store(rest.as_millis() as u32, Relaxed);
+fn place_of(thread: u32) -> (&'static AtomicU64, u64) {
+    (&CALLERS[(thread % MOST_THREADS / u64::BITS) as usize], 1 << (thread % u64::BITS))
 }
 
-fn rest_for(nodes: usize, threads: usize, processors: usize) -> Duration {
-    let looks_per_processor = nodes.saturating_sub(processors) * threads / processors;
-    LONGEST_REST.min((LOOK * SHARE).mul_f64(looks_per_processor as f64))
+pub fn note_caller(thread: u32) {
+    let (word, bit) = place_of(thread);
+    if word.load(Relaxed) & bit == 0 && thread != 0 {
+        word.fetch_or(bit, Relaxed);
+    }
+}
+
+/// For a thread that has ended, or is one of ours.
+pub fn forget_caller(thread: u32) {
+    let (word, bit) = place_of(thread);
+    word.fetch_and(!bit, Relaxed);
+}
+
+pub fn has_called(thread: u32) -> bool {
+    let (word, bit) = place_of(thread);
+    word.load(Relaxed) & bit != 0
+}
+
+pub fn callers() -> Vec<u32> {
+    let words = (0..).zip(&CALLERS).filter(|(_, word)| word.load(Relaxed) != 0);
+    let near = words.flat_map(|(index, _)| index * u64::BITS..(index + 1) * u64::BITS);
+    near.filter(|&thread| has_called(thread)).collect()
+}
+
+/// Holds one thread to its daemon's share of the processors, by the time that it has really used.
+pub struct Budget {
+    processors: u32,
+    used: Duration,
+    paid_until: Instant,
+}
+
+impl Default for Budget {
+    fn default() -> Self {
+        let allowed = sched_getaffinity(Pid::from_raw(0)).unwrap_or_default();
+        let processors = (0..CpuSet::count()).filter(|&it| allowed.is_set(it) == Ok(true)).count();
+        Self { processors: processors.max(1) as u32, used: time_used(), paid_until: Instant::now() }
+    }
+}
+
+impl Budget {
+    /// Sleeps until the work since the last call is paid for.
+    pub fn pay(&mut self) {
+        let (before, now) = (std::mem::replace(&mut self.used, time_used()), Instant::now());
+        let share = if is_crowded() { SHARE_OF_A_CROWD } else { SHARE };
+        let price = (self.used - before) * share * nodes() / self.processors;
+        let start = self.paid_until.max(now.checked_sub(SAVINGS).unwrap_or(now));
+        self.paid_until = (start + price).min(now + LONGEST_PAUSE);
+        std::thread::sleep(self.paid_until - now);
+    }
+}
+
+fn time_used() -> Duration {
+    ClockId::CLOCK_THREAD_CPUTIME_ID.now().expect("Linux always has this clock").into()
 }
 
 #[cfg(test)]
@@ -66,9 +122,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_nodes_that_crowd_a_machine_rest_for_long() {
-        assert_eq!(rest_for(4, 1_000_000, 4), Duration::ZERO);
-        assert!(rest_for(8, 300, 4) < Duration::from_millis(200));
-        assert_eq!(rest_for(96, 5000, 8), LONGEST_REST);
+    fn a_caller_is_listed_until_it_is_forgotten() {
+        [0, 63, 700, 701, MOST_THREADS - 1].into_iter().for_each(note_caller);
+        forget_caller(700);
+        assert_eq!(callers(), [63, 701, MOST_THREADS - 1]);
+    }
+
+    #[test]
+    fn a_thread_that_always_has_work_gets_only_its_share() {
+        let (began, mut budget) = (Instant::now(), Budget { processors: 1, ..Budget::default() });
+        let first = budget.used;
+        while budget.used - first < Duration::from_millis(20) {
+            budget.pay();
+        }
+        assert!(began.elapsed() >= SHARE * (budget.used - first));
     }
 }

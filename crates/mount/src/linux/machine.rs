@@ -72,24 +72,33 @@ impl Linux {
 
 impl Machine for Linux {
     fn requests(&self) -> Requests {
-        let next = async |mut reader: Reader| Some((reader.next().await, reader));
+        let next = async |mut reader: Reader| {
+            Some((
+                reader.next().await.inspect(|it| crowding::note_caller(it.header.thread)),
+                reader,
+            ))
+        };
         futures::stream::unfold(Reader::new(self.device.clone(), self.doorstep.clone()), next)
             .boxed_local()
     }
 
     fn reply(&self, unique: u64, first: &[u8], second: &[u8]) -> Result<(), Errno> {
+        starvation::stir();
         self.device.reply(unique, first, second)
     }
 
     fn fail(&self, unique: u64, error: Errno) {
+        starvation::stir();
         self.device.fail(unique, error);
     }
 
     fn invalidate_attributes(&self, node: u64) -> Result<(), Errno> {
+        starvation::stir();
         self.device.invalidate_attributes(node)
     }
 
     fn prune(&self, node: u64) -> Result<(), Errno> {
+        starvation::stir();
         self.device.prune(node)
     }
 
@@ -111,10 +120,6 @@ impl Machine for Linux {
         ClockId::CLOCK_BOOTTIME.now().expect("Linux always has this clock").into()
     }
 
-    fn has_other_nodes(&self) -> bool {
-        crowding::has_other_nodes()
-    }
-
     fn rest_between_searches(&self) -> Duration {
         crowding::rest()
     }
@@ -124,6 +129,7 @@ impl Machine for Linux {
     }
 
     fn start_job(&self, lane: Lane, job: Job) {
+        starvation::stir();
         let worker = self.clone();
         drop(lane.start(move || futures::executor::block_on(job(&worker))));
     }
@@ -188,33 +194,17 @@ impl Worker for Linux {
     }
 
     fn blocked_threads(&self) -> Blocking<'_, Vec<BlockedThread>> {
-        let sight = |thread| {
-            let fields = ["State:", "Tgid:", "Uid:", "voluntary_ctxt_switches:"];
-            let [state, process, users, sleeps] = status_of(thread, fields).ok()?;
-            // The last is the one for files, which is the one that its requests carry.
-            let user = users.split_ascii_whitespace().next_back()?.parse().ok()?;
-            let read_place = || read_about_thread(thread, "wchan").unwrap_or_default();
-            let place = state.starts_with('D').then(read_place)?;
-            (!is_in_no_queue(&place)).then_some(BlockedThread {
-                thread,
-                process: process.parse().ok()?,
-                user,
-                may_want_a_lock: may_be_a_wait_for_a_lock(&place),
-                sleeps: sleeps.parse().ok()?,
-            })
-        };
         Box::pin(async move {
-            let others = procfs::processes()
-                .unwrap_or_default()
-                .into_iter()
-                .filter(|&it| it != std::process::id());
-            let threads = crowding::note_search(others.flat_map(procfs::threads_of));
-            threads.into_iter().filter_map(sight).collect()
+            let threads = match crowding::is_crowded() {
+                true => crowding::callers(),
+                false => procfs::all_threads().collect(),
+            };
+            threads.into_iter().filter_map(if_blocked).collect()
         })
     }
 
     fn threads(&self) -> Blocking<'_, Vec<u32>> {
-        Box::pin(async { crowding::note_search(procfs::all_threads()) })
+        Box::pin(async { procfs::all_threads().collect() })
     }
 
     fn threads_of(&self, process: u32) -> Blocking<'_, Vec<u32>> {
@@ -423,8 +413,34 @@ impl OwnFile for Opened {
     }
 }
 
-/// For the `wchan` of a thread in an uninterruptible sleep. A freezer leaves a thread in the refrigerator,
-/// or in a sleep that it was in. The others are the parent of a `vfork`, and a client of NFS.
+fn if_blocked(thread: u32) -> Option<BlockedThread> {
+    let place = read_about_thread(thread, "wchan").unwrap_or_default();
+    // Most threads are, which spares a file that costs twice as much.
+    if is_in_no_queue(&place) {
+        return None;
+    }
+    let status = status_of(thread, ["State:", "Tgid:", "Uid:", "voluntary_ctxt_switches:"]);
+    let process = status.as_ref().ok().and_then(|[_, process, ..]| process.parse().ok());
+    if status == Err(Unseen::Ended) || process == Some(std::process::id()) {
+        crowding::forget_caller(thread);
+        return None;
+    }
+    let [state, _, users, sleeps] = status.ok()?;
+    state.starts_with('D').then_some(BlockedThread {
+        thread,
+        // The last is the one for files, which is the one that its requests carry.
+        user: users.split_ascii_whitespace().next_back()?.parse().ok()?,
+        // A program whose names are all cached can go from one lock's queue to another's without ever
+        // asking us anything. So only waits for pages are doubted, and a lone node doubts none.
+        is_a_stranger: crowding::nodes() > 1
+            && !may_be_a_wait_for_a_lock(&place)
+            && ![thread, process?].into_iter().any(crowding::has_called),
+        sleeps: sleeps.parse().ok()?,
+    })
+}
+
+/// For a thread's `wchan`. A freezer leaves a thread in the refrigerator, or in a sleep that it was in.
+/// The others are the parent of a `vfork`, and a client of NFS.
 fn is_in_no_queue(place: &[u8]) -> bool {
     const FROZEN: [&str; 6] =
         ["refrigerator", "nanosleep", "futex", "sigtimedwait", "unix_stream", "do_signal_stop"];

@@ -7,11 +7,13 @@
 //! thread is put ahead of all programs for an instant.
 //!
 //! An overloaded machine starves ordinary threads too, and helping thousands of them would take what
-//! is left of it. So they are helped only while somebody is known to be held up.
+//! is left of it. So they are helped only while somebody is known to be held up, and all of this
+//! keeps within a [`Budget`].
 //!
 //! A loan is not harmless: a child that is made during one loses its niceness. So it goes only to a
 //! thread that the mount is waiting for, or that is in a part of the kernel where it can hold such a lock.
 
+use std::cell::Cell;
 use std::fs::File;
 use std::io;
 use std::sync::atomic::AtomicBool;
@@ -23,8 +25,9 @@ use std::time::{Duration, Instant};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::thread::{CapabilitySet, capabilities};
+use tokio::sync::oneshot;
 
-use super::crowding;
+use super::crowding::{self, Budget};
 use super::loan_book::{Loan, LoanBook};
 use super::procfs::{all_threads, read_about_thread, status_of, threads_of};
 use crate::machine::is_a_wait_for_a_page;
@@ -48,8 +51,10 @@ const HUMBLE_NICENESS: i32 = 10;
 const SILENCE_OF_THE_LOOP: Duration = Duration::from_millis(500);
 /// A busy node always has queued callers, so they have the machine's threads listed only this often.
 const BETWEEN_LISTINGS: Duration = Duration::from_secs(1);
-/// A node is fenced for a recall that has stood still for 5 s, so a search must come well before.
-const LONGEST_REST: Duration = Duration::from_secs(2);
+/// On a crowded machine, strangers are suspected only once our own callers' loans have not helped.
+const LAST_RESORT: Duration = Duration::from_secs(1);
+/// For each node on the machine, since the table of mounts has a line for each.
+const BETWEEN_COUNTS: Duration = Duration::from_secs(1);
 const MOST_REPORTS: usize = 16;
 
 /// Parts of the names of the kernel's functions that lock pages, mappings or inodes, or free them.
@@ -131,6 +136,27 @@ pub struct Report {
     /// Threads that must be seen to run, even if they hold no lock.
     pub late: FxHashSet<u32>,
     pub is_held_up: bool,
+    /// No caller has been answered in this round, and no recall is under way.
+    pub is_idle: bool,
+}
+
+thread_local! {
+    /// While the event loop makes no reports: how to wake the reliever, and the task that reports.
+    static SLEEPERS: Cell<Option<(SyncSender<Report>, oneshot::Sender<()>)>> = const { Cell::new(None) };
+}
+
+/// Call on the event loop before it answers, notifies or starts a job. Any of those may then wait
+/// for a starved thread.
+pub fn stir() {
+    if let Some((reports, _woken_by_its_drop)) = SLEEPERS.take() {
+        let _it_has_others_to_read = reports.try_send(Report::default());
+    }
+}
+
+#[derive(Default)]
+struct Findings {
+    has_found_a_cause: AtomicBool,
+    has_threads_to_watch: AtomicBool,
 }
 
 /// A thread that gives the loans, for as long as this lives. Giving them needs `CAP_SYS_NICE`.
@@ -138,51 +164,72 @@ pub struct Report {
 /// It needs neither a worker nor the event loop, since either may be what is held up.
 pub struct Reliever {
     reports: SyncSender<Report>,
-    has_found_a_cause: Arc<AtomicBool>,
+    findings: Arc<Findings>,
 }
 
 impl Reliever {
     pub fn start() -> Self {
         let (sender, reports) = mpsc::sync_channel(MOST_REPORTS);
         let thread = std::thread::Builder::new().name("reliever".into());
-        let relief = Relief::default();
-        let has_found_a_cause = Arc::clone(&relief.has_found_a_cause);
-        if let Err(error) = thread.spawn(move || relief.run(&reports)) {
+        let findings = Arc::<Findings>::default();
+        let shared = Arc::clone(&findings);
+        let run = move || Relief { findings: shared, ..Relief::default() }.run(&reports);
+        if let Err(error) = thread.spawn(run) {
             tracing::error!(%error, "cannot start a thread, so starved programs will get no help");
         }
-        Self { reports: sender, has_found_a_cause }
+        Self { reports: sender, findings }
     }
 
-    pub fn tell(&self, report: Report) {
-        let _another_will_follow = self.reports.try_send(report);
+    /// If there is nothing to watch, this ends only at the next [`stir`].
+    pub async fn tell(&self, mut report: Report) {
+        report.is_idle &= report.silent.is_empty()
+            && report.late.is_empty()
+            && !self.findings.has_threads_to_watch.load(Relaxed);
+        let is_idle = report.is_idle;
+        if self.reports.try_send(report).is_ok() && is_idle {
+            let (wake, stirred) = oneshot::channel();
+            SLEEPERS.set(Some((self.reports.clone(), wake)));
+            let _dropped = stirred.await;
+        }
     }
 
     /// Whether the last round left a thread of ours waiting for a page, and a starved one that may have it.
     pub fn has_found_a_cause(&self) -> bool {
-        self.has_found_a_cause.load(Relaxed)
+        self.findings.has_found_a_cause.load(Relaxed)
     }
 }
 
 #[derive(Default)]
 struct Relief {
-    /// Callers that may not have run since our reply, and threads that they may be queued behind,
-    /// with their progress if they could run last time.
+    /// Threads of low priority that may not have run since our reply, or that callers may be queued
+    /// behind, with their progress if they could run last time.
     watched: FxHashMap<u32, Progress>,
+    /// Callers of any priority that have fallen silent, and so may be in a queue.
+    silent: FxHashSet<u32>,
     last_listing: Option<Instant>,
     /// The threads that were starved or queued behind such a one, and when. They soon will be again.
     needy: FxHashMap<u32, Instant>,
-    last_search: Option<Instant>,
+    held_up_since: Option<Instant>,
+    last_search_for_strangers: Option<Instant>,
+    last_count: Option<Instant>,
+    budget: Budget,
     /// As of the latest report.
     late: FxHashSet<u32>,
-    has_found_a_cause: Arc<AtomicBool>,
+    findings: Arc<Findings>,
+}
+
+/// True at most once in each `interval`.
+fn is_due(last: &mut Option<Instant>, interval: Duration) -> bool {
+    let is_due = last.is_none_or(|it| it.elapsed() >= interval);
+    is_due.then(|| *last = Some(Instant::now())).is_some()
 }
 
 impl Relief {
     fn run(mut self, reports: &Receiver<Report>) {
-        let mut last_report = Instant::now();
+        let (mut last_report, mut is_idle) = (Instant::now(), false);
         loop {
             let patience = SILENCE_OF_THE_LOOP.saturating_sub(last_report.elapsed());
-            let first = match reports.recv_timeout(patience) {
+            let first = match reports.recv_timeout(if is_idle { Duration::MAX } else { patience }) {
                 Ok(report) => {
                     last_report = Instant::now();
                     report
@@ -190,36 +237,43 @@ impl Relief {
                 Err(RecvTimeoutError::Timeout) => Report { is_held_up: true, ..Report::default() },
                 Err(RecvTimeoutError::Disconnected) => return,
             };
-            let mut is_held_up = false;
+            let (was_idle, mut is_held_up) = (is_idle, false);
             for report in std::iter::once(first).chain(reports.try_iter()) {
-                let silent = report.silent.into_iter().filter(|&thread| thread != 0);
-                self.watched.extend(silent.map(|thread| (thread, None)));
-                (self.late, is_held_up) = (report.late, report.is_held_up);
+                for thread in report.silent.into_iter().filter(|&thread| thread != 0) {
+                    self.watched.extend(has_low_priority(thread).then_some((thread, None)));
+                    self.silent.insert(thread);
+                }
+                (self.late, is_held_up, is_idle) = (report.late, report.is_held_up, report.is_idle);
+            }
+            // A node may have slept through the mounting of all the others.
+            let nodes = if was_idle && !crowding::is_crowded() { 1 } else { crowding::nodes() };
+            if !is_idle && is_due(&mut self.last_count, nodes * BETWEEN_COUNTS) {
+                crowding::count_nodes();
             }
             self.round(is_held_up);
+            let is_done =
+                self.watched.is_empty() && self.silent.is_empty() && self.needy.is_empty();
+            self.findings.has_threads_to_watch.store(!is_done, Relaxed);
+            self.budget.pay();
         }
     }
 
     /// Takes a little over a [`ROUND`] if anybody needs help.
     fn round(&mut self, is_held_up: bool) {
+        self.held_up_since = is_held_up.then(|| self.held_up_since.unwrap_or_else(Instant::now));
         self.needy.retain(|_, since| since.elapsed() < LENGTH_OF_HELP);
-        let has_found_more = self.find_starved_callers();
-        let rest = crowding::rest().min(LONGEST_REST);
-        let has_rested = self.last_search.is_none_or(|it| it.elapsed() >= rest);
-        let must_search = has_found_more || is_held_up && has_rested;
-        let others = if must_search { self.search_machine() } else { Vec::new() };
+        let must_search = self.find_starved_callers() || is_held_up;
+        let others = if must_search { self.search() } else { Vec::new() };
         if !(self.needy.is_empty() && others.is_empty()) {
             self.lend(&others, ROUND);
-        } else if is_held_up && !must_search {
-            // While the event loop is silent, the next round follows at once.
-            sleep(STARVED_AFTER);
         }
         let may_have_a_page =
             |&thread: &u32| state_of(thread) == Some('R') && may_be_at_file_work(thread);
         let is_cause = is_held_up
+            && !(self.needy.is_empty() && others.is_empty())
             && threads_of(std::process::id()).into_iter().any(waits_for_a_page)
             && self.needy.keys().chain(&others).any(may_have_a_page);
-        self.has_found_a_cause.store(is_cause, Relaxed);
+        self.findings.has_found_a_cause.store(is_cause, Relaxed);
     }
 
     fn find_starved_callers(&mut self) -> bool {
@@ -242,18 +296,40 @@ impl Relief {
             }
             _ => false,
         });
-        let interval = BETWEEN_LISTINGS.max(crowding::rest());
-        if is_any_queued && self.last_listing.is_none_or(|it| it.elapsed() >= interval) {
-            self.watch_possible_holders();
-            self.last_listing = Some(Instant::now());
+        if (is_any_queued || !self.silent.is_empty())
+            && is_due(&mut self.last_listing, BETWEEN_LISTINGS)
+        {
+            // In a crowd, to list the suspects costs less than to see whether anybody is queued.
+            self.silent.retain(|&thread| !crowding::is_crowded() && state_of(thread) == Some('D'));
+            if is_any_queued || !self.silent.is_empty() || crowding::is_crowded() {
+                self.watch_possible_holders();
+            } else {
+                self.last_listing = None;
+            }
         }
         self.needy.len() > known
+    }
+
+    /// The threads that may hold what is waited for.
+    fn suspects(&mut self) -> Vec<u32> {
+        if !crowding::is_crowded() {
+            return all_threads().collect();
+        }
+        let mut threads = crowding::callers();
+        threads.extract_if(.., |it| policy_of(*it) < 0).for_each(crowding::forget_caller);
+        if self.held_up_since.is_some_and(|it| it.elapsed() >= LAST_RESORT)
+            && is_due(&mut self.last_search_for_strangers, crowding::rest())
+        {
+            let strangers = all_threads().filter(|&it| !crowding::has_called(it));
+            threads.extend(strangers.filter(|&it| has_low_priority(it)));
+        }
+        threads
     }
 
     /// The kernel hands a lock to the next thread in its queue, which may be starved before it has
     /// made any request. This lends nothing, and reads no file about a thread of ordinary priority.
     fn watch_possible_holders(&mut self) {
-        let threads = crowding::note_search(all_threads());
+        let threads = self.suspects();
         for thread in threads.into_iter().filter(|&thread| has_low_priority(thread)) {
             let progress = match state_of(thread) {
                 Some('R') if may_be_at_file_work(thread) => progress_of(thread),
@@ -268,10 +344,9 @@ impl Relief {
     /// We cannot tell who holds a lock, and it need not have made a request. So this finds every
     /// starved thread. Those that are queued for locks may be as starved when their turn comes. It
     /// keeps those of low priority and those that wait for pages behind them, and returns the others.
-    fn search_machine(&mut self) -> Vec<u32> {
+    fn search(&mut self) -> Vec<u32> {
         let (mut runnable, mut blocked) = (Vec::new(), Vec::new());
-        self.last_search = Some(Instant::now());
-        let threads = crowding::note_search(all_threads());
+        let threads = self.suspects();
         for thread in threads.into_iter().filter(|thread| !self.needy.contains_key(thread)) {
             match state_of(thread) {
                 Some('R') => runnable.push((thread, progress_of(thread))),
@@ -295,9 +370,11 @@ impl Relief {
     }
 
     /// Helps the needy, and `others`, for `length`.
-    fn lend(&self, others: &[u32], length: Duration) {
+    fn lend(&mut self, others: &[u32], length: Duration) {
         let began = Instant::now();
-        let Some(_lender) = Precedence::give(0, LENDER) else { return sleep(length) };
+        let is_wanted = !(self.needy.is_empty() && others.is_empty());
+        let lender = is_wanted.then(|| Precedence::give(0, LENDER));
+        let Some(_lender) = lender.flatten() else { return sleep(length) };
         let mut freeing = FxHashMap::default();
         while began.elapsed() < length {
             let pass_began = Instant::now();
@@ -338,6 +415,7 @@ impl Relief {
                 }
             }
             sleep(pause);
+            self.budget.pay();
         }
     }
 }

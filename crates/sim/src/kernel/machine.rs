@@ -108,10 +108,6 @@ impl Machine for Access {
         self.kernel.now() - Instant::ORIGIN
     }
 
-    fn has_other_nodes(&self) -> bool {
-        false
-    }
-
     fn rest_between_searches(&self) -> Duration {
         Duration::ZERO
     }
@@ -247,8 +243,7 @@ impl Worker for Thread {
                 let it = it.upgrade()?;
                 Some(BlockedThread {
                     thread,
-                    process: thread,
-                    may_want_a_lock: true,
+                    is_a_stranger: false,
                     user: it.identity.user,
                     sleeps: it.sleeps_if_blocked()?,
                 })

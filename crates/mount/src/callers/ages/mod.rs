@@ -240,25 +240,20 @@ impl Ages {
         }
     }
 
-    /// Call after [`Self::count`], for a thread that is probably another node's caller. That node
-    /// sees its calls end, but to us they would add up to one call that is overtaken for ever.
-    pub fn disown(&mut self, thread: u32) {
-        self.blocked.entry(thread).and_modify(|blocked| blocked.has_stirred = false);
-    }
-
     /// Takes in a census that began at `taken`.
     pub fn count(&mut self, found: impl IntoIterator<Item = BlockedThread>, taken: Instant) {
         // A census that comes late must not make those whom it finds look old.
         let longest_gap = CENSUS_INTERVAL + HANDOVER;
         let last_census = std::mem::replace(&mut self.last_census, taken).max(taken - longest_gap);
         let before = std::mem::take(&mut self.blocked);
-        for BlockedThread { thread: id, user, sleeps, .. } in found {
+        for BlockedThread { thread: id, user, sleeps, is_a_stranger } in found {
             let earlier = before.get(&id);
             let has_stayed = earlier.filter(|earlier| sleeps <= earlier.sleeps + MOST_SLEEPS);
             if earlier.is_some() && has_stayed.is_none() {
                 self.forget_if_silent(id, taken);
             }
-            let has_stirred = has_stayed.is_some_and(|earlier| earlier.sleeps != sleeps);
+            let has_stirred =
+                !is_a_stranger && has_stayed.is_some_and(|earlier| earlier.sleeps != sleeps);
             let (since, sleeps) =
                 has_stayed.map_or((last_census, sleeps), |it| (it.since, it.sleeps));
             self.blocked

@@ -13,7 +13,7 @@ fn step(thread: u32, operation: u32, inode: u64) -> Step {
 }
 
 fn blocked(thread: u32, sleeps: u64) -> BlockedThread {
-    BlockedThread { thread, process: thread, user: 0, may_want_a_lock: true, sleeps }
+    BlockedThread { thread, user: 0, is_a_stranger: false, sleeps }
 }
 
 /// Makes the requests one after another from `start`, each taking three seconds.
