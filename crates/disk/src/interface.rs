@@ -1,6 +1,7 @@
-//! All that the cluster may ask of a disk: no more than a SAN volume offers.
+//! All that the cluster may ask of a disk. It needs no more than a SAN volume offers.
 
 use std::fmt;
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,7 +9,7 @@ use futures::future::LocalBoxFuture;
 use glockworks_net::Reading;
 use serde::{Deserialize, Serialize};
 
-use crate::DiskError;
+use crate::{DiskError, Steps};
 
 pub type DiskFuture<T> = LocalBoxFuture<'static, Result<T, DiskError>>;
 
@@ -87,6 +88,16 @@ pub trait Disk {
     fn flush(&self) -> DiskFuture<()>;
     /// Frees the range, which then reads as zeros. It is durable when a write would be.
     fn discard(&self, offset: u64, length: u64) -> DiskFuture<()>;
+
+    /// Whether the disk can order writes by itself, which saves a commit a round trip.
+    fn writes_in_steps(&self) -> bool {
+        false
+    }
+    /// Only for such a disk, and for steps that [fit one request](Steps::fit_one_request). All is
+    /// durable on return. No error, fence or crash leaves any of the second step without all of the first.
+    fn write_in_steps(&self, _steps: Rc<Steps>) -> DiskFuture<()> {
+        unreachable!("this disk cannot order writes")
+    }
 
     /// `None` if the disk cannot run out, or cannot tell. Only a disk that can tell is taken to
     /// gain anything from a discard.

@@ -14,9 +14,11 @@ mod interface;
 mod memory;
 pub mod nbd;
 pub mod salvage;
+mod steps;
 
 pub use client::StoreClient;
 pub use device::{DeviceClient, Fencing};
 pub use error::DiskError;
 pub use interface::{Disk, DiskFuture, Headroom, Key, MOST_OPEN_PROBES, OnRot};
 pub use memory::{MemoryDisk, MemoryMedium};
+pub use steps::Steps;

@@ -82,6 +82,8 @@ pub mod command {
     pub const GROW: u16 = 0x4705;
     /// Answered with the bytes that are free, those stored, and the total.
     pub const HEADROOM: u16 = 0x4706;
+    /// Carries [`Steps`](crate::Steps).
+    pub const WRITE_IN_STEPS: u16 = 0x4707;
 }
 
 pub mod command_flag {
@@ -148,6 +150,8 @@ pub struct Attach {
 pub struct Attached {
     pub size_bytes: u64,
     pub witness: Witness,
+    /// A store from before that command leaves zeros here.
+    pub writes_in_steps: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, thiserror::Error)]

@@ -16,8 +16,8 @@ use std::{env, fs, thread};
 
 use bytes::Bytes;
 use clap::Parser;
-use futures::future::{join_all, try_join_all};
-use glockworks_disk::{Disk, DiskError, StoreClient};
+use futures::future::join_all;
+use glockworks_disk::{Disk, DiskError, Steps, StoreClient};
 use glockworks_net::{Authority, Credentials, Tls, Transport};
 use glockworks_runtime::{block_on, sleep, spawn};
 use glockworks_store::{Store, StoreSettings};
@@ -43,7 +43,7 @@ struct Options {
     /// Tile reads per second. There are half as many small reads.
     #[arg(long, default_value_t = 12_000.0)]
     reads: f64,
-    /// Commits per second: a journal record, often with data, all forced and sent together.
+    /// Commits per second: a mirrored journal record, often with data.
     #[arg(long, default_value_t = 8_000.0)]
     commits: f64,
     // This shows what a stream does to other clients: a commit's p50 rose to 36 to 49 ms beside one
@@ -242,24 +242,26 @@ impl Node {
         }
     }
 
-    /// Of a render task's ten commits, one carries a tile, one an output, and three a log's tail.
+    /// Of a render task's four commits, one carries a tile, one an output, and one a log's tail.
     async fn commit(&self) -> Result<(), DiskError> {
-        let (length, advance) = match random_range(0..10) {
+        let (length, advance) = match random_range(0..4) {
             0 => (random_range(4..=28) * 4 * KIB, true),
             1 => (16 * KIB, true),
-            2..=4 => (4 * KIB, false),
+            2 => (4 * KIB, false),
             _ => (0, false),
         };
         let offset = self.next_unwritten.get() + if advance { 4 * KIB } else { 0 };
         if advance {
             self.next_unwritten.set(offset + length - 4 * KIB);
         }
-        let record = self.noise.slice(..random_range(1..=16) << 9);
-        let head = self.journal_head.get() % (JOURNAL_BYTES - 16 * KIB);
+        let record = self.noise.slice(..random_range(1..=4) << 9);
+        let head = self.journal_head.get() % (JOURNAL_BYTES / 2 - 16 * KIB);
         self.journal_head.set(head + record.len() as u64);
-        let writes = [(offset, self.noise.slice(..length as usize)), (self.area + head, record)];
-        let writes = writes.into_iter().filter(|(_, data)| !data.is_empty());
-        try_join_all(writes.map(|(at, data)| self.disk.write_forced(at, data))).await.map(drop)
+        let first =
+            Vec::from_iter((length > 0).then(|| (offset, self.noise.slice(..length as usize))));
+        let second =
+            [0, JOURNAL_BYTES / 2].map(|half| (self.area + half + head, record.clone())).into();
+        self.disk.write_in_steps(Rc::new(Steps { first, second })).await
     }
 }
 

@@ -25,10 +25,11 @@ static CACHED_BYTES: LazyLock<u64> = LazyLock::new(|| {
 pub struct Burst(Cell<Option<(Instant, u64)>>);
 
 impl Burst {
-    pub fn route(&self, content: &Content, now: Instant) -> Route {
+    pub fn route(&self, content: &Content, now: impl FnOnce() -> Instant) -> Route {
         if !matches!(content, Content::Data(data) if data.len() >= STREAMING_BYTES) {
             return Route::ThroughCache;
         }
+        let now = now();
         let burst = self.0.get().filter(|(last, _)| now < *last + PAUSE_BETWEEN_BURSTS);
         let total = burst.map_or(0, |(_, total)| total) + content.length();
         self.0.set(Some((now, total)));
@@ -45,9 +46,9 @@ mod tests {
         let (burst, start) = (Burst::default(), glockworks_runtime::now());
         let write = Content::Data(vec![0; 1 << 20].into());
         for _ in 0..*CACHED_BYTES >> 20 {
-            assert_eq!(burst.route(&write, start), Route::ThroughCache);
+            assert_eq!(burst.route(&write, || start), Route::ThroughCache);
         }
-        assert_eq!(burst.route(&write, start), Route::Direct);
-        assert_eq!(burst.route(&write, start + PAUSE_BETWEEN_BURSTS), Route::ThroughCache);
+        assert_eq!(burst.route(&write, || start), Route::Direct);
+        assert_eq!(burst.route(&write, || start + PAUSE_BETWEEN_BURSTS), Route::ThroughCache);
     }
 }

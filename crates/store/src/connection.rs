@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::io;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,9 +20,10 @@ use super::burst::Burst;
 use super::export::Export;
 use super::loops::{Loops, Message};
 use super::negotiation::{Choice, answer_attach, negotiate};
+use super::volume::STREAMING_BYTES;
 use glockworks_disk::extents::{Content, split};
 use glockworks_disk::nbd::{self, Reply, Request, SECTOR_BYTES, command, command_flag};
-use glockworks_disk::{Key, OnRot};
+use glockworks_disk::{Key, OnRot, Steps};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A connection is not read while its requests and replies hold this much memory. It is well above
@@ -133,6 +135,25 @@ async fn admit(
     Ok(Some((stream, gate)))
 }
 
+/// What follows a request's header.
+enum Payload {
+    Data(Bytes),
+    Steps(Steps),
+}
+
+/// A long write is aligned, to go straight to the disk. A short one is kept as it is until a
+/// checkpoint, so it gets no more memory than it needs.
+async fn read_data(stream: &SharedStream<'_>, length: usize) -> io::Result<Bytes> {
+    if length >= STREAMING_BYTES {
+        let mut buffer = Buffer::new(length);
+        stream.read_payload(&mut &mut buffer[..], || ()).await?;
+        return Ok(buffer.freeze());
+    }
+    let mut data = Vec::with_capacity(length).limit(length);
+    stream.read_payload(&mut data, || ()).await?;
+    Ok(data.into_inner().into())
+}
+
 struct Connection {
     host: Host,
     gate: Arc<Gate>,
@@ -165,18 +186,13 @@ impl Connection {
                 self.outbox.finish();
                 return std::future::pending().await;
             }
-            let transfers =
-                matches!(request.command, command::READ | command::WRITE | command::PING);
-            let transfer_bytes = if transfers { request.length } else { 0 };
-            nbd::require(transfer_bytes <= nbd::MAX_PAYLOAD_BYTES, "an oversized request")?;
-            let mut payload = Bytes::new();
-            if matches!(request.command, command::WRITE | command::PING) {
-                let mut buffer = Buffer::new(request.length as usize);
-                stream.read_payload(&mut &mut buffer[..], || ()).await?;
-                payload = buffer.freeze();
-            }
-
-            let cost = transfer_bytes as usize + REQUEST_OVERHEAD_BYTES;
+            let payload = self.read_payload(stream, &request).await?;
+            let cost = REQUEST_OVERHEAD_BYTES
+                + match &payload {
+                    Payload::Steps(steps) => steps.bytes() as usize,
+                    _ if request.command == command::READ => request.length as usize,
+                    Payload::Data(data) => data.len(),
+                };
             self.open_bytes.set(self.open_bytes.get() + cost);
             // The task outlives the socket: a change must never be abandoned half way.
             spawn(Rc::clone(self).answer(request, payload, cost));
@@ -195,6 +211,24 @@ impl Connection {
             })
             .await;
         }
+    }
+
+    async fn read_payload(
+        &self,
+        stream: &SharedStream<'_>,
+        request: &Request,
+    ) -> io::Result<Payload> {
+        if matches!(request.command, command::READ | command::WRITE | command::PING) {
+            nbd::require(request.length <= nbd::MAX_PAYLOAD_BYTES, "an oversized request")?;
+        }
+        let read = async |length| read_data(stream, length).await;
+        Ok(match request.command {
+            command::WRITE | command::PING => Payload::Data(read(request.length as usize).await?),
+            command::WRITE_IN_STEPS if self.gate.is_attached() => {
+                Payload::Steps(Steps::receive(request, stream, read).await?)
+            }
+            _ => Payload::Data(Bytes::new()),
+        })
     }
 
     async fn is_ready_to_move(&self, move_by: &mut Option<Instant>) -> bool {
@@ -217,10 +251,18 @@ impl Connection {
         }
     }
 
-    async fn answer(self: Rc<Self>, request: Request, payload: Bytes, cost: usize) {
+    async fn answer(self: Rc<Self>, request: Request, payload: Payload, cost: usize) {
         let meter = self.host.export.meters.of_loop(self.host.index);
         meter.begin();
-        let (error, payload) = match self.perform(request, payload).await {
+        let outcome = match payload {
+            Payload::Data(data) => self.perform(request, data).await,
+            Payload::Steps(steps) => {
+                let (places, bytes) = (steps.count() as u64, steps.bytes());
+                let written = self.write_in_steps(steps).await;
+                written.inspect(|()| meter.note_written(places, bytes)).map(|()| Bytes::new())
+            }
+        };
+        let (error, payload) = match outcome {
             Ok(payload) => (0, payload),
             Err(code) => (code, Bytes::new()),
         };
@@ -240,10 +282,8 @@ impl Connection {
     async fn perform(&self, request: Request, payload: Bytes) -> Result<Bytes, u32> {
         let (export, gate) = (&self.host.export, &self.gate);
         let Request { offset, length, flags, .. } = request;
-        let end = offset.saturating_add(length.into());
-        let is_sectors =
-            length > 0 && (offset | u64::from(length)).is_multiple_of(SECTOR_BYTES as u64);
-        let inside = is_sectors && end <= export.volume.size_bytes();
+        let range = offset..offset.saturating_add(length.into());
+        let inside = self.is_inside(&range);
         match request.command {
             command::READ if inside => {
                 let on_rot =
@@ -252,7 +292,7 @@ impl Connection {
             }
             command::WRITE if inside => self.change(offset, Content::Data(payload), flags).await?,
             command::WRITE_ZEROES if inside && flags & command_flag::NO_HOLE != 0 => {
-                for part in split(offset..end, ZEROS_BYTES) {
+                for part in split(range, ZEROS_BYTES) {
                     let mut zeros = Buffer::new((part.end - part.start) as usize);
                     zeros.fill(0);
                     self.change(part.start, Content::Data(zeros.freeze()), flags).await?;
@@ -263,7 +303,9 @@ impl Connection {
             }
             command::FLUSH => export.flush(gate, self.history.written_until.get()).await?,
             // As NBD advises. Our own client takes that code for a full host, and would wait.
-            command::WRITE | command::WRITE_ZEROES if is_sectors && !gate.is_attached() => {
+            command::WRITE | command::WRITE_ZEROES
+                if is_sectors(offset, length.into()) && !gate.is_attached() =>
+            {
                 return Err(nbd::error::NO_SPACE);
             }
             _ if !gate.is_attached() => return Err(nbd::error::INVALID),
@@ -294,11 +336,28 @@ impl Connection {
         Ok(Bytes::new())
     }
 
+    fn is_inside(&self, range: &Range<u64>) -> bool {
+        is_sectors(range.start, range.end - range.start)
+            && range.end <= self.host.export.volume.size_bytes()
+    }
+
+    async fn write_in_steps(&self, steps: Steps) -> Result<(), u32> {
+        if !steps.ranges().all(|range| self.is_inside(&range)) {
+            return Err(nbd::error::INVALID);
+        }
+        let route = |content: &Content| self.history.burst.route(content, now);
+        self.host.export.write_in_steps(&self.gate, steps, route).await
+    }
+
     async fn change(&self, offset: u64, content: Content, flags: u16) -> Result<(), u32> {
         let forced = flags & command_flag::FORCE != 0;
-        let route = self.history.burst.route(&content, now());
+        let route = self.history.burst.route(&content, now);
         let position = self.host.export.change(&self.gate, offset, content, forced, route).await?;
         self.history.written_until.set(self.history.written_until.get().max(position));
         Ok(())
     }
+}
+
+fn is_sectors(offset: u64, length: u64) -> bool {
+    length > 0 && (offset | length).is_multiple_of(SECTOR_BYTES as u64)
 }

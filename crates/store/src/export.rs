@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures::future::join_all;
 use glockworks_net::Transport;
 use glockworks_runtime::yield_now;
 use rustix::time::{ClockId, clock_gettime};
@@ -22,7 +23,7 @@ use super::{StoreSettings, host};
 use glockworks_disk::bad_sectors::DAMAGE;
 use glockworks_disk::extents::{Content, Extent};
 use glockworks_disk::nbd::{self, Attach, Refusal, SECTOR_BYTES};
-use glockworks_disk::{Key, OnRot};
+use glockworks_disk::{Key, OnRot, Steps};
 
 const OLD_COPY_FILE: &str = "old-copy";
 /// A store that was just killed holds its directory until its last write has returned.
@@ -143,23 +144,67 @@ impl Export {
         route: Route,
     ) -> Result<u64, u32> {
         let inside = self.access.enter(gate).await?;
+        let position = self.apply(gate, offset, content, forced, route).await?;
+        drop(inside);
+        // A standard client does not send its writes again after a restart, and few of them flush.
+        if forced || !gate.is_attached() {
+            self.commit_with_others(position).await;
+        }
+        Ok(position)
+    }
+
+    /// A start replays the log only up to its first torn record, and a write that is not logged is
+    /// durable once applied. So the second step need not wait for the first to be committed.
+    pub async fn write_in_steps(
+        &self,
+        gate: &Gate,
+        steps: Steps,
+        route: impl Fn(&Content) -> Route,
+    ) -> Result<(), u32> {
+        let inside = self.access.enter(gate).await?;
+        self.volume.make_room(steps.ranges()).await.map_err(error_code)?;
+        let mut position = 0;
+        for step in [steps.first, steps.second] {
+            let each = step.into_iter().map(|(offset, data)| {
+                let content = Content::Data(data);
+                let route = route(&content);
+                self.apply(gate, offset, content, true, route)
+            });
+            for applied in join_all(each).await {
+                position = applied?.max(position);
+            }
+        }
+        drop(inside);
+        self.commit_with_others(position).await;
+        Ok(())
+    }
+
+    /// The caller has entered the gate.
+    async fn apply(
+        &self,
+        gate: &Gate,
+        offset: u64,
+        content: Content,
+        forced: bool,
+        route: Route,
+    ) -> Result<u64, u32> {
         let lane =
             if forced && content.length() <= URGENT_BYTES { Lane::Urgent } else { Lane::Bulk };
         self.access.note_step(gate);
         let applied = match &self.volatile {
-            Some(cache) => cache.change(Extent { offset, content, tag: gate.id }, forced).await,
+            Some(cache) => {
+                Box::pin(cache.change(Extent { offset, content, tag: gate.id }, forced)).await
+            }
             None => self.volume.change(offset, content, lane, route).await,
         };
         self.access.note_step(gate);
-        drop(inside);
-        let position = applied.map_err(error_code)?;
-        // A standard client does not send its writes again after a restart, and few of them flush.
-        if forced || !gate.is_attached() {
-            // Writes that came together then share one batch.
-            yield_now().await;
-            self.volume.commit(position).await;
-        }
-        Ok(position)
+        applied.map_err(error_code)
+    }
+
+    async fn commit_with_others(&self, position: u64) {
+        // Writes that came together then share one batch.
+        yield_now().await;
+        self.volume.commit(position).await;
     }
 
     pub async fn flush(&self, gate: &Gate, written_until: u64) -> Result<(), u32> {

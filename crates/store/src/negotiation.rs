@@ -118,8 +118,11 @@ pub async fn answer_attach(
     attach: &Attach,
 ) -> io::Result<Arc<Gate>> {
     let gate = export.attach(attach).await;
-    let attached =
-        Attached { size_bytes: export.volume.size_bytes(), witness: export.volume.witness() };
+    let attached = Attached {
+        size_bytes: export.volume.size_bytes(),
+        witness: export.volume.witness(),
+        writes_in_steps: true,
+    };
     let answer = nbd::padded(&gate.as_ref().map(|_| attached));
     nbd::write_option_reply(stream, option::ATTACH, option_reply::ATTACH, &answer).await?;
     gate.map_err(|refusal| io::Error::other(format!("told the client that {refusal}")))

@@ -17,6 +17,8 @@ pub struct Traffic<Count = u64> {
     pub others: Count,
     pub read_bytes: Count,
     pub written_bytes: Count,
+    /// One request to write may be for many places.
+    pub written_places: Count,
     /// Requests that the store's own disk failed, or had no room for.
     pub failures: Count,
 }
@@ -53,6 +55,7 @@ impl Meters {
             others: sum(|it| &it.others),
             read_bytes: sum(|it| &it.read_bytes),
             written_bytes: sum(|it| &it.written_bytes),
+            written_places: sum(|it| &it.written_places),
             failures: sum(|it| &it.failures),
         }
     }
@@ -65,19 +68,25 @@ impl Meter {
 
     pub fn end(&self, request: &Request, code: u32) {
         let traffic = &self.0;
-        let (count, bytes) = match request.command {
-            command::READ => (&traffic.reads, Some(&traffic.read_bytes)),
-            command::WRITE => (&traffic.writes, Some(&traffic.written_bytes)),
-            command::FLUSH => (&traffic.flushes, None),
-            command::PREEMPT => (&traffic.preempts, None),
-            _ => (&traffic.others, None),
+        let count = match request.command {
+            command::READ => &traffic.reads,
+            command::WRITE | command::WRITE_IN_STEPS => &traffic.writes,
+            command::FLUSH => &traffic.flushes,
+            command::PREEMPT => &traffic.preempts,
+            _ => &traffic.others,
         };
         add(count, 1);
-        match (code, bytes) {
-            (0, Some(bytes)) => add(bytes, request.length.into()),
+        match (code, request.command) {
+            (0, command::READ) => add(&traffic.read_bytes, request.length.into()),
+            (0, command::WRITE) => self.note_written(1, request.length.into()),
             (error::IO | error::NO_SPACE, _) => add(&traffic.failures, 1),
             _ => {}
         }
+    }
+
+    pub fn note_written(&self, places: u64, bytes: u64) {
+        add(&self.0.written_places, places);
+        add(&self.0.written_bytes, bytes);
     }
 }
 

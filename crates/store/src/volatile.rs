@@ -50,7 +50,7 @@ impl VolatileCache {
     pub async fn change(&self, extent: Extent, forced: bool) -> io::Result<u64> {
         // A full host must refuse the write, and not some later flush or fencing.
         if !forced && matches!(extent.content, Content::Data(_)) {
-            self.volume.make_room(extent.range()).await?;
+            self.volume.make_room(std::iter::once(extent.range())).await?;
         }
         let mut state = self.state.write().await;
         // Another connection's flush must still find what this one overwrites.

@@ -48,6 +48,7 @@ pub fn store(page: &mut Page, store: &Store, folder: &Path) {
         "requests_in_progress" traffic.in_progress(), "Requests not yet answered.";
         "read_bytes_total" traffic.read_bytes, "Bytes read.";
         "written_bytes_total" traffic.written_bytes, "Bytes written.";
+        "written_places_total" traffic.written_places, "Stretches of the disk written. One request may write many.";
         "failures_total" traffic.failures, "Requests that its own disk failed, or had no room for.";
         "rotten_sectors_total" store.rotten_sectors(), "Sectors that failed their checksums, each time that they were read.";
         "unsummed_bytes" store.unsummed_bytes(), "How much of a disk from release 0.1.0 has no checksums yet.";

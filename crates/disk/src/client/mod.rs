@@ -22,8 +22,8 @@ use self::requests::Operation;
 use self::session::Session;
 use crate::extents::{Content, split};
 use crate::interface::check_range;
-use crate::nbd::{SECTOR_BYTES, Witness};
-use crate::{Disk, DiskError, DiskFuture, Headroom, Key, OnRot};
+use crate::nbd::{Attached, SECTOR_BYTES, Witness};
+use crate::{Disk, DiskError, DiskFuture, Headroom, Key, OnRot, Steps};
 
 /// Longer transfers are cut up, so that small requests can pass between the pieces.
 const TRANSFER_LIMIT_BYTES: u64 = 1 << 20;
@@ -60,7 +60,8 @@ impl StoreClient {
         let (stream, attached) = session.connect().await?;
         let tasks = Tasks::default();
         tasks.spawn(Rc::clone(&session).run(stream, attached.witness));
-        Ok(StoreDisk { session, size_bytes: attached.size_bytes, _tasks: tasks })
+        let Attached { size_bytes, writes_in_steps, .. } = attached;
+        Ok(StoreDisk { session, size_bytes, writes_in_steps, _tasks: tasks })
     }
 
     fn observe(&self, seen: Witness) {
@@ -74,6 +75,7 @@ impl StoreClient {
 struct StoreDisk {
     session: Rc<Session>,
     size_bytes: u64,
+    writes_in_steps: bool,
     _tasks: Tasks,
 }
 
@@ -153,6 +155,20 @@ impl Disk for StoreDisk {
 
     fn discard(&self, offset: u64, length: u64) -> DiskFuture<()> {
         self.change(offset, Content::Zeros(length), false)
+    }
+
+    fn writes_in_steps(&self) -> bool {
+        self.writes_in_steps
+    }
+
+    fn write_in_steps(&self, steps: Rc<Steps>) -> DiskFuture<()> {
+        assert!(steps.fit_one_request() && steps.ranges().all(|range| !range.is_empty()));
+        let checked =
+            steps.ranges().try_for_each(|it| self.check_range(it.start, it.end - it.start));
+        match checked {
+            Ok(()) => self.command(Operation::Steps(steps)),
+            Err(error) => Box::pin(ready(Err(error))),
+        }
     }
 
     fn headroom(&self) -> DiskFuture<Option<Headroom>> {

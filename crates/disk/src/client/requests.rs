@@ -11,12 +11,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
+use std::rc::Rc;
 
 use bytes::Bytes;
 use glockworks_runtime::Instant;
 
 use crate::extents::{Content, Extent, ExtentMap};
-use crate::{DiskError, Key, OnRot};
+use crate::{DiskError, Key, OnRot, Steps};
 
 /// Bulk transfers in flight. Enough to stream at the disk's speed, and little for a journal write to
 /// wait behind.
@@ -34,6 +35,7 @@ const BOOKKEEPING_BYTES: u64 = 256;
 pub enum Operation {
     Read { offset: u64, length: u64, on_rot: OnRot },
     Change { offset: u64, content: Content, forced: bool },
+    Steps(Rc<Steps>),
     Flush,
     Register(Key),
     Preempt(Key),
@@ -43,32 +45,36 @@ pub enum Operation {
 }
 
 impl Operation {
-    fn range(&self) -> Range<u64> {
-        match self {
-            Self::Read { offset, length, .. } => *offset..offset + length,
-            Self::Change { offset, content, .. } => *offset..offset + content.length(),
+    fn ranges(&self) -> impl Iterator<Item = Range<u64>> {
+        let (only, steps) = match self {
+            Self::Read { offset, length, .. } => (Some(*offset..offset + length), None),
+            Self::Change { offset, content, .. } => {
+                (Some(*offset..offset + content.length()), None)
+            }
+            Self::Steps(steps) => (None, Some(steps.ranges())),
             Self::Flush
             | Self::Register(_)
             | Self::Preempt(_)
             | Self::ListKeys
             | Self::Headroom
-            | Self::Grow { .. } => 0..0,
-        }
+            | Self::Grow { .. } => (None, None),
+        };
+        only.into_iter().chain(steps.into_iter().flatten())
     }
 
     pub fn transfer_bytes(&self) -> u64 {
         match self {
             Self::Change { content: Content::Zeros(_), .. } => 0,
-            _ => self.range().end - self.range().start,
+            _ => self.ranges().map(|range| range.end - range.start).sum(),
         }
     }
 
-    fn changes(&self, range: &Range<u64>) -> bool {
-        matches!(self, Self::Change { .. }) && self.touches(range)
+    pub fn is_change(&self) -> bool {
+        matches!(self, Self::Change { .. } | Self::Steps(_))
     }
 
-    fn touches(&self, range: &Range<u64>) -> bool {
-        self.range().start < range.end && range.start < self.range().end
+    fn overlaps(&self, other: &Self) -> bool {
+        self.ranges().any(|own| other.ranges().any(|it| own.start < it.end && it.start < own.end))
     }
 }
 
@@ -171,9 +177,9 @@ impl<Caller> Requests<Caller> {
         }
     }
 
-    /// The bytes that a request is for. Empty if it is for none, or unknown.
+    /// The first bytes that a request is for. Empty if it is for none, or unknown.
     pub fn range_of(&self, cookie: u64) -> Range<u64> {
-        self.in_flight.get(&cookie).map_or(0..0, |request| request.operation.range())
+        self.in_flight.get(&cookie).and_then(|it| it.operation.ranges().next()).unwrap_or(0..0)
     }
 
     pub fn submit(&mut self, operation: Operation, caller: Caller, now: Instant) {
@@ -212,9 +218,8 @@ impl<Caller> Requests<Caller> {
         let Some(request) = self.in_flight.remove(&cookie) else { return };
         self.in_flight_bytes -= request.operation.transfer_bytes();
         self.answered_bytes += request.operation.transfer_bytes();
-        let changed = matches!(request.operation, Operation::Change { .. })
-            .then(|| request.operation.range());
-        if let Some(range) = &changed {
+        let changed = request.operation.is_change().then(|| request.operation.clone());
+        for range in changed.iter().flat_map(Operation::ranges) {
             self.changing.remove(&range.end);
         }
         // A kept write that cannot be put back would make every later read and flush a lie.
@@ -235,8 +240,8 @@ impl<Caller> Requests<Caller> {
         if let Some(error) = fatal {
             return self.fail(error);
         }
-        if let Some(range) = changed {
-            self.send_those_behind(&range);
+        if let Some(changed) = changed {
+            self.send_those_behind(&changed);
         }
         self.advance(now);
     }
@@ -254,9 +259,11 @@ impl<Caller> Requests<Caller> {
     }
 
     fn record(&mut self, succeeded: Operation, covers: u64) {
-        let (range, bytes) = (succeeded.range(), succeeded.transfer_bytes());
+        let bytes = succeeded.transfer_bytes();
         match succeeded {
-            Operation::Change { forced: true, .. } => self.kept.clear(range),
+            Operation::Change { forced: true, .. } | Operation::Steps(_) => {
+                succeeded.ranges().for_each(|range| self.kept.clear(range));
+            }
             Operation::Change { offset, content, forced: false } => {
                 self.acknowledged += bytes + BOOKKEEPING_BYTES;
                 self.kept.insert(Extent { offset, content, tag: self.acknowledged });
@@ -304,10 +311,10 @@ impl<Caller> Requests<Caller> {
     }
 
     /// A small request that only waited for this change must not go on to wait for the bulk.
-    fn send_those_behind(&mut self, changed: &Range<u64>) {
+    fn send_those_behind(&mut self, changed: &Operation) {
         let mut index = 0;
         while let Some(Request { operation, .. }) = self.waiting.get(index) {
-            if operation.touches(changed) && self.may_overtake(operation, index) {
+            if operation.overlaps(changed) && self.may_overtake(operation, index) {
                 let request = self.waiting.remove(index).expect("it was just looked at");
                 self.send(request);
             } else {
@@ -318,25 +325,29 @@ impl<Caller> Requests<Caller> {
 
     /// Whether `operation` can go now, ahead of the first `count` that are waiting.
     fn may_overtake(&self, operation: &Operation, count: usize) -> bool {
-        let range = operation.range();
+        let is_in_the_way =
+            |earlier: &Operation| earlier.is_change() && earlier.overlaps(operation);
         self.may_send(operation)
             && (count == 0 || operation.transfer_bytes() <= SMALL_BYTES)
-            && !self.waiting.range(..count).any(|earlier| earlier.operation.changes(&range))
+            && !self.waiting.range(..count).any(|earlier| is_in_the_way(&earlier.operation))
     }
 
     fn may_send(&self, operation: &Operation) -> bool {
-        let range = operation.range();
-        let next_change = self.changing.range(range.start + 1..).next();
+        let is_clear = |range: Range<u64>| {
+            let next_change = self.changing.range(range.start + 1..).next();
+            next_change.is_none_or(|(_, &start)| start >= range.end)
+        };
         matches!(self.link, Link::Up)
-            && next_change.is_none_or(|(_, &start)| start >= range.end)
+            && operation.ranges().all(is_clear)
             && (operation.transfer_bytes() <= SMALL_BYTES || self.in_flight_bytes < WINDOW_BYTES)
     }
 
     fn send(&mut self, mut request: Request<Caller>) {
-        let range = request.operation.range();
         if let Operation::Change { forced, .. } = &mut request.operation {
             *forced |= self.acknowledged - self.flushed >= FORCE_AT_BYTES;
-            self.changing.insert(range.end, range.start);
+        }
+        if request.operation.is_change() {
+            self.changing.extend(request.operation.ranges().map(|range| (range.end, range.start)));
         }
         request.covers = self.acknowledged;
         self.in_flight_bytes += request.operation.transfer_bytes();

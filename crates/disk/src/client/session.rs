@@ -86,7 +86,7 @@ impl Session {
             self.bulk_bytes.update(|bytes| bytes + operation.transfer_bytes());
             self.signs.streaming.fetch_or(self.bulk_bytes.get() >= STREAM_BYTES, Relaxed);
         }
-        if matches!(operation, Operation::Change { .. }) {
+        if operation.is_change() {
             self.client.has_written.set(true);
         }
         let (caller, answer) = oneshot::channel();
@@ -304,6 +304,7 @@ fn send(outbox: &Outbox, cookie: u64, operation: Operation) {
             Content::Data(_) => (command::WRITE, *offset, content.length()),
             Content::Zeros(length) => (command::TRIM, *offset, *length),
         },
+        Operation::Steps(steps) => return steps.send(cookie, outbox),
         Operation::Flush => (command::FLUSH, 0, 0),
         Operation::Register(key) => (command::REGISTER, key.0, 0),
         Operation::Preempt(key) => (command::PREEMPT, key.0, 0),

@@ -1,6 +1,6 @@
 //! The one task that writes to the disk, so that no two writes can ever race.
 //!
-//! Each commit has two steps, and the first is durable before the second starts:
+//! Each commit has two steps, and no crash leaves any of the second without all of the first:
 //!
 //! 1. Its file data, and blocks of *earlier* commits that are due to be written in place.
 //! 2. Its journal record.
@@ -8,22 +8,21 @@
 //! So data is on the disk before the metadata that points to it, and a block is in place before
 //! the journal forgets it. Whatever is changed meanwhile gathers into the next commit.
 //!
-//! A commit with only a little data, such as an append, takes both steps at once. Its record
-//! carries a copy of the data, which the next record cancels. Replaying that copy can undo only
-//! writes of the next commit, which nobody has been told are durable.
+//! The block store keeps that order itself, so a commit is one request. With other disks, it is two
+//! round trips, unless it has only a little data, as an append does. Then its record carries a copy
+//! of the data, which the next record cancels, and both steps go at once. Replaying that copy can
+//! undo only writes of the next commit, which nobody has been told are durable.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use futures::future::{try_join, try_join_all};
-use glockworks_disk::DiskError;
+use glockworks_disk::{DiskError, Steps};
 use glockworks_format::journal::{Mark, RecordBuilder, Ring, Write};
 use glockworks_format::{BLOCK_BYTES, Run};
 
 use super::{BLOCK, Owner, PatientDisk, Settling, Storage};
 
-/// Up to this many writes are each forced, which saves the round trip of a flush.
-const FORCED_WRITES_MAX: usize = 16;
 /// Copying more data than this into a record would cost more than the round trip that it saves.
 const COPIED_DATA_BYTES_MAX: usize = 32 << 10;
 /// Copying this much data together takes long enough for the disk to start on the first of it.
@@ -113,7 +112,7 @@ impl<'a> Committer<'a> {
         let longest = self.ring.record_bytes_max().max(gathered + self.ring.capacity_bytes() / 8);
         let roomy = self.ring.free_bytes() >= longest;
         let Some((commit, mark)) = self.worthwhile_tail() else { return self.commit().await };
-        let written = self.write_forced(self.ring.header(mark));
+        let written = self.write_header(self.ring.header(mark));
         // A commit that runs out of room writes a header of its own, which must not race this one.
         if roomy {
             try_join(written, self.commit()).await?;
@@ -137,40 +136,33 @@ impl<'a> Committer<'a> {
         storage.progress.raise();
 
         let data_bytes: usize = runs.iter().map(|run| run.length as usize * BLOCK).sum();
-        let at_once = forgetting.is_empty()
+        let is_copied = !self.disk.writes_in_steps()
+            && forgetting.is_empty()
             && data_bytes <= COPIED_DATA_BYTES_MAX
             && (record.len() + 2 * data_bytes) as u64 + BLOCK_BYTES <= self.ring.free_bytes();
-        let gather =
-            || Vec::from_iter(runs.iter().map(|&run| storage.buffer.borrow().sealed_write(run)));
-        if at_once {
-            let data = gather();
-            self.copy_data(&data, &mut record);
-            let write = self.append(number, &record);
-            try_join(
-                self.write_first_step(data, placing),
-                self.write_forced(write.into_iter().flatten()),
-            )
-            .await?;
+        let mut first = Vec::new();
+        if data_bytes >= STREAMED_BYTES_MIN {
+            self.stream(&runs).await?;
         } else {
-            if data_bytes < STREAMED_BYTES_MIN {
-                self.write_first_step(gather(), placing).await?;
-            } else {
-                self.stream_first_step(&runs, placing).await?;
-            }
-            let mut write = self.append(number, &record);
-            if write.is_none() && !record.is_empty() {
-                self.place_everything().await?;
-                if record.len() as u64 > self.ring.free_bytes() {
-                    self.ring.rewind();
-                    self.write_forced(self.ring.header(self.ring.tail())).await?;
-                }
-                write = Some(self.append(number, &record).expect("commits are kept small"));
-            }
-            self.write_forced(write.into_iter().flatten()).await?;
+            first.extend(runs.iter().map(|&run| storage.buffer.borrow().sealed_write(run)));
         }
+        if is_copied {
+            self.copy_data(&first, &mut record);
+        }
+        if !record.is_empty() && record.len() as u64 > self.ring.free_bytes() {
+            self.make_room_for(&record).await?;
+            placing.clear();
+        }
+        first.extend(self.placements(&placing));
+        let mut second = self.append(number, &record);
+        if is_copied {
+            first.append(&mut second);
+        }
+        self.disk.write_in_steps(Steps { first, second }).await?;
 
         storage.buffer.borrow_mut().note_written();
         let mut cache = storage.cache.borrow_mut();
+        placing.into_iter().for_each(|address| cache.note_placed(address));
         for (owner, address) in forgetting {
             cache.note_forgotten(owner, address);
         }
@@ -232,62 +224,44 @@ impl<'a> Committer<'a> {
         })
     }
 
-    async fn write_first_step(
-        &self,
-        mut writes: Vec<(u64, Bytes)>,
-        placing: BTreeSet<u64>,
-    ) -> Result<(), DiskError> {
-        let (disk, cache) = (self.disk, &self.storage.cache);
-        writes.extend(self.placements(&placing));
-        if writes.len() <= FORCED_WRITES_MAX {
-            self.write_forced(writes.into_iter().map(|(address, bytes)| Write { address, bytes }))
-                .await?;
-        } else {
-            try_join_all(writes.into_iter().map(|(address, bytes)| disk.write(address, bytes)))
-                .await?;
-            disk.flush().await?;
-        }
-        placing.into_iter().for_each(|address| cache.borrow_mut().note_placed(address));
-        Ok(())
-    }
-
-    /// The first step of a large commit. Each long write leaves as soon as it has been put together.
-    async fn stream_first_step(
-        &self,
-        runs: &[Run],
-        placing: BTreeSet<u64>,
-    ) -> Result<(), DiskError> {
-        let (disk, Storage { cache, buffer, .. }) = (self.disk, self.storage);
-        let place = |(address, bytes)| disk.write(address, bytes);
-        let mut writes = Vec::from_iter(self.placements(&placing).map(place));
+    /// The data of a large commit. Each long write leaves as soon as it has been put together.
+    async fn stream(&self, runs: &[Run]) -> Result<(), DiskError> {
+        let mut writes = Vec::new();
         for &run in runs {
-            let (address, bytes) = buffer.borrow().sealed_write(run);
+            let (address, bytes) = self.storage.buffer.borrow().sealed_write(run);
             let is_long = bytes.len() >= STREAMED_BYTES_MIN / 8;
-            writes.push(disk.write(address, bytes));
+            writes.push(self.disk.write(address, bytes));
             if is_long {
                 glockworks_runtime::next_turn().await;
             }
         }
         try_join_all(writes).await?;
-        disk.flush().await?;
-        placing.into_iter().for_each(|address| cache.borrow_mut().note_placed(address));
-        Ok(())
+        self.disk.flush().await
     }
 
-    fn write_forced<W: IntoIterator<Item = Write>>(
+    fn write_header(
         &self,
-        writes: W,
-    ) -> impl Future<Output = Result<(), DiskError>> + use<'a, W> {
-        let disk = self.disk;
-        let submit = move |Write { address, bytes }| disk.write_forced(address, bytes);
-        async move { try_join_all(writes.into_iter().map(submit)).await.map(drop) }
+        header: [Write; 2],
+    ) -> impl Future<Output = Result<(), DiskError>> + use<'a> {
+        self.disk.write_in_steps(Steps { first: Vec::new(), second: both_halves(header) })
     }
 
-    fn append(&mut self, commit: u64, record: &RecordBuilder) -> Option<[Write; 2]> {
-        let start = self.ring.head();
-        let write = if record.is_empty() { None } else { self.ring.place(record) }?;
-        self.starts.push_back((commit, start));
-        Some(write)
+    /// The ring has room.
+    fn append(&mut self, commit: u64, record: &RecordBuilder) -> Vec<(u64, Bytes)> {
+        if record.is_empty() {
+            return Vec::new();
+        }
+        self.starts.push_back((commit, self.ring.head()));
+        both_halves(self.ring.place(record).expect("commits are kept small"))
+    }
+
+    async fn make_room_for(&mut self, record: &RecordBuilder) -> Result<(), DiskError> {
+        self.place_everything().await?;
+        if record.len() as u64 > self.ring.free_bytes() {
+            self.ring.rewind();
+            self.write_header(self.ring.header(self.ring.tail())).await?;
+        }
+        Ok(())
     }
 
     /// The first commit that a replay still needs, and where its record starts.
@@ -314,17 +288,31 @@ impl<'a> Committer<'a> {
     /// Leaves the journal so that nobody has to search it for records.
     async fn empty_for_good(&mut self) -> Result<(), DiskError> {
         self.place_everything().await?;
-        let header = (self.ring.used_bytes() == 0).then(|| self.ring.idle_header());
-        self.write_forced(header.into_iter().flatten()).await
+        if self.ring.used_bytes() == 0 {
+            self.write_header(self.ring.idle_header()).await?;
+        }
+        Ok(())
     }
 
     /// Empties the journal of all durable commits.
     async fn place_everything(&mut self) -> Result<(), DiskError> {
         let placing = self.storage.cache.borrow().unplaced_before(u64::MAX).collect();
-        self.write_first_step(Vec::new(), placing).await?;
+        self.disk
+            .write_in_steps(Steps {
+                first: self.placements(&placing).collect(),
+                second: Vec::new(),
+            })
+            .await?;
+        placing
+            .into_iter()
+            .for_each(|address| self.storage.cache.borrow_mut().note_placed(address));
         let (commit, mark) = self.furthest_tail();
-        self.write_forced(self.ring.header(mark)).await?;
+        self.write_header(self.ring.header(mark)).await?;
         self.note_tail(commit, mark);
         Ok(())
     }
+}
+
+fn both_halves(writes: [Write; 2]) -> Vec<(u64, Bytes)> {
+    writes.map(|Write { address, bytes }| (address, bytes)).into()
 }

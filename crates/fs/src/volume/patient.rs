@@ -8,11 +8,14 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use glockworks_cluster::Member;
-use glockworks_disk::{Disk, DiskError, DiskFuture};
+use glockworks_disk::{Disk, DiskError, DiskFuture, Steps};
 use glockworks_runtime::sleep;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// Up to this many writes are each forced, which saves the round trip of a flush.
+const FORCED_WRITES_MAX: usize = 16;
 
 type Outcome = Result<(), DiskError>;
 
@@ -31,8 +34,29 @@ impl PatientDisk {
         self.persist(move || self.disk.write(address, bytes.clone()))
     }
 
-    pub(super) fn write_forced(&self, address: u64, bytes: Bytes) -> impl Future<Output = Outcome> {
-        self.persist(move || self.disk.write_forced(address, bytes.clone()))
+    pub(super) fn writes_in_steps(&self) -> bool {
+        self.disk.writes_in_steps()
+    }
+
+    /// As [`Disk::write_in_steps`], but for any disk and any size.
+    pub(super) async fn write_in_steps(&self, steps: Steps) -> Outcome {
+        if self.disk.writes_in_steps() && steps.fit_one_request() {
+            let steps = Rc::new(steps);
+            return self.persist(|| self.disk.write_in_steps(Rc::clone(&steps))).await;
+        }
+        for step in [steps.first, steps.second] {
+            if step.len() <= FORCED_WRITES_MAX {
+                let force = |(address, bytes): (u64, Bytes)| {
+                    self.persist(move || self.disk.write_forced(address, bytes.clone()))
+                };
+                try_join_all(step.into_iter().map(force)).await?;
+            } else {
+                try_join_all(step.into_iter().map(|(address, bytes)| self.write(address, bytes)))
+                    .await?;
+                self.flush().await?;
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn flush(&self) -> impl Future<Output = Outcome> {

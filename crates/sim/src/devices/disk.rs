@@ -13,9 +13,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::channel::oneshot;
-use futures::future::try_join;
+use futures::future::{ready, try_join};
 use glockworks_disk::{
-    Disk, DiskError, DiskFuture, Headroom, Key, MOST_OPEN_PROBES, MemoryDisk, MemoryMedium,
+    Disk, DiskError, DiskFuture, Headroom, Key, MOST_OPEN_PROBES, MemoryDisk, MemoryMedium, Steps,
 };
 use glockworks_net::{FULL_SIZE_BYTES, Reading};
 use rustc_hash::{FxBuildHasher, FxHashSet};
@@ -36,6 +36,8 @@ pub struct SharedDisk {
     medium: MemoryMedium,
     links: Rc<Links>,
     longest_service: Duration,
+    /// As the block store does, and a SAN does not. Any three seeds in a row have both.
+    writes_in_steps: bool,
     stalls: Cell<u32>,
     /// For each stall of flushes, the longest forced write that still gets through.
     flush_stalls: RefCell<Vec<usize>>,
@@ -59,6 +61,7 @@ impl SharedDisk {
             medium,
             links,
             longest_service,
+            writes_in_steps: world().seed % 3 != 1,
             stalls,
             flush_stalls,
             own_flush_stalls: RefCell::default(),
@@ -298,9 +301,7 @@ impl Client {
             let second = self.write(offset + split as u64, data.slice(split..), forced);
             return Box::pin(try_join(first, second).map(|both| both.map(drop)));
         }
-        self.disk.links.traffic.borrow_mut().disk_bytes += data.len() as u64;
-        world.trace(FxBuildHasher.hash_one((offset, &data)));
-        detail(format_args!("disk: write {offset:#x}+{:#x}, forced: {forced}", data.len()));
+        self.note_write(offset, &data, if forced { "forced" } else { "not forced" });
         self.transfer(data.len(), 0, if forced { data.len() } else { 0 }, move |client| {
             let written = match forced {
                 true => client.session.write_forced(offset, data),
@@ -309,6 +310,35 @@ impl Client {
             client.disk.count_write(client.process);
             written
         })
+    }
+
+    /// Once the writer is dead, the disk may crash at any point, and nobody sends the rest again.
+    fn land(&self, steps: &Steps) -> Result<(), DiskError> {
+        let (world, sector_bytes) = (world(), self.session.sector_bytes());
+        for step in [&steps.first, &steps.second] {
+            let mut left = step.clone();
+            while !left.is_empty() {
+                if !world.is_alive(self.process) && world.dice.one_in(2) {
+                    return Ok(());
+                }
+                let (offset, mut data) = left.swap_remove(world.dice.index(left.len()));
+                let sectors = data.len() / sector_bytes;
+                if sectors > 1 && world.dice.one_in(4) {
+                    let split = (1 + world.dice.index(sectors - 1)) * sector_bytes;
+                    left.push((offset + split as u64, data.split_off(split)));
+                }
+                let written = self.session.write_forced(offset, data).now_or_never();
+                self.disk.count_write(self.process);
+                written.expect("memory answers at once")?;
+            }
+        }
+        Ok(())
+    }
+
+    fn note_write(&self, offset: u64, data: &Bytes, manner: &str) {
+        self.disk.links.traffic.borrow_mut().disk_bytes += data.len() as u64;
+        world().trace(FxBuildHasher.hash_one((offset, data)));
+        detail(format_args!("disk: write {offset:#x}+{:#x}, {manner}", data.len()));
     }
 }
 
@@ -336,6 +366,24 @@ impl Disk for Handle {
 
     fn write_forced(&self, offset: u64, data: Bytes) -> DiskFuture<()> {
         self.0.write(offset, data, true)
+    }
+
+    fn writes_in_steps(&self) -> bool {
+        self.0.disk.writes_in_steps
+    }
+
+    fn write_in_steps(&self, steps: Rc<Steps>) -> DiskFuture<()> {
+        for (step, manner) in [(&steps.first, "first step"), (&steps.second, "second step")] {
+            step.iter().for_each(|(offset, data)| self.0.note_write(*offset, data, manner));
+        }
+        let mut ranges = Vec::from_iter(steps.ranges());
+        ranges.sort_by_key(|range| range.start);
+        assert!(ranges.is_sorted_by(|one, next| one.end <= next.start), "writes overlap");
+        let bytes = steps.bytes() as usize;
+        let longest = ranges.iter().map(|range| range.end - range.start).max().unwrap_or(0);
+        self.0.transfer(bytes, 0, longest as usize, move |client| {
+            Box::pin(ready(client.land(&steps)))
+        })
     }
 
     fn flush(&self) -> DiskFuture<()> {

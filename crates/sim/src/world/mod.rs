@@ -61,6 +61,7 @@ enum Event {
 type EventKey = (u64, u64);
 
 pub struct World {
+    pub seed: u64,
     pub dice: Dice,
     /// The command that runs this world again.
     replay: String,
@@ -87,6 +88,7 @@ pub fn run(
     let director = Rc::new(Process::new(DIRECTOR, "director".into(), Clock::exact()));
     let world = Rc::new(World {
         longest_turn_delay: Duration::from_micros(dice.pick(&[4, 40, 400])),
+        seed,
         dice,
         replay,
         microseconds: Cell::new(0),

@@ -232,7 +232,8 @@ fn an_inode_that_the_caretaker_freed_is_not_used_again_while_its_journal_has_it(
             world().sleep(Duration::from_millis(1200)).await;
         };
         let close = async {
-            for &file in &files {
+            // The last first, so that it is freed no later than any other if a round falls among these.
+            for &file in files.iter().rev() {
                 maker.does(Call::Close(file)).await;
             }
         };

@@ -294,14 +294,21 @@ impl Volume {
         &self.reserve
     }
 
-    /// Takes the host's space for a write that will be made later, when it must not fail.
-    pub async fn make_room(self: &Arc<Self>, range: Range<u64>) -> io::Result<()> {
-        if self.sectors.is_known_to_have_room(&range) {
+    /// Takes the host's space for writes that will be made later, when they must not fail.
+    pub async fn make_room(
+        self: &Arc<Self>,
+        ranges: impl IntoIterator<Item = Range<u64>>,
+    ) -> io::Result<()> {
+        let lacks_room = |range: &_| !self.sectors.is_known_to_have_room(range);
+        let lacking = Vec::from_iter(ranges.into_iter().filter(lacks_room));
+        if lacking.is_empty() {
             return Ok(());
         }
         // The host may keep this waiting, and this thread serves many nodes' leases.
         let volume = Arc::clone(self);
-        self.allocators.run(move || volume.sectors.make_room(range)).await
+        let allocate =
+            move || lacking.into_iter().try_for_each(|range| volume.sectors.make_room(range));
+        self.allocators.run(allocate).await
     }
 
     pub fn stop(&self) {
@@ -384,11 +391,12 @@ impl Volume {
         };
         let route = is_streaming(offset, &data).then_some(route);
         if offset % STRIPE_BYTES + data.len() as u64 <= STRIPE_BYTES {
-            return self.write_part(offset, data, route, lane).await;
+            return self.write_part(offset, &data, Bytes::clone, route, lane).await;
         }
-        let parts = split(offset..offset + data.len() as u64, STRIPE_BYTES).map(|part| {
+        let parts = split(offset..offset + data.len() as u64, STRIPE_BYTES).map(async |part| {
             let data = data.slice((part.start - offset) as usize..(part.end - offset) as usize);
-            self.write_part(part.start, data, route, lane)
+            // A copy, since the whole may be many times as long.
+            self.write_part(part.start, &data, |it| Bytes::copy_from_slice(it), route, lane).await
         });
         join_all(parts).await.into_iter().try_fold(0, |latest, part| Ok(part?.max(latest)))
     }
@@ -396,23 +404,22 @@ impl Volume {
     async fn write_part(
         self: &Arc<Self>,
         offset: u64,
-        data: Bytes,
+        data: &Bytes,
+        keep: fn(&Bytes) -> Bytes,
         route: Option<Route>,
         lane: Lane,
     ) -> io::Result<u64> {
-        self.make_room(offset..offset + data.len() as u64).await?;
+        self.make_room(std::iter::once(offset..offset + data.len() as u64)).await?;
         if let Some(route) = route
-            && let Some(position) = self.try_write_unlogged(offset, &data, route).await?
+            && let Some(position) = Box::pin(self.try_write_unlogged(offset, data, route)).await?
         {
             return Ok(position);
         }
         let (place, record) =
-            (self.sectors.stripes().place(offset), Record::Write { offset, data: &data });
+            (self.sectors.stripes().place(offset), Record::Write { offset, data });
         self.regions.begin_logged(place).await;
         let room = self.log.reserve(lane, &record).await;
-        // A copy, since the request's buffer may be many times as long.
-        let position =
-            self.append(room, &record, offset, Content::Data(Bytes::copy_from_slice(&data)));
+        let position = self.append(room, &record, offset, Content::Data(keep(data)));
         self.regions.end_logged(place, position);
         Ok(position)
     }

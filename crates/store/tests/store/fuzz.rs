@@ -24,12 +24,31 @@ const PING: u16 = 0x4704;
 /// Read, write, flush, trim and write-zeroes; then register, preempt, list keys and ping.
 const COMMANDS: [u16; 12] = [0, 0, WRITE, WRITE, WRITE, 3, 4, 6, 0x4701, 0x4702, 0x4703, PING];
 const GROW: u16 = 0x4705;
+const WRITE_IN_STEPS: u16 = 0x4707;
 
 fn put_option(bytes: &mut Vec<u8>, option: u32, data: &[u8]) {
     bytes.put_slice(b"IHAVEOPT");
     bytes.put_u32(option);
     bytes.put_u32(data.len() as u32);
     bytes.put_slice(data);
+}
+
+fn put_steps(bytes: &mut Vec<u8>, fuzzer: &mut Fuzzer) {
+    let (count, mut total) = (fuzzer.few(20), 0);
+    bytes.put_u32(0x2560_9513);
+    bytes.put_u32(WRITE_IN_STEPS.into());
+    bytes.put_u64(fuzzer.number(64));
+    bytes.put_u64(fuzzer.below(count + 1) as u64);
+    bytes.put_u32(count as u32);
+    let unit = *fuzzer.pick(&[1, 512, 4096]);
+    for _ in 0..count {
+        let (offset, length) =
+            (fuzzer.few(SIZE_BYTES as usize) / unit * unit, fuzzer.few(400_000) / unit * unit);
+        bytes.put_u64(if fuzzer.one_in(30) { fuzzer.number(64) } else { offset as u64 });
+        bytes.put_u32(length as u32);
+        total += length;
+    }
+    bytes.put_bytes(0xa5, total);
 }
 
 fn put_request(bytes: &mut Vec<u8>, fuzzer: &mut Fuzzer) {
@@ -62,14 +81,16 @@ fn conversation(fuzzer: &mut Fuzzer) -> Vec<u8> {
         let length = fuzzer.few(40);
         put_option(&mut bytes, *fuzzer.pick(&[0, 3, 5, 6, 8, 10]), &fuzzer.bytes(length));
     }
-    if fuzzer.one_in(2) {
+    let is_standard = fuzzer.one_in(2);
+    if is_standard {
         put_option(&mut bytes, GO, &[0; 6]);
     } else {
         // A made-up witness is always refused, so there is seldom one.
         let witness = fuzzer.one_in(8).then(|| fuzzer.invent::<(u128, u64, u64, u64)>());
         let (cluster, session, connection, key) =
             (1_u128, fuzzer.number(64), fuzzer.number(64), fuzzer.invent::<Option<u64>>());
-        let attach = postcard::to_stdvec(&(cluster, session, connection, key, witness)).unwrap();
+        let attach =
+            postcard::to_stdvec(&(cluster, session, connection, key, witness, false)).unwrap();
         put_option(&mut bytes, ATTACH, &attach);
     }
     if fuzzer.one_in(4) {
@@ -78,6 +99,9 @@ fn conversation(fuzzer: &mut Fuzzer) -> Vec<u8> {
     (0..fuzzer.below(40)).for_each(|_| put_request(&mut bytes, fuzzer));
     if fuzzer.one_in(4) {
         fuzzer.reshape(&mut bytes);
+    }
+    if !is_standard {
+        (0..fuzzer.below(4)).for_each(|_| put_steps(&mut bytes, fuzzer));
     }
     // So that the store answers what is open before it sees the end of the stream.
     bytes.put_u32(0x2560_9513);

@@ -9,5 +9,6 @@ mod moving;
 mod rig;
 mod rot;
 mod standard_tools;
+mod steps;
 mod strangers;
 mod streaming;
