@@ -55,11 +55,14 @@ impl Node {
                 let state = inode()?;
                 self.demote_inode(state, to).boxed_local()
             }
-            Kind::Page => {
+            Kind::Page | Kind::Span => {
                 let state = inode()?;
                 let deferred = state.deferred()?;
                 async move {
-                    self.demote_page(&state, &deferred, lock.index, to).await;
+                    match lock.kind {
+                        Kind::Page => self.demote_page(&state, &deferred, lock.index, to).await,
+                        _ => self.demote_span(&state, &deferred, lock.index, to).await,
+                    }
                     Ok(())
                 }
                 .boxed_local()
@@ -88,7 +91,7 @@ impl Node {
                 }
                 .boxed_local()
             }
-            Kind::Span | Kind::Zone => return None,
+            Kind::Zone => return None,
             Kind::Open | Kind::Watch | Kind::GroupMap | Kind::Rename | Kind::Gate => return None,
         })
     }
@@ -170,7 +173,7 @@ impl Node {
         if let Some(deferred) = state.deferred() {
             // In this order, because sending the last pages may make this node the host.
             deferred.outbox.drain().await;
-            self.release_pages(inode, &deferred);
+            deferred.pages.release(&self.member, inode);
             self.member.release(lock_of(Kind::Host, inode)).await;
         }
         self.tell_own_kernel(&state).await;

@@ -27,7 +27,7 @@ use smallvec::SmallVec;
 pub(crate) use self::demote::Demotions;
 pub(crate) use self::in_use::Lingering;
 pub(crate) use self::name_timeouts::LostDirectories;
-pub(crate) use self::pages::PageLocks;
+pub(crate) use self::pages::{HeldPages, PageLocks, Purpose, runs_to_lock};
 pub(crate) use self::recalls::Recalls;
 pub(crate) use self::state::{InodeState, InodeTable};
 use crate::interface::{InodeId, Result};

@@ -192,7 +192,11 @@ impl Node {
         writable_only: bool,
     ) {
         let (inode, mut progress) = (state.id, self.upper.recall_progress(state.id));
-        let locks = [lock_of(Kind::Inode, inode), LockId::new(Kind::Page, inode.0, pages.start)];
+        let locks = [
+            lock_of(Kind::Inode, inode),
+            LockId::new(Kind::Page, inode.0, pages.start),
+            LockId::new(Kind::Span, inode.0, super::pages::span_of(pages.start).start),
+        ];
         let mut recalled = self.upper.recall_pages(inode, pages, writable_only);
         let follow = async {
             while timeout(NOTICEABLE, &mut recalled).await.is_err() {

@@ -84,6 +84,11 @@ impl<'a> Site<'a> {
             }
             Work::Write(segments) => self.write(segments).await,
             Work::Locate(pages) => self.locate(pages).await.map(Answer::Layout),
+            Work::MayStore(pages) => {
+                let watchers = self.enter().map(|_pass| self.node.watchers(self.state))?;
+                watchers.storers.borrow_mut().insert(self.caller, self.node.next_number() + 1);
+                self.locate(pages).await.map(Answer::Layout)
+            }
             Work::Move(work) => Box::pin(self.move_name(work)).await,
             Work::Attract(directory) => Box::pin(self.attract(*directory)).await,
             Work::Gather => {
@@ -134,11 +139,6 @@ impl<'a> Site<'a> {
                 self.node.watchers(self.state).add(self.caller, attributes.size);
                 Answer::Description(attributes)
             }
-            Work::MayStore => {
-                let number = self.node.next_number() + 1;
-                self.node.watchers(self.state).storers.borrow_mut().insert(self.caller, number);
-                Answer::Done
-            }
             Work::SetAttributes { changes, last_page, serial } => {
                 self.once(at, *serial, |at| {
                     attributes::change_hosted(at, inode, changes, *last_page).map(|()| 0)
@@ -164,6 +164,7 @@ impl<'a> Site<'a> {
                 entries::rename_once(at, (inode, from), (inode, to), *child, *replaced)?
             }
             Work::Locate(_)
+            | Work::MayStore(_)
             | Work::Read { .. }
             | Work::Append { .. }
             | Work::Write(_)

@@ -137,7 +137,7 @@ impl Node {
         let untold = || shown.as_ref().filter(|(watchers, size)| watchers.are_behind(*size));
         // A layout is of the present size, but is otherwise committed only as far as its pages go.
         if work.is_answered_after_a_commit()
-            || matches!(work, Work::Locate(_)) && untold().is_some()
+            || matches!(work, Work::Locate(_) | Work::MayStore(_)) && untold().is_some()
         {
             self.storage.commit(Owner::Inode(state.id)).await?;
         }

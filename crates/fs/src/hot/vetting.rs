@@ -76,7 +76,7 @@ impl Work {
             Self::Insert { name, .. } | Self::Remove { name, .. } => check_name(name),
             Self::Rename { from, to, .. } => check_name(from).and(check_name(to)),
             Self::Move(work) => check_name(&work.from.1).and(check_name(&work.to.1)),
-            Self::Locate(pages) => {
+            Self::Locate(pages) | Self::MayStore(pages) => {
                 require(pages.start <= pages.end && pages.end <= 2 * (SIZE_MAX / PAGE_BYTES))
             }
             Self::Read { length, .. } => require(*length <= HOSTED_READ_BYTES_MAX),
@@ -116,11 +116,10 @@ impl Work {
             }
             (Self::Insert { .. } | Self::Remove { .. } | Self::Rename { .. }, Answer::Done)
             | (Self::Move(_), Answer::Done | Answer::Declined)
-            | (
-                Self::Attract(_) | Self::MayStore | Self::Gather | Self::AwaitWatchers(_),
-                Answer::Done,
-            ) => true,
-            (Self::Locate(pages), Answer::Layout(layout)) => layout.fits(pages, geometry),
+            | (Self::Attract(_) | Self::Gather | Self::AwaitWatchers(_), Answer::Done) => true,
+            (Self::Locate(pages) | Self::MayStore(pages), Answer::Layout(layout)) => {
+                layout.fits(pages, geometry)
+            }
             (Self::Read { length, .. }, Answer::Bytes(data)) => data.len() <= *length as usize,
             (Self::Append { data, .. }, Answer::Offset(offset)) => {
                 *offset <= SIZE_MAX - data.len() as u64

@@ -150,8 +150,8 @@ pub(crate) enum Work {
         serial: Option<Serial>,
     },
     Write(Vec<Segment>),
-    /// The sender is about to hand out writable pages.
-    MayStore,
+    /// As `Locate`, and the sender is about to hand out writable pages.
+    MayStore(Range<u64>),
     /// Is answered once all stores that any node has made to mappings are durable.
     Gather,
     /// Is answered once every watcher has at least this size, or the file's if that is less.

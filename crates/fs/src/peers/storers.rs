@@ -1,6 +1,6 @@
 //! Making other nodes' stores to mappings of a hot file durable, for an `fsync`.
 //!
-//! A node tells the host before it hands out its first writable page, and is then a *storer*. A new
+//! A node tells the host as it asks where its first writable pages are, and is then a *storer*. A new
 //! host takes every holder of the deferred lock for one, until that node has said otherwise. So the
 //! sync of a log, which nobody maps, costs one call to its host.
 
@@ -9,27 +9,13 @@ use std::rc::Rc;
 use futures::future::join_all;
 use glockworks_cluster::Mode;
 
-use crate::coherence::InodeState;
 use crate::coherence::watchers::Watchers;
-use crate::hot::{Deferred, Message, Work};
+use crate::hot::{Message, Work};
 use crate::interface::InodeId;
 use crate::node::Node;
 use crate::setback::Attempt;
 
 impl Node {
-    /// Call with the file open, before a page is filled writable.
-    pub(crate) async fn become_storer(
-        self: &Rc<Self>,
-        state: &InodeState,
-        deferred: &Deferred,
-    ) -> Attempt<()> {
-        if !deferred.is_storer.get() {
-            self.perform(state, Work::MayStore).await?;
-            deferred.is_storer.set(true);
-        }
-        Ok(())
-    }
-
     pub(crate) async fn gather_stores(self: &Rc<Self>, inode: InodeId) -> Attempt<()> {
         let mode = self.inodes.get(inode).map(|state| state.mode());
         if !matches!(mode, Some(Mode::Shared | Mode::Exclusive)) {

@@ -12,11 +12,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join;
-use glockworks_cluster::Mode;
+use glockworks_cluster::{Mode, Wait};
 use glockworks_runtime::{Instant, now};
 
 use super::{Layout, PAGE};
-use crate::coherence::InodeState;
+use crate::coherence::{InodeState, Purpose};
 use crate::interface::{Error, InodeId, PAGE_BYTES};
 use crate::node::Node;
 use crate::setback::Attempt;
@@ -133,7 +133,7 @@ impl Node {
         };
         match self.unless_size_is_held(inode, mode, usual).await {
             Ok(filled) => filled,
-            Err(held) => Box::pin(self.read_pages(&held, pages, None)).await,
+            Err(held) => Box::pin(self.read_pages(&held, pages, mode, None)).await,
         }
     }
 
@@ -146,12 +146,9 @@ impl Node {
         let writable = mode == Mode::Exclusive;
         let held = self.lock(inode, mode).await?;
         let Some(deferred) = held.deferred() else {
-            return self.read_pages(&held, pages, None).await;
+            return self.read_pages(&held, pages, mode, None).await;
         };
-        if writable {
-            self.become_storer(&held, &deferred).await?;
-        }
-        deferred.pages.note_fill();
+        let taker = deferred.pages.taker(&self.member, inode, (mode, Purpose::Fill));
         let (guesses, count) = (&deferred.guesses, pages.end - pages.start);
         let wanted = match count {
             1 => guesses.pages_for_fault(pages.start),
@@ -161,8 +158,8 @@ impl Node {
         let wanted = pages.start..pages.start + wanted;
         let holders = async {
             match count {
-                1 => self.claim_pages(&held, &deferred, wanted.clone(), mode).await,
-                _ => self.try_for_pages(inode, &deferred, wanted.clone(), mode).await,
+                1 => taker.claim(wanted.clone()).await,
+                _ => taker.try_for(wanted.clone(), Wait::Try).await,
             }
         };
         // The host can say where the pages are while the master is being asked for their locks.
@@ -171,7 +168,7 @@ impl Node {
             && !deferred.pages.has_all(wanted.clone())
             && !guesses.ready.borrow().pages().contains(&pages.start);
         let foreseen = async {
-            if saves_a_trip { self.layout_of(&held, wanted.clone()).await.ok() } else { None }
+            if saves_a_trip { self.layout_of(&held, wanted.clone(), mode).await.ok() } else { None }
         };
         let roster = self.member.view().roster_epoch;
         let (holders, foreseen) = join(holders, foreseen).await;
@@ -179,15 +176,17 @@ impl Node {
         // host's memory, and it takes a later question to make the host commit them.
         let foreseen = foreseen.filter(|_| self.member.view().roster_epoch == roster);
         let holders = holders?;
-        if (holders.len() as u64) < count {
+        if holders.count() < count {
             return Err(Error::OnePageAtATime.into());
         }
-        if let Some(ready) = guesses.ready.borrow_mut().take(&pages) {
+        if (!writable || deferred.is_storer.get())
+            && let Some(ready) = guesses.ready.borrow_mut().take(&pages)
+        {
             return Ok(ready);
         }
         let spoilings = guesses.spoilings.get();
-        let locked = pages.start..pages.start + holders.len() as u64;
-        let mut rest = self.read_pages(&held, locked, foreseen).await?;
+        let locked = pages.start..pages.start + holders.count();
+        let mut rest = self.read_pages(&held, locked, mode, foreseen).await?;
         let wanted = rest.split_to(rest.len().min(count as usize * PAGE));
         if guesses.spoilings.get() == spoilings && !rest.is_empty() {
             guesses.ready.replace(Ready { first: pages.end, data: rest });
@@ -199,12 +198,13 @@ impl Node {
         self: &Rc<Self>,
         state: &InodeState,
         pages: Range<u64>,
+        mode: Mode,
         foreseen: Option<Layout>,
     ) -> Attempt<Bytes> {
         let (offset, length) = (pages.start * PAGE_BYTES, (pages.end - pages.start) * PAGE_BYTES);
         let data = match state.deferred().zip(foreseen) {
             Some((deferred, layout)) => self.read_foreseen((state, &deferred), pages, layout).await,
-            None => self.read_locked(state, offset, length).await,
+            None => self.read_locked(state, offset, length, mode).await,
         }?;
         if let Some(deferred) = state.deferred().filter(|_| !data.is_empty()) {
             deferred.last_seen.note_data_up_to(offset + data.len() as u64);

@@ -107,19 +107,30 @@ impl Node {
         state: &InodeState,
         offset: u64,
         length: u64,
+        mode: Mode,
     ) -> Attempt<Bytes> {
         if let Some(deferred) = state.deferred() {
             deferred.outbox.drain().await;
         }
-        let layout = self.layout_of(state, pages_of(offset, length as usize)).await?;
+        let layout = self.layout_of(state, pages_of(offset, length as usize), mode).await?;
         Ok(self.fetch(layout, offset, length).await?)
     }
 
+    /// In the exclusive `mode` the pages will be handed out writable, so this node becomes a storer.
     pub(super) async fn layout_of(
         self: &Rc<Self>,
         state: &InodeState,
         pages: Range<u64>,
+        mode: Mode,
     ) -> Attempt<Layout> {
+        if let Some(deferred) = state.deferred()
+            && mode == Mode::Exclusive
+            && !deferred.is_storer.get()
+        {
+            let layout = answer!(Layout, self.perform(state, Work::MayStore(pages)).await?);
+            deferred.is_storer.set(true);
+            return Ok(layout);
+        }
         Ok(answer!(Layout, self.perform(state, Work::Locate(pages)).await?))
     }
 
@@ -138,7 +149,7 @@ impl Node {
             return Ok(self.fetch(foreseen, offset, length).await?);
         }
         let early = self.fetch(foreseen.clone(), offset, length);
-        let (early, layout) = join(early, self.layout_of(state, pages.clone())).await;
+        let (early, layout) = join(early, self.layout_of(state, pages.clone(), Mode::Shared)).await;
         match layout? {
             layout if layout == foreseen => Ok(early?),
             layout => Ok(self.fetch(layout, offset, length).await?),
@@ -157,7 +168,7 @@ impl Node {
         }
         let _pages =
             self.lock_pages(&held, pages_of(offset, length as usize), Mode::Shared).await?;
-        self.read_locked(&held, offset, length.into()).await
+        self.read_locked(&held, offset, length.into(), Mode::Shared).await
     }
 }
 

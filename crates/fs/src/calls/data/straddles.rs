@@ -11,10 +11,10 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use glockworks_cluster::{Holder, Kind, LockId, Mode};
+use glockworks_cluster::{Kind, LockId, Mode};
 use glockworks_runtime::{Instant, now, sleep};
 
-use crate::coherence::{Held, lock_of};
+use crate::coherence::{Held, HeldPages, Purpose, lock_of};
 use crate::interface::InodeId;
 use crate::node::Node;
 use crate::setback::Attempt;
@@ -47,7 +47,7 @@ struct Reservation {
     upper: u64,
     mode: Mode,
     held: Held,
-    _pages: Vec<Holder>,
+    _pages: HeldPages,
     made: Instant,
 }
 
@@ -91,7 +91,8 @@ impl Node {
         let data = match (reservation.filter(|it| (it.upper, it.mode) == (page, mode)), gap) {
             (Some(reserved), _) => {
                 let waking = reserved.made.elapsed();
-                let data = Box::pin(self.read_pages(&reserved.held, page..page + 1, None)).await?;
+                let data =
+                    Box::pin(self.read_pages(&reserved.held, page..page + 1, mode, None)).await?;
                 // Once only, or faults could keep it for ever.
                 state.straddles.reservation.take();
                 self.keep_for(reserved, waking);
@@ -115,14 +116,12 @@ impl Node {
         let upper_tenures = || upper_locks.map(|lock| self.member.tenure(lock));
         let tenures_before = upper_tenures();
         let held = self.lock(inode, mode).await?;
+        let mut _pages = HeldPages::default();
         if let Some(deferred) = held.deferred() {
-            if mode == Mode::Exclusive {
-                self.become_storer(&held, &deferred).await?;
-            }
-            deferred.pages.note_fill();
+            let taker = deferred.pages.taker(&self.member, inode, (mode, Purpose::Fill));
+            _pages = taker.take(page..page + 2).await?;
         }
-        let _pages = self.lock_pages(&held, page..page + 2, mode).await?;
-        let data = self.read_pages(&held, page..page + 1, None).await?;
+        let data = self.read_pages(&held, page..page + 1, mode, None).await?;
         if upper_tenures() == tenures_before {
             // The upper page has stayed, so no second fault would come.
             return Ok(data);

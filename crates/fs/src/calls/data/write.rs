@@ -12,7 +12,7 @@ use glockworks_runtime::sleep;
 
 use super::{pages_of, regular_file};
 use crate::coherence::shortage::Search;
-use crate::coherence::{InodeState, lock_of};
+use crate::coherence::{InodeState, lock_of, runs_to_lock};
 use crate::hot::{Answer, Segment, Serial, Site, Work, answer};
 use crate::interface::{Error, InodeId, PAGE_BYTES, WriteAt};
 use crate::node::Node;
@@ -71,9 +71,10 @@ impl Node {
         mut segment: Segment,
     ) -> Attempt<()> {
         loop {
-            let last = segment.last_page.map(|page| page..page + 1);
             let mut holders = Vec::new();
-            for pages in last.into_iter().chain([pages_of(segment.offset, segment.data.len())]) {
+            for pages in
+                runs_to_lock(segment.last_page, pages_of(segment.offset, segment.data.len()))
+            {
                 holders.extend(self.lock_pages(state, pages.clone(), Mode::Exclusive).await?);
                 self.recall_pages(state, pages, false).await;
             }
