@@ -55,6 +55,38 @@ fn a_hole_that_is_filled_while_its_lock_is_on_the_way_does_not_read_as_zeros() {
     });
 }
 
+/// A long write takes whole spans, and the pages that are then mapped have no locks of their own.
+#[test]
+fn a_span_that_is_split_keeps_its_stores_until_their_own_pages_are_wanted() {
+    tell(ROOMY, async |_, [a, b, c]| {
+        let file = a.make_file("frame", bytes(0, 1)).await;
+        heat(file, [&a, &b]).await;
+        let place = |page: u64| (64 + page) * PAGE_BYTES;
+        a.write(file, place(0), bytes(0, 64 * PAGE_BYTES as usize)).await;
+        for (node, page) in [(&a, 3), (&a, 40), (&b, 2), (&c, 63)] {
+            node.does(Call::Open(file)).await;
+            node.does(Call::Store(file, place(page), Data(bytes(page as u8, 1)))).await;
+        }
+        for (node, page) in [(&b, 3), (&c, 40), (&a, 2), (&a, 63)] {
+            assert_eq!(node.word(file, place(page)).await, page);
+        }
+        for node in [&a, &a, &b, &c] {
+            node.does(Call::Close(file)).await;
+        }
+    });
+}
+
+#[test]
+fn a_write_past_the_end_does_not_wait_for_its_own_hold_on_the_last_page() {
+    tell(ROOMY, async |_, [a, b, _]| {
+        let file = a.make_file("growing", bytes(0, 1)).await;
+        heat(file, [&a, &b]).await;
+        a.write(file, 64 * PAGE_BYTES, bytes(1, 33 * PAGE_BYTES as usize + 1)).await;
+        a.write(file, 100 * PAGE_BYTES, 7_u64.to_le_bytes().to_vec().into()).await;
+        assert_eq!(b.word(file, 100 * PAGE_BYTES).await, 7);
+    });
+}
+
 #[test]
 fn a_crowded_directory_has_the_right_link_count_on_every_node() {
     const NODES: u16 = 10;

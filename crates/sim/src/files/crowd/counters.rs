@@ -14,9 +14,11 @@ use crate::files::call::{Answer, Call, Data};
 use crate::files::mount::{Failure, Mount, Outcome};
 use crate::world::world;
 
-/// Two counters share the first page. The last is in the page that truncation cuts through.
-const OFFSETS: [u64; 4] = [0, 2048, PAGE_BYTES + 8, 2 * PAGE_BYTES];
-const LEAST_SIZE: u64 = 2 * PAGE_BYTES + 64;
+/// Each is so many strides into the file, and then so many bytes. Two counters share the first
+/// page. The last is in the page that truncation cuts through.
+const PLACES: [(u64, u64); 4] = [(0, 0), (0, 2048), (1, 8), (2, 0)];
+/// In pages. The longer ones put the counters in more than one span.
+const STRIDES: [u64; 4] = [1, 1, 20, 33];
 /// Each actor has a word here, between the counters, for plain writes.
 const FIRST_SLOT: u64 = 1024;
 
@@ -32,25 +34,31 @@ struct Counter {
 struct Frame {
     simulation: Rc<Simulation>,
     inode: InodeId,
-    counters: [Cell<Counter>; OFFSETS.len()],
+    counters: [Cell<Counter>; PLACES.len()],
+    offsets: [u64; PLACES.len()],
+    least_size: u64,
 }
 
 pub async fn play(stage: &Stage<'_>) {
     let world = world();
     let (_, inode) = stage.simulation.make_safely(stage.directory, S_IFREG).await;
+    let stride = world.dice.pick(&STRIDES) * PAGE_BYTES;
+    let offsets = PLACES.map(|(strides, bytes)| strides * stride + bytes);
+    let least_size = 2 * stride + 64;
     let size_it = async |mount: &Rc<Mount>| {
-        mount.must(Call::Truncate(inode, LEAST_SIZE)).await?;
+        mount.must(Call::Truncate(inode, least_size)).await?;
         mount.must(Call::Sync(inode)).await
     };
     stage.persist(size_it).await;
     let (simulation, actors) = (Rc::clone(stage.simulation), Cell::new(0));
-    let frame = Rc::new(Frame { simulation, inode, counters: Default::default() });
+    let frame =
+        Rc::new(Frame { simulation, inode, offsets, least_size, counters: Default::default() });
     let truncates = world.dice.one_in(2);
     let act = async |mount: &Rc<Mount>| {
         let slot = FIRST_SLOT + 8 * actors.replace(actors.get() + 1);
         for _ in stage.lines() {
             stage.simulation.rest().await;
-            let index = world.dice.index(OFFSETS.len());
+            let index = world.dice.index(PLACES.len());
             match world.dice.below(16) {
                 0 => frame.sync(mount).await?,
                 1..3 => frame.check(mount, index).await?,
@@ -65,7 +73,7 @@ pub async fn play(stage: &Stage<'_>) {
         mount.with_open(inode, act(mount)).await?.ok_or(Failure::Refused(Error::Stale))
     };
     stage.cast(visit).await;
-    for index in 0..OFFSETS.len() {
+    for index in 0..PLACES.len() {
         stage.persist(async |mount| frame.check(mount, index).await).await;
     }
 }
@@ -80,7 +88,10 @@ impl Frame {
     async fn increment(self: &Rc<Self>, mount: &Rc<Mount>, index: usize) -> Outcome<()> {
         let (frame, author) = (Rc::clone(self), Rc::clone(mount));
         let watch = move |old: &Answer| frame.incremented(&author, index, old.clone().number());
-        mount.call_and_watch(Call::Increment(self.inode, OFFSETS[index]), watch).await.map(drop)
+        mount
+            .call_and_watch(Call::Increment(self.inode, self.offsets[index]), watch)
+            .await
+            .map(drop)
     }
 
     fn incremented(&self, mount: &Mount, index: usize, old: u64) {
@@ -112,7 +123,7 @@ impl Frame {
 
     async fn check(&self, mount: &Rc<Mount>, index: usize) -> Outcome<()> {
         let before = self.counters[index].get();
-        let read = self.read_word(mount, OFFSETS[index]).await?;
+        let read = self.read_word(mount, self.offsets[index]).await?;
         let due = self.least(before, mount)..=self.counters[index].get().highest;
         assert!(due.contains(&read), "counter {index} of {:x?} is {read}, not {due:?}", self.inode);
         Ok(())
@@ -136,7 +147,10 @@ impl Frame {
         let world = world();
         let call = match world.dice.below(3) {
             0 => Call::Write(self.inode, WriteAt::End, Data(Bytes::from_static(b"tail"))),
-            _ => Call::Truncate(self.inode, LEAST_SIZE + world.dice.magnitude(0..3 * PAGE_BYTES)),
+            _ => Call::Truncate(
+                self.inode,
+                self.least_size + world.dice.magnitude(0..3 * PAGE_BYTES),
+            ),
         };
         mount.call(call).await.map(drop)
     }

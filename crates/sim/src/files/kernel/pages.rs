@@ -17,7 +17,8 @@ use crate::farm::{LONGEST_CALL, in_time};
 use crate::files::call::{Call, Data};
 use crate::world::{detail, note, world};
 
-const MOST_READ_AHEAD: u64 = 8;
+/// A window of the greater size can take whole spans.
+const MOST_READ_AHEAD: [u64; 3] = [8, 8, 32];
 
 #[derive(Default)]
 pub(super) struct Pages {
@@ -137,7 +138,8 @@ impl Kernel {
             }
             pages.cached.borrow_mut().remove(&index);
             was_cached = false;
-            let wanted = index..index + world.dice.magnitude(1..MOST_READ_AHEAD + 1);
+            let most = world.dice.pick(&MOST_READ_AHEAD);
+            let wanted = index..index + world.dice.magnitude(most / 8..most + 1);
             let end = wanted.clone().find(|&next| !pages.is_absent(next)).unwrap_or(wanted.end);
             // A node with the file open for writing fills every page writable.
             let writable = writable || (inode.handles.get() > 0 && world.dice.one_in(4));
