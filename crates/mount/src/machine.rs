@@ -74,8 +74,9 @@ pub trait Machine {
     /// Has every request that was read but not answered sent again. Needs Linux 6.9.
     fn resend(&self) -> Result<(), Errno>;
 
-    /// How often the thread has been given a processor.
-    fn turns_of(&self, thread: u32) -> Option<u64>;
+    /// One of the thread's short files in `/proc`. No program can block `wchan`, `status` or
+    /// `schedstat`. For any other, see [`glance_while_waiting`](crate::callers::glances::glance_while_waiting).
+    fn glance(&self, thread: u32, file: &'static str) -> Result<Vec<u8>, Unseen>;
 
     /// One number for all those that were given to the same person as subordinate ids.
     fn account_of(&self, user: u32) -> u32 {

@@ -11,13 +11,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::channel::oneshot;
 use glockworks_fs::interface::InodeId;
-use glockworks_runtime::{now, sleep, spawn, timeout};
+use glockworks_runtime::{next_turn, now, sleep, spawn, timeout};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::guards::{Guard, start_guard};
 use crate::cache::KernelCache;
 use crate::callers::watches::{Caller, FIRST_PAUSE, USUAL_RECEIPT, Watch};
-use crate::linux::blocking::Lane;
 use crate::names::metadata::Given;
 use crate::supervisor::Listing;
 
@@ -25,6 +24,8 @@ use crate::supervisor::Listing;
 const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
 /// The same, while a call is waiting for the outcome.
 const URGENT_INTERVAL: Duration = Duration::from_millis(2);
+/// A user can bring any number of threads, and the event loop has other work.
+const LOOKS_AT_A_TIME: usize = 32;
 
 #[derive(Default)]
 pub struct Receipts {
@@ -241,17 +242,11 @@ impl KernelCache {
         let awaited = &self.receipts.awaited;
         let watches: Vec<_> =
             awaited.borrow().values().filter(|it| chosen(it)).map(|it| it.watch).collect();
-        if watches.is_empty() {
-            return;
-        }
-        let seen = self.machine.start_in(Lane::Look, async move |worker| {
-            let mut seen = Vec::new();
-            for mut watch in watches {
-                seen.push((watch.has_run(worker).await, watch));
+        for (index, mut watch) in watches.into_iter().enumerate() {
+            if index % LOOKS_AT_A_TIME == LOOKS_AT_A_TIME - 1 {
+                next_turn().await;
             }
-            seen
-        });
-        for (has_run, watch) in seen.await {
+            let has_run = watch.has_run(&*self.machine);
             let is_current = awaited
                 .borrow_mut()
                 .get_mut(&watch.caller.thread)

@@ -5,12 +5,9 @@
 //! kernel shows these functions. A look that fails all the same loses no data: it makes `getcwd` late,
 //! a call wait a little or give a false error, or a dynamic loader busy.
 
-use std::time::Duration;
-
+use super::glances::{Patience, read_once_asleep};
+use crate::fuse::call::Call;
 use crate::machine::Worker;
-
-/// The kernel says nothing of a thread until it has fallen asleep, which it is about to do.
-const LOOKS_FOR_SLEEP: u32 = 8;
 
 pub const LOADING: &str = "load_elf_binary";
 /// An `io_uring` has a thread do its work here, at the end of any call.
@@ -33,23 +30,23 @@ pub struct Stack {
 }
 
 impl Stack {
-    /// For a thread that is waiting for our reply.
-    pub async fn of(worker: &dyn Worker, thread: u32) -> Option<Self> {
-        for look in 0..LOOKS_FOR_SLEEP {
-            let text = worker.read_about_thread(thread, "stack").await.ok()?;
-            let text = String::from_utf8_lossy(&text);
-            if text.contains(" fuse_") {
-                return Some(Self {
-                    is_walking: text.contains(" link_path_walk") || text.contains(" lookup_fast"),
-                    is_checking_an_entry: text.contains(" fuse_dentry_revalidate"),
-                    is_making: text.contains(" filename_create"),
-                    is_removing: ["unlink", "rmdir", "rename"].iter().any(|it| text.contains(it)),
-                    is_loading: text.contains(LOADING),
-                });
-            }
-            worker.sleep(Duration::from_micros(20 << look)).await;
-        }
-        None
+    /// `None` unless it is that of a thread that is waiting for our reply.
+    pub fn parse(text: &[u8]) -> Option<Self> {
+        let text = String::from_utf8_lossy(text);
+        text.contains(" fuse_").then(|| Self {
+            is_walking: text.contains(" link_path_walk") || text.contains(" lookup_fast"),
+            is_checking_an_entry: text.contains(" fuse_dentry_revalidate"),
+            is_making: text.contains(" filename_create"),
+            is_removing: ["unlink", "rmdir", "rename"].iter().any(|it| text.contains(it)),
+            is_loading: text.contains(LOADING),
+        })
+    }
+}
+
+impl Call {
+    pub async fn stack(&self) -> Option<Stack> {
+        let text = read_once_asleep(&*self.machine, self.thread(), "stack", Patience::Brief);
+        Stack::parse(&text.await.ok()??)
     }
 }
 

@@ -1,23 +1,17 @@
 //! A request that is owed exactly one reply.
 
 use std::rc::Rc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use glockworks_cluster::observer::Errand;
-use glockworks_fs::interface::{Deadline, Error, InodeId};
-use glockworks_runtime::sleep;
+use glockworks_fs::interface::{Error, InodeId};
 use nix::errno::Errno;
 use zerocopy::{Immutable, IntoBytes};
 
 use super::abi::{InHeader, opcode};
 use super::request::Request;
-use crate::callers::stacks::Stack;
-use crate::callers::watches::{Caller, SystemCall, is_runnable};
-use crate::machine::{Machine, Worker};
+use crate::machine::Machine;
 use crate::names::retries::SecondPass;
-
-const LOOK_AGAIN: Duration = Duration::from_millis(20);
 
 /// Fails with `EIO` if it is dropped unanswered, as all are when the node is fenced.
 pub struct Call {
@@ -64,55 +58,10 @@ impl Call {
         self.machine.account_of(self.request.header.user)
     }
 
-    pub fn caller(&self) -> Caller {
-        Caller { thread: self.thread(), inode: self.inode, may_block: false }
-    }
-
     /// Whether the kernel sends such requests on its way along a path.
     pub fn is_part_of_a_walk(&self) -> bool {
         use opcode::{GETATTR, GETXATTR, LOOKUP, READLINK};
         matches!(self.request.header.opcode, LOOKUP | GETATTR | READLINK | GETXATTR)
-    }
-
-    pub async fn system_call(&self) -> Result<SystemCall, Error> {
-        let thread = self.thread();
-        self.machine.start(async move |worker| SystemCall::of(worker, thread).await).await
-    }
-
-    pub async fn stack(&self) -> Option<Stack> {
-        let thread = self.thread();
-        self.machine.start(async move |worker| Stack::of(worker, thread).await).await
-    }
-
-    /// As [`Self::system_call`], but `Other` for a thread that is seen to be still on its way along
-    /// a path. Such a lookup is none of those that the call is about.
-    pub async fn system_call_past_walks(&self) -> Result<SystemCall, Error> {
-        let system_call = self.system_call_once_asleep().await?;
-        if !matches!(system_call, SystemCall::Rename | SystemCall::Make | SystemCall::Unknown) {
-            return Ok(system_call);
-        }
-        Ok(match self.stack().await {
-            Some(stack) if stack.is_walking => SystemCall::Other,
-            Some(stack) if stack.is_making => SystemCall::Make,
-            _ => system_call,
-        })
-    }
-
-    /// A thread can lose its processor between sending a request and falling asleep, and `/proc` says
-    /// nothing of it meanwhile. It could not take an answer in either, so it loses little by the wait.
-    async fn system_call_once_asleep(&self) -> Result<SystemCall, Error> {
-        let thread = self.thread();
-        loop {
-            let look = async move |worker: &dyn Worker| {
-                (is_runnable(worker, thread).await, SystemCall::of(worker, thread).await)
-            };
-            match self.machine.start(look).await {
-                (true, Ok(SystemCall::Unknown)) => {
-                    Deadline::current().limit(sleep(LOOK_AGAIN)).await?
-                }
-                (_, system_call) => return system_call,
-            }
-        }
     }
 
     /// Whether this seems to be from the second pass of a call that removes or renames.

@@ -7,8 +7,9 @@
 //! A user can make some kinds of job block in any number. So each [`Lane`] has a pool of its own.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Condvar, Mutex, MutexGuard};
-use std::time::Duration;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread::{self, Thread};
+use std::time::{Duration, Instant};
 
 use tokio::sync::oneshot;
 
@@ -41,21 +42,24 @@ pub enum Lane {
 struct Pool {
     queue: VecDeque<Box<dyn FnOnce() + Send>>,
     threads: usize,
-    idle: usize,
+    /// The last to have had a job gets the next, since its stack is still in the caches.
+    idle: Vec<Thread>,
+    /// Those that have been woken, and have not looked at the queue yet.
+    waking: usize,
     jobs_started: u64,
     is_watched: bool,
     /// Each unfinished job since the last [`Lane::backlog`] has a clone.
     token: Option<Arc<()>>,
 }
 
-static POOLS: [(Mutex<Pool>, Condvar); 7] =
-    [const { (Mutex::new(Pool::EMPTY), Condvar::new()) }; 7];
+static POOLS: [Mutex<Pool>; 7] = [const { Mutex::new(Pool::EMPTY) }; _];
 
 impl Pool {
     const EMPTY: Self = Self {
         queue: VecDeque::new(),
         threads: 0,
-        idle: 0,
+        idle: Vec::new(),
+        waking: 0,
         jobs_started: 0,
         is_watched: false,
         token: None,
@@ -97,9 +101,10 @@ impl Lane {
         let mut pool = self.pool();
         let token = Arc::clone(pool.token.get_or_insert_default());
         pool.queue.push_back(Box::new(move || drop((done.send(work()), token))));
-        if pool.idle >= pool.queue.len() {
+        if let Some(worker) = pool.idle.pop() {
+            pool.waking += 1;
             drop(pool);
-            self.work_came().notify_one();
+            worker.unpark();
         } else if pool.threads < self.most_threads() {
             let grew = pool.threads < EAGER_THREADS && self.grow(&mut pool);
             if !grew && !pool.is_watched {
@@ -131,17 +136,19 @@ impl Lane {
                 pool = self.pool();
                 continue;
             }
-            pool.idle += 1;
-            let wait;
-            (pool, wait) = self
-                .work_came()
-                .wait_timeout(pool, IDLE_LIFE)
-                .expect("no job runs under this lock");
-            pool.idle -= 1;
-            if wait.timed_out() && pool.queue.is_empty() {
-                pool.threads -= 1;
-                return;
+            let (this, since) = (thread::current(), Instant::now());
+            pool.idle.push(this.clone());
+            while let Some(place) = pool.idle.iter().rposition(|it| it.id() == this.id()) {
+                if since.elapsed() >= IDLE_LIFE {
+                    pool.idle.remove(place);
+                    pool.threads -= 1;
+                    return;
+                }
+                drop(pool);
+                thread::park_timeout(IDLE_LIFE);
+                pool = self.pool();
             }
+            pool.waking -= 1;
         }
     }
 
@@ -153,7 +160,7 @@ impl Lane {
             std::thread::sleep(STALL * (1 << doublings.min(self.most_doublings())));
             pool = self.pool();
             let is_stalled =
-                pool.jobs_started == before && pool.idle == 0 && !pool.queue.is_empty();
+                pool.jobs_started == before && pool.waking == 0 && !pool.queue.is_empty();
             if is_stalled && pool.threads < self.most_threads() {
                 self.grow(&mut pool);
             }
@@ -168,11 +175,7 @@ impl Lane {
     }
 
     fn pool(self) -> MutexGuard<'static, Pool> {
-        POOLS[self as usize].0.lock().expect("no job runs under this lock")
-    }
-
-    fn work_came(self) -> &'static Condvar {
-        &POOLS[self as usize].1
+        POOLS[self as usize].lock().expect("no job runs under this lock")
     }
 }
 

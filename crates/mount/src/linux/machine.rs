@@ -106,10 +106,8 @@ impl Machine for Linux {
         self.device.resend()
     }
 
-    /// This file takes no lock, and nobody else can lock the folders above it.
-    fn turns_of(&self, thread: u32) -> Option<u64> {
-        let figures = read_about_thread(thread, "schedstat").ok()?;
-        std::str::from_utf8(&figures).ok()?.split_ascii_whitespace().nth(2)?.parse().ok()
+    fn glance(&self, thread: u32, file: &'static str) -> Result<Vec<u8>, Unseen> {
+        procfs::glance(thread, file)
     }
 
     fn account_of(&self, user: u32) -> u32 {

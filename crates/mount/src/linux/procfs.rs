@@ -4,13 +4,16 @@
 //! page that never comes. Every lookup there then waits. Each mount of procfs has inodes and locks
 //! of its own, and ours is attached nowhere. So the mount uses no path in `/proc` but through here.
 
+use std::cell::RefCell;
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStringExt;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::OnceLock;
 
+use rustc_hash::FxHashMap;
 use rustix::fs::{AtFlags, Dir, Mode, OFlags, StatxFlags, openat, readlinkat, statx};
 use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsmount, fsopen};
 
@@ -19,6 +22,8 @@ use super::mount_table::device_number;
 /// A program can make the list of its mappings as long as it likes.
 const LONGEST_TEXT_BYTES: u64 = 16 << 20;
 const USUAL_TEXT_BYTES: usize = 2048;
+/// Each takes a page of the kernel's memory.
+const MOST_KEPT_FILES: usize = 512;
 
 static ROOT: OnceLock<OwnedFd> = OnceLock::new();
 
@@ -110,12 +115,43 @@ pub fn read_about_thread(thread: u32, file: &str) -> Result<Vec<u8>, Unseen> {
     if (length as u64) < LONGEST_TEXT_BYTES { Ok(text) } else { Err(Unseen::Unreadable) }
 }
 
+/// For a file that the kernel makes in one piece. It is kept open, since opening it costs twice as
+/// much as reading it. A kept file stays with its thread, even if another is given the number.
+pub fn glance(thread: u32, name: &'static str) -> Result<Vec<u8>, Unseen> {
+    thread_local! {
+        static KEPT: RefCell<FxHashMap<(u32, &'static str), File>> = RefCell::default();
+    }
+    KEPT.with_borrow_mut(|kept| {
+        if let Some(Ok(text)) = kept.get(&(thread, name)).map(read_whole) {
+            return Ok(text);
+        }
+        if kept.remove(&(thread, name)).is_none() && kept.len() >= MOST_KEPT_FILES {
+            // A table's order is as good as chance, which unlike age does well in a cycle.
+            kept.extract_if(|_, _| true).next();
+        }
+        let file = open_about_thread(thread, name)?;
+        Ok(read_whole(kept.entry((thread, name)).or_insert(file))?)
+    })
+}
+
+fn read_whole(file: &File) -> io::Result<Vec<u8>> {
+    let mut buffer = [0; USUAL_TEXT_BYTES];
+    let mut text = Vec::new();
+    loop {
+        let length = file.read_at(&mut buffer, text.len() as u64)?;
+        text.extend_from_slice(&buffer[..length]);
+        if length < buffer.len() {
+            return Ok(text);
+        }
+    }
+}
+
 /// Unlike `stat`, this file does not wait for a process that is in the middle of an `exec`.
 pub fn status_of<const COUNT: usize>(
     thread: u32,
     fields: [&str; COUNT],
 ) -> Result<[String; COUNT], Unseen> {
-    let status = read_about_thread(thread, "status")?;
+    let status = read_whole(&open_about_thread(thread, "status")?)?;
     Ok(fields.map(|name| field_of(&status, name).unwrap_or_default().to_owned()))
 }
 

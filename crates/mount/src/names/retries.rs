@@ -25,8 +25,6 @@ use super::lapses::Withheld;
 use crate::callers::watches::{Caller, SystemCall, Watch};
 use crate::fuse::abi::opcode;
 use crate::fuse::call::{Call, Outcome};
-use crate::linux::blocking::Lane;
-use crate::machine::Worker;
 use crate::session::Session;
 
 const RETRY_WINDOW: Duration = Duration::from_secs(3);
@@ -217,16 +215,8 @@ impl<F: Operations> Session<F> {
         for (&thread, pass) in silent.filter_map(|(thread, it)| Some((thread, it.pass.as_ref()?))) {
             let caller = Caller { thread, inode: self.cache.root.get(), may_block: false };
             let mut watch = pass.watch.get().unwrap_or(Watch::new(caller, now()));
-            let look = async move |worker: &dyn Worker| (watch.has_moved_on(worker).await, watch);
-            let look = self.cache.machine.start_in(Lane::Look, look);
-            let (steps, pass) = (pass.steps_ended.get(), Rc::downgrade(pass));
-            spawn(async move {
-                let (has_left, watch) = look.await;
-                if let Some(pass) = pass.upgrade().filter(|it| it.steps_taken.get() == steps) {
-                    pass.has_left.set(has_left);
-                    pass.watch.set(Some(watch));
-                }
-            });
+            pass.has_left.set(watch.has_moved_on(&*self.cache.machine));
+            pass.watch.set(Some(watch));
         }
     }
 
@@ -378,12 +368,12 @@ impl<F: Operations> Session<F> {
         let cache = self.cache.clone();
         let has_left = async move {
             let mut is_heard = |_: &Watch| broken.try_recv().is_err();
-            let look = async move |worker: &dyn Worker| SystemCall::of(worker, caller.thread).await;
+            let look = SystemCall::of(&*cache.machine, caller.thread);
             let mut blocked = Watch::new(Caller { may_block: true, ..caller }, answered);
             // A rename may be queueing for the kernel's locks. No other sleep is worth waiting for,
             // since a program can choose to sleep in any call for as long as it likes.
             cache.await_run(&mut Watch::new(caller, answered), &mut is_heard).await
-                && (cache.machine.start(look).await.is_ok_and(|it| it != SystemCall::Rename)
+                && (look.await.is_ok_and(|it| it != SystemCall::Rename)
                     || cache.await_run(&mut blocked, &mut is_heard).await)
         };
         let (steps, pass) = (pass.steps_taken.get(), Rc::downgrade(&pass));

@@ -29,6 +29,8 @@ pub enum Unfit {
          a kernel with CONFIG_STACKTRACE and CONFIG_KALLSYMS, and run as the machine's own root"
     )]
     Stacks(io::Error),
+    #[error("cannot read how long a thread has run ({0}); use a kernel with CONFIG_SCHED_INFO")]
+    RunTimes(io::Error),
     #[error(
         "cannot read a thread's counts of written bytes in /proc, without which appends could be \
          torn; use a kernel with CONFIG_TASK_IO_ACCOUNTING"
@@ -76,6 +78,7 @@ pub fn check() -> Result<Fit, Unfit> {
         return Err(Unfit::PageSize(page_bytes));
     }
     procfs::read("thread-self/stack").map_err(Unfit::Stacks)?;
+    procfs::read("thread-self/schedstat").map_err(Unfit::RunTimes)?;
     trial::written_bytes()?;
     try_keeping_a_record().map_err(Unfit::Records)?;
     let is_new = handshake::passes_syncfs_on();

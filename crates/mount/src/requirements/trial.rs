@@ -9,7 +9,6 @@ use std::sync::mpsc::{Sender, channel};
 use std::thread;
 use std::time::Duration;
 
-use futures::executor::block_on;
 use nix::errno::Errno;
 use nix::sched::{CloneFlags, unshare};
 use rustix::event::{PollFd, PollFlags, poll};
@@ -161,7 +160,7 @@ fn answer(
     match opcode {
         opcode::INIT => drop(handshake::answer(machine, request, false)?),
         opcode::GETATTR => {
-            seen.walk = seen.walk.or_else(|| look_at(machine, thread));
+            seen.walk = seen.walk.or_else(|| look_at(thread));
             let stat = stat(node);
             reply(AttributesOut { keep_seconds, stat, ..AttributesOut::default() }.as_bytes());
         }
@@ -176,10 +175,10 @@ fn answer(
                     reply(entry.as_bytes());
                     return Ok(());
                 }
-                (b"file", 2) => seen.check = look_at(machine, thread),
-                (b"made", _) => seen.making = look_at(machine, thread),
+                (b"file", 2) => seen.check = look_at(thread),
+                (b"made", _) => seen.making = look_at(thread),
                 (b"removed", _) => {
-                    seen.removal = look_at(machine, thread);
+                    seen.removal = look_at(thread);
                     let _the_size_shows_it = device.raise_size(FILE, RAISED_SIZE);
                 }
                 _ => {}
@@ -198,7 +197,7 @@ fn answer(
 }
 
 /// For a thread whose request we have read. It may not have fallen asleep yet, and a signal can wake it.
-fn look_at(machine: &Linux, thread: u32) -> Option<Sight> {
+fn look_at(thread: u32) -> Option<Sight> {
     let read = |file| procfs::read_about_thread(thread, file).ok();
     // Only this file waits until the thread is off its processor.
     let is_asleep = || read("syscall").map(|it| !it.starts_with(b"running"));
@@ -206,7 +205,7 @@ fn look_at(machine: &Linux, thread: u32) -> Option<Sight> {
     loop {
         let before = sleeps()?;
         if is_asleep()? {
-            let (stack, place) = (block_on(Stack::of(machine, thread)), read("wchan")?);
+            let (stack, place) = (Stack::parse(&read("stack")?), read("wchan")?);
             if is_asleep()? && sleeps()? == before {
                 let waits_for_fuse = String::from_utf8_lossy(&place).contains(WAITING_FOR_FUSE);
                 return Some(Sight { stack: stack?, waits_for_fuse });

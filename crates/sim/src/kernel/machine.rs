@@ -100,8 +100,11 @@ impl Machine for Access {
         Ok(())
     }
 
-    fn turns_of(&self, thread: u32) -> Option<u64> {
-        Some(self.kernel.activity_of(thread)?.turns())
+    fn glance(&self, thread: u32, file: &'static str) -> std::result::Result<Vec<u8>, Unseen> {
+        if file == "syscall" && self.kernel.hides_calls.get() {
+            return Err(Unseen::Unreadable);
+        }
+        Ok(self.kernel.activity_of(thread).ok_or(Unseen::Ended)?.describe(thread, file).into())
     }
 
     fn uptime(&self) -> Duration {

@@ -119,10 +119,6 @@ impl Activity {
         }
     }
 
-    pub fn turns(&self) -> u64 {
-        self.turns.get()
-    }
-
     pub fn sleeps_if_blocked(&self) -> Option<u64> {
         matches!(self.state.get(), State::Asleep(Sleep('D', _))).then(|| self.sleeps.get())
     }

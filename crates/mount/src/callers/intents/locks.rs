@@ -6,7 +6,7 @@
 use glockworks_fs::interface::Operations;
 use nix::errno::Errno;
 
-use super::decode::Shape;
+use super::decode::{Arguments, Shape};
 use super::memory::Process;
 use super::{Direction, Intent, arguments_of};
 use crate::admission::deadlines::in_time;
@@ -28,8 +28,7 @@ impl LockIntent {
     pub const PLAIN: Self =
         Self { is_of_a_description: false, whence: libc::SEEK_SET, distance: 0 };
 
-    async fn of(process: Process<'_>) -> Option<Self> {
-        let arguments = arguments_of(&process).await?;
+    async fn of(process: Process<'_>, arguments: Arguments) -> Option<Self> {
         let Some((number, [_descriptor, command, address, ..])) = arguments.of_a_program() else {
             return Some(Self::PLAIN);
         };
@@ -71,10 +70,10 @@ impl<F: Operations> Session<F> {
             return Err(Errno::ENOLCK);
         }
         let turn = self.shares.admit_look(call.request.header.user).await.or(Err(Errno::ENOLCK))?;
-        let thread = call.thread();
+        let (thread, arguments) = (call.thread(), arguments_of(call).await);
         let look = async move |worker: &dyn Worker| {
             let _turn = turn;
-            LockIntent::of(Process { worker, thread }).await
+            LockIntent::of(Process { worker, thread }, arguments?).await
         };
         let intent = in_time(self.cache.machine.start_in(Lane::Memory, look)).await;
         intent.ok().flatten().ok_or_else(|| {

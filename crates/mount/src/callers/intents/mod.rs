@@ -21,10 +21,8 @@ mod pins;
 
 use std::collections::hash_map::Entry;
 use std::ops::Range;
-use std::time::Duration;
 
-use glockworks_fs::interface::{Deadline, InodeId, Operations};
-use glockworks_runtime::now;
+use glockworks_fs::interface::{InodeId, Operations};
 use nix::errno::Errno;
 use rustc_hash::FxHashMap;
 
@@ -34,6 +32,7 @@ use self::memory::Process;
 pub use self::memory::Region;
 pub use self::pins::{Pins, may_have_pinned};
 use crate::admission::deadlines::in_time;
+use crate::callers::glances::{Patience, read_once_asleep};
 use crate::callers::stacks::WORKING_FOR_A_RING;
 use crate::fuse::call::Call;
 use crate::linux::blocking::Lane;
@@ -253,29 +252,21 @@ fn part_of(buffers: &[Range<u64>], wanted: Range<u64>) -> Option<Vec<Range<u64>>
     (passed >= wanted.end).then_some(parts)
 }
 
-/// A thread that has lost its processor on the way to sleep shows nothing yet.
-async fn arguments_of(process: &Process<'_>) -> Option<Arguments> {
-    let (began, mut pause) = (now(), Duration::from_micros(20));
-    loop {
-        let text = process.about("syscall").await?;
-        if !text.starts_with("running") || began.elapsed() >= Deadline::LIMIT {
-            return Arguments::parse(&text);
-        }
-        process.worker.sleep(pause).await;
-        pause = (pause * 2).min(Duration::from_millis(4));
-    }
+async fn arguments_of(call: &Call) -> Option<Arguments> {
+    let text = read_once_asleep(&*call.machine, call.thread(), "syscall", Patience::Full);
+    Arguments::parse(str::from_utf8(&text.await.ok()??).ok()?)
 }
 
 /// An `io_uring` can have a thread do its work at the end of any call, even a `read` or a `write`.
 /// `/proc` still shows that call, and only the kernel's stack shows that the request is not from it.
-async fn own_arguments_of(process: Process<'_>, direction: Direction) -> Option<Arguments> {
-    let arguments = arguments_of(&process).await?;
+async fn own_arguments_of(call: &Call, direction: Direction) -> Option<Arguments> {
+    let arguments = arguments_of(call).await?;
     // This spares the appends to a log a second look, and a mistake here overwrites nothing.
     let is_an_ordinary_append = direction == Direction::Write { handle_appends: true }
         && matches!(arguments.shape(direction), Shape::Transfer(it) if it.appends(direction));
     let is_on_loan = !is_an_ordinary_append
-        && match process.worker.read_about_thread(process.thread, "stack").await {
-            Ok(stack) => String::from_utf8_lossy(&stack).contains(WORKING_FOR_A_RING),
+        && match read_once_asleep(&*call.machine, call.thread(), "stack", Patience::Full).await {
+            Ok(stack) => String::from_utf8_lossy(&stack?).contains(WORKING_FOR_A_RING),
             Err(Unseen::Ended) => true,
             Err(Unseen::Unreadable) => return None,
         };
@@ -305,10 +296,7 @@ impl<F: Operations> Session<F> {
         direction: Direction,
     ) -> Result<Arguments, Errno> {
         let thread = call.thread();
-        let look = async move |worker: &dyn Worker| {
-            own_arguments_of(Process { worker, thread }, direction).await
-        };
-        in_time(self.cache.machine.start(look)).await?.ok_or_else(|| {
+        own_arguments_of(call, direction).await.ok_or_else(|| {
             tracing::warn!(thread, "failing a call, since /proc does not show what it asked for");
             Errno::EIO
         })

@@ -18,9 +18,9 @@ use tokio::sync::{Mutex, oneshot};
 
 use crate::cache::KernelCache;
 use crate::callers::stacks::is_outside_any_read;
-use crate::callers::watches::{Caller, Watch};
+use crate::callers::watches::{Caller, Watch, processor_time_of};
 use crate::linux::blocking::Lane;
-use crate::machine::Worker;
+use crate::machine::{Machine, Worker};
 
 /// For each file. Those that were heard from last are kept.
 const MOST_THREADS: usize = 64;
@@ -60,15 +60,11 @@ struct Reader {
 
 impl Reader {
     /// [`Watch`] alone counts in ticks, which would take a hundred loans.
-    async fn has_run(&mut self, worker: &dyn Worker) -> bool {
-        if self.watch.has_run(worker).await {
+    fn has_run(&mut self, machine: &dyn Machine) -> bool {
+        if self.watch.has_run(machine) {
             return true;
         }
-        let figures = worker.read_about_thread(self.watch.caller.thread, "schedstat").await;
-        let parse = |figures| String::from_utf8(figures).ok()?.split(' ').next()?.parse().ok();
-        let Some(time) = figures.ok().and_then(parse).map(Duration::from_nanos) else {
-            return false;
-        };
+        let Ok(time) = processor_time_of(machine, self.watch.caller.thread) else { return false };
         if self.times.len() < 2 && !self.times.contains(&time) {
             self.times.push(time);
         }
@@ -134,19 +130,9 @@ impl KernelCache {
             return;
         }
         let ReadFile { threads, ends, .. } = self.readers.borrow().files[&inode].clone();
-        let watch = |thread| Watch::new(Caller { thread, inode, may_block: false }, now());
-        let watches: Vec<_> = threads.into_iter().map(watch).collect();
-        let look = async move |worker: &dyn Worker| {
-            let mut running = Vec::new();
-            for mut watch in watches {
-                if !watch.has_run(worker).await {
-                    running.push(watch.caller);
-                }
-            }
-            running
-        };
-        let running = self.machine.start_in(Lane::Look, look).await;
-        let runs = running.into_iter().map(|caller| self.next_run(caller));
+        let callers = threads.into_iter().map(|thread| Caller { thread, inode, may_block: false });
+        let running = callers.filter(|&it| !Watch::new(it, now()).has_run(&*self.machine));
+        let runs = running.map(|caller| self.next_run(caller));
         join_all(runs).await;
         if let Some(file) =
             self.readers.borrow_mut().files.get_mut(&inode).filter(|it| it.ends == ends)
@@ -204,17 +190,12 @@ impl KernelCache {
     async fn watch_reader(&self, caller: Caller) {
         let began = now();
         let mut reader = Reader { watch: Watch::new(caller, began), times: Vec::new() };
-        loop {
-            let is_starved = began.elapsed() >= USUAL_WAIT;
-            let look = async move |worker: &dyn Worker| {
-                if is_starved {
-                    worker.lend_a_processor(caller.thread).await;
-                }
-                (!reader.has_run(worker).await).then_some(reader)
-            };
-            let Some(running) = self.machine.start_in(Lane::Look, look).await else { return };
-            reader = running;
+        let lend = async move |worker: &dyn Worker| worker.lend_a_processor(caller.thread).await;
+        while !reader.has_run(&*self.machine) {
             sleep(PAUSE).await;
+            if began.elapsed() >= USUAL_WAIT {
+                self.machine.start_in(Lane::Look, lend).await;
+            }
         }
     }
 }

@@ -1,0 +1,105 @@
+//! Telling apart requests that look the same, by the system call that their thread is in.
+
+use glockworks_fs::interface::Error;
+
+use super::glances::{Patience, read_on_a_worker, read_once_asleep};
+use crate::fuse::call::Call;
+use crate::machine::{Machine, Unseen};
+
+/// What a thread is doing, where its requests would be the same for calls that need different answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SystemCall {
+    Rename,
+    /// `unlink` or `rmdir`.
+    Remove,
+    Stat,
+    Open,
+    /// It makes a name, and fails if that exists.
+    Make,
+    /// `sync` or a remount, which tells its caller of no error.
+    Sync,
+    Chown,
+    Other,
+    /// It may be any of these.
+    Unknown,
+}
+
+/// Each list has the numbers for 64-bit programs, and then those for 32-bit ones. `/proc` does not
+/// say which kind a thread is, so a few other calls are taken for these, which is only slower. A mistake
+/// about `Make` or `Remove` would not be, so they have only 64-bit numbers, and a 32-bit removal is `Unknown`.
+#[cfg(target_arch = "x86_64")]
+const NUMBERS: &[(SystemCall, &[u64])] = &[
+    (SystemCall::Rename, &[82, 264, 316, 38, 302, 353]),
+    (SystemCall::Remove, &[84, 87, 263]),
+    (SystemCall::Unknown, &[10, 40, 301]),
+    (SystemCall::Stat, &[4, 5, 6, 262, 332, 106, 107, 108, 195, 196, 197, 300, 383]),
+    (SystemCall::Open, &[2, 85, 257, 437, 8, 295]),
+    (SystemCall::Make, &[49, 83, 86, 88, 133, 258, 259, 265, 266]),
+    (SystemCall::Sync, &[162, 165, 431, 36]),
+    (SystemCall::Chown, &[92, 93, 94, 260, 16, 95, 182, 198, 207, 212, 298]),
+];
+#[cfg(target_arch = "aarch64")]
+const NUMBERS: &[(SystemCall, &[u64])] = &[
+    (SystemCall::Rename, &[38, 276, 329, 382]),
+    (SystemCall::Remove, &[35]),
+    (SystemCall::Unknown, &[10, 40, 328]),
+    (SystemCall::Stat, &[79, 80, 291, 106, 107, 108, 195, 196, 197, 327, 397]),
+    (SystemCall::Open, &[56, 437, 5, 8, 322]),
+    (SystemCall::Make, &[33, 34, 36, 37, 200]),
+    (SystemCall::Sync, &[81, 431]),
+    (SystemCall::Chown, &[54, 55]),
+];
+#[cfg(not(any(target_arch = "x86_64", target_arch = "aarch64")))]
+const NUMBERS: &[(SystemCall, &[u64])] = &[];
+/// `io_uring_enter`, which has this number everywhere.
+const ANY_CALL: u64 = 426;
+
+impl SystemCall {
+    /// For a thread that may be anywhere.
+    pub async fn of(machine: &(dyn Machine + 'static), thread: u32) -> Result<Self, Error> {
+        Self::from_file(read_on_a_worker(machine, thread, "syscall", Patience::Brief).await)
+    }
+
+    fn from_file(text: Result<Option<Vec<u8>>, Unseen>) -> Result<Self, Error> {
+        if text == Err(Unseen::Unreadable) {
+            return Err(Error::Unavailable("the caller's call cannot be read from /proc".into()));
+        }
+        Ok(text.ok().flatten().and_then(|it| Self::parse(&it)).unwrap_or(Self::Unknown))
+    }
+
+    /// The text starts with the call's number, and ends with the place in the program that made it.
+    /// A thread of the kernel's own, which works for others, has no such place.
+    fn parse(text: &[u8]) -> Option<Self> {
+        let mut fields = std::str::from_utf8(text).ok()?.split_ascii_whitespace();
+        let number = fields.next()?.parse().ok()?;
+        let is_telling = fields.next_back()? != "0x0" && number != ANY_CALL && !NUMBERS.is_empty();
+        let listed = NUMBERS.iter().find(|(_, numbers)| numbers.contains(&number));
+        is_telling.then(|| listed.map_or(Self::Other, |&(call, _)| call))
+    }
+
+    pub fn may_be(self, call: Self) -> bool {
+        self == call || self == Self::Unknown
+    }
+}
+
+impl Call {
+    pub async fn system_call(&self) -> Result<SystemCall, Error> {
+        let text = read_once_asleep(&*self.machine, self.thread(), "syscall", Patience::Brief);
+        SystemCall::from_file(text.await)
+    }
+
+    /// As [`Self::system_call`], but `Other` for a thread that is seen to be still on its way along
+    /// a path. Such a lookup is none of those that the call is about.
+    pub async fn system_call_past_walks(&self) -> Result<SystemCall, Error> {
+        let text = read_once_asleep(&*self.machine, self.thread(), "syscall", Patience::Full);
+        let system_call = SystemCall::from_file(text.await)?;
+        if !matches!(system_call, SystemCall::Rename | SystemCall::Make | SystemCall::Unknown) {
+            return Ok(system_call);
+        }
+        Ok(match self.stack().await {
+            Some(stack) if stack.is_walking => SystemCall::Other,
+            Some(stack) if stack.is_making => SystemCall::Make,
+            _ => system_call,
+        })
+    }
+}
