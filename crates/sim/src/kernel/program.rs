@@ -136,6 +136,10 @@ impl Program {
         self.0.thread.activity.starved_after.set(Some((opcode, length)));
     }
 
+    pub fn has_yet_to_starve(&self) -> bool {
+        self.0.thread.activity.starved_after.get().is_some()
+    }
+
     pub fn show_calls_as(&self, number: i64) {
         self.0.shown_number.set(Some(number));
     }

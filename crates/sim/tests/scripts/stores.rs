@@ -151,15 +151,15 @@ fn no_call_waits_for_as_long_as_an_outage_holds_up_a_punch() {
             assert!(ends.0.is_err() && ends.1.is_err(), "the outage held nothing up: {ends:?}");
         };
         let others = async {
+            puncher.begins_to_starve().await;
             world().sleep(Duration::from_millis(100)).await;
             join(join_all(fillers.iter().map(fill)), store).await;
         };
-        let punch = async {
-            puncher.starve_after(opcode::FALLOCATE, Duration::from_secs(2));
-            stage.call(&puncher, Call::Allocate(PUNCH, 56, 32)).await.unwrap();
-        };
+        puncher.starve_after(opcode::FALLOCATE, Duration::from_secs(2));
+        let punch = async { stage.call(&puncher, Call::Allocate(PUNCH, 56, 32)).await.unwrap() };
         let farm = &stage.simulation.farm;
         let outage = async {
+            puncher.begins_to_starve().await;
             world().sleep(Duration::from_millis(50)).await;
             farm.disk.stall_flushes(0, world().sleep(Duration::from_secs(40))).await;
         };

@@ -75,6 +75,13 @@ impl Actor {
         self.program.starve_with_a_page(length);
     }
 
+    /// Ends when the reply has come that [`Self::starve_after`] waits for.
+    pub async fn begins_to_starve(&self) {
+        while self.program.has_yet_to_starve() {
+            world().sleep(Duration::from_millis(1)).await;
+        }
+    }
+
     /// Has `/proc` give this number for each of its calls. A 32-bit program's numbers differ, for one.
     pub fn show_calls_as(&self, number: i64) {
         self.program.show_calls_as(number);
