@@ -19,7 +19,7 @@ use crate::Settings;
 use crate::access::{Credentials, Protection, Rights};
 use crate::calls::attributes::Audience;
 use crate::coherence::backing::fit_journal_to_backing;
-use crate::coherence::{Demotions, lock_of, patient};
+use crate::coherence::{Demotions, RecentPages, lock_of, patient};
 use crate::interface::{
     AttributeChanges, Attributes, Cacheable, Entry, Error, Expected, ExtendedAttributeMode,
     InodeId, Kept, Listed, NewInode, Opened, Operations, RenameMode, Renamed, Result, Seek,
@@ -116,6 +116,7 @@ impl Filesystem {
             lingering: Default::default(),
             listeners: Default::default(),
             recalls: Default::default(),
+            recent_pages: RecentPages::new(settings.buffer_bytes()),
             refusals: Default::default(),
             tasks: Tasks::default(),
             lifetime: Default::default(),
@@ -397,6 +398,10 @@ impl Operations for Filesystem {
 
     async fn read(&self, inode: InodeId, offset: u64, length: u32) -> Result<Bytes> {
         call!(self.read(inode, offset, length))
+    }
+
+    async fn read_and_keep(&self, inode: InodeId, offset: u64, length: u32) -> Result<Bytes> {
+        call!(self.read_and_keep(inode, offset, length))
     }
 
     async fn write(

@@ -380,6 +380,11 @@ pub trait UpperCache {
         true
     }
 
+    /// Runs that cover the pages of `inode` which it has, and cannot change.
+    fn read_only_pages(&self, _inode: InodeId) -> Vec<Range<u64>> {
+        Vec::new()
+    }
+
     /// Whether any of these pages may get a *late store*: one that lands after the page's recall.
     fn retains(&self, _inode: InodeId, _pages: &Range<u64>) -> bool {
         false
@@ -548,6 +553,11 @@ pub trait Operations: 'static {
     /// Reads bytes that the caller will not cache. Short only at the end of the file. The caller
     /// first writes back its own dirty pages among them.
     async fn read(&self, inode: InodeId, offset: u64, length: u32) -> Result<Bytes>;
+
+    /// As [`Self::read`], but the node may keep the bytes, and their neighbours, for the next.
+    async fn read_and_keep(&self, inode: InodeId, offset: u64, length: u32) -> Result<Bytes> {
+        self.read(inode, offset, length).await
+    }
 
     /// Writes all of `data` or none, after recalling the pages under it. Returns where it went.
     async fn write(

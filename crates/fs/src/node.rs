@@ -12,7 +12,7 @@ use glockworks_runtime::{Tasks, sleep, yield_now};
 use crate::Settings;
 use crate::calls::durability::Refusals;
 use crate::calls::names::LatestTurn;
-use crate::coherence::{InodeTable, Lingering, LostDirectories, Recalls};
+use crate::coherence::{InodeTable, Lingering, LostDirectories, Recalls, RecentPages};
 use crate::hot::HostClocks;
 use crate::interface::{Error, Result, UpperCache};
 use crate::peers::directories::Listeners;
@@ -39,6 +39,7 @@ pub(crate) struct Node {
     pub(crate) lingering: Lingering,
     pub(crate) listeners: Listeners,
     pub(crate) recalls: Recalls,
+    pub(crate) recent_pages: RecentPages,
     pub(crate) refusals: Refusals,
     pub(crate) tasks: Tasks,
     pub(crate) lifetime: Lifetime,

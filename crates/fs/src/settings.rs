@@ -11,11 +11,18 @@ pub struct Settings {
     /// With round trips this long, a guess that may save one is worth a message. Below it are
     /// processes that share a machine, where the message would cost as much as the wait.
     pub far_round_trip: Duration,
+    /// How many clean pages a node loses when another changes one byte of a large file. Every node
+    /// must have the same, so only the simulator changes it.
+    pub zone_pages: u64,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { memory_bytes: 256 << 20, far_round_trip: Duration::from_micros(250) }
+        Self {
+            memory_bytes: 256 << 20,
+            far_round_trip: Duration::from_micros(250),
+            zone_pages: 1 << 14,
+        }
     }
 }
 

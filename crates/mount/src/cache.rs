@@ -352,6 +352,11 @@ impl UpperCache for KernelCache {
         self.has_writable_pages(inode) || self.has_unanswered_reads(inode)
     }
 
+    fn read_only_pages(&self, inode: InodeId) -> Vec<Range<u64>> {
+        let runs = self.existing(inode, |cached| cached.pages.as_deref().map(Pages::read_only));
+        runs.flatten().unwrap_or_default()
+    }
+
     fn retains(&self, inode: InodeId, pages: &Range<u64>) -> bool {
         self.retained.borrow().frames_among(inode, pages).next().is_some()
     }

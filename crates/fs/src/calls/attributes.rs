@@ -17,7 +17,7 @@ use crate::coherence::{ALL_PAGES, Held, InodeState};
 use crate::hot::{Work, answer};
 use crate::interface::{
     AttributeChanges, Attributes, Cacheable, Error, ExtendedAttributeMode, InodeId, NewTime,
-    Timestamp,
+    PAGE_BYTES, Timestamp,
 };
 use crate::node::Node;
 use crate::setback::{Attempt, Setback};
@@ -268,6 +268,7 @@ impl Node {
             self.recall_pages(&held.state, ALL_PAGES, true).await;
         }
         if let Some(size) = changes.size {
+            self.prepare_to_change(&held, size / PAGE_BYTES..u64::MAX).await?;
             self.upper.bytes_will_change(inode, size..u64::MAX);
         }
         let changed = self.transact_resizing(&held.state, |change| {

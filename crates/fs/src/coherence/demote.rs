@@ -10,7 +10,7 @@ use glockworks_cluster::{DemoteFailed, Demoter, Kind, LockId, Mode};
 use glockworks_format::Inode;
 use glockworks_runtime::yield_now;
 
-use super::{ALL_PAGES, InodeState, lock_of};
+use super::{ALL_PAGES, InodeState, lock_of, zones};
 use crate::interface::{InodeId, Result};
 use crate::node::Node;
 use crate::volume::{Owner, Settling, View};
@@ -91,7 +91,11 @@ impl Node {
                 }
                 .boxed_local()
             }
-            Kind::Zone => return None,
+            Kind::Zone => async move {
+                zones::demote(&self, InodeId(lock.object), lock.index).await;
+                Ok(())
+            }
+            .boxed_local(),
             Kind::Open | Kind::Watch | Kind::GroupMap | Kind::Rename | Kind::Gate => return None,
         })
     }
@@ -166,7 +170,7 @@ impl Node {
             return Ok(());
         }
 
-        let pages = self.recall_pages(&state, ALL_PAGES, false);
+        let pages = zones::recall_all_but_the_kept(&self, &state);
         let metadata = self.upper.recall_metadata(inode);
         join(pages, self.recalls.watch((inode, self.next_number()), metadata)).await;
         self.let_pages_go(&state, ALL_PAGES).await;
@@ -185,6 +189,7 @@ impl Node {
             self.tell_if_durable(inode);
         }
         self.note_if_directory_is_lost(&state);
+        self.recent_pages.forget(inode, &ALL_PAGES);
         state.lower_mode(Mode::Unlocked);
         settled.and(protected)
     }

@@ -9,6 +9,7 @@ pub(crate) mod inode_pool;
 mod name_timeouts;
 mod pages;
 mod recalls;
+mod recent;
 mod refused;
 pub(crate) mod shortage;
 mod size_hold;
@@ -17,6 +18,7 @@ pub(crate) mod survey;
 pub(crate) mod usage;
 mod values;
 pub(crate) mod watchers;
+pub(crate) mod zones;
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -29,9 +31,11 @@ pub(crate) use self::in_use::Lingering;
 pub(crate) use self::name_timeouts::LostDirectories;
 pub(crate) use self::pages::{HeldPages, PageLocks, Purpose, runs_to_lock};
 pub(crate) use self::recalls::Recalls;
+pub(crate) use self::recent::RecentPages;
 pub(crate) use self::state::{InodeState, InodeTable};
 use crate::interface::{InodeId, Result};
 use crate::node::Node;
+use crate::setback::Attempt;
 use glockworks_cluster::Deadline;
 
 pub(crate) const ALL_PAGES: std::ops::Range<u64> = 0..u64::MAX;
@@ -100,6 +104,16 @@ impl Node {
     /// For a call that needs the inode here, and so ends its deferral for the while.
     pub(crate) async fn lock_exactly(&self, inode: InodeId, mode: Mode) -> Result<Held> {
         Ok(self.acquire_inode(inode, patient(mode)).await?)
+    }
+
+    /// Call before `pages` are changed or cut off, with the inode's lock held for that.
+    pub(crate) async fn prepare_to_change(
+        self: &Rc<Self>,
+        state: &InodeState,
+        pages: std::ops::Range<u64>,
+    ) -> Attempt<()> {
+        self.recent_pages.forget(state.id, &pages);
+        zones::clear(self, state, &pages).await
     }
 
     /// Adds to `set`. To keep to the order, some of its locks may be let go and taken again, so

@@ -13,6 +13,7 @@ use super::recalls::NOTICEABLE;
 use super::refused::RefusedPages;
 use super::size_hold::SizeHolds;
 use super::watchers::Watching;
+use super::zones::Zones;
 use crate::calls::data::Straddles;
 use crate::calls::names::{KnownName, Scout};
 use crate::hot::Deferred;
@@ -43,6 +44,7 @@ impl InodeTable {
         let is_unused = |state: Rc<InodeState>| {
             state.mode() == Mode::Unlocked
                 && state.opens.get() == 0
+                && !state.zones.keeps_any()
                 && state.pins.get() == 0
                 && state.open_holder.borrow().is_none()
         };
@@ -107,6 +109,7 @@ pub(crate) struct InodeState {
     pub(crate) name: KnownName,
     pub(crate) scout: Scout,
     pub(super) refused: RefusedPages,
+    pub(super) zones: Zones,
     pub(crate) straddles: Straddles,
     pub(crate) size_holds: SizeHolds,
     deferred: RefCell<Option<Rc<Deferred>>>,
@@ -133,6 +136,7 @@ impl InodeState {
             name: KnownName::default(),
             scout: Scout::default(),
             refused: RefusedPages::default(),
+            zones: Zones::default(),
             straddles: Straddles::default(),
             size_holds: SizeHolds::default(),
             deferred: RefCell::default(),
@@ -179,6 +183,7 @@ impl InodeState {
         self.mode.set(mode);
         self.has_unseen_version.set(false);
         self.demoting.set(false);
+        self.zones.end_tenure();
         self.deferred.take();
     }
 }
@@ -195,6 +200,7 @@ impl Node {
         let locks = [
             lock_of(Kind::Inode, inode),
             LockId::new(Kind::Page, inode.0, pages.start),
+            LockId::new(Kind::Zone, inode.0, pages.start),
             LockId::new(Kind::Span, inode.0, super::pages::span_of(pages.start).start),
         ];
         let mut recalled = self.upper.recall_pages(inode, pages, writable_only);

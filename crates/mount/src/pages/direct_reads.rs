@@ -74,13 +74,16 @@ async fn find_destination(look: &Look<'_>, device: u64) -> Option<Destination> {
 
 impl<F: Operations> Session<F> {
     pub(crate) async fn read(self: &Rc<Self>, call: &mut Call) -> Outcome {
-        let TransferIn { handle, offset, length, .. } = call.request.take()?;
+        let TransferIn { handle, offset, length, flags, .. } = call.request.take()?;
         self.check_handle(handle).await?;
         let _room = self.shares.admit_read(call.request.header.user, length).await?;
         self.merge_late_stores(call.inode, offset..offset + u64::from(length)).await?;
         let pages = offset / PAGE_BYTES..(offset + u64::from(length)).div_ceil(PAGE_BYTES);
         in_time(self.cache.backlog.landed(call.inode, &pages)).await?;
-        let data = self.filesystem.read(call.inode, offset, length).await?;
+        let data = match flags & libc::O_DIRECT as u32 {
+            0 => self.filesystem.read_and_keep(call.inode, offset, length).await?,
+            _ => Box::pin(self.filesystem.read(call.inode, offset, length)).await?,
+        };
         if !data.is_empty() {
             self.admit_read(call.inode, offset + data.len() as u64).await?;
         }

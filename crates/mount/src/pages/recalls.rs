@@ -118,6 +118,10 @@ impl Pages {
         };
     }
 
+    pub fn read_only(&self) -> Vec<Range<u64>> {
+        self.read_only.iter().cloned().collect()
+    }
+
     fn is_empty(&self) -> bool {
         self.read_only.is_empty()
             && self.writable.is_empty()

@@ -16,7 +16,7 @@ use glockworks_cluster::{Mode, Wait};
 use glockworks_runtime::{Instant, now};
 
 use super::{Layout, PAGE};
-use crate::coherence::{InodeState, Purpose};
+use crate::coherence::{InodeState, Purpose, zones};
 use crate::interface::{Error, InodeId, PAGE_BYTES};
 use crate::node::Node;
 use crate::setback::Attempt;
@@ -179,6 +179,9 @@ impl Node {
         if holders.count() < count {
             return Err(Error::OnePageAtATime.into());
         }
+        if writable {
+            zones::clear(self, &held, &pages).await?;
+        }
         if (!writable || deferred.is_storer.get())
             && let Some(ready) = guesses.ready.borrow_mut().take(&pages)
         {
@@ -201,6 +204,9 @@ impl Node {
         mode: Mode,
         foreseen: Option<Layout>,
     ) -> Attempt<Bytes> {
+        if mode == Mode::Exclusive {
+            zones::clear(self, state, &pages).await?;
+        }
         let (offset, length) = (pages.start * PAGE_BYTES, (pages.end - pages.start) * PAGE_BYTES);
         let data = match state.deferred().zip(foreseen) {
             Some((deferred, layout)) => self.read_foreseen((state, &deferred), pages, layout).await,

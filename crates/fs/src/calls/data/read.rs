@@ -10,7 +10,7 @@ use glockworks_format::{Geometry, Run, extents, inline};
 use serde::{Deserialize, Serialize};
 
 use super::{SIZE_MAX, pages_of, regular_file};
-use crate::coherence::InodeState;
+use crate::coherence::{InodeState, RecentPages};
 use crate::hot::{Deferred, Site, Work, answer};
 use crate::interface::{InodeId, PAGE_BYTES, Result};
 use crate::node::Node;
@@ -163,12 +163,52 @@ impl Node {
         length: u32,
     ) -> Attempt<Bytes> {
         let held = self.lock(inode, Mode::Shared).await?;
-        if held.is_deferred() && length <= HOSTED_READ_BYTES_MAX {
-            return Ok(answer!(Bytes, self.perform(&held, Work::Read { offset, length }).await?));
+        self.read_afresh(&held, offset, length).await
+    }
+
+    pub(crate) async fn read_and_keep(
+        self: &Rc<Self>,
+        inode: InodeId,
+        offset: u64,
+        length: u32,
+    ) -> Attempt<Bytes> {
+        let held = self.lock(inode, Mode::Shared).await?;
+        if held.is_deferred() || !(1..=RecentPages::LONGEST_READ_BYTES).contains(&length) {
+            return Box::pin(self.read_afresh(&held, offset, length)).await;
         }
-        let _pages =
-            self.lock_pages(&held, pages_of(offset, length as usize), Mode::Shared).await?;
-        self.read_locked(&held, offset, length.into(), Mode::Shared).await
+        let pages = pages_of(offset, length as usize);
+        let (first, data) = match self.recent_pages.get(inode, pages.clone()) {
+            Some(data) => (pages.start, data),
+            None => Box::pin(self.fetch_around(&held, pages)).await?,
+        };
+        let start = ((offset - first * PAGE_BYTES) as usize).min(data.len());
+        Ok(data.slice(start..data.len().min(start + length as usize)))
+    }
+
+    /// Returns the first page that it has fetched, and the bytes from there on.
+    async fn fetch_around(
+        self: &Rc<Self>,
+        state: &InodeState,
+        pages: Range<u64>,
+    ) -> Attempt<(u64, Bytes)> {
+        let size = self.inspect(View::Current, |at| regular_file(at, state.id)).await?.size.get();
+        let Range { start, end } = self.recent_pages.around(state.id, pages, size);
+        let (offset, length) = (start * PAGE_BYTES, (end - start) * PAGE_BYTES);
+        let fetch = self.read_locked(state, offset, length, Mode::Shared);
+        Ok((start, self.recent_pages.keep((state.id, start), fetch).await?))
+    }
+
+    async fn read_afresh(
+        self: &Rc<Self>,
+        held: &InodeState,
+        offset: u64,
+        length: u32,
+    ) -> Attempt<Bytes> {
+        if held.is_deferred() && length <= HOSTED_READ_BYTES_MAX {
+            return Ok(answer!(Bytes, self.perform(held, Work::Read { offset, length }).await?));
+        }
+        let _pages = self.lock_pages(held, pages_of(offset, length as usize), Mode::Shared).await?;
+        self.read_locked(held, offset, length.into(), Mode::Shared).await
     }
 }
 

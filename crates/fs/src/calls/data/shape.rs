@@ -105,7 +105,8 @@ impl Node {
             || self.member.note_progress(lock_of(Kind::Inode, inode), self.next_number());
         let (mut kept, began) = (None, glockworks_runtime::now());
         if !matches!(kind, SpaceChange::Allocate { .. }) {
-            kept = Some(self.lock_exactly(inode, Mode::Exclusive).await?);
+            let held = kept.insert(self.lock_exactly(inode, Mode::Exclusive).await?);
+            self.prepare_to_change(held, pages.clone()).await?;
             self.rehearse_clearing(inode, &bytes, kind).await?;
         }
         // A zeroing may yet be refused, so it sets the size and the times in its second half.

@@ -70,6 +70,7 @@ impl Node {
         state: &Rc<InodeState>,
         mut segment: Segment,
     ) -> Attempt<()> {
+        self.prepare_to_change(state, pages_of(segment.offset, segment.data.len())).await?;
         loop {
             let mut holders = Vec::new();
             for pages in
@@ -120,11 +121,13 @@ impl Node {
                 Ok(())
             }
             Some((state, Mode::Exclusive, _)) => {
-                self.write_when_room_can_be_locked(inode, &segment).await.inspect_err(|setback| {
-                    if matches!(setback, Setback::Failed(_)) {
-                        self.note_refused_pages(state, pages_of(offset, segment.data.len()));
-                    }
-                })
+                let written = self.write_when_room_can_be_locked(inode, &segment).await;
+                let pages = pages_of(offset, segment.data.len());
+                self.recent_pages.note_write_back(inode, &pages);
+                if matches!(written, Err(Setback::Failed(_))) {
+                    self.note_refused_pages(state, pages);
+                }
+                written
             }
             _ => {
                 tracing::error!(inode = inode.0, offset, "refused a page written without its lock");

@@ -154,7 +154,11 @@ impl Kernel {
                 let length = (bytes.end - bytes.start) as u32;
                 self.clean_pages(inode, bytes.start / PAGE_BYTES..bytes.end.div_ceil(PAGE_BYTES))
                     .await?;
-                in_time(call, files.read(inode, bytes.start, length)).await.map(data)
+                match world().dice.one_in(3) {
+                    true => in_time(call, files.read(inode, bytes.start, length)).await,
+                    false => in_time(call, files.read_and_keep(inode, bytes.start, length)).await,
+                }
+                .map(data)
             }
             Call::Write(inode, at, bytes) => self.write(inode, at, bytes).await.map(Answer::Number),
             Call::Store(inode, offset, Data(bytes)) => {
@@ -289,6 +293,11 @@ impl UpperCache for Recalls {
 
     fn refresh_attributes(&self, id: InodeId) {
         self.0.upgrade().inspect(|kernel| kernel.forget_attributes(id));
+    }
+
+    fn read_only_pages(&self, id: InodeId) -> Vec<Range<u64>> {
+        let cached = self.0.upgrade().map(|it| it.inode(id).pages.cached(0..u64::MAX, false));
+        cached.into_iter().flatten().map(|page| page..page + 1).collect()
     }
 
     fn renew_protection(&self, _: InodeId) -> LocalBoxFuture<'static, ()> {
