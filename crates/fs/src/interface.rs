@@ -192,9 +192,19 @@ pub enum ExtendedAttributeMode {
 pub struct Opened {
     /// Many nodes are changing the file, so reads should bypass the page cache.
     pub contended: bool,
-    /// If [`UpperCache::is_watching`], a size that the file has had since it began to. It is told of
-    /// any later growth.
+    /// With an [`UpperCache::interest`], a size that the file has had since that began. The upper
+    /// cache is told of later growth.
     pub size: u64,
+}
+
+/// How closely an upper cache must follow a file's growth, since some calls go by a size of its own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Interest {
+    #[default]
+    Nothing,
+    /// Each handle appends, and cannot read. The size need be right only while no append is under way.
+    Appends,
+    Everything,
 }
 
 /// See [`Operations::hold_size`].
@@ -351,10 +361,13 @@ pub trait UpperCache {
         Box::pin(async {})
     }
 
-    /// Whether some calls on `inode` go by a size of its own, without asking. That may become true
-    /// only just before an [`Operations::open`], or as an [`Operations::create`] returns.
-    fn is_watching(&self, _inode: InodeId) -> bool {
-        false
+    /// It may rise only just before an [`Operations::open`], or as an [`Operations::create`] returns.
+    fn interest(&self, _inode: InodeId) -> Interest {
+        Interest::Nothing
+    }
+
+    fn is_watching(&self, inode: InodeId) -> bool {
+        self.interest(inode) > Interest::Nothing
     }
 
     /// Whether it asks about every read of a watched file, however long that gets. That ends only

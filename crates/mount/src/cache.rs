@@ -9,7 +9,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, join_all};
-use glockworks_fs::interface::{Attributes, InodeId, MovedDirectory, Timestamp, UpperCache};
+use glockworks_fs::interface::{
+    Attributes, InodeId, Interest, MovedDirectory, Timestamp, UpperCache,
+};
 use glockworks_runtime::{Instant, now};
 use nix::errno::Errno;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -323,8 +325,8 @@ impl UpperCache for KernelCache {
         self.is_held(inode)
     }
 
-    fn is_watching(&self, inode: InodeId) -> bool {
-        self.is_size_watched(inode)
+    fn interest(&self, inode: InodeId) -> Interest {
+        self.sizes.interest(inode)
     }
 
     fn hides_end(&self, inode: InodeId) -> bool {

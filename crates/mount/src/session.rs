@@ -269,6 +269,7 @@ impl<F: Operations> Session<F> {
         self.last_call_ended.notify_one();
         self.cache.recall_all_pages().await;
         self.cache.link.hide_ends(&self.cache.machine).await;
+        self.cache.sizes.has_lost_count.set(true);
         let open = self.handles.borrow_mut().close_all();
         let pinned = self.retries.take().into_pinned();
         open.into_iter().chain(pinned).for_each(|inode| self.filesystem.close(inode));

@@ -12,6 +12,8 @@
 //! - An exclusive holder tells the watchers before it grows the file. They need its lock to see more.
 //! - A host tells them after its commit, once for a whole group of appends, and holds back every
 //!   answer that shows the new size. Told sooner, they would take its old sizes for a shrink.
+//! - A watcher that only appends needs the size for the position after an append, and that can be
+//!   right only if no other overlaps it. So only the last of a race tells it. See [`Racer`].
 //! - Watchers are told one by one. So one that is asked for a size which it has only been told of
 //!   waits until the others have it too.
 //! - A host can die between its commit and its telling. So after each recovery, watchers ask for the sizes themselves.
@@ -21,7 +23,7 @@
 //!   and then has each watcher ask for the size.
 //!
 //! A watcher needs no lock to follow growth. If it does not answer within seconds, it is being
-//! fenced, or one of its readers gets no processor.
+//! fenced, or one of its readers gets no processor. Growth goes on without one that only appends.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -31,18 +33,21 @@ use std::time::Duration;
 use futures::future::join_all;
 use glockworks_cluster::{Incarnation, Kind, Mode, Tenure};
 use glockworks_runtime::{Tasks, sleep, timeout};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::{InodeState, lock_of};
 use crate::hot::{Message, Work, answer};
-use crate::interface::InodeId;
+use crate::interface::{InodeId, Interest};
 use crate::node::Node;
+use crate::peers::watchers::{Watchers, Whom, Word};
 use crate::setback::{Attempt, Setback};
-use crate::signal::Signal;
-use crate::volume::{Step, Transaction, View};
+use crate::volume::{Owner, Step, Transaction, View};
 
 /// Longer than a watcher takes, unless its answer has been lost.
 const ANSWER_PATIENCE: Duration = Duration::from_secs(4);
+/// An appender that takes longer is left behind, and the position after its next append may be wrong.
+const APPENDERS_TIME: Duration = Duration::from_millis(250);
 const REVIEWED_AT_ONCE: usize = 64;
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
@@ -71,43 +76,93 @@ pub(crate) struct Watching {
     heard: RefCell<BTreeMap<Incarnation, u64>>,
 }
 
+/// What a hot file's host, and so each later one, takes this node's interest to be at the least.
 #[derive(Default)]
-pub(crate) struct Watchers {
-    members: RefCell<BTreeMap<Incarnation, Watcher>>,
-    /// See [`crate::peers::storers`]. Each has the number that its latest word was given.
-    pub(crate) storers: RefCell<BTreeMap<Incarnation, u64>>,
-    /// The greatest size that they are to be told.
-    wanted: Cell<u64>,
-    /// The greatest size that a host has read or written, which may not be durable yet.
-    seen: Cell<u64>,
-    answered: Signal,
+pub(crate) struct Standing {
+    known: Cell<Interest>,
+    /// The number of this node's latest word that may have lowered it.
+    lowered: Cell<u64>,
+    /// Its last append followed some that it had not been told of.
+    is_racing: Cell<bool>,
 }
 
-#[derive(Clone, Copy, Default)]
-struct Watcher {
+impl Standing {
+    pub(crate) fn note_append(&self, has_raced: bool) {
+        self.is_racing.set(has_raced);
+    }
+
+    fn lower(&self, word: Word) {
+        if word.interest < Interest::Everything {
+            self.known.update(|known| known.min(word.interest));
+            self.lowered.set(word.number);
+        }
+    }
+
+    fn confirm(&self, word: Word) {
+        if word.number > self.lowered.get() {
+            self.known.update(|known| known.max(word.interest));
+        }
+    }
+}
+
+/// A host's change that may have grown a file, from when it is made until it may be answered.
+///
+/// At every moment, each appender's kernel has the file's size, or some change is still unanswered.
+/// So a racer that a later one has *relieved* tells no appender, and on a busy log none ever does.
+pub(crate) struct Racer<'a> {
+    node: &'a Rc<Node>,
+    inode: InodeId,
+    watchers: &'a Rc<Watchers>,
     size: u64,
-    is_being_told: bool,
-    /// It has opened the file since the last message to it was sent, so a refusal is out of date.
-    has_returned: bool,
+    has_raced: bool,
+    has_finished: bool,
 }
 
-impl Watchers {
-    pub(crate) fn are_behind(&self, size: u64) -> bool {
-        self.members.borrow().values().any(|watcher| watcher.size < size)
+impl<'a> Racer<'a> {
+    pub(crate) fn new(
+        node: &'a Rc<Node>,
+        inode: InodeId,
+        watchers: &'a Rc<Watchers>,
+        size: u64,
+    ) -> Self {
+        let has_raced = watchers.begin_growth();
+        Self { node, inode, watchers, size, has_raced, has_finished: false }
     }
 
-    /// For a node that is about to learn from its own answer that the file has this size.
-    pub(crate) fn add(&self, member: Incarnation, size: u64) {
-        let mut members = self.members.borrow_mut();
-        members.entry(member).or_insert(Watcher { size, ..Watcher::default() }).has_returned = true;
+    fn may_go(&self) -> bool {
+        self.watchers.greatest_size() > self.size
+            || !self.watchers.are_behind(self.size, Whom::Responsive)
     }
 
-    pub(crate) fn members(&self) -> Vec<Incarnation> {
-        self.members.borrow().keys().copied().collect()
+    pub(crate) async fn finish(mut self) {
+        let may_go = || self.watchers.moved_on.until(|| self.may_go());
+        // Appends that take turns never overlap, and would each wait in vain.
+        if self.has_raced && !self.may_go() {
+            let _relieved = timeout(self.watchers.patience(), may_go()).await;
+        }
+        if !self.may_go() {
+            self.node.start_telling(self.inode, self.watchers, self.size, Whom::Responsive);
+            if timeout(APPENDERS_TIME, may_go()).await.is_err() {
+                self.watchers.give_up_on_those_behind(self.size);
+            }
+        }
+        self.has_finished = true;
     }
+}
 
-    pub(crate) fn note_size(&self, size: u64) {
-        self.seen.update(|seen| seen.max(size));
+impl Drop for Racer<'_> {
+    fn drop(&mut self) {
+        self.watchers.end_growth();
+        // The host's own call has run out of time.
+        if !self.has_finished {
+            let (node, watchers) = (Rc::clone(self.node), Rc::clone(self.watchers));
+            let (inode, size) = (self.inode, self.size);
+            self.node.tasks.spawn(async move {
+                if node.storage.commit(Owner::Inode(inode)).await.is_ok() {
+                    node.start_telling(inode, &watchers, size, Whom::All);
+                }
+            });
+        }
     }
 }
 
@@ -120,10 +175,10 @@ impl Node {
         let from_the_grant = || {
             let own = state.is_deferred().then(|| self.member.incarnation());
             let all = Vec::from_iter(self.member.watchers(lock).into_iter().chain(own));
-            let storers =
-                RefCell::new(all.iter().filter(|_| own.is_some()).map(|&it| (it, 0)).collect());
-            let members = RefCell::new(all.iter().map(|&it| (it, Watcher::default())).collect());
-            (tenure, Rc::new(Watchers { members, storers, ..Watchers::default() }))
+            let watchers = Watchers::of(&all);
+            let storers = all.iter().filter(|_| own.is_some());
+            watchers.storers.borrow_mut().extend(storers.map(|&it| (it, 0)));
+            (tenure, Rc::new(watchers))
         };
         Rc::clone(&known.get_or_insert_with(from_the_grant).1)
     }
@@ -132,11 +187,54 @@ impl Node {
     /// the inode's deferred lock.
     pub(crate) async fn start_watching(self: &Rc<Self>, state: &InodeState) -> Attempt<u64> {
         let deferred = state.deferred().ok_or(Setback::Changed)?;
-        if !deferred.is_watched.get() {
-            deferred.last_seen.note(answer!(Description, self.perform(state, Work::Watch).await?));
-            deferred.is_watched.set(!self.upper.hides_end(state.id));
+        let interest = self.upper.interest(state.id);
+        if deferred.standing.known.get() < interest {
+            let word = Word { interest, number: self.next_number() };
+            let answer = self.perform(state, Work::Watch(word)).await?;
+            deferred.last_seen.note(answer!(Description, answer));
+            if !self.upper.hides_end(state.id) {
+                deferred.standing.confirm(word);
+            }
         }
         Ok(deferred.last_seen.size())
+    }
+
+    /// For a file's last close. A node stays a watcher, to spare its next open a call, unless the
+    /// next append would probably have to tell it.
+    pub(crate) fn stop_watching(self: &Rc<Self>, state: &InodeState) {
+        let (inode, own) = (state.id, self.member.incarnation());
+        if let Some(deferred) = state.deferred()
+            && deferred.standing.known.get() == Interest::Appends
+            && !deferred.standing.is_racing.take()
+            && !self.upper.is_watching(inode)
+            && let Some((host, tenure)) = deferred.last_host(own)
+        {
+            let number = self.next_number();
+            deferred.standing.lower(Word { interest: Interest::Nothing, number });
+            if host == own {
+                return self.hear_of_close((own, number), inode, tenure);
+            }
+            let message = Message::<()>::Unwatched { inode, tenure, number }.encode();
+            let member = Rc::clone(&self.member);
+            self.tasks.spawn(async move {
+                let call = member.call_about(inode.0, host, message);
+                let _or_it_asks = timeout(ANSWER_PATIENCE, call).await;
+            });
+        }
+    }
+
+    pub(crate) fn hear_of_close(
+        &self,
+        (from, number): (Incarnation, u64),
+        inode: InodeId,
+        tenure: Tenure,
+    ) {
+        if let Some(state) = self.inodes.get(inode).filter(|it| it.is_deferred())
+            && let Some((known, watchers)) = &*state.watching.watchers.borrow()
+            && *known == Some(tenure)
+        {
+            watchers.leave(from, number);
+        }
     }
 
     /// Whether every watcher is known to have at least `size`, which this node has seen the file have.
@@ -164,38 +262,56 @@ impl Node {
     ) -> Attempt<T> {
         let watchers = self.watchers(state);
         loop {
-            let mut untold = None;
+            let (mut untold, mut grown) = (None, None);
             let checked = |change: &mut Transaction| {
                 let old = change.inode(state.id)?.size.get();
                 let output = body(change)?;
                 let new = change.inode(state.id)?.size.get();
-                if new > old && watchers.are_behind(new) {
+                if new > old && watchers.are_behind(new, Whom::Responsive) {
                     untold = Some(new);
                     return Err(Setback::Changed.into());
                 }
                 state.watching.has_grown.update(|has_grown| has_grown || new > old);
+                grown = (new > old).then_some(new);
                 Ok(output)
             };
             let outcome = self.transact(checked).await;
-            let Some(size) = untold else { return outcome };
-            self.tell_watchers(state.id, &watchers, size).await;
+            let Some(size) = untold else {
+                // Those that have been left behind must still catch up.
+                if let Some(size) = grown.filter(|_| outcome.is_ok()) {
+                    self.start_telling(state.id, &watchers, size, Whom::All);
+                }
+                return outcome;
+            };
+            let tell = || self.tell_watchers(state.id, &watchers, size, Whom::Responsive);
+            while timeout(APPENDERS_TIME, tell()).await.is_err() {
+                watchers.give_up_on_those_behind(size);
+            }
         }
     }
 
-    /// Ends when every watcher has a size of at least `size`. The telling goes on if this is dropped.
+    /// Ends when they have a size of at least `size`. The telling goes on if this is dropped.
     pub(crate) async fn tell_watchers(
         self: &Rc<Self>,
         inode: InodeId,
         watchers: &Rc<Watchers>,
         size: u64,
+        whom: Whom,
     ) {
-        watchers.wanted.update(|wanted| wanted.max(size));
-        for (&member, watcher) in watchers.members.borrow_mut().iter_mut() {
-            if watcher.size < size && !std::mem::replace(&mut watcher.is_being_told, true) {
-                self.tasks.spawn(Rc::clone(self).keep_telling(inode, Rc::clone(watchers), member));
-            }
+        self.start_telling(inode, watchers, size, whom);
+        watchers.answered.until(|| !watchers.are_behind(size, whom)).await;
+    }
+
+    fn start_telling(
+        self: &Rc<Self>,
+        inode: InodeId,
+        watchers: &Rc<Watchers>,
+        size: u64,
+        whom: Whom,
+    ) {
+        for member in watchers.want(size, whom) {
+            self.tasks.spawn(Rc::clone(self).keep_telling(inode, Rc::clone(watchers), member));
         }
-        watchers.answered.until(|| !watchers.are_behind(size)).await;
     }
 
     /// For the demote of the lock that let this node grow the file, once all growth is durable.
@@ -203,8 +319,7 @@ impl Node {
     pub(crate) async fn finish_telling(self: &Rc<Self>, state: &InodeState) {
         let known = state.watching.watchers.borrow().clone();
         if let Some((_, watchers)) = known {
-            let size = watchers.seen.get().max(watchers.wanted.get());
-            self.tell_watchers(state.id, &watchers, size).await;
+            self.tell_watchers(state.id, &watchers, watchers.greatest_size(), Whom::All).await;
             state.watching.watchers.take();
         }
     }
@@ -227,47 +342,46 @@ impl Node {
         inode: InodeId,
         watchers: &[Incarnation],
     ) -> Attempt<()> {
-        join_all(watchers.iter().map(|&to| self.tell(to, inode, Message::Shrunk(inode)))).await;
+        join_all(watchers.iter().map(|&to| self.tell::<bool>(to, inode, Message::Shrunk(inode))))
+            .await;
         Ok(())
     }
 
     async fn keep_telling(self: Rc<Self>, inode: InodeId, watchers: Rc<Watchers>, to: Incarnation) {
         // Nobody must blame this node for the time that it takes to fence the watcher.
         let _waiting = self.member.begin_long_job();
-        let mut is_behind = true;
-        while is_behind {
-            let growth = Growth { inode, size: watchers.wanted.get(), number: self.next_number() };
-            watchers.members.borrow_mut().entry(to).and_modify(|it| it.has_returned = false);
-            let is_watching = if to == self.member.incarnation() {
+        loop {
+            let growth =
+                Growth { inode, size: watchers.size_to_tell(), number: self.next_number() };
+            let word = if to == self.member.incarnation() {
                 self.follow_growth(to, growth).await
             } else {
-                self.tell(to, inode, Message::Grown(growth)).await
+                let gone = Word { interest: Interest::Nothing, number: u64::MAX };
+                self.tell(to, inode, Message::Grown(growth)).await.unwrap_or(gone)
             };
-            let mut members = watchers.members.borrow_mut();
-            let watcher = members.get_mut(&to).expect("only this task removes it");
-            watcher.size = watcher.size.max(growth.size);
-            is_behind = watcher.size < watchers.wanted.get();
-            watcher.is_being_told = is_behind;
-            if !is_watching && !watcher.has_returned {
-                members.remove(&to);
-                is_behind = false;
+            if !watchers.note_answer(to, growth.size, word) {
+                return;
             }
-            watchers.answered.raise();
         }
     }
 
-    /// Returns whether `to` is still a watcher. A node that is marked dead can answer from its
+    /// Returns the answer, unless `to` has gone. A node that is marked dead can answer from its
     /// caches until its lease has run out, which is certain only once it has left the view.
-    pub(crate) async fn tell(&self, to: Incarnation, inode: InodeId, message: Message<()>) -> bool {
+    pub(crate) async fn tell<T: DeserializeOwned>(
+        &self,
+        to: Incarnation,
+        inode: InodeId,
+        message: Message<()>,
+    ) -> Option<T> {
         while self.member.view().members.contains_key(&to) {
             let answer =
                 timeout(ANSWER_PATIENCE, self.member.call_about(inode.0, to, message.encode()));
             match answer.await.ok().and_then(|it| postcard::from_bytes(&it.ok()?).ok()) {
-                Some(is_watching) => return is_watching,
+                Some(answer) => return Some(answer),
                 None => sleep(RETRY_PAUSE).await,
             }
         }
-        false
+        None
     }
 
     /// A next host would tell of a dead one's last growth, but the deferral may end without one.
@@ -290,10 +404,11 @@ impl Node {
         }
     }
 
-    /// The watcher's side. Returns whether this node wants to be told again.
-    pub(crate) async fn follow_growth(&self, from: Incarnation, growth: Growth) -> bool {
+    /// The watcher's side.
+    pub(crate) async fn follow_growth(&self, from: Incarnation, growth: Growth) -> Word {
         let Growth { inode, size, number } = growth;
-        let Some(state) = self.inodes.get(inode) else { return false };
+        let say = |interest| Word { interest, number: self.next_number() };
+        let Some(state) = self.inodes.get(inode) else { return say(Interest::Nothing) };
         // A copy that comes after its original has been answered may be from before a shrink.
         let is_a_copy = {
             let mut heard = state.watching.heard.borrow_mut();
@@ -301,16 +416,17 @@ impl Node {
             std::mem::replace(latest, number.max(*latest)) > number
         };
         if is_a_copy || matches!(state.mode(), Mode::Shared | Mode::Exclusive) {
-            return true;
+            return say(Interest::Everything);
         }
-        let is_watching = self.upper.is_watching(inode) && !self.upper.hides_end(inode);
+        let is_hidden = self.upper.hides_end(inode);
+        let word = say(if is_hidden { Interest::Nothing } else { self.upper.interest(inode) });
         if let Some(deferred) = state.deferred() {
             deferred.last_seen.note_data_up_to(size);
-            deferred.is_watched.update(|is_watched| is_watched && is_watching);
+            deferred.standing.lower(word);
         }
-        if is_watching {
+        if word.interest > Interest::Nothing {
             self.upper.follow_growth(inode, size).await;
         }
-        is_watching
+        word
     }
 }

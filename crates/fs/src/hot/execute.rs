@@ -14,9 +14,9 @@ use super::{Answer, Deferred, Serial, Work};
 use crate::calls::attributes;
 use crate::calls::names::Child;
 use crate::coherence::InodeState;
-use crate::coherence::watchers::Watchers;
 use crate::interface::{Error, InodeId};
 use crate::node::Node;
+use crate::peers::watchers::Watchers;
 use crate::setback::{Attempt, Setback};
 use crate::signal::Pass;
 use crate::volume::{Owner, Step, Transaction, View, entries};
@@ -134,9 +134,9 @@ impl<'a> Site<'a> {
                 self.state.has_unseen_version.update(|it| it && self.hosting.is_none());
                 Answer::Description(attributes::describe(at, inode)?)
             }
-            Work::Watch => {
+            Work::Watch(word) => {
                 let attributes = attributes::describe(at, inode)?;
-                self.node.watchers(self.state).add(self.caller, attributes.size);
+                self.node.watchers(self.state).join(self.caller, *word, attributes.size);
                 Answer::Description(attributes)
             }
             Work::SetAttributes { changes, last_page, serial } => {

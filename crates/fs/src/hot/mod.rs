@@ -39,6 +39,7 @@ use self::outbox::Outbox;
 pub(crate) use self::work::{Answer, Message, Move, Segment, Serial, Work, answer};
 use crate::calls::data::Guesses;
 use crate::coherence::PageLocks;
+use crate::coherence::watchers::Standing;
 use crate::interface::InodeId;
 use crate::signal::{Pass, Turnstile};
 
@@ -61,8 +62,7 @@ pub(crate) struct Deferred {
     pub(crate) pages: PageLocks,
     pub(crate) guesses: Guesses,
     pub(crate) last_seen: LastSeen,
-    /// The host knows that this node is a watcher. See [`crate::coherence::watchers::Watchers`].
-    pub(crate) is_watched: Cell<bool>,
+    pub(crate) standing: Standing,
     /// The host knows that this node may have writable pages.
     pub(crate) is_storer: Cell<bool>,
     /// When the host last described the inode to this node.
@@ -91,7 +91,7 @@ impl Deferred {
             pages: PageLocks::default(),
             guesses: Guesses::default(),
             last_seen: LastSeen::default(),
-            is_watched: Cell::default(),
+            standing: Standing::default(),
             is_storer: Cell::default(),
             described_at: Cell::new(now()),
             since: now(),
@@ -103,6 +103,11 @@ impl Deferred {
 
     pub(crate) fn is_host(&self) -> bool {
         self.tenure.get().is_some()
+    }
+
+    /// The host as last heard of, where `own` is this node.
+    pub(crate) fn last_host(&self, own: Incarnation) -> Option<(Incarnation, Tenure)> {
+        self.tenure.get().map(|tenure| (own, tenure)).or(self.host.get())
     }
 
     /// Keeps the host lock here, if this node is still host under that tenure.

@@ -11,9 +11,11 @@ use serde::Serialize;
 
 use super::work::{Call, Message, Reply};
 use super::{Answer, Site, Work};
+use crate::coherence::watchers::Racer;
 use crate::coherence::{InodeState, lock_of};
 use crate::interface::{Error, InodeId};
 use crate::node::Node;
+use crate::peers::watchers::Whom;
 use crate::setback::{Attempt, Setback};
 use crate::signal::Pass;
 use crate::volume::Owner;
@@ -59,6 +61,10 @@ impl Node {
                     }
                     (Some(node), Ok(Message::Grown(growth))) => {
                         return encode(&node.follow_growth(caller, growth).await);
+                    }
+                    (Some(node), Ok(Message::Unwatched { inode, tenure, number })) => {
+                        node.hear_of_close((caller, number), inode, tenure);
+                        return Bytes::new();
                     }
                     (Some(node), Ok(Message::Shrunk(inode))) => {
                         node.upper.review_size(inode).await;
@@ -127,14 +133,24 @@ impl Node {
         work: &Work,
     ) -> Attempt<Answer> {
         let deferred = state.deferred().ok_or(Setback::NotHost)?;
-        if deferred.activity.has_cooled(caller, work.changes_inode()) {
+        // Ending the deferral would wait for an appender that has been left behind.
+        if deferred.activity.has_cooled(caller, work.changes_inode())
+            && !self.watchers(state).has_overdue()
+        {
             self.end_deferral(state.id);
         }
         let site = Site::hosted(self, state, &deferred, tenure, (caller, until), stay);
         let outcome = site.execute(work).await;
         let shown = site.size_shown.take();
         drop(site);
-        let untold = || shown.as_ref().filter(|(watchers, size)| watchers.are_behind(*size));
+        if let (Some((watchers, _)), Work::Append { data, .. }, Ok(Answer::Offset(offset))) =
+            (&shown, work, &outcome)
+        {
+            watchers.note_append(caller, offset + data.len() as u64, now());
+        }
+        let grown = shown.as_ref().filter(|_| work.may_grow_file());
+        let racer = grown.map(|(watchers, size)| Racer::new(self, state.id, watchers, *size));
+        let untold = || shown.as_ref().filter(|(all, size)| all.are_behind(*size, Whom::Readers));
         // A layout is of the present size, but is otherwise committed only as far as its pages go.
         if work.is_answered_after_a_commit()
             || matches!(work, Work::Locate(_) | Work::MayStore(_)) && untold().is_some()
@@ -142,7 +158,10 @@ impl Node {
             self.storage.commit(Owner::Inode(state.id)).await?;
         }
         if let Some((watchers, size)) = untold() {
-            self.tell_watchers(state.id, watchers, *size).await;
+            self.tell_watchers(state.id, watchers, *size, Whom::Readers).await;
+        }
+        if let Some(racer) = racer {
+            racer.finish().await;
         }
         // A host that was fenced unawares would answer from a cache that others have moved past.
         self.confirm_lease().await;

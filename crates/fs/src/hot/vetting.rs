@@ -60,6 +60,7 @@ impl Message<Work> {
             }
             Self::ProtectionChanged(inode)
             | Self::HeardInTime { directory: inode, .. }
+            | Self::Unwatched { inode, .. }
             | Self::Shrunk(inode)
             | Self::SendStores(inode)
             | Self::Removing(inode)
@@ -92,7 +93,7 @@ impl Work {
         };
         match (self, answer) {
             (
-                Self::Describe | Self::Watch | Self::SetAttributes { .. },
+                Self::Describe | Self::Watch(_) | Self::SetAttributes { .. },
                 Answer::Description(it),
             ) => describes(it, inode, geometry),
             (Self::ExtendedAttribute(_), Answer::Bytes(value)) => {

@@ -11,6 +11,7 @@ use crate::calls::data::Layout;
 use crate::calls::names::Child;
 use crate::coherence::watchers::Growth;
 use crate::interface::{AttributeChanges, Attributes, Error, InodeId, Listed, MovedDirectory};
+use crate::peers::watchers::Word;
 use crate::setback::Attempt;
 
 /// What one node's file system can send to another's.
@@ -19,9 +20,15 @@ pub(crate) enum Message<W> {
     Call(Call<W>),
     /// For every node. Its answer is empty.
     ProtectionChanged(InodeId),
-    /// For a watcher, which answers whether it still is one.
+    /// For a watcher, which answers with a [`Word`].
     Grown(Growth),
-    /// The same, once the file has been made shorter and its lock is free.
+    /// For the host with this tenure, from a watcher that has closed the file. Its answer is empty.
+    Unwatched {
+        inode: InodeId,
+        tenure: Tenure,
+        number: u64,
+    },
+    /// For a watcher, once the file has been made shorter and its lock is free.
     Shrunk(InodeId),
     /// The next four are from `peers::directories`. This one's answer may hold a receipt.
     Moving {
@@ -99,7 +106,7 @@ pub(crate) struct Move {
 pub(crate) enum Work {
     Describe,
     /// As `Describe`, and the sender is to be told of any growth from now on.
-    Watch,
+    Watch(Word),
     /// Anything but making a file shorter, dating its data, or changing owners or permissions.
     SetAttributes {
         changes: AttributeChanges,
@@ -176,6 +183,14 @@ impl Work {
     /// Data has no durable view, because it is changed in place.
     pub(super) fn is_answered_after_a_commit(&self) -> bool {
         self.changes_inode() || matches!(self, Self::Read { .. })
+    }
+
+    pub(super) fn may_grow_file(&self) -> bool {
+        match self {
+            Self::SetAttributes { changes, .. } => changes.size.is_some(),
+            Self::Write(segments) => segments.iter().any(|it| it.may_grow),
+            work => matches!(work, Self::Append { .. }),
+        }
     }
 
     pub(super) fn locks_other_inodes(&self) -> bool {

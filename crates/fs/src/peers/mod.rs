@@ -5,3 +5,4 @@ mod closes;
 pub(crate) mod directories;
 mod owners;
 mod storers;
+pub(crate) mod watchers;

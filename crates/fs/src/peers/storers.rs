@@ -9,7 +9,7 @@ use std::rc::Rc;
 use futures::future::join_all;
 use glockworks_cluster::Mode;
 
-use crate::coherence::watchers::Watchers;
+use super::watchers::Watchers;
 use crate::hot::{Message, Work};
 use crate::interface::InodeId;
 use crate::node::Node;
@@ -33,7 +33,7 @@ impl Node {
         let call = async |(to, since)| {
             let goes_on = match to == self.member.incarnation() {
                 true => self.send_stores(inode).await,
-                false => self.tell(to, inode, Message::SendStores(inode)).await,
+                false => self.tell(to, inode, Message::SendStores(inode)).await == Some(true),
             };
             watchers.storers.borrow_mut().retain(|&it, &mut at| goes_on || (it, at) != (to, since));
         };

@@ -49,6 +49,10 @@ impl OwnCalls {
         Some(if target == inode { purpose } else { Purpose::Probe })
     }
 
+    pub fn is_using(&self, inode: InodeId) -> bool {
+        self.list().iter().any(|&(_, target, _)| target == inode)
+    }
+
     pub fn is_refreshing(&self, inode: InodeId) -> bool {
         self.list().iter().any(|it| matches!(it, (_, target, Purpose::Refresh) if *target == inode))
     }

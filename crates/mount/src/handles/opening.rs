@@ -140,7 +140,11 @@ impl<F: Operations> Session<F> {
     }
 
     fn watch_size(&self, inode: InodeId, flags: u32) -> SizeWatch {
-        self.cache.watch_size(inode, Access::of(flags) != Access::Write)
+        self.cache.watch_size(
+            inode,
+            Access::of(flags) != Access::Write,
+            has_flag(flags, libc::O_APPEND),
+        )
     }
 
     /// Writes bypass the page cache: there, a write holds its page locked while it waits, and an
@@ -156,7 +160,7 @@ impl<F: Operations> Session<F> {
         let access = Access::of(flags);
         let at = ticks(self.cache.machine.uptime());
         let opener = Opener { account: call.account(), thread: call.thread(), at };
-        let handle = self.handles.borrow_mut().add(inode, flags, opener, watch);
+        let handle = self.handles.borrow_mut().add(inode, flags, opener, watch.hand_over());
         if access != Access::Read {
             let appends = has_flag(flags, libc::O_APPEND);
             self.cache.ends().watch(inode, self.cache.size_bounds(inode), appends);

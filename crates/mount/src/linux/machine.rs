@@ -97,6 +97,10 @@ impl Machine for Linux {
         self.device.invalidate_attributes(node)
     }
 
+    fn raise_size_of_unread(&self, node: u64, size: u64) -> Result<(), Errno> {
+        self.device.raise_size(node, size)
+    }
+
     fn prune(&self, node: u64) -> Result<(), Errno> {
         starvation::stir();
         self.device.prune(node)

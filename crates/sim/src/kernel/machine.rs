@@ -89,6 +89,16 @@ impl Machine for Access {
         self.kernel.invalidate_attributes(node).map(drop)
     }
 
+    fn raise_size_of_unread(&self, node: u64, size: u64) -> Result {
+        let inode = self.kernel.notified_inode(node)?;
+        if size > inode.size() {
+            inode.extend_to(size);
+        }
+        let page = inode.pages.get_or_add((size - 1) / PAGE_BYTES);
+        assert!(!page.is_locked.get(), "the event loop would wait for a page");
+        Ok(())
+    }
+
     fn prune(&self, node: u64) -> Result {
         self.kernel.connection.check()?;
         self.kernel.dentries.prune(node);

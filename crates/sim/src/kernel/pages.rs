@@ -41,7 +41,7 @@ pub struct Page {
     /// Empty until it has been read.
     pub data: RefCell<Vec<u8>>,
     pub is_dirty: Cell<bool>,
-    is_locked: Cell<bool>,
+    pub(super) is_locked: Cell<bool>,
     is_being_written: Cell<bool>,
     is_dropped: Cell<bool>,
     /// The mappings that can use it without a fault, and whether each can store.

@@ -50,6 +50,7 @@ impl Node {
             drop(self.member.release(lock_of(Kind::Watch, inode)));
         }
         if state.opens.get() == 0 {
+            self.stop_watching(&state);
             self.linger_if_closed(&state);
             self.inodes.remove_if_unused(inode);
             self.give_back_pages(state);

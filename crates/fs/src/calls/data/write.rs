@@ -25,6 +25,19 @@ use glockworks_cluster::Deadline;
 const APPEND_LOCKS_AHEAD: u64 = 8;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
+/// A host counts on an append's answer to give the sender's kernel the size, so if that is never
+/// taken in, the sender must ask.
+struct Unanswered<'a>(&'a Node, Option<InodeId>);
+
+impl Drop for Unanswered<'_> {
+    fn drop(&mut self) {
+        if let Some(inode) = self.1 {
+            let upper = Rc::clone(&self.0.upper);
+            self.0.tasks.spawn(async move { upper.review_size(inode).await });
+        }
+    }
+}
+
 impl Node {
     pub(crate) async fn write(
         self: &Rc<Self>,
@@ -51,7 +64,14 @@ impl Node {
             WriteAt::End | WriteAt::ExactEnd(_) => {
                 let only_at = if let WriteAt::ExactEnd(end) = at { Some(end) } else { None };
                 let append = |serial| Work::Append { data, only_at, drop_privileges, serial };
-                answer!(Offset, self.perform_once(&held, append).await?)
+                let mut unanswered = Unanswered(self, held.is_deferred().then_some(inode));
+                let answer = self.perform_once(&held, append).await;
+                unanswered.1 = None;
+                let offset = answer!(Offset, answer?);
+                if let Some(deferred) = held.deferred() {
+                    deferred.standing.note_append(offset > deferred.last_seen.size());
+                }
+                offset
             }
             WriteAt::Offset(offset) | WriteAt::ExpectedEnd(offset) | WriteAt::Within(offset) => {
                 let segment = Segment { offset, data, may_grow, last_page: None, drop_privileges };

@@ -20,12 +20,12 @@ mod ledger;
 mod readers;
 mod watches;
 
-use std::cell::{RefCell, RefMut};
+use std::cell::{Cell, RefCell, RefMut};
 use std::io;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::LocalBoxFuture;
+use futures::future::{LocalBoxFuture, ready};
 use glockworks_fs::interface::{Attributes, InodeId};
 use glockworks_runtime::{sleep, spawn};
 use rustc_hash::FxHashMap;
@@ -57,6 +57,8 @@ pub struct Sizes {
     changed: Notify,
     watched: RefCell<FxHashMap<InodeId, Watched>>,
     reviewer: RefCell<Option<Reviewer>>,
+    /// The session has let go of handles that the kernel may still have.
+    pub has_lost_count: Cell<bool>,
 }
 
 impl KernelCache {
@@ -124,7 +126,13 @@ impl KernelCache {
     /// Raises the kernel's size to at least `size`, once nothing can take it back below that. It
     /// goes on if the result is dropped. It never waits for a page.
     pub fn raise_size(&self, inode: InodeId, size: u64) -> LocalBoxFuture<'static, ()> {
-        let (cache, number) = (self.shared(), self.send_size(inode, 0, size, Effect::OwnRaise));
+        let number = self.send_size(inode, 0, size, Effect::OwnRaise);
+        if self.can_raise_at_once(inode, size) {
+            let _not_cached = self.machine.raise_size_of_unread(self.node_of(inode), size);
+            self.land(inode, |it| it.number == number);
+            return ready(()).boxed_local();
+        }
+        let cache = self.shared();
         let raised = async move {
             cache.outwait_readers(inode, size).await;
             cache.see_landed(inode, |it| it.effect.holds_back_raises() && it.size < size).await;
@@ -134,6 +142,21 @@ impl KernelCache {
         let raised = raised.boxed_local().shared();
         spawn(raised.clone());
         raised.boxed_local()
+    }
+
+    /// The notification locks the last page. Nobody else does so, if nothing can read the file or is
+    /// cutting it. Only the event loop could change that.
+    fn can_raise_at_once(&self, inode: InodeId, size: u64) -> bool {
+        let is_in_the_way = |it: &Pending| {
+            it.effect.holds_back_raises() && it.size < size
+                || it.effect.cuts()
+                || it.effect == Effect::Wipe
+        };
+        !(self.sizes.has_readers(inode)
+            || self.has_pages(inode)
+            || self.is_pending(inode, is_in_the_way)
+            || self.own_calls.is_using(inode)
+            || self.sizes.has_lost_count.get())
     }
 
     /// Starts a `stat` of our own, which lowers the kernel's size to that in `attributes` and cuts

@@ -13,10 +13,11 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, OptionFuture, ready};
-use glockworks_fs::interface::InodeId;
+use glockworks_fs::interface::{InodeId, Interest};
 use glockworks_runtime::timeout;
 use tokio::sync::oneshot;
 
+use super::Sizes;
 use crate::cache::KernelCache;
 use crate::supervisor::{HIDDEN_END, Listing};
 
@@ -29,6 +30,10 @@ pub type Reviewer = Box<dyn Fn(InodeId, oneshot::Sender<()>)>;
 #[derive(Default)]
 pub struct Watched {
     watches: usize,
+    /// How many of them are for handles that only append.
+    appenders: usize,
+    /// How many are for handles that can read, and that the kernel may have by now.
+    readers: usize,
     /// Has the supervisor hide the file's end. Only handles that can read keep it, since the kernel
     /// would judge an append by the hidden size.
     listing: Weak<Listing>,
@@ -38,13 +43,41 @@ pub struct Watched {
 pub struct SizeWatch {
     cache: Rc<KernelCache>,
     inode: InodeId,
-    _listing: Option<Rc<Listing>>,
+    listing: Option<Rc<Listing>>,
+    only_appends: bool,
+    is_reading: bool,
+}
+
+impl SizeWatch {
+    /// Call once, before the kernel is given the handle.
+    pub fn hand_over(mut self) -> Self {
+        self.is_reading = self.listing.is_some();
+        let count = |file: &mut Watched| file.readers += usize::from(self.is_reading);
+        self.cache.sizes.watched.borrow_mut().entry(self.inode).and_modify(count);
+        self
+    }
+}
+
+impl Sizes {
+    pub fn interest(&self, inode: InodeId) -> Interest {
+        match self.watched.borrow().get(&inode) {
+            None => Interest::Nothing,
+            Some(file) if file.appenders == file.watches => Interest::Appends,
+            Some(_) => Interest::Everything,
+        }
+    }
+
+    pub(super) fn has_readers(&self, inode: InodeId) -> bool {
+        self.watched.borrow().get(&inode).is_some_and(|file| file.readers > 0)
+    }
 }
 
 impl Drop for SizeWatch {
     fn drop(&mut self) {
         if let Entry::Occupied(mut file) = self.cache.sizes.watched.borrow_mut().entry(self.inode) {
             file.get_mut().watches -= 1;
+            file.get_mut().appenders -= usize::from(self.only_appends);
+            file.get_mut().readers -= usize::from(self.is_reading);
             if file.get().watches == 0 {
                 file.remove();
             }
@@ -54,15 +87,17 @@ impl Drop for SizeWatch {
 
 impl KernelCache {
     /// Call before the file is opened, or in the same poll as its creation.
-    pub fn watch_size(&self, inode: InodeId, can_read: bool) -> SizeWatch {
+    pub fn watch_size(&self, inode: InodeId, can_read: bool, appends: bool) -> SizeWatch {
         let mut watched = self.sizes.watched.borrow_mut();
         let file = watched.entry(inode).or_default();
+        let only_appends = appends && !can_read;
         file.watches += 1;
+        file.appenders += usize::from(only_appends);
         let list =
             || Rc::new(self.link.list_watched(inode.0, self.sizes.ledger.borrow().latest(inode)));
         let listing = can_read.then(|| file.listing.upgrade().unwrap_or_else(list));
         listing.iter().for_each(|listing| file.listing = Rc::downgrade(listing));
-        SizeWatch { cache: self.shared(), inode, _listing: listing }
+        SizeWatch { cache: self.shared(), inode, listing, only_appends, is_reading: false }
     }
 
     /// Tells the supervisor, which keeps part of the size when it hides the end.
@@ -72,10 +107,6 @@ impl KernelCache {
         {
             listing.set_size(self.sizes.ledger.borrow().latest(inode));
         }
-    }
-
-    pub fn is_size_watched(&self, inode: InodeId) -> bool {
-        self.sizes.watched.borrow().contains_key(&inode)
     }
 
     /// A file that the kernel does not have yet gets its size from the reply that brings it.
@@ -95,7 +126,7 @@ impl KernelCache {
     pub(crate) fn have_size_reviewed(&self, inode: InodeId) -> LocalBoxFuture<'static, ()> {
         let (done, review) = oneshot::channel();
         if let Some(start) = &*self.sizes.reviewer.borrow()
-            && self.is_size_watched(inode)
+            && self.sizes.interest(inode) > Interest::Nothing
         {
             start(inode, done);
         }

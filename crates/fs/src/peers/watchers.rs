@@ -1,0 +1,266 @@
+//! The grower's list of the nodes that have a file open, and of the size that each one's kernel has.
+//!
+//! This is bookkeeping only. `coherence::watchers` has the rules, and sends the messages.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use glockworks_cluster::Incarnation;
+use glockworks_runtime::Instant;
+use serde::{Deserialize, Serialize};
+
+use crate::interface::Interest;
+use crate::signal::Signal;
+
+/// The last of a race waits this long for a successor, for each call that one would save it.
+const PATIENCE_FOR_EACH: Duration = Duration::from_micros(250);
+const LONGEST_PATIENCE: Duration = Duration::from_millis(50);
+/// A node counts as an active appender for one or two periods of this length.
+const PERIOD: Duration = Duration::from_secs(2);
+
+/// What a watcher says of itself. Its words can overtake each other, and a later one has a greater number.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Word {
+    pub(crate) interest: Interest,
+    pub(crate) number: u64,
+}
+
+/// The watchers that must have a size before something goes on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Whom {
+    Readers,
+    /// All but the appenders that have been waited for in vain.
+    Responsive,
+    All,
+}
+
+#[derive(Default)]
+pub(crate) struct Watchers {
+    members: RefCell<BTreeMap<Incarnation, Watcher>>,
+    /// The members with [`Interest::Everything`]. Most appends look at no others.
+    readers: RefCell<BTreeSet<Incarnation>>,
+    /// See [`super::storers`]. Each has the number that its latest word was given.
+    pub(crate) storers: RefCell<BTreeMap<Incarnation, u64>>,
+    /// The greatest size that the readers are to be told, and that all are.
+    wanted: Cell<u64>,
+    wanted_by_all: Cell<u64>,
+    /// The greatest size that a host has read or written, which may not be durable yet.
+    seen: Cell<u64>,
+    activity: Cell<Activity>,
+    /// How many changes that may have grown the file have not been answered.
+    racers: Cell<u32>,
+    /// A watcher has answered, or has left.
+    pub(crate) answered: Signal,
+    /// The same, or the file has grown again.
+    pub(crate) moved_on: Signal,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Watcher {
+    /// Its kernel has at least this size.
+    size: u64,
+    /// So has each of its handles that can read, since it was opened with that.
+    opened_with: u64,
+    /// The number of its latest word.
+    said: u64,
+    is_being_told: bool,
+    is_overdue: bool,
+    appended_in: Option<u64>,
+}
+
+/// How many members have appended in one period, and in the one before.
+#[derive(Clone, Copy, Default)]
+struct Activity {
+    period: Option<u64>,
+    appenders: [u32; 2],
+}
+
+impl Watchers {
+    /// Nothing is known of them, so each is taken to want every size until it says otherwise.
+    pub(crate) fn of(all: &[Incarnation]) -> Self {
+        let members = RefCell::new(all.iter().map(|&it| (it, Watcher::default())).collect());
+        Self { members, readers: RefCell::new(all.iter().copied().collect()), ..Self::default() }
+    }
+
+    pub(crate) fn members(&self) -> Vec<Incarnation> {
+        self.members.borrow().keys().copied().collect()
+    }
+
+    /// For a node that is opening the file, and is about to learn from its answer that it has `size`.
+    pub(crate) fn join(&self, member: Incarnation, word: Word, size: u64) {
+        let mut members = self.members.borrow_mut();
+        let watcher = members.entry(member).or_insert(Watcher { size, ..Watcher::default() });
+        watcher.said = watcher.said.max(word.number);
+        if word.interest == Interest::Everything && self.readers.borrow_mut().insert(member) {
+            // The answer to its own append may not have come yet.
+            (watcher.size, watcher.opened_with) = (watcher.size.min(size), size);
+        }
+    }
+
+    /// Takes in a word that may ask for less than before. Only [`Self::join`] can ask for more.
+    pub(crate) fn hear(&self, member: Incarnation, word: Word) {
+        let mut members = self.members.borrow_mut();
+        if word.interest < Interest::Everything
+            && members.get(&member).is_some_and(|it| it.said < word.number)
+        {
+            self.readers.borrow_mut().remove(&member);
+            if word.interest == Interest::Nothing {
+                members.remove(&member);
+            }
+            self.wake();
+        }
+    }
+
+    /// For a node that has closed the file. If it is being told a size, its answer will say so.
+    pub(crate) fn leave(&self, member: Incarnation, number: u64) {
+        if self.members.borrow().get(&member).is_some_and(|it| !it.is_being_told) {
+            self.hear(member, Word { interest: Interest::Nothing, number });
+        }
+    }
+
+    /// Its kernel takes the size from the answer, before its next append can begin.
+    pub(crate) fn note_append(&self, member: Incarnation, end: u64, now: Instant) {
+        let period = now.as_nanoseconds() / PERIOD.as_nanos() as u64;
+        let mut activity = self.activity.get();
+        if let Some(last) = activity.period.replace(period).filter(|&last| last != period) {
+            activity.appenders = [0, if last + 1 == period { activity.appenders[0] } else { 0 }];
+        }
+        if let Some(watcher) = self.members.borrow_mut().get_mut(&member) {
+            activity.appenders[0] += u32::from(watcher.appended_in.replace(period) != Some(period));
+            if !self.readers.borrow().contains(&member) {
+                watcher.size = watcher.size.max(end);
+            }
+        }
+        self.activity.set(activity);
+    }
+
+    /// How long the last of a race waits for another to take its place, before it tells everybody.
+    pub(crate) fn patience(&self) -> Duration {
+        let [now, before] = self.activity.get().appenders;
+        let saved = now.max(before).min(self.members.borrow().len() as u32);
+        (PATIENCE_FOR_EACH * saved).min(LONGEST_PATIENCE)
+    }
+
+    /// Returns whether another is under way.
+    pub(crate) fn begin_growth(&self) -> bool {
+        self.racers.replace(self.racers.get() + 1) > 0
+    }
+
+    pub(crate) fn end_growth(&self) {
+        self.racers.update(|racers| racers - 1);
+    }
+
+    pub(crate) fn note_size(&self, size: u64) {
+        if size > self.seen.get() {
+            self.seen.set(size);
+            self.moved_on.raise();
+        }
+    }
+
+    pub(crate) fn greatest_size(&self) -> u64 {
+        self.seen.get().max(self.wanted.get())
+    }
+
+    pub(crate) fn are_behind(&self, size: u64, whom: Whom) -> bool {
+        let (members, readers) = (self.members.borrow(), self.readers.borrow());
+        let lacks_it = |it: &Watcher| it.size < size;
+        readers.iter().map(|it| &members[it]).any(|it| lacks_it(it) && it.opened_with < size)
+            || match whom {
+                Whom::Readers => false,
+                Whom::Responsive => members.values().any(|it| lacks_it(it) && !it.is_overdue),
+                Whom::All => members.values().any(|it| lacks_it(it) || it.is_being_told),
+            }
+    }
+
+    /// Nothing but [`Whom::All`] waits for these appenders again, until they have caught up.
+    pub(crate) fn give_up_on_those_behind(&self, size: u64) {
+        self.members.borrow_mut().values_mut().for_each(|it| it.is_overdue |= it.size < size);
+    }
+
+    pub(crate) fn has_overdue(&self) -> bool {
+        self.members.borrow().values().any(|it| it.is_overdue)
+    }
+
+    /// Returns the members that must now be told, until [`Self::note_answer`] says to stop.
+    pub(crate) fn want(&self, size: u64, whom: Whom) -> Vec<Incarnation> {
+        self.wanted.update(|wanted| wanted.max(size));
+        let mut chosen = match whom {
+            Whom::Readers => Vec::from_iter(self.readers.borrow().iter().copied()),
+            Whom::Responsive | Whom::All => {
+                self.wanted_by_all.update(|wanted| wanted.max(size));
+                self.members()
+            }
+        };
+        let mut members = self.members.borrow_mut();
+        chosen.retain(|member| {
+            let watcher = members.get_mut(member).expect("every reader is a member");
+            watcher.size < size && !std::mem::replace(&mut watcher.is_being_told, true)
+        });
+        chosen
+    }
+
+    pub(crate) fn size_to_tell(&self) -> u64 {
+        self.wanted.get()
+    }
+
+    /// Returns whether it must be told again.
+    pub(crate) fn note_answer(&self, member: Incarnation, size: u64, word: Word) -> bool {
+        self.hear(member, word);
+        self.wake();
+        let mut members = self.members.borrow_mut();
+        let Some(watcher) = members.get_mut(&member) else { return false };
+        let is_a_reader = self.readers.borrow().contains(&member);
+        let wanted = if is_a_reader { &self.wanted } else { &self.wanted_by_all };
+        watcher.size = watcher.size.max(size);
+        watcher.is_being_told = watcher.size < wanted.get();
+        watcher.is_overdue &= watcher.is_being_told;
+        watcher.is_being_told
+    }
+
+    fn wake(&self) {
+        self.answered.raise();
+        self.moved_on.raise();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NODE: Incarnation = Incarnation(1);
+
+    fn word(interest: Interest, number: u64) -> Word {
+        Word { interest, number }
+    }
+
+    #[test]
+    fn a_word_that_a_later_open_has_overtaken_ends_no_watch() {
+        let watchers = Watchers::of(&[NODE]);
+        assert_eq!(watchers.want(10, Whom::Readers), [NODE]);
+        watchers.join(NODE, word(Interest::Everything, 7), 10);
+        assert!(!watchers.note_answer(NODE, 10, word(Interest::Appends, 5)));
+        watchers.leave(NODE, 6);
+        watchers.join(NODE, word(Interest::Appends, 4), 10);
+        assert!(watchers.are_behind(20, Whom::Readers));
+        watchers.leave(NODE, 8);
+        assert!(!watchers.are_behind(20, Whom::All));
+    }
+
+    #[test]
+    fn an_overdue_appender_is_waited_for_again_once_it_reads_or_has_caught_up() {
+        let watchers = Watchers::default();
+        watchers.join(NODE, word(Interest::Appends, 1), 0);
+        watchers.want(10, Whom::Responsive);
+        watchers.give_up_on_those_behind(10);
+        watchers.want(20, Whom::Responsive);
+        assert!(watchers.note_answer(NODE, 10, word(Interest::Appends, 2)));
+        assert!(!watchers.are_behind(20, Whom::Responsive) && watchers.are_behind(20, Whom::All));
+        assert!(!watchers.note_answer(NODE, 20, word(Interest::Appends, 3)));
+        assert!(watchers.are_behind(30, Whom::Responsive));
+
+        watchers.give_up_on_those_behind(30);
+        watchers.join(NODE, word(Interest::Everything, 4), 30);
+        assert!(watchers.are_behind(40, Whom::Readers));
+    }
+}
