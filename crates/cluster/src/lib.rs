@@ -37,7 +37,7 @@ pub use agent::{AgentOptions, AgentRefusal, AgentSettings, CommandAgent, FenceAg
 pub use deadline::Deadline;
 pub use glockworks_lock::{
     Deferral, Incarnation, Kind, LockError, LockId, MasterId, Mode, Request, Tenure, Told, Wait,
-    records,
+    records, rivalry,
 };
 pub use ledger::{slots_recorded, slots_taken};
 pub use master::{MasterSettings, run_master, run_master_until};

@@ -25,6 +25,7 @@ mod master;
 pub mod message;
 mod mode;
 pub mod records;
+pub mod rivalry;
 
 pub use client::{
     Acquired, Client, ClientAction, ClientCounters, ClientSettings, GlockDump, ImpossibleGrant,

@@ -88,6 +88,14 @@ pub enum Deferral {
     Accept,
     /// As `Refuse`, and the master forgets that the lock was hot.
     Cool,
+    /// As `Accept`, for a [change of names](crate::rivalry::Use::ChangeOfNames).
+    Invite,
+}
+
+impl Deferral {
+    pub fn accepts(self) -> bool {
+        matches!(self, Self::Accept | Self::Invite)
+    }
 }
 
 /// What a local caller asks for. Cached `Exclusive` serves `Shared` holders as it is, but is

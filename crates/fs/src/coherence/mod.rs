@@ -126,11 +126,11 @@ impl Node {
         let mut wanted: SmallVec<[_; 4]> = wanted.into_iter().collect();
         let mut head_start = Duration::ZERO;
         loop {
-            wanted.sort_by_key(|&(inode, deferral)| std::cmp::Reverse((inode, deferral as u8)));
+            wanted.sort_by_key(|&(inode, deferral)| std::cmp::Reverse((inode, deferral.accepts())));
             let Some((inode, deferral)) = wanted.pop() else { return Ok(()) };
             let index = set.0.partition_point(|held| held.id < inode);
             if let Some(held) = set.0.get_mut(index).filter(|held| held.id == inode) {
-                if deferral == Deferral::Accept {
+                if deferral.accepts() {
                     continue;
                 }
                 if !held.is_deferred() {
@@ -143,6 +143,7 @@ impl Node {
                 // It stays for a lock that has to be let go, whose round was waited already.
                 head_start = HOLDERS_HEAD_START;
             }
+            let deferral = if deferral.accepts() { Deferral::Invite } else { deferral };
             let request = patient(Mode::Exclusive).with_deferral(deferral);
             if index < set.0.len() {
                 // Out of order, so it must not wait. Letting go of a contended directory would

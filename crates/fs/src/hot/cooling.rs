@@ -2,8 +2,8 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
-use std::time::Duration;
 
+use glockworks_cluster::rivalry::{HOT_WINDOW, Rivalry, Use};
 use glockworks_cluster::{Deferral, Incarnation, Mode};
 use glockworks_runtime::{Instant, now};
 
@@ -11,58 +11,33 @@ use crate::coherence::patient;
 use crate::interface::InodeId;
 use crate::node::Node;
 
-const COOL_AFTER: Duration = Duration::from_secs(2);
 /// An inode that is hardly used costs nothing as it is, and ending its deferral calls every node.
 const COOL_AFTER_CALLS: u32 = 64;
 
-/// A run of calls that were alike.
-#[derive(Clone, Copy)]
-struct Streak {
-    since: Instant,
-    calls: u32,
-}
-
-impl Streak {
-    fn new() -> Self {
-        Self { since: now(), calls: 0 }
-    }
-
-    /// True when the streak has become long enough, and then it starts again.
-    fn advance(streak: &Cell<Self>, goes_on: bool) -> bool {
-        let Self { since, calls } = streak.get();
-        let is_long = goes_on && calls >= COOL_AFTER_CALLS && since.elapsed() >= COOL_AFTER;
-        streak.set(if goes_on && !is_long {
-            Self { since, calls: calls + 1 }
-        } else {
-            Self::new()
-        });
-        is_long
-    }
-}
-
 pub(super) struct Activity {
-    only_reads: Cell<Streak>,
-    only_one_node: Cell<Streak>,
-    last_caller: Cell<Option<Incarnation>>,
+    rivalry: Cell<Rivalry>,
+    /// When a call last had a rival, and how many have followed.
+    calm: Cell<(Instant, u32)>,
 }
 
 impl Activity {
     pub(super) fn new() -> Self {
-        let streak = Cell::new(Streak::new());
-        Self { only_reads: streak.clone(), only_one_node: streak, last_caller: Cell::default() }
+        Self { rivalry: Cell::default(), calm: Cell::new((now(), 0)) }
     }
 
     /// For a change that needs the inode hosted, however few nodes use it.
     pub(super) fn note_shared_use(&self) {
-        self.last_caller.set(None);
-        self.only_reads.set(Streak::new());
+        self.calm.set((now(), 0));
     }
 
     /// Notes one call. True if caching would now serve better than hosting.
-    pub(super) fn has_cooled(&self, caller: Incarnation, changes_inode: bool) -> bool {
-        let same_caller = self.last_caller.replace(Some(caller)) == Some(caller);
-        Streak::advance(&self.only_reads, !changes_inode)
-            | Streak::advance(&self.only_one_node, same_caller)
+    pub(super) fn has_cooled(&self, caller: Incarnation, kind: Use) -> bool {
+        let (mut rivalry, (since, calls)) = (self.rivalry.get(), self.calm.get());
+        let has_a_rival = rivalry.note(caller, kind);
+        self.rivalry.set(rivalry);
+        let has_cooled = !has_a_rival && calls >= COOL_AFTER_CALLS && since.elapsed() >= HOT_WINDOW;
+        self.calm.set(if has_a_rival || has_cooled { (now(), 0) } else { (since, calls + 1) });
+        has_cooled
     }
 }
 

@@ -134,7 +134,7 @@ impl Node {
     ) -> Attempt<Answer> {
         let deferred = state.deferred().ok_or(Setback::NotHost)?;
         // Ending the deferral would wait for an appender that has been left behind.
-        if deferred.activity.has_cooled(caller, work.changes_inode())
+        if deferred.activity.has_cooled(caller, work.kind_of_use())
             && !self.watchers(state).has_overdue()
         {
             self.end_deferral(state.id);

@@ -5,6 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use glockworks_cluster::Tenure;
 use glockworks_cluster::records::Target;
+use glockworks_cluster::rivalry::Use;
 use serde::{Deserialize, Serialize};
 
 use crate::calls::data::Layout;
@@ -183,6 +184,14 @@ impl Work {
     /// Data has no durable view, because it is changed in place.
     pub(super) fn is_answered_after_a_commit(&self) -> bool {
         self.changes_inode() || matches!(self, Self::Read { .. })
+    }
+
+    pub(super) fn kind_of_use(&self) -> Use {
+        match self {
+            Self::SetAttributes { .. } | Self::Append { .. } | Self::Write(_) => Use::Write,
+            _ if self.changes_inode() => Use::ChangeOfNames,
+            _ => Use::Read,
+        }
     }
 
     pub(super) fn may_grow_file(&self) -> bool {

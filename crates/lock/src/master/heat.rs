@@ -5,11 +5,13 @@ use std::collections::BTreeMap;
 use glockworks_runtime::Instant;
 
 use super::Context;
-use crate::{LockId, Mode};
+use super::queue::Waiter;
+use crate::rivalry::{HOT_WINDOW, Rivalry, Use};
+use crate::{Deferral, LockId, Mode};
 
 #[derive(Clone, Copy, Debug, Hash)]
 struct Heat {
-    handoffs: u32,
+    rivalry: Rivalry,
     hot: bool,
     expires: Instant,
 }
@@ -25,13 +27,14 @@ impl HeatMap {
     }
 
     /// A request that accepts deferral is about to take the lock from another node.
-    pub fn note_handoff(&mut self, lock: LockId, wanted: Mode, context: &mut Context) {
+    pub fn note_handoff(&mut self, lock: LockId, waiter: &Waiter, context: &mut Context) {
         let heat = self.touch(lock, context);
-        heat.handoffs = heat.handoffs.saturating_add(1);
-        // Readers, one write, and readers again is two handoffs, yet caching serves it best. So
-        // only a writer can tip the balance.
-        if !heat.hot && wanted == Mode::Exclusive && heat.handoffs >= context.settings.hot_handoffs
-        {
+        let kind = match (waiter.ask.mode, waiter.ask.deferral) {
+            (Mode::Exclusive, Deferral::Invite) => Use::ChangeOfNames,
+            (Mode::Exclusive, _) => Use::Write,
+            _ => Use::Read,
+        };
+        if heat.rivalry.note(waiter.member, kind) && !heat.hot {
             heat.hot = true;
             context.counters.turned_hot += 1;
         }
@@ -55,12 +58,12 @@ impl HeatMap {
     }
 
     fn touch(&mut self, lock: LockId, context: &Context) -> &mut Heat {
-        let cold = Heat { handoffs: 0, hot: false, expires: context.now };
+        let cold = Heat { rivalry: Rivalry::default(), hot: false, expires: context.now };
         let heat = self.0.entry(lock).or_insert(cold);
         if heat.expires <= context.now {
             *heat = cold;
         }
-        heat.expires = context.now + context.settings.hot_window;
+        heat.expires = context.now + HOT_WINDOW;
         heat
     }
 }

@@ -51,9 +51,6 @@ pub enum HotPolicy {
 #[derive(Clone, Copy, Debug)]
 pub struct MasterSettings {
     pub policy: HotPolicy,
-    /// A lock is hot at this many handoffs, each within `hot_window` of the one before.
-    pub hot_handoffs: u32,
-    pub hot_window: Duration,
     /// Beyond this many (lock, holder) pairs, members are asked to shed. Each takes under 300
     /// bytes. Requests are still served, since a release may depend on one. Record locks count too,
     /// and are refused before they have taken two thirds.
@@ -71,8 +68,6 @@ impl Default for MasterSettings {
     fn default() -> Self {
         Self {
             policy: HotPolicy::Defer,
-            hot_handoffs: 2,
-            hot_window: Duration::from_secs(2),
             max_locks: 5_000_000,
             patience: Duration::from_secs(5),
             excuse_limit: Duration::from_secs(60),

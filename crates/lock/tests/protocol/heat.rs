@@ -1,6 +1,6 @@
 //! When a lock stops moving and is deferred instead.
 
-use glockworks_lock::Deferral::{Accept, Cool, Refuse};
+use glockworks_lock::Deferral::{Accept, Cool, Invite, Refuse};
 use glockworks_lock::{ClientSettings, Deferral, HotPolicy, Kind, LockId, MasterSettings, Mode};
 
 use crate::rig::*;
@@ -84,6 +84,15 @@ fn one_write_among_many_readers_is_not_hot() {
 }
 
 #[test]
+fn one_writer_is_not_hot_however_often_others_look_but_a_second_writer_is() {
+    let mut rig = Rig::new(2);
+    for (node, mode) in [(A, EX), (B, SH)].repeat(5) {
+        assert_eq!(touch(&mut rig, node, mode, Accept), mode);
+    }
+    assert_eq!(touch(&mut rig, B, EX, Accept), DF);
+}
+
+#[test]
 fn all_who_accept_are_deferred_together() {
     let mut rig = Rig::new(5);
     touch(&mut rig, B, EX, Accept);
@@ -107,7 +116,7 @@ fn an_upgrader_gives_up_its_cache_before_it_is_deferred() {
     let mut rig = Rig::new(2);
     touch(&mut rig, A, EX, Accept);
     touch(&mut rig, B, SH, Accept);
-    rig.ask_with(A, EX, Accept);
+    rig.ask_with(A, EX, Invite);
     rig.deliver_all();
     assert_eq!((rig.demoting_to(A), rig.demoting_to(B)), (Some(UN), Some(UN)));
     rig.run();

@@ -51,7 +51,7 @@ impl Glock {
     /// The mode in which the cached lock, and its present holders, let this request run.
     pub(super) fn admissible(&self, request: &Request) -> Option<Mode> {
         let mode = match (self.mode, request.mode) {
-            (Mode::Deferred, _) if request.deferral == Deferral::Accept => Mode::Deferred,
+            (Mode::Deferred, _) if request.deferral.accepts() => Mode::Deferred,
             (Mode::Exclusive, Mode::Shared) => Mode::Shared,
             (cached, wanted) if cached == wanted => wanted,
             _ => return None,

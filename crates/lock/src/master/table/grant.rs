@@ -69,14 +69,16 @@ impl Table {
             let may_heat = scope.context.settings.policy == HotPolicy::Defer
                 || queue.is_too_long_to_go_round(scope.context.now);
             match first.ask.deferral {
-                Deferral::Accept if !holders.is_only(first.member) && may_heat => {
-                    self.heat.note_handoff(lock, first.ask.mode, scope.context);
+                Deferral::Accept | Deferral::Invite
+                    if !holders.is_only(first.member) && may_heat =>
+                {
+                    self.heat.note_handoff(lock, &first, scope.context);
                 }
                 Deferral::Refuse if holders.mode() == Mode::Deferred => {
                     self.heat.keep_hot(lock, scope.context);
                 }
                 Deferral::Cool => self.heat.forget(lock),
-                Deferral::Accept | Deferral::Refuse => {}
+                Deferral::Accept | Deferral::Invite | Deferral::Refuse => {}
             }
         }
         // That handoff may have been the one to turn the lock hot.
@@ -90,8 +92,7 @@ impl Table {
     fn defer_all_who_accept(&mut self, lock: LockId, queue: &mut Queue, scope: &mut Scope) {
         let Queue { waiters, callbacks, .. } = queue;
         waiters.retain(|waiter| {
-            let deferred =
-                waiter.ask.deferral == Deferral::Accept && !callbacks.contains_key(&waiter.member);
+            let deferred = waiter.ask.deferral.accepts() && !callbacks.contains_key(&waiter.member);
             if deferred {
                 self.grant(lock, waiter, Mode::Deferred, scope);
             }
@@ -100,7 +101,7 @@ impl Table {
     }
 
     fn mode_for(&self, lock: LockId, waiter: &Waiter, scope: &Scope) -> Mode {
-        if waiter.ask.deferral != Deferral::Accept {
+        if !waiter.ask.deferral.accepts() {
             return waiter.ask.mode;
         }
         let held = self.held.get(&lock).map(|holders| holders.mode());
