@@ -7,12 +7,13 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use glockworks_cluster::{AgentOptions, AgentSettings};
+use glockworks_cluster::{AgentOptions, AgentSettings, Timing};
 use glockworks_disk::Fencing;
 use serde::{Deserialize, Serialize};
 
 use crate::ownership;
 use crate::size::Size;
+use crate::timing::TimingTable;
 
 pub const FILE_NAME: &str = "cluster.toml";
 /// As `fence_agent`, the choice to do without one.
@@ -60,6 +61,8 @@ pub struct Config {
     pub fence_agent: FenceAgent,
     #[serde(default)]
     pub metrics: Metrics,
+    #[serde(default)]
+    pub timing: TimingTable,
     pub local: Option<Local>,
 }
 
@@ -239,6 +242,7 @@ impl Config {
             },
             fence_agent: FenceAgent::default(),
             metrics: Metrics::default(),
+            timing: TimingTable::default(),
             local: None,
         }
     }
@@ -287,6 +291,7 @@ impl Config {
         ensure!(self.masters.memory.0 >= 1 << 20, "a master needs at least 1M of memory");
         let most = self.nodes.memory.0.max(self.masters.memory.0);
         ensure!(most <= 1 << 40, "give a process at most 1T of memory");
+        self.timing()?;
         self.validate_fence_agent()?;
         self.validate_addresses()
     }
@@ -336,6 +341,10 @@ impl Config {
             );
         }
         Ok(())
+    }
+
+    pub fn timing(&self) -> Result<Timing> {
+        self.timing.resolve(self.device.is_some()).context("[timing]")
     }
 
     pub fn agent(&self) -> Option<AgentSettings> {
@@ -454,6 +463,7 @@ impl Config {
             master_metrics = self.metrics.master_port,
             node_metrics = self.metrics.node_port,
         );
+        text += &self.timing.commented(self.device.is_some());
         if let Some(Local { nodes, addresses }) = &self.local {
             text += &format!(
                 "\n# `glockworks up` runs the whole cluster on this machine.\n[local]\n\

@@ -20,6 +20,7 @@ mod repair;
 mod roles;
 mod size;
 mod system;
+mod timing;
 mod upgrade;
 mod usage;
 mod volume;

@@ -121,6 +121,7 @@ impl Wiring {
         );
         environment.hindsight = self.config.device.is_some().then(Rc::default);
         let mut settings = MemberSettings::new(name, ip, slots);
+        settings.timing = self.config.timing()?;
         if let Some(agent) = self.config.agent() {
             ensure!(
                 !agent.is_alone || agent.machines.contains_key(name),

@@ -29,10 +29,12 @@ pub enum Step {
         slot: u32,
         lease: Duration,
     },
-    /// It may answer from its caches until then, and afterwards while its sentry says so.
+    /// It may answer from its caches for a lease after its last renewal, and afterwards while its
+    /// vouchers or its sentry say so.
     WaitOutLease {
         slot: u32,
-        until: Instant,
+        last_renewal: Instant,
+        lease: Duration,
     },
     Replay {
         slot: u32,
@@ -78,6 +80,11 @@ impl Fencing {
         self.step
     }
 
+    /// A damaged record gives the default lease, which may not be this member's.
+    fn wait_out(&self, slot: u32, lease: Duration) -> Step {
+        Step::WaitOutLease { slot, last_renewal: self.last_renewal, lease: lease.max(self.lease) }
+    }
+
     /// The current step has succeeded.
     pub fn advance(&mut self, found: Finding, now: Instant) {
         self.step = match (self.step, found) {
@@ -94,16 +101,16 @@ impl Fencing {
             (Step::Anchor { slot }, Finding::Slot(Use::Taken { lease })) => {
                 Step::RunAgent { slot, lease }
             }
-            (Step::RunAgent { slot, lease }, _) => {
-                Step::WaitOutLease { slot, until: lease_end(self.last_renewal, lease) }
-            }
+            (Step::RunAgent { slot, lease }, _) => self.wait_out(slot, lease),
             (Step::Anchor { .. }, Finding::Slot(Use::Free)) if self.has_left => Step::Done,
             // Most likely it never took a lock, or this has been done before. But a lost write or
             // a wiped sector looks the same, and replaying a clean journal does no harm.
-            (Step::Anchor { slot }, Finding::Slot(Use::Free)) => {
-                Step::WaitOutLease { slot, until: lease_end(self.last_renewal, self.lease) }
+            (Step::Anchor { slot }, Finding::Slot(Use::Free)) => self.wait_out(slot, self.lease),
+            (Step::WaitOutLease { slot, last_renewal, lease }, _)
+                if now >= lease_end(last_renewal, lease) =>
+            {
+                Step::Replay { slot }
             }
-            (Step::WaitOutLease { slot, until }, _) if now >= until => Step::Replay { slot },
             (step @ (Step::Anchor { .. } | Step::WaitOutLease { .. }), _) => step,
             (Step::Replay { slot }, _) => Step::Free { slot },
             (Step::Free { .. } | Step::Done, _) => Step::Done,
@@ -154,8 +161,10 @@ mod tests {
             }
             fencing.step()
         };
-        let until = lease_end(now, lease);
-        assert_eq!(after_the_anchor(false), Step::WaitOutLease { slot: 3, until });
+        assert_eq!(
+            after_the_anchor(false),
+            Step::WaitOutLease { slot: 3, last_renewal: now, lease }
+        );
         assert_eq!(after_the_anchor(true), Step::Done);
     }
 
@@ -168,6 +177,6 @@ mod tests {
         fencing.advance(Finding::UnansweredSince(at(9)), at(10));
         fencing.advance(Finding::Slot(Use::Taken { lease }), at(10));
         fencing.advance(Finding::Nothing, at(10));
-        assert_eq!(fencing.step(), Step::WaitOutLease { slot: 3, until: lease_end(at(9), lease) });
+        assert_eq!(fencing.step(), Step::WaitOutLease { slot: 3, last_renewal: at(9), lease });
     }
 }

@@ -62,7 +62,12 @@ fn a_running_master() {
             let inbound = Rc::new(Inbound(TcpNetwork::new(transport.clone())));
             let (network, store) = (TcpNetwork::new(transport), MemoryStore::default());
             let address = ([127, 0, 0, 1], 0).into();
-            let settings = MasterSettings { name: "m".into(), address, locks: Default::default() };
+            let settings = MasterSettings {
+                name: "m".into(),
+                address,
+                locks: Default::default(),
+                timing: Default::default(),
+            };
             tokio::select! {
                 biased;
                 stopped = run_master(inbound, Rc::new(store.clone()), settings) => {

@@ -19,6 +19,7 @@ use glockworks_lock::Incarnation;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::lease::Bridge;
 use crate::timing::LEASE;
 use crate::view::Mark;
 use crate::{Era, View};
@@ -127,7 +128,7 @@ pub enum Use {
     },
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
     /// One more than the highest in the ledger, when that was read whole. It never goes back, even
     /// in a new era.
@@ -135,6 +136,8 @@ pub struct Record {
     /// The view that the reader had before that.
     pub view: Mark,
     pub usage: Use,
+    /// `None` if it is not known. Earlier releases wrote zeros here, which read as that.
+    pub bridge: Option<Bridge>,
 }
 
 fn record_offset(disk: &dyn Disk, slot: u32) -> u64 {
@@ -156,9 +159,14 @@ impl Record {
         let original = disk.write_forced(record_offset(disk, slot), sector.clone());
         Box::pin(try_join(original, disk.write_forced(copy_offset, sector)).map_ok(drop))
     }
+
+    /// For a record whose serial has not changed. Its copy's place may hold a newer one by now.
+    pub fn amend(&self, disk: &dyn Disk, slot: u32) -> DiskFuture<()> {
+        disk.write_forced(record_offset(disk, slot), seal(self, disk.sector_bytes()))
+    }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 enum Sector {
     Blank,
     Sound(Record),
@@ -241,6 +249,10 @@ impl Ledger {
         }
     }
 
+    pub fn bridge(&self, slot: u32) -> Option<&Bridge> {
+        self.0.get(&slot)?.record()?.bridge.as_ref()
+    }
+
     /// The slots that have ever been written.
     pub fn used_slots(&self) -> impl Iterator<Item = u32> {
         self.0.iter().filter(|(_, sector)| **sector != Sector::Blank).map(|(&slot, _)| slot)
@@ -299,7 +311,7 @@ mod tests {
         let view = after(&ours, Change::DiskSerial(7), 4);
         let vouches = |records: &[(&View, u64)]| {
             let sector = |&(view, serial): &(&View, u64)| {
-                Sector::Sound(Record { serial, view: view.mark(), usage: Use::Free })
+                Sector::Sound(Record { serial, view: view.mark(), usage: Use::Free, bridge: None })
             };
             let ledger = Ledger((0..).zip(records.iter().map(sector)).collect());
             ledger.vouched_by(0, view.quiet_since(), view.disk_serial, &view).is_some()
@@ -319,7 +331,8 @@ mod tests {
             let (disk, view) = (medium.open(), View::dawn(Era(1), 0).mark());
             disk.register(glockworks_disk::Key(1)).await.unwrap();
             for (slot, serial) in [(224, 6), (0, 5)] {
-                Record { serial, view, usage: Use::Free }.write(&*disk, slot).await.unwrap();
+                let record = Record { serial, view, usage: Use::Free, bridge: None };
+                record.write(&*disk, slot).await.unwrap();
             }
             medium.decay(record_offset(&*disk, 224), &[1; 4096]);
             let ledger = Ledger::read(&*disk, 256).await.unwrap();

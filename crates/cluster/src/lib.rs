@@ -19,6 +19,7 @@ mod fencing;
 #[cfg(test)]
 mod fuzz;
 mod gauge;
+mod lease;
 mod ledger;
 mod master;
 mod member;
@@ -52,6 +53,7 @@ pub use store::{
     EtcdSettings, EtcdStore, EtcdTls, MemoryStore, StoreError, StoreFuture, ViewStore, read_view,
     replace_earlier_view,
 };
+pub use timing::{Timing, TimingError};
 pub use trace::{ModeTrace, TraceEvent, TraceFile};
 pub use view::{
     Cause, Era, MasterEntry, MemberEntry, MemberState, Origin, SHUNNED_SLOTS_MAX, View,

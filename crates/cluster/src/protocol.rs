@@ -8,6 +8,7 @@ use glockworks_net::MAX_FRAME_BYTES;
 use serde::{Deserialize, Serialize};
 
 use crate::gauge::Grade;
+use crate::lease::Revocation;
 use crate::observer::Question;
 use crate::view::{Candidate, Mark, Update};
 use crate::{Order, View};
@@ -19,7 +20,6 @@ const MOST_MASTERS: usize = 1024;
 
 /// The first message to a master.
 #[derive(Debug, Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "a connection has only one")]
 pub enum Opening {
     Member {
         to: MasterId,
@@ -35,6 +35,8 @@ pub enum Opening {
     Hosts(Vec<u64>),
     /// Answered with `()`.
     Order(Order),
+    /// Answered with the `Duration` for which a lease may still rest on this master's word.
+    Revoke(Revocation),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -51,6 +53,8 @@ pub enum ToMaster {
     },
     /// Gives the link something to carry. One with padding is answered with as much.
     Probe(Bytes),
+    /// Asks the master to vouch for a lease from now, which is this time on the member's clock.
+    Plea(u64),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -78,6 +82,8 @@ pub enum ToMember {
     /// Answers a wish to leave. The master has read all that came before it, and will remember it.
     Farewell,
     Probe(Bytes),
+    /// Grants the plea of that time.
+    Vouched(u64),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -3,8 +3,8 @@
 //! One failure may add ten seconds to a wait. A silent node costs its waiters `NODE_SILENCE` and a
 //! replay, since its lease runs out meanwhile (`NOTICE + LEASE`). One that keeps a lock costs the
 //! masters' patience (`glockworks_lock::MasterSettings`), `LEASE` and a replay. A bad link must be pinned on its master
-//! (`BAD_LINK`) before it can be pinned on its node (`NODE_SILENCE`). docs/failures.md tells
-//! operators the result.
+//! ([`Timing::bad_link`]) before it can be pinned on its node (`NODE_SILENCE`). docs/failures.md tells
+//! operators the result. Those that a farm can change are in [`Timing`], and here are their defaults.
 
 use std::time::Duration;
 
@@ -15,6 +15,15 @@ const fn milliseconds(count: u64) -> Duration {
 /// How long one successful write to the disk lets a member answer from its caches, by default.
 pub const LEASE: Duration = milliseconds(2_000);
 pub const RENEWALS_PER_LEASE: u32 = 4;
+/// A member whose renewal is this late asks the masters to bridge its lease.
+pub const OVERDUE_RENEWAL: Duration = milliseconds(200);
+/// For how long after the last renewal they can.
+pub const DISK_OUTAGE: Duration = milliseconds(30_000);
+
+/// However long the lease is, masters and `fsck` take a pause in renewals to mean something.
+pub(crate) fn renewal_interval(lease: Duration) -> Duration {
+    PULSE.min(lease / RENEWALS_PER_LEASE)
+}
 
 /// How often a member reports to each master.
 pub const PULSE: Duration = milliseconds(500);
@@ -25,8 +34,6 @@ pub const LATE: Duration = milliseconds(1_500);
 
 /// A master loses its shards when most members have not heard it for this long.
 pub const MASTER_SILENCE: Duration = milliseconds(3_000);
-/// Or when even one member, otherwise in touch, has not heard it for this long.
-pub const BAD_LINK: Duration = milliseconds(4_000);
 /// A master that lost its shards asks for them again no sooner than this.
 pub const PROBATION: Duration = milliseconds(3_000);
 /// How long a master that is told to stop spends on handing over.
@@ -40,6 +47,8 @@ pub const NOTICE: Duration = milliseconds(2_000);
 pub const NODE_SILENCE: Duration = milliseconds(5_000);
 /// A member is fenced when it has renewed no lease for this long, while most others did.
 pub const DISK_SILENCE: Duration = milliseconds(6_000);
+/// The same on a SAN. By their defaults, iSCSI and multipath take up to 15 s to leave a silent path.
+pub const DEVICE_SILENCE: Duration = milliseconds(18_000);
 /// A link whose round trips take this long is slow. An acknowledgement that TCP holds back adds up
 /// to 40 ms to a healthy one.
 pub const LAG: Duration = milliseconds(100);
@@ -84,6 +93,85 @@ pub const SPACING_PER_MEMBER: Duration = Duration::from_micros(150);
 pub const STORE_POLL: Duration = milliseconds(1_000);
 /// The limit on one request to the view store, or one attempt to connect.
 pub const ATTEMPT: Duration = milliseconds(3_000);
+
+/// Calls fail after 25 s, and a preempt and a replay need some of that.
+const LONGEST_STALL: Duration = milliseconds(22_000);
+
+/// The intervals that a farm can choose. Processes that disagree about them stay safe, since a member
+/// writes its own lease and bridge on the disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Timing {
+    pub lease: Duration,
+    pub disk_outage: Duration,
+    pub master_silence: Duration,
+    pub node_silence: Duration,
+    pub disk_silence: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TimingError {
+    #[error("lease must be at least 1 s, or a node could not empty its kernel's cache in time")]
+    ShortLease,
+    #[error(
+        "disk_outage must be at most 600 s, since a node that is lost with all the masters holds \
+         its locks for that long"
+    )]
+    LongOutage,
+    #[error("master_silence must be at least 2 s, or one late heartbeat would move shards")]
+    HastyWithMasters,
+    #[error(
+        "node_silence must be at least 2 s more than master_silence, or a master's bad link would \
+         get nodes fenced"
+    )]
+    HastyWithNodes,
+    #[error(
+        "disk_silence must be at least 2 s more than lease, or nodes would be fenced as the disk \
+         goes away and comes back"
+    )]
+    HastyWithDisk,
+    #[error(
+        "{0} and lease must add up to at most 22 s, or one node's failure would fail calls on the \
+         others"
+    )]
+    LongStall(&'static str),
+}
+
+impl Default for Timing {
+    fn default() -> Self {
+        Self {
+            lease: LEASE,
+            disk_outage: DISK_OUTAGE,
+            master_silence: MASTER_SILENCE,
+            node_silence: NODE_SILENCE,
+            disk_silence: DISK_SILENCE,
+        }
+    }
+}
+
+impl Timing {
+    pub fn check(self) -> Result<Self, TimingError> {
+        let notable = LATE + PULSE;
+        let stalls = |silence: Duration| silence.saturating_add(self.lease) > LONGEST_STALL;
+        let faults = [
+            (self.lease < 2 * PULSE, TimingError::ShortLease),
+            (self.disk_outage > 20 * DISK_OUTAGE, TimingError::LongOutage),
+            (self.master_silence < notable, TimingError::HastyWithMasters),
+            (
+                self.node_silence.saturating_sub(self.master_silence) < notable,
+                TimingError::HastyWithNodes,
+            ),
+            (self.disk_silence.saturating_sub(self.lease) < notable, TimingError::HastyWithDisk),
+            (stalls(self.node_silence), TimingError::LongStall("node_silence")),
+            (stalls(self.disk_silence), TimingError::LongStall("disk_silence")),
+        ];
+        faults.into_iter().find(|&(is_so, _)| is_so).map_or(Ok(self), |(_, error)| Err(error))
+    }
+
+    /// A master loses its shards when even one member, otherwise in touch, has not heard it for this long.
+    pub fn bad_link(self) -> Duration {
+        (self.master_silence + self.node_silence) / 2
+    }
+}
 
 /// Waits between attempts: short at first, since most faults are, and never long.
 pub(crate) struct Backoff(Duration);

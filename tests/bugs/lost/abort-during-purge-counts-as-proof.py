@@ -23,4 +23,4 @@ def main():
     intercept_recalls(lambda answer: held.append(answer) if is_slow.is_set() else answer())
     use_agent(f"test $GLOCKWORKS_NODE = node-0 || exit; sleep 8; kill -KILL $(cat {MACHINE}); touch {POWERED_OFF}")
     trial("store", "master-0", "master-1", "master-2"), trial("store")
-run(main, "--size", "1G")
+run_unbridged(main, "--size", "1G")

@@ -21,4 +21,4 @@ def main():
     until(lambda: not any(os.path.exists(f"/proc/{daemon}") for daemon in daemons))
     assert [attempt(os.listdir, top) for top in M[:3]] == ["ENOTCONN"] * 3
     return seen != [b"old and more"] * 3 + [b"new"]
-run(main)
+run_unbridged(main)

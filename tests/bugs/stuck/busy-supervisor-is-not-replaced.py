@@ -8,4 +8,4 @@ def main():
     answer = attempt(os.write, file, b"x"); print("a write then gives", answer)
     return answer != 1
 del M[1:]
-run(main)
+run_unbridged(main)

@@ -11,4 +11,4 @@ def main():
     assert attempt(os.listdir, M[0]) == "ENOTCONN" and open(M[1] + "/frame").read() == "data"
     return subprocess.run(["umount.glockworks", M[0]], executable=BIN).returncode != 0
 del M[2:]
-run(main, "--size", "1G")
+run_unbridged(main, "--size", "1G")

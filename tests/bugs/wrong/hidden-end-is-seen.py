@@ -19,4 +19,4 @@ def main():
     is_over[0] = 1; ends = [wait(seeker) for seeker in seekers]; assert set(ends) <= {0, 1}
     print(sum(ends), "of 16 programs were given a false size")
     return any(ends)
-run(main)
+run_unbridged(main)

@@ -12,4 +12,4 @@ def main():
     os.kill(pid("store"), signal.SIGSTOP), time.sleep(3.8); child = fork(append); time.sleep(0.2), os.kill(pid("store"), signal.SIGCONT)
     code = wait(child); assert code in (0, 1)
     return code
-run(main)
+run_unbridged(main)

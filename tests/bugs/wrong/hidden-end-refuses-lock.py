@@ -8,4 +8,4 @@ def main():
     answer = attempt(fcntl.lockf, log, fcntl.LOCK_SH, 100, -100, os.SEEK_END); print("the lock is", answer or "granted")
     assert answer in (None, "ENOLCK")
     return answer
-run(main)
+run_unbridged(main)

@@ -48,7 +48,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
             let fill = async move |page: &mut _| metrics::master(page, &wiring, address).await;
             metrics::serve(at, "master", &name, fill);
         }
-        let settings = MasterSettings { name, address, locks };
+        let settings = MasterSettings { name, address, locks, timing: config.timing()? };
         let mut stop = signal(SignalKind::terminate())?;
         run_master_until(network, store, settings, stop.recv()).await?;
         Ok(())

@@ -11,10 +11,10 @@ use crate::gauge::{Gauge, Grade};
 use crate::protocol::Pulse;
 use crate::timing::{
     ABANDONED, COMPARISON, CONVALESCENCE, CROWD_PATIENCE, DISK_SILENCE, JUDGEMENT,
-    LASTING_SLIGHT_LAG, LASTING_TROUBLE, LATE, NODE_SILENCE, NOTICE, PROBATION,
+    LASTING_SLIGHT_LAG, LASTING_TROUBLE, LATE, NOTICE, PROBATION,
 };
 use crate::view::Candidate;
-use crate::{Cause, View};
+use crate::{Cause, Timing, View};
 
 /// A blame counts only if the member was in touch for this long before it. Otherwise the answer may
 /// be on its way.
@@ -130,24 +130,25 @@ impl Witness {
     }
 
     /// What one master's word is not enough for, since the fault may be in its own link.
-    pub fn suspicion(&self) -> Option<Cause> {
+    pub fn suspicion(&self, timing: Timing) -> Option<Cause> {
         if self.refused {
             Some(Cause::ProcessGone)
         } else {
-            (self.silence >= NODE_SILENCE).then_some(Cause::Silent)
+            (self.silence >= timing.node_silence).then_some(Cause::Silent)
         }
     }
 
     /// What a member that is in touch has shown by itself.
-    pub fn conviction(&self, now: Instant) -> Option<Cause> {
+    pub fn conviction(&self, timing: Timing, now: Instant) -> Option<Cause> {
         let blamed = self.blamed.filter(|&(_, at)| now - at < LATE).map(|(cause, _)| cause);
-        let diskless = (self.disk_silence >= DISK_SILENCE).then_some(Cause::LostDisk);
+        let diskless = (self.disk_silence >= timing.disk_silence).then_some(Cause::LostDisk);
         blamed.or(diskless).filter(|_| self.is_heard(now))
     }
 }
 
 pub struct Evidence {
     me: MasterId,
+    pub timing: Timing,
     /// Every member of the view, and every other process that is connected.
     witnesses: BTreeMap<Incarnation, Witness>,
     ticked_at: Instant,
@@ -163,9 +164,10 @@ pub struct Evidence {
 }
 
 impl Evidence {
-    pub fn new(me: MasterId, view: &View, now: Instant) -> Self {
+    pub fn new(me: MasterId, timing: Timing, view: &View, now: Instant) -> Self {
         let mut evidence = Self {
             me,
+            timing,
             witnesses: BTreeMap::new(),
             ticked_at: now,
             sign_of_life: (view.disk_serial, now),
@@ -258,6 +260,14 @@ impl Evidence {
         }
     }
 
+    /// Refusing is never needed for safety. It lets the lease of a member that is about to be fenced run
+    /// out while the masters are still waiting for it.
+    pub fn deserves_bridge(&self, member: Incarnation, lease: Duration, now: Instant) -> bool {
+        self.witnesses.get(&member).is_some_and(|witness| {
+            witness.is_heard(now) && witness.disk_silence + lease < self.timing.disk_silence
+        })
+    }
+
     pub fn condemn(&mut self, member: Incarnation) {
         self.witnesses.entry(member).or_default().is_condemned = true;
     }
@@ -304,16 +314,24 @@ impl Evidence {
         let has_lapsed = |(_, at): (Cause, Instant)| (LATE..2 * LATE).contains(&(now - at));
         self.wants_relief = live().any(|it| it.is_heard(now) && it.blamed.is_some_and(has_lapsed));
         let patient = passed / CROWD_PATIENCE;
+        // A limit that is long already is not multiplied, or calls would fail first.
+        let limit = self.timing.disk_silence;
+        let crowds_limit = limit.max(DISK_SILENCE * CROWD_PATIENCE);
+        let patient_with_disk = passed.mul_f64(limit.div_duration_f64(crowds_limit));
 
         // `None` wipes the slate. One who hears nobody is probably the one who is cut off, and a
         // disk that answers nobody is no member's fault.
-        let weight = |anyone_well: bool, crowd: bool| {
+        let weight = |anyone_well: bool, crowd: bool, patient| {
             anyone_well.then_some(if crowd { patient } else { passed })
         };
-        let silence = weight(self.heard(now).next().is_some(), silent >= 2 && silent * 3 > heard);
+        let silence =
+            weight(self.heard(now).next().is_some(), silent >= 2 && silent * 3 > heard, patient);
         let with_bad_links = live().filter(|it| it.disk_link_bad_since.is_some()).count();
-        let disk_silence =
-            weight(with_disk > 0, with_disk * 2 < heard || with_bad_links * 2 > heard.max(2));
+        let disk_silence = weight(
+            with_disk > 0,
+            with_disk * 2 < heard || with_bad_links * 2 > heard.max(2),
+            patient_with_disk,
+        );
 
         for (_, witness) in self.witnesses.iter_mut().filter(|(id, _)| view.is_live(**id)) {
             witness.silence = silence.map_or(Duration::ZERO, |more| witness.silence + more);

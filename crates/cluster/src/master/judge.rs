@@ -13,7 +13,7 @@ use glockworks_runtime::Instant;
 use super::evidence::{Evidence, Trouble, Witness};
 use crate::gauge::Grade;
 use crate::protocol::{Loss, Wish};
-use crate::timing::{BAD_LINK, FORGET_MASTER, MASTER_SILENCE};
+use crate::timing::FORGET_MASTER;
 use crate::view::{Change, Draft};
 use crate::{Cause, MemberState, View};
 
@@ -139,20 +139,20 @@ impl Hearing<'_> {
 
     fn judge_masters(&mut self, view: &View) {
         let voters = self.evidence.voters(view, self.now);
-        let serving = view.serving().count();
+        let (serving, timing) = (view.serving().count(), self.evidence.timing);
         for (&master, entry) in view.masters.iter().filter(|&(&master, _)| master != self.me) {
             let losses: Vec<(&Witness, &Loss)> = (voters.iter().copied())
                 .filter(|voter| voter.is_heard(self.now))
                 .flat_map(|voter| voter.pulse.lost_masters.iter().map(move |loss| (voter, loss)))
                 .filter(|(_, loss)| loss.master == master)
                 .collect();
-            let most_say = |claim: fn(&Loss) -> bool| {
+            let most_say = |claim: &dyn Fn(&Loss) -> bool| {
                 losses.iter().filter(|(_, loss)| claim(loss)).count() * 2 > voters.len()
             };
             // A member that has lost most masters is the one at fault, and they will say so.
             let bad_link = losses.iter().any(|(voter, loss)| {
                 let lost = voter.pulse.lost_masters.iter().filter(|it| view.is_serving(it.master));
-                loss.silence >= BAD_LINK && lost.count() * 2 <= serving
+                loss.silence >= timing.bad_link() && lost.count() * 2 <= serving
             });
             let bad_link = bad_link
                 || voters.iter().any(|voter| {
@@ -172,12 +172,12 @@ impl Hearing<'_> {
             let wants_relief = (voters.iter())
                 .any(|it| it.is_heard(self.now) && it.pulse.masters_to_relieve.contains(&master));
             if !entry.serving {
-                if most_say(|loss| loss.silence >= FORGET_MASTER) {
+                if most_say(&|loss| loss.silence >= FORGET_MASTER) {
                     self.draft.push(Change::RemoveMaster(master));
                 }
             } else if bad_link
                 || wants_relief
-                || most_say(|loss| loss.refused || loss.silence >= MASTER_SILENCE)
+                || most_say(&|loss| loss.refused || loss.silence >= timing.master_silence)
             {
                 self.draft.push(Change::Bench(master));
             }
@@ -260,11 +260,12 @@ impl Hearing<'_> {
             let accused = entry.accusers.contains(&by);
             let others = entry.accusers.len() - usize::from(accused);
             let slow_if = |is_bad: bool| is_bad.then_some(Cause::SlowLink);
-            let conviction = (witness.conviction(self.now))
+            let conviction = (witness.conviction(self.evidence.timing, self.now))
                 .or_else(|| slow_if(self.has_a_bad_disk_link(member, witness)))
                 .or_else(|| self.stalls_alone(member, witness).then_some(Cause::StalledFlushes));
-            let suspicion =
-                witness.suspicion().or_else(|| slow_if(self.has_a_bad_link(member, witness)));
+            let suspicion = witness
+                .suspicion(self.evidence.timing)
+                .or_else(|| slow_if(self.has_a_bad_link(member, witness)));
             let change = match (conviction, suspicion) {
                 (Some(cause), _) => Change::MarkDead { member, cause },
                 (None, Some(cause)) if (others + 1) * 2 > serving => {

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use glockworks_lock::Incarnation;
 use glockworks_net::{Connection, Sender, full_size_padding};
-use glockworks_runtime::{random, sleep, timeout, yield_now};
+use glockworks_runtime::{now, random, sleep, timeout, yield_now};
 
 use super::{Evidence, Server, State};
 use crate::View;
@@ -60,6 +60,9 @@ pub async fn serve(server: Rc<Server>, connection: Connection) {
             tracing::warn!(?order, from = %peer, "an operator's order");
             server.take_order(order);
             return sender.send(&());
+        }
+        Opening::Revoke(revocation) => {
+            return sender.send(&server.state.borrow_mut().pledges.revoke(revocation, now()));
         }
         Opening::Member { candidate, .. } if !candidate.is_well_formed() => {
             return tracing::warn!(%peer, "refused a member whose name or lease is too long");
@@ -140,6 +143,14 @@ fn handle(server: &Server, state: &mut State, member: Incarnation, message: ToMa
             }
             if state.evidence.pulse(member, pulse, server.clock.now()) {
                 server.news.notify_one();
+            }
+        }
+        ToMaster::Plea(asked) => {
+            if let Some(entry) = state.view.members.get(&member).filter(|it| it.is_live())
+                && state.evidence.deserves_bridge(member, entry.lease, server.clock.now())
+                && state.pledges.vouch(member, entry.lease, now())
+            {
+                state.links[&member].send(&ToMember::Vouched(asked));
             }
         }
         ToMaster::Confirm(number) => {

@@ -29,9 +29,10 @@ use self::evidence::Evidence;
 use self::judge::{Intent, Judge};
 use self::links::Link;
 use crate::clock::{Alarm, AttentiveClock};
+use crate::lease::Pledges;
 use crate::protocol::{ToMember, is_refusal};
 use crate::timing::{ATTEMPT, Backoff, JUDGEMENT, RETIREMENT};
-use crate::{Cause, MasterReport, Order, View, ViewStore};
+use crate::{Cause, MasterReport, Order, Timing, View, ViewStore};
 
 /// Keeps a report well inside one frame.
 const MOST_LOCKS_REPORTED: usize = 500;
@@ -42,6 +43,7 @@ pub struct MasterSettings {
     /// Members find it in the view, so it must be one that they can reach. Port 0 picks a free one.
     pub address: SocketAddr,
     pub locks: lock::MasterSettings,
+    pub timing: Timing,
 }
 
 /// Runs one life of a master. Dropping the future ends it, as a crash would.
@@ -63,6 +65,7 @@ pub async fn run_master_until<T>(
 ) -> Result<T, NetError> {
     let mut stop = pin!(stop);
     let mut listener = network.listen(settings.address, Service::Locks)?;
+    let pledges = Pledges::new(now());
     let (id, address) = (MasterId(random() >> 1), listener.address());
     let judge = Judge { id, name: settings.name, address, intent: Cell::default() };
     tracing::info!(name = judge.name, id = %judge.id, address = %judge.address, "master starting");
@@ -73,7 +76,8 @@ pub async fn run_master_until<T>(
     };
     let clock = AttentiveClock::new(JUDGEMENT);
     let state = State {
-        evidence: Evidence::new(judge.id, &view, clock.now()),
+        evidence: Evidence::new(judge.id, settings.timing, &view, clock.now()),
+        pledges,
         locks: lock::Master::new(settings.locks),
         links: FxHashMap::default(),
         view: Rc::new(view),
@@ -130,6 +134,8 @@ struct State {
     locks: lock::Master,
     links: FxHashMap<Incarnation, Link>,
     evidence: Evidence,
+    /// These outlast an era, and go by the real clock.
+    pledges: Pledges,
 }
 
 /// The tasks hold the server, so it would never be dropped by itself.
@@ -178,7 +184,7 @@ impl Server {
             tracing::warn!("a new era has begun; every member must join again");
             std::mem::take(&mut state.links).into_values().for_each(Link::dismiss);
             state.locks = lock::Master::new(self.lock_settings);
-            state.evidence = Evidence::new(me, &view, self.clock.now());
+            state.evidence = Evidence::new(me, state.evidence.timing, &view, self.clock.now());
         }
         let (had, has) = (state.view.shards_of(me).len(), view.shards_of(me).len());
         if had != has {
@@ -247,6 +253,7 @@ impl Server {
                 state.evidence.tick(&state.view, self.clock.now());
                 state.locks.set_disk_away(state.evidence.is_disk_away(self.clock.now()));
                 state.locks.set_held_up(state.evidence.is_held_up(&state.view, self.clock.now()));
+                state.pledges.forget_what_is_over(now());
                 self.start_probes(state);
                 self.ask_for_notices(state);
             }

@@ -38,7 +38,7 @@ impl Farm {
         let (view, now) = (View::dawn(Era(1), 0), Instant::ORIGIN);
         let master = |number| {
             let (id, address) = (MasterId(number), ([10, 0, 0, number as u8], 1).into());
-            let mut evidence = Evidence::new(id, &view, now);
+            let mut evidence = Evidence::new(id, crate::Timing::default(), &view, now);
             for member in 0..members {
                 let candidate = Candidate {
                     name: "n".into(),

@@ -24,6 +24,7 @@ use tokio::sync::Mutex;
 
 use super::Core;
 use crate::JoinError;
+use crate::lease::Bridge;
 use crate::ledger::{Ledger, Record, Use};
 use crate::protocol::ToMaster;
 use crate::timing::{Backoff, ELDERS_CHECK, LEDGER_REFRESH, PULSE};
@@ -43,7 +44,7 @@ pub struct Anchor {
     pub serial: Cell<u64>,
     pub saw_fork: Cell<bool>,
     /// What it last wrote in its own record. Held while writing there.
-    own_record: Mutex<Option<Use>>,
+    own_record: Mutex<Option<Record>>,
     asked: Cell<u64>,
     answered: Cell<u64>,
 }
@@ -97,14 +98,14 @@ impl Core {
                 self.anchor.epoch.set(Some(record.view.epoch));
                 self.announce();
             }
-            self.await_next_record(record).await;
+            self.await_next_record(&record).await;
         }
     }
 
     /// Masters take a ledger that advances to mean that the farm is working somewhere, and so go on
     /// counting silent members as votes for silent masters. An elder that has lost most masters
     /// knows better. It lets the ledger stand, so that the remaining masters can take over.
-    async fn await_next_record(&self, last: Record) {
+    async fn await_next_record(&self, last: &Record) {
         let mut refresh = now() + LEDGER_REFRESH;
         self.until(|| self.is_elder.get()).await;
         let is_owed =
@@ -122,7 +123,7 @@ impl Core {
     }
 
     /// Whether others may be waiting for a later record from the elder than its last.
-    fn owes_check_after(&self, last: Record) -> bool {
+    fn owes_check_after(&self, last: &Record) -> bool {
         let view = self.view.borrow();
         view.members.len() > FEW_MEMBERS
             && (last.view.epoch < view.quiet_since() || last.serial < view.disk_serial)
@@ -134,7 +135,7 @@ impl Core {
         usage: Use,
     ) -> Result<Record, AnchorError> {
         let mut written = self.anchor.own_record.lock().await;
-        if *written == Some(Use::Free) {
+        if written.as_ref().is_some_and(|record| record.usage == Use::Free) {
             return Err(AnchorError::Ending);
         }
         let checked = match usage {
@@ -156,8 +157,29 @@ impl Core {
                 "this slot's record in the ledger is damaged; writing it anew"
             );
         }
-        *written = Some(usage);
-        self.write_record(&checked, slot, usage).await
+        let bridge = (usage != Use::Free).then(|| self.begin_naming());
+        let record = Record { serial: checked.serial, view: checked.mark, usage, bridge };
+        self.store_record(written.insert(record.clone()), slot).await?;
+        self.lease.machine.borrow_mut().end_naming();
+        Ok(record)
+    }
+
+    fn begin_naming(&self) -> Bridge {
+        self.lease.machine.borrow_mut().begin_naming(self.fit_vouchers())
+    }
+
+    /// Changes only the vouchers in this member's record. That anchors nothing, and so needs no check.
+    pub(super) async fn name_vouchers(self: Rc<Self>) {
+        let Ok(mut written) = self.anchor.own_record.try_lock() else { return };
+        let slot = self.slot().filter(|_| self.anchor.epoch().is_some());
+        if let Some((record, slot)) = written.as_mut().filter(|it| it.usage != Use::Free).zip(slot)
+        {
+            record.bridge = Some(self.begin_naming());
+            // The next renewal meets any error too, and tries this again.
+            if record.amend(&*self.disk, slot).await.is_ok() {
+                self.lease.machine.borrow_mut().end_naming();
+            }
+        }
     }
 
     /// Step 1, for something that was `decided` by that epoch, and needs no record but `slot`'s.
@@ -242,18 +264,23 @@ impl Core {
         AnchorError::Fork
     }
 
-    /// Step 2.
+    /// Step 2, in a dead member's slot. Its vouchers stay there, for whoever takes the fencing over.
     pub(super) async fn write_record(
         &self,
-        &Checked { mark, serial, .. }: &Checked,
+        checked: &Checked,
         slot: u32,
         usage: Use,
-    ) -> Result<Record, AnchorError> {
-        let record = Record { serial, view: mark, usage };
+    ) -> Result<(), AnchorError> {
+        let bridge = checked.ledger.bridge(slot).filter(|_| usage != Use::Free).cloned();
+        let record = Record { serial: checked.serial, view: checked.mark, usage, bridge };
+        self.store_record(&record, slot).await
+    }
+
+    async fn store_record(&self, record: &Record, slot: u32) -> Result<(), AnchorError> {
         record.write(&*self.disk, slot).await?;
-        self.anchor.serial.set(self.anchor.serial.get().max(serial));
+        self.anchor.serial.set(self.anchor.serial.get().max(record.serial));
         self.news.notify_one();
-        Ok(record)
+        Ok(())
     }
 
     /// Step 3. Afterwards this member's view is in line with, and no older than, what the store

@@ -15,8 +15,9 @@ use tokio::sync::Semaphore;
 use super::Core;
 use super::anchor::AnchorError;
 use crate::fencing::{Fencing, Finding, Step, lease_end};
-use crate::ledger::Use;
-use crate::timing::{LEASE, LONGEST_PURGE, STORE_POLL};
+use crate::lease::Revoked;
+use crate::ledger::{Ledger, Use};
+use crate::timing::{LONGEST_PURGE, STORE_POLL};
 use crate::{Cause, MemberEntry, MemberState, View};
 
 /// After a crash of the whole farm, the first to come back may be given every journal.
@@ -152,8 +153,11 @@ impl Core {
                 self.confirm_view().await;
                 return Ok(Finding::Slot(usage));
             }
-            Step::WaitOutLease { until, .. } => {
-                sleep_until(until).await;
+            Step::WaitOutLease { slot, last_renewal, lease } => {
+                let ledger = Ledger::read_only(&*self.disk, &[slot]).await?;
+                let whom = Revoked::Member(victim);
+                self.outwait_bridge(whom, ledger.bridge(slot), (last_renewal, lease)).await;
+                sleep_until(lease_end(last_renewal, lease)).await;
                 self.outwait_purge(entry).await;
             }
             Step::Replay { slot } => self.replay(slot).await?,
@@ -229,13 +233,27 @@ impl Core {
         // A record can be lost, so the journals are asked too.
         let written = self.journals_in_use().await?;
         let usage = |slot| match ledger.usage(slot) {
-            Use::Free if written.contains(&slot) => Use::Taken { lease: LEASE },
+            Use::Free if written.contains(&slot) => Use::Taken { lease: self.timing.lease },
+            Use::Taken { lease } => Use::Taken { lease: lease.max(self.timing.lease) },
             usage => usage,
         };
         let used: BTreeSet<_> = ledger.used_slots().chain([0]).chain(written.clone()).collect();
         let slots = || used.iter().copied();
         try_join_all(slots().map(|slot| self.write_record(checked, slot, usage(slot)))).await?;
         self.confirm_view().await;
+
+        // Nearly all have named the same vouchers.
+        let mut bridges = Vec::new();
+        for slot in slots() {
+            if let Use::Taken { lease } = usage(slot)
+                && !bridges.contains(&(ledger.bridge(slot), lease))
+            {
+                bridges.push((ledger.bridge(slot), lease));
+            }
+        }
+        for (bridge, lease) in bridges {
+            self.outwait_bridge(Revoked::AllOutside(era), bridge, (preempted_at, lease)).await;
+        }
 
         let clean = async |slot| {
             if let Use::Taken { lease } = usage(slot) {

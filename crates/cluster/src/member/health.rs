@@ -166,7 +166,7 @@ impl Core {
     /// What is stuck on its way *to* this member shows in no reading here, only as a wait.
     fn is_kept_waiting(&self) -> bool {
         self.disk_silent_for() >= LONG_WAIT
-            || self.masters.has_just_lost_one()
+            || self.masters.has_just_lost_one(self.timing)
             || self.calls.is_testing_a_route()
     }
 

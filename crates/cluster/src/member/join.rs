@@ -22,9 +22,9 @@ use crate::gauge::Grade;
 use crate::ledger::{self, Ledger, Use};
 use crate::observer::Observer;
 use crate::protocol::Wish;
-use crate::timing::{ATTEMPT, Backoff, LEASE, NODE_SILENCE, PULSE};
+use crate::timing::{ATTEMPT, Backoff, NODE_SILENCE, PULSE};
 use crate::view::Candidate;
-use crate::{FenceAgent, ModeTrace, Origin, TraceEvent, View, ViewStore, read_view};
+use crate::{FenceAgent, ModeTrace, Origin, Timing, TraceEvent, View, ViewStore, read_view};
 
 /// Long enough for members that are gone to be found out, and their slots freed.
 const SLOT_PATIENCE: Duration = Duration::from_secs(25);
@@ -111,7 +111,7 @@ pub struct MemberSettings {
     pub sentry: Option<crate::Sentry>,
     /// Its proof that earlier members have left nothing on its machine. Without one, it spares nobody.
     pub origin: Option<Origin>,
-    pub lease: Duration,
+    pub timing: Timing,
     pub locks: ClientSettings,
 }
 
@@ -125,7 +125,7 @@ impl MemberSettings {
             has_mount: true,
             sentry: None,
             origin: None,
-            lease: LEASE,
+            timing: Timing::default(),
             locks: ClientSettings::default(),
         }
     }
@@ -279,7 +279,7 @@ impl Member {
             candidate: Candidate {
                 name: settings.name.clone(),
                 address: listener.address(),
-                lease: settings.lease,
+                lease: settings.timing.lease,
                 volume_slots: settings.slots,
                 shunned_slots: settings.shunned_slots.clone(),
                 has_mount: settings.has_mount,
@@ -287,6 +287,7 @@ impl Member {
                 origin: settings.origin,
                 predecessors: view.predecessors_of(settings),
             },
+            timing: settings.timing,
             environment: environment.clone(),
             disk,
             view: RefCell::new(Rc::new(view)),
@@ -297,7 +298,7 @@ impl Member {
             news: Notify::new(),
             masters: Masters::new(),
             health: Health::new(environment.had_troubled_links.get()),
-            lease: Lease::new(lease_disk, settings.lease),
+            lease: Lease::new(lease_disk, settings.timing),
             flushes: Flushes::default(),
             anchor: Anchor::default(),
             duties: Duties::new(),

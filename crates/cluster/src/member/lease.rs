@@ -1,8 +1,5 @@
-//! The lease, which comes from the disk and so needs neither etcd nor the masters.
-//!
-//! A write that began at time t and succeeded proves that the key was not preempted at t. Whoever
-//! preempts it waits a whole lease before touching anything, so this member may use its caches
-//! until t plus the lease. A late renewal only pauses it. `notices` has the one shortcut.
+//! Renewing the [lease](crate::lease) at the disk, which needs neither etcd nor the masters. `bridge`
+//! covers for a late renewal, and `notices` has the one shortcut to a lease's end.
 //!
 //! Where the disk allows it, renewals have a handle of their own, so that they never queue behind
 //! the member's data. Every member sends the same on that one, whether it is busy or idle, so that
@@ -15,21 +12,23 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::try_join;
 use glockworks_disk::{Disk, DiskError, DiskFuture};
+use glockworks_lock::MasterId;
 use glockworks_runtime::{Instant, now, sleep, timeout, timeout_at};
 
 use super::Core;
 use super::hindsight::Footprint;
-use crate::JoinError;
 use crate::gauge::Grade;
 use crate::ledger::{self, Ledger, Renewal};
 use crate::pace::{Moment, Pace};
-use crate::timing::{PROBING, RENEWALS_PER_LEASE};
+use crate::timing::{PROBING, renewal_interval};
+use crate::{JoinError, Timing, lease};
 
 pub struct Lease {
     /// It has the member's key.
     pub disk: Rc<dyn Disk>,
     pace: RefCell<Pace>,
-    until: Cell<Instant>,
+    pub machine: RefCell<lease::Lease>,
+    pub pleaded_at: Cell<Instant>,
     revoked: Cell<bool>,
     renewals: Cell<u64>,
     /// A notice has been seen, and is not yet known to be durably down.
@@ -37,13 +36,19 @@ pub struct Lease {
 }
 
 impl Lease {
-    pub fn new(disk: Rc<dyn Disk>, length: Duration) -> Self {
-        let (until, revoked, renewals, on_notice) = Default::default();
-        Self { disk, pace: Pace::new(length).into(), until, revoked, renewals, on_notice }
+    pub fn new(disk: Rc<dyn Disk>, timing: Timing) -> Self {
+        let machine = lease::Lease::new(timing.lease, timing.disk_outage).into();
+        let pace = Pace::new(timing.lease).into();
+        let (pleaded_at, revoked, renewals, on_notice) = Default::default();
+        Self { disk, pace, machine, pleaded_at, revoked, renewals, on_notice }
     }
 
     pub fn left(&self) -> Duration {
-        self.until.get() - now()
+        if self.revoked.get() { Duration::ZERO } else { self.machine.borrow().until() - now() }
+    }
+
+    pub fn is_without_disk(&self) -> bool {
+        self.revoked.get() || self.machine.borrow().unbridged_until() <= now()
     }
 
     pub fn renewals(&self) -> u64 {
@@ -53,7 +58,6 @@ impl Lease {
     /// For good.
     pub fn revoke(&self) {
         self.revoked.set(true);
-        self.until.set(Instant::ORIGIN);
     }
 }
 
@@ -66,11 +70,11 @@ impl Core {
             lease.pace.borrow_mut().begin_renewal(self.moment());
             // A member that cannot write back must look cut off, or it would keep its locks.
             while self.disk.is_reconnecting() {
-                sleep(PROBING).await;
+                self.bridging(sleep(PROBING)).await;
             }
             let (began, slot) = (now(), self.slot());
             let answer = match slot {
-                Some(slot) => self.renew_once(slot, &mut taking_down).await,
+                Some(slot) => self.bridging(self.renew_once(slot, &mut taking_down)).await,
                 // It has no caches yet, but must show that it is fit to fence others.
                 None => Ledger::read(&*lease.disk, 1).await.map(|_| false),
             };
@@ -80,7 +84,7 @@ impl Core {
                 if self.disk.is_broken() { self.disk.flush().await.and(answer) } else { answer };
             match answer {
                 _ if lease.revoked.get() => return,
-                Ok(counts) => self.extend_lease(counts.then(|| began + length)),
+                Ok(counts) => self.note_renewal(counts.then_some(began)),
                 Err(error) => {
                     tracing::warn!(node, %error, "cannot renew the lease");
                     self.note_disk_error(&error);
@@ -92,7 +96,7 @@ impl Core {
                     None => self.until(|| self.slot().is_some()).await,
                 }
             };
-            let _ = timeout_at(began + length / RENEWALS_PER_LEASE, given_slot).await;
+            let _ = self.bridging(timeout_at(began + renewal_interval(length), given_slot)).await;
         }
     }
 
@@ -147,7 +151,7 @@ impl Core {
             && !self.masters.has_lost_most(&self.view())
         {
             let mut write = ledger::write_notice(disk, slot, None);
-            match timeout(self.candidate.lease / RENEWALS_PER_LEASE, &mut write).await {
+            match timeout(renewal_interval(self.candidate.lease), &mut write).await {
                 Ok(written) => lease.on_notice.set(written.map(|()| false)?),
                 Err(_) => *taking_down = Some(write),
             }
@@ -155,21 +159,40 @@ impl Core {
         Ok(!lease.on_notice.get())
     }
 
-    fn extend_lease(&self, until: Option<Instant>) {
+    /// `began` is `None` for a renewal that does not count.
+    fn note_renewal(self: &Rc<Self>, began: Option<Instant>) {
         let lease = &self.lease;
         if lease.renewals.replace(lease.renewals() + 1) == 0 {
             self.news.notify_one();
         }
-        let Some(until) = until else { return };
-        let before = lease.until.replace(until);
-        if before <= now() {
-            if before != Instant::ORIGIN {
-                let (node, lapse_ms) = (&self.candidate.name, before.elapsed().as_millis());
+        let Some(began) = began else { return };
+        let (was_bridged, ended) =
+            (!lease.left().is_zero(), lease.machine.borrow().unbridged_until());
+        if ended != Instant::ORIGIN && ended <= now() {
+            let (node, lapse_ms) = (&self.candidate.name, ended.elapsed().as_millis());
+            if was_bridged {
+                tracing::warn!(node, lapse_ms, "the disk is back; the masters bridged the lease");
+            } else {
                 tracing::warn!(node, lapse_ms, "the lease was renewed late; this node was paused");
-                self.environment.observer.count(|totals| &mut totals.late_renewals);
-                // The masters may be about to fence it for having lost the disk.
-                self.news.notify_one();
             }
+            self.environment.observer.count(|totals| &mut totals.late_renewals);
+            // The masters may be about to fence it for having lost the disk.
+            self.news.notify_one();
+        }
+        self.extend_lease(|machine| machine.handle_renewal(began));
+        self.review_vouchers();
+    }
+
+    pub(super) fn note_vouching(&self, master: MasterId, asked: Instant) {
+        if asked <= self.lease.pleaded_at.get() {
+            self.extend_lease(|machine| machine.handle_vouching(master, asked));
+        }
+    }
+
+    fn extend_lease(&self, event: impl FnOnce(&mut lease::Lease)) {
+        let had_lapsed = self.lease.left().is_zero();
+        event(&mut self.lease.machine.borrow_mut());
+        if had_lapsed {
             self.announce();
         }
     }

@@ -374,7 +374,7 @@ impl Core {
             self.locks.slow_request_seen.set(Some(now()));
         }
         let is_disk_slow = self.locks.slow_request_seen.get().is_some_and(|seen| !is_long(seen));
-        let has_lease = !self.lease.left().is_zero();
+        let has_lease = !self.lease.is_without_disk();
         let blocked = if has_lease && self.flushes.test_open_for() >= LONG_WAIT {
             Some(Blocked::Flush)
         } else if !has_lease || self.disk_silent_for() >= LONG_WAIT {

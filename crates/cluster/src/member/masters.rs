@@ -16,9 +16,9 @@ use super::Core;
 use crate::clock::AttentiveClock;
 use crate::gauge::{Gauge, Grade, SlightDelay};
 use crate::protocol::{Echo, Loss, Opening, Pulse, ToMaster, ToMember, Wish, is_refusal};
-use crate::timing::{ATTEMPT, BAD_LINK, Backoff, LATE, MASTER_SILENCE, PULSE};
+use crate::timing::{ATTEMPT, Backoff, LATE, PULSE};
 use crate::view::{Kinship, Update};
-use crate::{View, read_view};
+use crate::{Timing, View, read_view};
 
 /// About how many members pass a new view on at once.
 const HERALDS: u64 = 16;
@@ -157,15 +157,18 @@ impl Masters {
     }
 
     /// Whether a master has fallen silent, and nobody can have been blamed for it yet.
-    pub fn has_just_lost_one(&self) -> bool {
-        self.losses().iter().any(|loss| !loss.refused && loss.silence < BAD_LINK)
+    pub fn has_just_lost_one(&self, timing: Timing) -> bool {
+        self.losses().iter().any(|loss| !loss.refused && loss.silence < timing.bad_link())
     }
 
     /// The serving masters that it hears over good links.
     pub fn well_connected(&self, view: &View) -> Vec<MasterId> {
-        let mut masters = self.in_touch(view);
-        masters.retain(|master| self.links.borrow()[master].grade() == Grade::Good);
-        masters
+        view.serving().filter(|&master| self.is_sound(master)).collect()
+    }
+
+    pub fn is_sound(&self, master: MasterId) -> bool {
+        let is_sound = |it: &Link| it.is_in_touch(self.clock.now()) && it.grade() == Grade::Good;
+        self.links.borrow().get(&master).is_some_and(is_sound)
     }
 
     fn losses(&self) -> Vec<Loss> {
@@ -322,6 +325,9 @@ impl Core {
                 },
                 ToMember::Echo(echo) => self.note_echo(master, echo),
                 ToMember::Probe(_) => {}
+                ToMember::Vouched(asked) => {
+                    self.note_vouching(master, Instant::from_nanoseconds(asked))
+                }
                 ToMember::View(update) => {
                     let epoch = update.epoch();
                     self.masters.edit(master, |link| link.epoch = link.epoch.map(|e| e.max(epoch)));
@@ -405,7 +411,7 @@ impl Core {
             return false;
         }
         let (reached, serving) = (self.masters.in_touch(view).len(), view.serving().count());
-        let waited = self.masters.clock.now() - self.masters.born_at >= MASTER_SILENCE;
+        let waited = self.masters.clock.now() - self.masters.born_at >= self.timing.master_silence;
         reached * 2 > serving && (reached == serving || waited)
     }
 

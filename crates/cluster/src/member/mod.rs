@@ -6,6 +6,7 @@
 //! the incarnation ends.
 
 mod anchor;
+mod bridge;
 mod calls;
 mod disk_links;
 mod doubted;
@@ -55,7 +56,7 @@ use self::notices::Notices;
 pub use self::records::{RecordCall, RecordLocks};
 use crate::protocol::Wish;
 use crate::view::{Candidate, Update};
-use crate::{Cause, MemberState, TraceEvent, View};
+use crate::{Cause, MemberState, Timing, TraceEvent, View};
 
 const UNREACHABLE_CACHE_POLL: Duration = Duration::from_millis(20);
 
@@ -134,6 +135,11 @@ impl Member {
     /// For how long it may still answer from its caches. Zero is a pause, not an end.
     pub fn lease_left(&self) -> Duration {
         self.core.lease.left()
+    }
+
+    /// Whether no renewal has counted for a whole lease. The masters may be bridging that.
+    pub fn is_without_disk(&self) -> bool {
+        self.core.lease.is_without_disk()
     }
 
     pub fn silences(&self) -> Silences {
@@ -331,6 +337,7 @@ impl Drop for Member {
 struct Core {
     incarnation: Incarnation,
     candidate: Candidate,
+    timing: Timing,
     environment: Environment,
     disk: Rc<dyn Disk>,
     view: RefCell<Rc<View>>,

@@ -22,7 +22,7 @@ pub use origin::Origin;
 /// One unbroken line of views. A new era begins when the line is lost: the view store is empty, or
 /// has gone back and then another way. It has no members, and gives out no slot until everything
 /// that earlier eras left on the disk has been fenced and replayed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Era(pub u64);
 
 impl Era {

@@ -1,7 +1,7 @@
 use std::cell::RefCell;
 use std::error::Error;
 use std::future::ready;
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::process::Command;
 use std::rc::Rc;
@@ -48,6 +48,8 @@ pub struct Rig {
     pub slots: u32,
     /// Dropping one is a crash.
     pub masters: Vec<Tasks>,
+    /// On an IP address that no other test has, so that masters can come back where they were.
+    latest_master: SocketAddr,
 }
 
 pub fn run(test: impl AsyncFnOnce(Rig)) {
@@ -60,6 +62,7 @@ pub fn run(test: impl AsyncFnOnce(Rig)) {
             replays: Rc::default(),
             slots: 128,
             masters: Vec::new(),
+            latest_master: (Ipv4Addr::from(0x7f80_0001 | random() as u32 & 0x7f_fffc), 0).into(),
         };
         rig.start_masters(3).await;
         timeout(3 * PROMISE, test(rig)).await.expect("the test hung");
@@ -68,24 +71,36 @@ pub fn run(test: impl AsyncFnOnce(Rig)) {
 
 impl Rig {
     pub fn start_master(&mut self) {
+        let port = if self.masters.is_empty() { 7401 } else { self.latest_master.port() + 1 };
+        self.latest_master.set_port(port);
         let settings = MasterSettings {
             name: format!("master-{}", self.masters.len()),
-            address: (LOOPBACK, 0).into(),
+            address: self.latest_master,
+            timing: Timing::default(),
             locks: glockworks_lock::MasterSettings {
                 patience: Duration::from_secs(4),
                 ..Default::default()
             },
         };
-        let master = run_master(Rc::clone(&self.network), Rc::new(self.store.clone()), settings);
+        let (network, store) = (Rc::clone(&self.network), Rc::new(self.store.clone()));
         let process = Tasks::default();
-        process.spawn(async { panic!("{:?}", master.await) });
+        process.spawn(async move {
+            // One that has just been dropped keeps its port until its tasks have run once more.
+            let deadline = now() + PROMISE;
+            loop {
+                let Err(error) = run_master(network.clone(), store.clone(), settings.clone()).await;
+                assert!(now() < deadline, "{error:?}");
+                sleep(Duration::from_millis(1)).await;
+            }
+        });
         self.masters.push(process);
     }
 
     pub async fn start_masters(&mut self, count: usize) {
-        let before = self.view().await.map_or(0, |view| view.masters.len());
+        let before = self.view().await.map(|view| view.masters).unwrap_or_default();
         (0..count).for_each(|_| self.start_master());
-        self.until_view(|view| view.masters.len() == before + count).await;
+        let is_new = |master: &&MasterId| !before.contains_key(master);
+        self.until_view(|view| view.masters.keys().filter(is_new).count() == count).await;
     }
 
     pub async fn view(&self) -> Option<View> {

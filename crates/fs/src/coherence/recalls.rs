@@ -82,10 +82,9 @@ impl Recalls {
 
 impl Node {
     /// Whatever else the node is waiting for, it cannot give up a lock without its threads. But
-    /// while it has no lease they may all be waiting for the disk.
+    /// while it has no disk they may all be waiting for that.
     pub(crate) async fn call_roll_during_callbacks(self: Rc<Self>) {
-        let awaited =
-            || self.member.oldest_callback().filter(|_| !self.member.lease_left().is_zero());
+        let awaited = || self.member.oldest_callback().filter(|_| !self.member.is_without_disk());
         loop {
             sleep(NOTICEABLE).await;
             let Some(since) = awaited() else { continue };

@@ -37,7 +37,12 @@ pub fn environment() -> Environment {
 
 pub fn start_master(environment: &Environment) {
     let address = SocketAddr::new(Ipv4Addr::LOCALHOST.into(), 0);
-    let settings = MasterSettings { name: "master".into(), address, locks: Default::default() };
+    let settings = MasterSettings {
+        name: "master".into(),
+        address,
+        locks: Default::default(),
+        timing: Default::default(),
+    };
     let master =
         run_master(Rc::clone(&environment.network), Rc::clone(&environment.store), settings);
     spawn(async { match master.await.unwrap() {} });

@@ -16,7 +16,7 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use futures::future::{LocalBoxFuture, ready};
 use glockworks_cluster::{
-    Environment, Incarnation, MasterSettings, Member, MemberSettings, ModeTrace, Recovery,
+    Environment, Incarnation, MasterSettings, Member, MemberSettings, ModeTrace, Recovery, Timing,
     TraceEvent, run_master,
 };
 use glockworks_disk::{Disk, DiskFuture, MemoryMedium};
@@ -62,6 +62,8 @@ pub struct Farm {
     pub view_store: Rc<SharedViewStore>,
     /// Set by workloads that expect to be refused for lack of space.
     pub may_fill_store: Cell<bool>,
+    /// For the processes that start from now on.
+    pub timing: Cell<Timing>,
     power: OnceCell<Rc<power::Power>>,
     processes: RefCell<BTreeMap<Host, ProcessId>>,
     program: RefCell<Option<Rc<Program>>>,
@@ -87,6 +89,7 @@ impl Farm {
             links,
             plan,
             may_fill_store: Cell::new(false),
+            timing: Cell::default(),
             power: OnceCell::new(),
             processes: RefCell::default(),
             program: RefCell::default(),
@@ -163,6 +166,7 @@ impl Farm {
             name: host.to_string(),
             address: SocketAddr::new(host.address(), MASTER_PORT),
             locks: self.plan.master_locks,
+            timing: self.timing.get(),
         };
         let (network, store) =
             (self.switch.plug_in(host, process), self.view_store.connect(host, process));
@@ -178,6 +182,7 @@ impl Farm {
             let mut settings =
                 MemberSettings::new(host.to_string(), host.address(), self.plan.slots);
             (settings.locks, settings.origin) = (self.plan.client_locks, origin);
+            settings.timing = self.timing.get();
             let member = Member::join(&environment, settings).await.expect("the node must join");
             let life = self.lives.begin(&member, host, &self.disk);
             note(format_args!("is incarnation {} in slot {}", life.incarnation, life.slot));

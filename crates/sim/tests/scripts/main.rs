@@ -4,6 +4,7 @@
 
 mod bad_links;
 mod births;
+mod bridges;
 mod contention;
 mod crashes;
 mod crowds;
