@@ -1,5 +1,8 @@
 //! Routes between members. A call goes straight to its peer if it can, and through a master if it
 //! cannot or the link is bad, so that a bad link between two healthy nodes costs neither of them its life.
+//!
+//! In a small farm every pair keeps a connection. In a large one most pairs seldom meet, so their
+//! first calls go through a master, and they have a connection only while it is worth its handshake.
 
 use std::collections::hash_map::Entry;
 use std::net::SocketAddr;
@@ -27,9 +30,12 @@ const BAD_LINK_SILENCE: Duration = Duration::from_millis(1250);
 /// A node with this many bad links tests all its others, or a call could meet them one by one.
 const MANY_BAD_LINKS: usize = 2;
 
-/// Keeps the connections that nobody asked for linear in the number of nodes.
-const MOST_GREETINGS: usize = 128;
+const MEMBERS_OF_A_SMALL_FARM: usize = 128;
 const GREETING_GAP: Duration = Duration::from_millis(10);
+/// A handshake costs about as much as a master spends on passing this many calls on.
+const CALLS_WORTH_A_CONNECTION: u32 = 16;
+/// In a large farm, a peer that has not been called for this long is forgotten.
+const IDLE_PEER_LIFE: Duration = Duration::from_secs(30);
 
 #[derive(Clone)]
 pub enum Path {
@@ -64,18 +70,37 @@ pub struct Peer {
     /// Grades the direct link. It is read only while that is in use or in trouble.
     gauge: Gauge,
     is_in_use: bool,
-    dialler: AbortHandle,
+    dialler: Option<AbortHandle>,
+    /// `None` if it was met in a small farm, and so is kept for good.
+    recent_calls: Option<RecentCalls>,
+}
+
+struct RecentCalls {
+    count: u32,
+    last: Instant,
 }
 
 impl Drop for Peer {
     fn drop(&mut self) {
-        self.dialler.abort();
+        self.dialler.iter().for_each(AbortHandle::abort);
     }
 }
 
 impl Peer {
-    pub fn send(&mut self, core: &Core, to: Incarnation, frame: CallFrame) {
+    pub fn send(&mut self, core: &Rc<Core>, to: Incarnation, frame: CallFrame) {
         self.is_in_use = true;
+        if let Some(recent) = &mut self.recent_calls {
+            *recent = RecentCalls { count: recent.count.saturating_add(1), last: now() };
+            let is_frequent = recent.count >= CALLS_WORTH_A_CONNECTION;
+            if self.route.is_none()
+                && let Some(relay) = core.good_relay()
+            {
+                self.take_route(core, to, Path::Through(relay));
+            }
+            if self.dialler.is_none() && (is_frequent || self.route.is_none()) {
+                self.dialler = Some(core.start_dialler(to, None));
+            }
+        }
         match &self.route {
             Some(path) => path.send(core, to, frame),
             None => self.backlog.push(frame),
@@ -111,6 +136,11 @@ impl Peer {
                 .is_some_and(|it| self.gauge.probe(it, false, &CallFrame::Probe, slight_delay, now))
     }
 
+    fn is_forgettable(&self) -> bool {
+        self.recent_calls.as_ref().is_some_and(|recent| recent.last.elapsed() >= IDLE_PEER_LIFE)
+            && self.unanswered.oldest().is_none()
+    }
+
     fn end_test(&mut self) {
         (self.pinged_at, self.heard_through, self.is_suspect) = (None, None, false);
     }
@@ -142,9 +172,7 @@ impl Peer {
 impl Core {
     /// `accepted` is a connection that the peer made, which serves in both directions.
     pub(super) fn meet(self: &Rc<Self>, to: Incarnation, accepted: Option<Connection>) -> Peer {
-        let address = self.view.borrow().members[&to].address;
-        let (work, dialler) = abortable(Rc::clone(self).keep_connected(to, address, accepted));
-        self.tasks.spawn(async move { work.await.unwrap_or(()) });
+        let is_kept = self.is_farm_small();
         let (unanswered, backlog) = (Unanswered::default(), Vec::new());
         Peer {
             unanswered,
@@ -156,8 +184,29 @@ impl Core {
             is_suspect: false,
             gauge: Gauge::default(),
             is_in_use: false,
-            dialler,
+            dialler: is_kept.then(|| self.start_dialler(to, accepted)),
+            recent_calls: (!is_kept).then(|| RecentCalls { count: 0, last: now() }),
         }
+    }
+
+    fn is_farm_small(&self) -> bool {
+        self.view.borrow().members.len() <= MEMBERS_OF_A_SMALL_FARM
+    }
+
+    fn start_dialler(
+        self: &Rc<Self>,
+        to: Incarnation,
+        accepted: Option<Connection>,
+    ) -> AbortHandle {
+        let address = self.view.borrow().members[&to].address;
+        let (work, dialler) = abortable(Rc::clone(self).keep_connected(to, address, accepted));
+        self.tasks.spawn(async move { work.await.unwrap_or(()) });
+        dialler
+    }
+
+    fn good_relay(&self) -> Option<MasterId> {
+        let relays = self.masters.well_connected(&self.view());
+        (!relays.is_empty()).then(|| relays[random() as usize % relays.len()])
     }
 
     fn edit_peer(&self, peer: Incarnation, edit: impl FnOnce(&mut Peer)) {
@@ -207,14 +256,14 @@ impl Core {
         timeout(ATTEMPT, attempt).await.ok()?.ok()
     }
 
-    /// Connects ahead of need, or else a farm's first second of work would be thousands of TLS
+    /// Connects ahead of need, or else a small farm's first second of work would be thousands of TLS
     /// handshakes. Younger members do the same, so it need only turn to the older ones.
     pub(super) async fn greet_older_members(self: Rc<Self>) {
         let view = self.view();
         let mut by_age: Vec<_> = view.live().map(|(id, entry)| (entry.joined_epoch, id)).collect();
         by_age.sort();
         let older = by_age.iter().rev().map(|&(_, id)| id).skip_while(|&id| id != self.incarnation);
-        for id in older.skip(1).take(MOST_GREETINGS) {
+        for id in older.skip(1).take_while(|_| self.is_farm_small()) {
             if self.view.borrow().is_live(id) {
                 self.calls.peers.borrow_mut().entry(id).or_insert_with(|| self.meet(id, None));
             }
@@ -245,11 +294,13 @@ impl Core {
             return;
         }
         connection.sender.send(&CallFrame::Pong);
-        if let Entry::Vacant(vacant) = self.calls.peers.borrow_mut().entry(from) {
+        if self.is_farm_small()
+            && let Entry::Vacant(vacant) = self.calls.peers.borrow_mut().entry(from)
+        {
             vacant.insert(self.meet(from, Some(connection)));
             return;
         }
-        // Both have dialled, and each calls on its own connection.
+        // Each calls on a connection of its own, and so can close that without breaking the other's calls.
         self.take_frames(from, &mut connection.receiver, Path::Direct(connection.sender)).await;
     }
 
@@ -281,7 +332,8 @@ impl Core {
             if only.is_none_or(|only| only == id)
                 && matches!(peer.route, Some(Path::Through(relay)) if relay == master)
             {
-                peer.break_route(CallError::Broken);
+                // A master's death says nothing against the peer, so nobody should wait for its fencing.
+                peer.break_route(only.map_or(CallError::Rerouted, |_| CallError::Broken));
             }
         }
     }
@@ -298,11 +350,11 @@ impl Core {
             has_probed |= peer.probe(slight_delay, now);
             if peer.gauge.grade() == Grade::Bad
                 && matches!(peer.route, Some(Path::Direct(_)))
-                && let relays @ [_, ..] = &self.masters.well_connected(&self.view())[..]
+                && let Some(relay) = self.good_relay()
             {
                 tracing::warn!(peer = %to, "the link to a peer is bad; calling through a master");
                 peer.break_route(CallError::Rerouted);
-                peer.route = Some(Path::Through(relays[random() as usize % relays.len()]));
+                peer.route = Some(Path::Through(relay));
             }
         }
         has_probed
@@ -314,6 +366,7 @@ impl Core {
         let relays = self.masters.in_touch(&self.view());
         let any_relay = || relays[random() as usize % relays.len()];
         let (mut peers, mut found_a_bad_link) = (self.calls.peers.borrow_mut(), false);
+        peers.retain(|_, peer| !peer.is_forgettable());
         for (&to, peer) in peers.iter_mut() {
             peer.unanswered.forget_abandoned();
             peer.prefer_direct();

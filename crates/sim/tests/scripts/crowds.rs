@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use glockworks_sim::devices::Host;
 use glockworks_sim::farm::Fault;
 use glockworks_sim::files::call::Call;
 use glockworks_sim::files::{Shape, Volume};
 
-use crate::stage::{Node, ROOMY, bytes, tell_once};
+use crate::stage::{Node, ROOMY, bytes, seconds, tell_once};
 
 const CROWD: Shape = Shape { nodes: 40, volume: Volume { slots: 64, ..Volume::ROOMY }, ..ROOMY };
 
@@ -24,5 +25,31 @@ fn a_crowd_keeps_its_files_when_the_view_store_goes_back_or_the_power_fails() {
             let reader = Node::on(simulation, Host::Node(20)).await;
             assert_eq!(reader.read(file).await, bytes(round, 100));
         }
+    });
+}
+
+#[test]
+fn nodes_of_a_large_farm_are_connected_only_while_they_call_often() {
+    let volume = Volume { size_bytes: 1 << 40, slots: 192, ..Volume::ROOMY };
+    tell_once(Shape { nodes: 140, volume, ..ROOMY }, async |simulation, _| {
+        // It joins last, and so has met nobody while the farm was small.
+        simulation.farm.suffer(Fault::Remount(Host::Node(139)), Duration::ZERO).await;
+        let member = Node::on(simulation, Host::Node(139)).await.mount.life.member().unwrap();
+        let view = member.view();
+        let connections_for = async |calls| {
+            simulation.farm.links.traffic.take();
+            for (peer, _) in view.live().filter(|&(peer, _)| peer != member.incarnation()) {
+                for _ in 0..calls {
+                    member.call(peer, Bytes::new()).await.unwrap();
+                }
+            }
+            seconds(1).await;
+            simulation.farm.links.traffic.take().connections
+        };
+        assert_eq!(connections_for(3).await, 0);
+        assert_eq!(connections_for(20).await, 139);
+        assert_eq!(connections_for(20).await, 0, "those in use are kept");
+        seconds(31).await;
+        assert_eq!(connections_for(20).await, 139, "the idle ones were closed");
     });
 }
