@@ -4,7 +4,7 @@
 pub(crate) const UNFINISHED_UPGRADE: u64 = 1;
 
 /// Every incompatible bit that this program knows.
-const KNOWN_INCOMPATIBLE: u64 = UNFINISHED_UPGRADE;
+const KNOWN_INCOMPATIBLE: u64 = UNFINISHED_UPGRADE | Features::INTENTS;
 
 /// Set a feature's bit, durably, before anything that needs it is written.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -17,6 +17,14 @@ pub struct Features {
 }
 
 impl Features {
+    /// An incompatible bit: slots may hold [`crate::intents`], and directories [`crate::claimants`].
+    pub const INTENTS: u64 = 2;
+    pub const OF_A_NEW_VOLUME: Self = Self { compatible: 0, incompatible: Self::INTENTS };
+
+    pub fn has_intents(self) -> bool {
+        self.incompatible & Self::INTENTS != 0
+    }
+
     pub(crate) fn unknown_incompatible(self) -> u64 {
         self.incompatible & !KNOWN_INCOMPATIBLE
     }

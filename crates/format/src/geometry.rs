@@ -92,7 +92,7 @@ impl Geometry {
         let journal_share = disk_bytes / 32 / u64::from(slots.max(1)) / MIB;
         let mut geometry = Self {
             format: Format::Current,
-            features: Features::default(),
+            features: Features::OF_A_NEW_VOLUME,
             volume_id,
             cluster_id: 0,
             repair_stamp: 0,

@@ -110,6 +110,8 @@ impl Inode {
     pub const HAS_SHRUNK: u32 = 4;
     /// A flag: the file has had an execute bit, so it may be running whatever its mode is now.
     pub const WAS_EXECUTABLE: u32 = 8;
+    /// A flag: the directory has [`crate::claimants`], so its entries may not be its true names.
+    pub const CLAIMED: u32 = 16;
 
     pub fn has_flag(&self, flag: u32) -> bool {
         self.flags.get() & flag != 0
@@ -159,6 +161,16 @@ impl Inode {
         let seconds = self.changed.seconds.get().saturating_mul(1_000_000_000);
         let time = seconds.saturating_add(self.changed.nanoseconds.get().into());
         self.slot_inodes.set(self.contents_version().wrapping_add(1).max(time));
+    }
+
+    /// In a directory: how many claims on its names its times account for. See [`crate::intents`].
+    /// It is the same field as a slot inode's count of inodes.
+    pub fn claims_granted(&self) -> u64 {
+        self.slot_inodes.get() as u64
+    }
+
+    pub fn set_claims_granted(&mut self, count: u64) {
+        self.slot_inodes.set(count as i64);
     }
 
     /// Makes `sector` an unsealed inode with an empty tree, and zeros in all other fields.

@@ -110,6 +110,7 @@ impl Filesystem {
             storage: Storage::new(disk, geometry, &settings),
             space: Space::new(&geometry, slot),
             inodes: Default::default(),
+            claims: Default::default(),
             host_clocks: Default::default(),
             latest_turn: Default::default(),
             lost_directories: Default::default(),

@@ -13,7 +13,7 @@ use crate::Settings;
 use crate::calls::durability::Refusals;
 use crate::calls::names::LatestTurn;
 use crate::coherence::{InodeTable, Lingering, LostDirectories, Recalls, RecentPages};
-use crate::hot::HostClocks;
+use crate::hot::{Claims, HostClocks};
 use crate::interface::{Error, Result, UpperCache};
 use crate::peers::directories::Listeners;
 use crate::setback::{Attempt, Setback};
@@ -33,6 +33,7 @@ pub(crate) struct Node {
     pub(crate) storage: Storage,
     pub(crate) space: Space,
     pub(crate) inodes: InodeTable,
+    pub(crate) claims: Claims,
     pub(crate) host_clocks: HostClocks,
     pub(crate) latest_turn: LatestTurn,
     pub(crate) lost_directories: LostDirectories,
@@ -105,9 +106,9 @@ impl Node {
                 match outcome {
                     Ok(output) => return Ok(output),
                     Err(Setback::Failed(error)) => return Err(error),
-                    Err(Setback::Changed | Setback::NotHost | Setback::EndsIn(_)) => {
-                        yield_now().await
-                    }
+                    Err(
+                        Setback::Changed | Setback::NotHost | Setback::EndsIn(_) | Setback::Busy,
+                    ) => yield_now().await,
                     Err(Setback::Unsure(inode)) => {
                         match Box::pin(self.settle_link_count(inode)).await {
                             // Another node may have settled it first, and freed the inode. Only a
@@ -185,6 +186,10 @@ impl Node {
                 Want::NewVersion(inode) => {
                     Box::pin(self.save_new_version(inode)).await?;
                     has_new_version = true;
+                }
+                Want::Claims { directory, slot } => {
+                    drop(group.take());
+                    self.meet_claims(directory, slot).await?;
                 }
                 Want::Group(number) => {
                     drop(group.take());

@@ -19,6 +19,8 @@ pub(crate) enum Setback {
     NotHost,
     /// The file may not grow until this page, its last, has been taken. See [`crate::calls::data`].
     EndsIn(u64),
+    /// Nothing was done, because a claimant of the name cannot be recalled just now. Try again.
+    Busy,
 }
 
 pub(crate) type Attempt<T> = Result<T, Setback>;

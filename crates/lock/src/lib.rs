@@ -6,6 +6,7 @@
 //!   behind it, asks its master for more, and demotes when called back.
 //! - A [`Master`] serves some of the [`SHARD_COUNT`] shards, and rebuilds them from the clients.
 //! - [`message`] is what they say to each other, and [`records`] adds applications' own locks.
+//! - [`claims`] are locks on single names of a hot directory, which its host grants.
 //!
 //! Four rules carry the whole protocol:
 //!
@@ -19,6 +20,7 @@
 //!
 //! `tests/protocol` has a script for each known race, and a model checker for the rest.
 
+pub mod claims;
 mod client;
 mod id;
 mod master;

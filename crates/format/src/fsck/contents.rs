@@ -19,6 +19,7 @@ struct Tally<'a, 'disk> {
     /// The key of the chunk that an extended attribute needs next, and the bytes that it lacks.
     attribute: (u64, usize),
     unsure_links: Vec<UnsureLink>,
+    has_claimants: bool,
 }
 
 impl Checker<'_> {
@@ -37,6 +38,7 @@ impl Checker<'_> {
             inline_bytes: 0,
             attribute: (0, 0),
             unsure_links: Vec::new(),
+            has_claimants: false,
         };
         let (id, mut nodes, mut whole) = (tally.inode.id(), 0, true);
         let mut meet = |met: Met<'_>| match met {
@@ -72,7 +74,10 @@ impl Tally<'_, '_> {
     fn may_have(&self, kind: ItemKind) -> bool {
         let is_slot = self.checker.geometry.group_of_inode(self.inode.id()).is_none();
         let Some(file_type) = self.inode.file_type() else { return false };
+        let has_intents = self.checker.geometry.features().has_intents();
         match kind {
+            ItemKind::Intent => has_intents && is_slot,
+            ItemKind::Claimant => has_intents && file_type == FileType::Directory,
             ItemKind::Orphan
             | ItemKind::PendingFree
             | ItemKind::PendingInode
@@ -90,6 +95,7 @@ impl Tally<'_, '_> {
         let kind = ItemKind::of(key).expect("the node has been verified");
         self.require(self.may_have(kind), format_args!("has a stray {kind:?} item"));
         self.data_blocks = self.data_blocks.saturating_add(items::blocks_owned(key, value));
+        self.has_claimants |= kind == ItemKind::Claimant;
         // Items are taken from a dying inode one by one, in no special order.
         let dying = self.inode.has_flag(Inode::DYING);
         match kind {
@@ -103,6 +109,8 @@ impl Tally<'_, '_> {
             ItemKind::UnsureLink => self.unsure_links.push(unsure_links::decode(key.number, value)),
             ItemKind::Inline | ItemKind::ExtendedAttribute | ItemKind::Receipt => {}
             ItemKind::Entry
+            | ItemKind::Claimant
+            | ItemKind::Intent
             | ItemKind::Orphan
             | ItemKind::PendingFree
             | ItemKind::PendingInode
@@ -155,6 +163,10 @@ impl Tally<'_, '_> {
         self.require(
             self.inode.has_flag(Inode::UNSURE) != self.unsure_links.is_empty(),
             "its flags disagree with its unsure links",
+        );
+        self.require(
+            self.inode.has_flag(Inode::CLAIMED) == self.has_claimants,
+            "its flags disagree with its claimants",
         );
     }
 }

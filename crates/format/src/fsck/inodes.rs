@@ -6,11 +6,11 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use glockworks_disk::DiskError;
 
-use super::{Checker, Met, ProblemClass};
+use super::{Checker, Intended, Met, ProblemClass};
 use crate::inode::sector_number;
 use crate::offcuts::{self, Offcut};
 use crate::unsure_links::UnsureLink;
-use crate::{FileType, GroupHeader, Inode, ItemKind, Run, extents, pending_frees};
+use crate::{FileType, GroupHeader, Inode, ItemKind, Run, extents, intents, pending_frees};
 
 const GROUPS_IN_FLIGHT: usize = 16;
 const INODES_IN_FLIGHT_PER_GROUP: usize = 16;
@@ -64,6 +64,7 @@ impl Census {
 pub(super) struct Listed {
     pub(super) orphans: BTreeSet<u64>,
     pub(super) pending_inodes: BTreeSet<u64>,
+    pub(super) intents: Intended,
 }
 
 struct Examined {
@@ -92,6 +93,7 @@ impl Checker<'_> {
             let mut cut_off = Vec::new();
             let visit = |kind, number, value: &[u8]| match kind {
                 ItemKind::Offcut => cut_off.push(offcuts::decode(value)),
+                ItemKind::Intent => listed.intents.add(slot, intents::decode(number, value)),
                 _ => self.list(&mut listed, id, kind, number, value),
             };
             self.examine_contents(sector, visit).await?;

@@ -6,6 +6,7 @@
 
 mod contents;
 mod inodes;
+mod intended;
 mod names;
 mod overlay;
 mod progress;
@@ -20,6 +21,7 @@ use bytes::Bytes;
 use glockworks_disk::{Disk, DiskError};
 
 use crate::{Geometry, Place, VolumeError, read_geometry, superblock};
+pub(crate) use intended::Intended;
 pub(crate) use names::is_legal_name;
 pub(crate) use overlay::Overlay;
 pub(crate) use progress::Meter;
@@ -70,7 +72,7 @@ pub(crate) async fn check(
     let groups = checker.read_groups().await?;
     let slots = checker.examine_slots().await?;
     let mut census = checker.examine_inodes(&groups).await?;
-    checker.read_directories(&mut census).await?;
+    checker.read_directories(&mut census, &slots.intents).await?;
     checker.check_links(&census, &slots);
     checker.check_hierarchy(&census);
     checker.report_leaked_blocks();

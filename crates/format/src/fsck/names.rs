@@ -7,22 +7,26 @@ use futures::{StreamExt, TryStreamExt, stream};
 use glockworks_disk::DiskError;
 
 use super::inodes::{Census, Listed, State, Summary};
-use super::{Checker, ProblemClass, READS_IN_FLIGHT};
+use super::{Checker, Intended, Met, ProblemClass, READS_IN_FLIGHT};
 use crate::block::{Check, require};
 use crate::directory::{self, Target};
-use crate::{FileType, Inode, ItemKind};
+use crate::{FileType, Inode, ItemKind, claimants};
 
 pub(crate) fn is_legal_name(name: &[u8]) -> bool {
     name != b"." && name != b".." && !name.contains(&b'/') && !name.contains(&0)
 }
 
 impl Checker<'_> {
-    pub(super) async fn read_directories(&self, census: &mut Census) -> Result<(), DiskError> {
+    pub(super) async fn read_directories(
+        &self,
+        census: &mut Census,
+        intents: &Intended,
+    ) -> Result<(), DiskError> {
         let ids: Vec<u64> = census.directories.keys().copied().collect();
         self.meter.begin("directories", ids.len() as u64);
         let census = RefCell::new(census);
         stream::iter(ids)
-            .map(|id| self.read_directory(id, &census))
+            .map(|id| self.read_directory(id, &census, intents))
             .buffer_unordered(READS_IN_FLIGHT)
             .try_collect()
             .await
@@ -32,29 +36,54 @@ impl Checker<'_> {
         &self,
         id: u64,
         census: &RefCell<&mut Census>,
+        intents: &Intended,
     ) -> Result<(), DiskError> {
         let Some(sector) = self.read_block(self.geometry.inode_place(id)).await? else {
             return Ok(());
         };
-        let (mut entries, mut subdirectories) = (0, 0);
+        // They come last in the tree, and decide which entries count.
+        let mut claimants = Vec::new();
+        if Inode::view(&sector).has_flag(Inode::CLAIMED) {
+            let mut meet = |met: Met<'_>| match met {
+                Met::Item(key, value) if ItemKind::of(key) == Some(ItemKind::Claimant) => {
+                    claimants.push(claimants::decode(key.number, value));
+                }
+                _ => {}
+            };
+            self.volume.walk(&sector, &mut meet).await?;
+        }
+        let intended = intents.names(id, &claimants);
+        let (mut entries, mut names, mut subdirectories) = (0, 0, 0);
+        let mut count = |name: &[u8], target: Target, spelling: Check| {
+            names += 1;
+            subdirectories += u64::from(target.file_type == FileType::Directory);
+            let meaning = census.borrow_mut().count_name(id, name, target);
+            if let Err(problem) = spelling.and(meaning) {
+                let (name, inode) = (name.escape_ascii(), target.inode);
+                let description = format_args!("its entry \"{name}\" for inode {inode} {problem}");
+                self.inode_problem(ProblemClass::Name, id, description);
+            }
+        };
         let visit = |kind, position, bucket: &[u8]| {
             if kind != ItemKind::Entry {
                 return;
             }
             for (index, (name, target)) in directory::decode(bucket).enumerate() {
                 entries += 1;
-                subdirectories += u64::from(target.file_type == FileType::Directory);
-                let spelling = self.check_spelling(name, position, bucket, index);
-                let meaning = census.borrow_mut().count_name(id, name, target);
-                if let Err(problem) = spelling.and(meaning) {
-                    let (name, inode) = (name.escape_ascii(), target.inode);
-                    let description =
-                        format_args!("its entry \"{name}\" for inode {inode} {problem}");
-                    self.inode_problem(ProblemClass::Name, id, description);
+                if !intended.contains_key(name) {
+                    count(name, target, self.check_spelling(name, position, bucket, index));
                 }
             }
         };
         let unsure_links = self.examine_contents(&sector, visit).await?;
+        for (name, outcome) in &intended {
+            outcome.target.inspect(|&target| count(name, target, Ok(())));
+            if outcome.is_contested {
+                let name = name.escape_ascii();
+                let description = format_args!("two slots mean to change its name \"{name}\"");
+                self.inode_problem(ProblemClass::Name, id, description);
+            }
+        }
         let counted = Inode::view(&sector).entries.get();
         if counted != entries {
             let description = format_args!("counts {counted} entries but has {entries}");
@@ -65,7 +94,7 @@ impl Checker<'_> {
             census.unsure_links.insert(id, unsure_links);
         }
         let directory = census.directories.entry(id).or_default();
-        (directory.entries, directory.subdirectories) = (entries, subdirectories);
+        (directory.entries, directory.subdirectories) = (names, subdirectories);
         self.meter.advance(1);
         Ok(())
     }

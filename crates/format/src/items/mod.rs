@@ -2,11 +2,13 @@
 //!
 //! Decoders trust their input, because [`check`] has seen every item that came from the disk.
 
+pub mod claimants;
 pub mod directory;
 pub mod extended_attributes;
 pub mod extents;
 pub mod inline;
 pub mod inode_lists;
+pub mod intents;
 pub mod offcuts;
 pub mod pending_frees;
 pub mod receipts;
@@ -33,10 +35,12 @@ pub enum ItemKind {
     PendingFree,
     PendingInode,
     Offcut,
+    Intent,
+    Claimant,
 }
 
 impl ItemKind {
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 12] = [
         Self::UnsureLink,
         Self::Receipt,
         Self::ExtendedAttribute,
@@ -47,6 +51,8 @@ impl ItemKind {
         Self::PendingFree,
         Self::PendingInode,
         Self::Offcut,
+        Self::Intent,
+        Self::Claimant,
     ];
 
     pub fn key(self, number: u64) -> Key {
@@ -92,6 +98,8 @@ pub(crate) fn check(key: Key, value: &[u8], geometry: &Geometry) -> Check {
         ItemKind::Orphan | ItemKind::PendingInode => {
             inode_lists::check(key.number, value, geometry)
         }
+        ItemKind::Intent => intents::check(value, geometry),
+        ItemKind::Claimant => claimants::check(key.number, value, geometry),
         ItemKind::Offcut => offcuts::check(key.number, value, geometry),
         ItemKind::PendingFree => pending_frees::check(key.number, value, geometry),
     }

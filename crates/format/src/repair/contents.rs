@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use glockworks_disk::DiskError;
 
 use super::RepairError;
+use crate::claimants::{self, Claimant};
 use crate::directory::{self, Target};
 use crate::extended_attributes::{self, CHUNK_MASK};
 use crate::extents::{self, Extent};
@@ -20,6 +21,8 @@ pub(crate) struct Contents {
     /// Those that it points to, but that are damaged.
     pub(super) bad_nodes: Vec<Run>,
     pub(crate) entries: BTreeMap<Vec<u8>, Target>,
+    /// They are not written again, since their intents go into the entries.
+    pub(super) claimants: Vec<Claimant>,
     pub(crate) extents: Vec<Extent>,
     /// Extents whose blocks another inode has claimed, and that need a copy.
     pub(super) shared: Vec<Extent>,
@@ -129,6 +132,10 @@ impl<'a> Sifter<'a> {
             (ItemKind::UnsureLink, _) => self.contents.needs_new_tree = true,
             (ItemKind::ExtendedAttribute, _) => self.add_attribute_chunk(key.number, value),
             (ItemKind::Inline, Regular | SymbolicLink) => self.add_inline(key.number, value),
+            (ItemKind::Claimant, Directory) => {
+                self.contents.claimants.push(claimants::decode(key.number, value));
+                self.contents.needs_new_tree = true;
+            }
             (ItemKind::Entry, Directory) => self.add_entries(key.number, value),
             (ItemKind::Extent, Regular) => self.add_extent(extents::decode(key.number, value)),
             (kind, _) => self.contents.lose(format_args!("drop its stray {kind:?} items")),
@@ -214,7 +221,7 @@ impl<'a> Sifter<'a> {
             let inode = contents.inode_mut();
             (inode.blocks, inode.entries) = (blocks.into(), entries.into());
         }
-        contents.needs_new_tree |= inode.has_flag(Inode::UNSURE);
+        contents.needs_new_tree |= inode.has_flag(Inode::UNSURE | Inode::CLAIMED);
         contents
     }
 }

@@ -118,8 +118,9 @@ pub struct Repair {
 struct Writes {
     /// Data blocks to copy, from and to.
     copies: Vec<(u64, u64)>,
-    /// What can be derived again: bitmaps, the group map, the slots.
+    /// What can be derived again: bitmaps and the group map.
     blocks: Vec<(u64, Bytes)>,
+    slots: Option<(u64, Bytes)>,
     /// Headers and records of the `nodes` and `inodes`, if they overwrite old trees.
     journal: Vec<Write>,
     nodes: Vec<(u64, Bytes)>,
@@ -305,6 +306,8 @@ impl Repair {
             self.writes.inodes.iter().cloned().partition(|(address, _)| *address == root);
         write_durably(disk, root).await?;
         write_durably(disk, others).await?;
+        // The slots go last, since they hold intents until the directories have them.
+        write_durably(disk, self.writes.slots.clone()).await?;
         if !self.writes.journal.is_empty() {
             empty_journals(disk, &self.geometry).await?;
         }
@@ -332,7 +335,8 @@ async fn work_out(
         (mender.actions, mender.writes)
     };
     let mut mended = volume.overlay.clone();
-    for (address, bytes) in writes.blocks.iter().chain(&writes.nodes).chain(&writes.inodes) {
+    let derived = writes.blocks.iter().chain(&writes.slots);
+    for (address, bytes) in derived.chain(&writes.nodes).chain(&writes.inodes) {
         mended.add(volume.geometry, *address, bytes);
     }
     let verdict = check(Reader { overlay: &mended, ..volume }, meter, Report::default()).await?;

@@ -6,9 +6,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::census::Counted;
 use super::{Contents, Mender, RepairError};
-use crate::FileType;
 use crate::directory::Target;
-use crate::fsck::READS_IN_FLIGHT;
+use crate::fsck::{Intended, Met, READS_IN_FLIGHT};
+use crate::{FileType, ItemKind, intents};
 
 const LOST_AND_FOUND: &str = "lost+found";
 /// The permissions of all but the owner.
@@ -27,7 +27,7 @@ fn variants_of(name: &str) -> impl Iterator<Item = String> {
 
 impl Mender<'_> {
     pub(super) async fn read_directories(&mut self) -> Result<(), RepairError> {
-        let volume = self.volume;
+        let (volume, intents) = (self.volume, self.read_intents().await?);
         // A name may lead to a directory that no bitmap marked, which takes another round.
         while !self.census.unread.is_empty() {
             self.meter.begin("planning: directories", self.census.unread.len() as u64);
@@ -35,12 +35,42 @@ impl Mender<'_> {
                 .map(|id| Contents::read_again(volume, id))
                 .buffered(READS_IN_FLIGHT);
             while let Some(mut contents) = directories.try_next().await? {
+                for (name, outcome) in intents.names(contents.inode().id(), &contents.claimants) {
+                    match outcome.target {
+                        Some(target) => contents.entries.insert(name.to_vec(), target),
+                        None => contents.entries.remove(name),
+                    };
+                }
                 self.count_names(&mut contents).await?;
                 self.claim_blocks(contents);
                 self.meter.advance(1);
             }
         }
         Ok(())
+    }
+
+    /// An intent in a damaged slot is lost, which leaves an inode without its name, or the reverse.
+    async fn read_intents(&mut self) -> Result<Intended, RepairError> {
+        let (range, mut found) = (self.geometry.slot_table(), Intended::default());
+        let table = self.volume.read(range.start, (range.end - range.start) as usize).await?;
+        for (slot, sector) in (0..).zip(table.chunks(self.geometry.sector_bytes())) {
+            let place = self.geometry.inode_place(self.geometry.slot_inode(slot));
+            let (mut nodes, mut has_intents) = (Vec::new(), false);
+            let mut meet = |met: Met<'_>| match met {
+                Met::Item(key, value) if ItemKind::of(key) == Some(ItemKind::Intent) => {
+                    found.add(slot, intents::decode(key.number, value));
+                    has_intents = true;
+                }
+                Met::Node(run) => nodes.push(run),
+                _ => {}
+            };
+            if self.geometry.verify(sector, place).is_ok() {
+                self.volume.walk(sector, &mut meet).await?;
+            }
+            // Should this repair be interrupted, the next must find them too.
+            nodes.into_iter().filter(|_| has_intents).for_each(|it| self.space.note_dropped(it));
+        }
+        Ok(found)
     }
 
     async fn count_names(&mut self, contents: &mut Contents) -> Result<(), RepairError> {

@@ -145,7 +145,7 @@ impl Contents {
         let tree = geometry.tree(self.inode().id());
         let inode = self.inode_mut();
         (inode.blocks, inode.entries) = (0.into(), 0.into());
-        inode.set_flag(Inode::UNSURE, false);
+        inode.set_flag(Inode::UNSURE | Inode::CLAIMED, false);
         self.sector[size_of::<Inode>()..].fill(0);
 
         let blocks = BTreeMap::from([(tree.root().address, self.sector)]);

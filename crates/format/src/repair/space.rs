@@ -188,7 +188,7 @@ impl Mender<'_> {
             }
         }
         self.mend(format_args!("count {blocks} blocks and {inodes} inodes as in use"));
-        self.writes.blocks.push(slot_table(self.geometry, blocks, inodes));
+        self.writes.slots = Some(slot_table(self.geometry, blocks, inodes));
         Ok(())
     }
 

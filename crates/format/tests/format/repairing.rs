@@ -583,3 +583,55 @@ fn a_file_that_went_back_to_being_empty_keeps_what_is_written_to_it_afterwards()
     let verdict = block_on(geometry.ask_inode_witness(&*volume.disk, &volume.cache[&address]));
     assert_eq!(verdict, Ok(Ok(())));
 }
+
+/// Has a slot rename "frame" in many steps, of which the directory has taken in none.
+fn leave_intents(it: &mut Sample) {
+    let (slot, directory) = (it.volume.slot(), id(it.shots));
+    let target = directory::Target { inode: id(it.frame), file_type: FileType::Regular };
+    let mut add = |number, term, from: &str, to: &str| {
+        let (from, to) = (Some(from.as_bytes()), Some(to.as_bytes()));
+        let intent = intents::Intent { number, directory, term, grant: number, target, from, to };
+        intents::add(&mut it.volume, slot, intent).unwrap();
+    };
+    add(5, 7, "frame", "taken in already");
+    add(10, 7, "frame", "frame-10");
+    (11..=40).for_each(|it| add(it, 7, &format!("frame-{}", it - 1), &format!("frame-{it}")));
+    add(50, 6, "frame-40", "of an earlier term");
+    let claimant = claimants::Claimant { slot: 1, incarnation: 3, term: 7, applied: 5 };
+    claimants::put(&mut it.volume, it.shots, claimant).unwrap();
+}
+
+#[test]
+fn fsck_counts_the_names_of_live_intents_only() {
+    let (Sample { mut volume, shots, frame, .. }, _) = sample();
+    let (slot, new) = (volume.slot(), volume.new_inode(FileType::Regular));
+    volume.inode(new).links += 1;
+    volume.inode(frame).links -= 1;
+    ORPHANS.add(&mut volume, slot, id(frame)).unwrap();
+    for (number, file, from, to) in [(1, new, None, Some("new")), (2, frame, Some("frame"), None)] {
+        let target = directory::Target { inode: id(file), file_type: FileType::Regular };
+        let [from, to] = [from, to].map(|name| name.map(str::as_bytes));
+        let directory = id(shots);
+        let intent =
+            intents::Intent { number, directory, term: 7, grant: number, target, from, to };
+        intents::add(&mut volume, slot, intent).unwrap();
+    }
+    for (term, applied, is_clean) in [(7, 0, true), (7, 1, false), (8, 0, false)] {
+        let claimant = claimants::Claimant { slot: 1, incarnation: 3, term, applied };
+        claimants::put(&mut volume, shots, claimant).unwrap();
+        assert_eq!(volume.check().is_clean(), is_clean, "{claimant:?}: {}", volume.check());
+    }
+}
+
+#[test]
+fn a_repair_takes_intents_in_wherever_it_is_cut_short() {
+    let (sample, before) = damaged(|it| {
+        leave_intents(it);
+        vec![it.volume.geometry.group_place(0)]
+    });
+    let renamed =
+        |(path, sum): (&String, &u32)| (path.replace("shots/frame", "shots/frame-40"), *sum);
+    let expected = Listing::from_iter(before.iter().map(renamed));
+    assert_ne!(expected, before);
+    can_be_cut_short(&sample, |loses, after| assert_eq!((loses, &after), (false, &expected)));
+}

@@ -9,8 +9,11 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use bytes::Bytes;
 use glockworks_cluster::Mode;
+use glockworks_format::Inode;
 
+use crate::hot::Work;
 use crate::interface::{Error, InodeId};
 use crate::node::Node;
 use crate::setback::Attempt;
@@ -28,6 +31,9 @@ impl Refusals {
 
 impl Node {
     pub(crate) fn is_durable(&self, inode: InodeId) -> bool {
+        if !self.storage.is_durable(self.claims.senders.commit_of(inode)) {
+            return false;
+        }
         match self.inodes.get(inode).and_then(|state| state.deferred()) {
             // If this node is the host, its journal holds only work that it has not answered.
             Some(deferred) => deferred.outbox.is_empty(),
@@ -43,14 +49,31 @@ impl Node {
 
     /// Another node can have uncommitted changes only under the inode's exclusive lock, and commits
     /// them before it shares that. If the lock is here in any mode, even on its way out, no master
-    /// is needed.
+    /// is needed. The exception is a directory's names, for which other nodes may hold intents.
     pub(crate) async fn sync(self: &Rc<Self>, inode: InodeId) -> Attempt<()> {
         if self.inodes.get(inode).is_some_and(|state| state.mode() != Mode::Unlocked) {
             self.confirm_lease().await;
         } else {
             drop(self.lock(inode, Mode::Shared).await?);
         }
+        if self.may_be_claimed(inode) {
+            let held = self.lock(inode, Mode::Shared).await?;
+            if Box::pin(self.seen_under_lock(&held)).await?.parent.is_some() {
+                Box::pin(self.perform(&held, Work::Collect)).await?;
+            }
+        }
         self.sync_own(inode).await
+    }
+
+    fn may_be_claimed(&self, inode: InodeId) -> bool {
+        let Some(state) = self.inodes.get(inode) else { return true };
+        let is_flagged = |sector: Bytes| Inode::view(&sector).has_flag(Inode::CLAIMED);
+        match state.deferred() {
+            Some(deferred) => deferred.last_seen.get().is_none_or(|seen| seen.parent.is_some()),
+            None => {
+                !state.only_here.get() && self.storage.durable_inode(inode).is_none_or(is_flagged)
+            }
+        }
     }
 
     /// Needs no lock: what came from other nodes was durable before it came.
@@ -59,6 +82,7 @@ impl Node {
             Some(deferred) => deferred.outbox.drain().await,
             None => self.storage.commit(Owner::Inode(inode)).await?,
         }
+        self.storage.commit_through(self.claims.senders.commit_of(inode)).await?;
         self.tell_if_durable(inode);
         self.refusals.0.borrow_mut().remove(&inode).map_or(Ok(()), |error| Err(error.into()))
     }
@@ -80,6 +104,7 @@ impl Node {
         if self.has_ended() {
             let in_use = self.inodes.all().into_iter().map(|state| state.id);
             let pending = in_use.chain(self.storage.uncommitted_inodes());
+            let pending = pending.chain(self.claims.senders.directories());
             losses.extend(pending.filter(|&it| !self.is_durable(it)).map(|it| (it, Error::Fenced)));
         }
         losses.into_iter().collect()

@@ -72,6 +72,7 @@ impl Node {
                 let deferred = state.deferred()?;
                 async move {
                     deferred.resign().await;
+                    self.claims.recaller.dismiss_the_idle(&self, state.id).await;
                     self.hand_over(Owner::Inode(state.id)).await?;
                     self.finish_telling(&state).await;
                     Ok(())

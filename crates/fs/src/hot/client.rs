@@ -3,9 +3,14 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use glockworks_cluster::{CallError, Incarnation, Kind, LockError, Mode, Request, Tenure, Wait};
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
+use glockworks_cluster::{
+    CallError, Incarnation, Kind, LockError, Member, Mode, Request, Tenure, Wait,
+};
 use glockworks_runtime::{Instant, now, random, sleep, timeout_at};
 
+use super::claims::{Claims, Seat};
 use super::work::{Call, Message, Reply};
 use super::{Answer, Deferred, Serial, Site, Work};
 use crate::coherence::{InodeState, lock_of, patient};
@@ -13,6 +18,8 @@ use crate::interface::{Error, InodeId, Result};
 use crate::node::Node;
 use crate::setback::{Attempt, Setback};
 use crate::signal::Pass;
+use crate::volume::space::Space;
+use crate::volume::{Step, Storage, Transaction, View};
 use glockworks_cluster::Deadline;
 
 /// How long a host may take to answer, before it is asked to hand over.
@@ -42,7 +49,55 @@ struct Letdown {
     in_doubt: bool,
 }
 
+impl Seat for Rc<Node> {
+    fn member(&self) -> &Rc<Member> {
+        &self.member
+    }
+
+    fn storage(&self) -> &Storage {
+        &self.storage
+    }
+
+    fn space(&self) -> &Space {
+        &self.space
+    }
+
+    fn claims(&self) -> &Claims {
+        &self.claims
+    }
+
+    async fn read_tree<T>(&self, body: impl FnMut(&mut Transaction) -> Step<T>) -> Attempt<T> {
+        self.inspect(View::Current, body).await
+    }
+
+    async fn change_tree<T>(&self, body: impl FnMut(&mut Transaction) -> Step<T>) -> Attempt<T> {
+        self.transact(body).await
+    }
+
+    async fn ask(&self, directory: &InodeState, work: Work) -> Attempt<Answer> {
+        self.perform(directory, work).await
+    }
+
+    async fn visit(&self, directory: InodeId, work: impl Fn() -> Work) -> Result<()> {
+        let visit =
+            async || self.perform(&*self.lock(directory, Mode::Shared).await?, work()).await;
+        match self.call_patiently(visit).await {
+            Ok(_) | Err(Error::Stale) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+}
+
 impl Node {
+    /// Its type is hidden, because it runs transactions from within one.
+    pub(crate) fn meet_claims<'a>(
+        self: &'a Rc<Self>,
+        directory: InodeId,
+        slot: Option<u32>,
+    ) -> LocalBoxFuture<'a, Attempt<()>> {
+        self.claims.recaller.meet(self, directory, slot).boxed_local()
+    }
+
     /// Has `work` done. The caller holds the inode's lock, in a mode that allows it.
     pub(crate) async fn perform(
         self: &Rc<Self>,
@@ -84,7 +139,7 @@ impl Node {
                         .host(state, tenure, (self.member.incarnation(), None), stay, work)
                         .await
                     {
-                        Err(Setback::NotHost) => continue,
+                        Err(Setback::NotHost | Setback::Busy) => continue,
                         outcome => return outcome,
                     }
                 }
@@ -112,6 +167,10 @@ impl Node {
                     Ok(Err(Setback::NotHost)) => {
                         slow_refusals += u32::from(sent.elapsed() >= REFUSAL_PATIENCE);
                         (false, REFUSAL_PATIENCE)
+                    }
+                    Ok(Err(Setback::Busy)) => {
+                        letdown = None;
+                        continue;
                     }
                     Ok(outcome) => return outcome,
                     // Spread out, so that most of its callers find that another has taken over.

@@ -77,7 +77,11 @@ impl<'a> Site<'a> {
 
     pub(super) async fn execute(&self, work: &Work) -> Attempt<Answer> {
         let view = if self.hosting.is_some() { View::Durable } else { View::Current };
+        self.catch_up_for(work).await?;
         match work {
+            Work::Claim(claim) => self.grant(claim).await,
+            Work::Deliver(delivery) => Box::pin(self.receive(delivery)).await,
+            Work::Collect => Box::pin(self.collect()).await,
             Work::Read { offset, length } => self.read(*offset, *length).await.map(Answer::Bytes),
             Work::Append { data, only_at, drop_privileges, serial } => {
                 self.append(data, *only_at, *drop_privileges, *serial).await.map(Answer::Offset)
@@ -117,9 +121,9 @@ impl<'a> Site<'a> {
     /// rename outlives that lock's last holder, if that died or ran out of time.
     async fn find_settled(&self, name: &[u8]) -> Attempt<Option<Child>> {
         let inode = self.state.id;
-        let find = |reading: &mut Transaction| entries::find(reading, inode, name);
-        let durable = self.inspect(View::Durable, find).await?;
-        let current = self.inspect(View::Current, find).await?;
+        let current = self.inspect(View::Current, |at| entries::find(at, inode, name)).await?;
+        let durable =
+            self.inspect(View::Durable, |at| entries::find_stored(at, inode, name)).await?;
         if current != durable {
             self.node.storage.commit(Owner::Inode(inode)).await?;
         }
@@ -169,6 +173,9 @@ impl<'a> Site<'a> {
             | Work::Append { .. }
             | Work::Write(_)
             | Work::Move(_)
+            | Work::Claim(_)
+            | Work::Deliver(_)
+            | Work::Collect
             | Work::Gather
             | Work::AwaitWatchers(_)
             | Work::Attract(_) => {
@@ -253,6 +260,10 @@ impl<'a> Site<'a> {
         let result = body(change)?;
         receipts::put(change, tree, slot, Receipt { incarnation, sequence, result })?;
         Ok(result)
+    }
+
+    pub(super) fn caller(&self) -> Incarnation {
+        self.caller
     }
 
     pub(crate) fn inode(&self) -> InodeId {

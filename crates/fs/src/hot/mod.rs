@@ -11,7 +11,10 @@
 //! changed, a request whose answer was lost has either taken effect or never will, and can be sent
 //! again: work on names can see that it is done, and appends leave a receipt. It also has a deadline,
 //! so that it changes nothing once its call has failed.
+//!
+//! Most changes of names are not done by the host at all, which only grants [`claims`] for them.
 
+mod claims;
 mod client;
 mod clocks;
 mod cooling;
@@ -31,6 +34,7 @@ use glockworks_runtime::{Instant, now};
 use rustc_hash::FxHashMap;
 use tokio::sync::Mutex;
 
+pub(crate) use self::claims::{Claimed, Claims};
 pub(crate) use self::clocks::HostClocks;
 use self::cooling::Activity;
 pub(crate) use self::execute::Site;

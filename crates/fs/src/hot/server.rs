@@ -80,6 +80,9 @@ impl Node {
                     (Some(node), Ok(Message::Count(orphans))) => {
                         return encode(&node.answer_census(orphans).await);
                     }
+                    (Some(node), Ok(Message::Recall(recall))) => {
+                        return encode(&Box::pin(node.claims.recaller.answer(&node, recall)).await);
+                    }
                     (None, _) => Err(Setback::NotHost),
                     (_, Err(_)) => Err(Error::Invalid.into()),
                 };

@@ -5,12 +5,14 @@
 
 use glockworks_format::{FileType, Geometry, NAME_BYTES_MAX, extended_attributes};
 
+use super::claims::Delivery;
 use super::work::Reply;
 use super::{Answer, Message, Work};
 use crate::calls::data::{HOSTED_READ_BYTES_MAX, SIZE_MAX};
 use crate::calls::names::{Child, check_name};
 use crate::interface::{Attributes, Error, InodeId, PAGE_BYTES, Result};
 use crate::setback::Setback;
+use crate::volume::claimed::NameChange;
 
 fn is_inode(inode: InodeId, geometry: &Geometry) -> bool {
     geometry.group_of_inode(inode.0).is_some()
@@ -27,6 +29,18 @@ fn is_child(child: &Option<Child>, geometry: &Geometry) -> bool {
     })
 }
 
+fn is_change(change: &NameChange, geometry: &Geometry) -> bool {
+    is_child(&Some(change.child), geometry)
+        && FileType::of_mode(change.child.file_type) != Some(FileType::Directory)
+        && change.from != change.to
+        && change.names().into_iter().flatten().all(|name| check_name(name).is_ok())
+}
+
+pub(super) fn is_delivery(delivery: &Delivery, geometry: &Geometry) -> bool {
+    delivery.intents.is_sorted_by(|one, next| one.number < next.number)
+        && delivery.intents.iter().all(|intent| is_change(&intent.change, geometry))
+}
+
 fn describes(attributes: &Attributes, inode: InodeId, geometry: &Geometry) -> bool {
     let times = [attributes.accessed, attributes.modified, attributes.changed];
     attributes.inode == inode
@@ -40,17 +54,24 @@ fn describes(attributes: &Attributes, inode: InodeId, geometry: &Geometry) -> bo
 fn is_setback_of_a_host(setback: &Setback, geometry: &Geometry) -> bool {
     match *setback {
         Setback::Failed(Error::Fenced | Error::Unavailable(_) | Error::OnePageAtATime) => false,
-        Setback::Failed(_) | Setback::Changed | Setback::NotHost => true,
+        Setback::Failed(_) | Setback::Changed | Setback::NotHost | Setback::Busy => true,
         Setback::Unsure(inode) => is_inode(inode, geometry),
         Setback::EndsIn(page) => page <= SIZE_MAX / PAGE_BYTES,
     }
 }
 
 impl Message<Work> {
-    /// A call is left to [`Work::vet`], which says what is wrong with it.
+    /// Most calls are left to [`Work::vet`], which says what is wrong with them.
     pub(super) fn is_well_formed(&self, geometry: &Geometry) -> bool {
         match self {
-            Self::Call(_) => true,
+            Self::Call(call) => match &call.work {
+                Work::Claim(claim) => is_change(&claim.change, geometry),
+                Work::Deliver(delivery) => is_delivery(delivery, geometry) && !delivery.is_last(),
+                _ => true,
+            },
+            Self::Recall(recall) => {
+                is_inode(recall.directory, geometry) && recall.claimant.slot < geometry.slots()
+            }
             Self::Count(orphans) => orphans.iter().all(|&it| is_inode(it, geometry)),
             Self::Grown(growth) => growth.is_well_formed(),
             Self::Moving { from, to } => {
@@ -103,7 +124,7 @@ impl Work {
                 names.iter().all(|name| is_name(name)) && next.is_none_or(|next| next > *position)
             }
             (Self::Find(_), Answer::Found(child))
-            | (Self::Rename { .. } | Self::Move(_), Answer::Occupied(child)) => {
+            | (Self::Rename { .. } | Self::Move(_) | Self::Claim(_), Answer::Occupied(child)) => {
                 is_child(child, geometry)
             }
             // Names that share a hash all come at once, past any limit, and only the last moves on.
@@ -116,6 +137,8 @@ impl Work {
                     })
             }
             (Self::Insert { .. } | Self::Remove { .. } | Self::Rename { .. }, Answer::Done)
+            | (Self::Claim(_), Answer::Granted(_) | Answer::Declined)
+            | (Self::Deliver(_) | Self::Collect, Answer::Done)
             | (Self::Move(_), Answer::Done | Answer::Declined)
             | (Self::Attract(_) | Self::Gather | Self::AwaitWatchers(_), Answer::Done) => true,
             (Self::Locate(pages) | Self::MayStore(pages), Answer::Layout(layout)) => {

@@ -8,6 +8,7 @@ use glockworks_cluster::records::Target;
 use glockworks_cluster::rivalry::Use;
 use serde::{Deserialize, Serialize};
 
+use super::claims::{Claim, Delivery, Grant, Recall};
 use crate::calls::data::Layout;
 use crate::calls::names::Child;
 use crate::coherence::watchers::Growth;
@@ -48,6 +49,7 @@ pub(crate) enum Message<W> {
     Count(Vec<InodeId>),
     /// For a storer, which answers whether it still is one.
     SendStores(InodeId),
+    Recall(Recall),
 }
 
 impl<W: Serialize> Message<W> {
@@ -164,6 +166,11 @@ pub(crate) enum Work {
     Gather,
     /// Is answered once every watcher has at least this size, or the file's if that is less.
     AwaitWatchers(u64),
+    Claim(Box<Claim>),
+    /// Is answered once the directory has committed these intents.
+    Deliver(Delivery),
+    /// The same for all intents that any node has for it.
+    Collect,
 }
 
 impl Work {
@@ -175,6 +182,7 @@ impl Work {
                 | Self::Remove { .. }
                 | Self::Rename { .. }
                 | Self::Move(_)
+                | Self::Claim(_)
                 | Self::Append { .. }
                 | Self::Write(_)
         )
@@ -183,7 +191,7 @@ impl Work {
     /// Other work sees to it by itself that its answer is durable, and seldom waits for a commit.
     /// Data has no durable view, because it is changed in place.
     pub(super) fn is_answered_after_a_commit(&self) -> bool {
-        self.changes_inode() || matches!(self, Self::Read { .. })
+        self.changes_inode() && !matches!(self, Self::Claim(_)) || matches!(self, Self::Read { .. })
     }
 
     pub(super) fn kind_of_use(&self) -> Use {
@@ -222,12 +230,13 @@ pub(crate) enum Answer {
     Listed(Vec<Listed>),
     /// A rename was not done, because its new name stands for this instead.
     Occupied(Option<Child>),
-    /// A move was not done, because the host could not get the other directory.
+    /// The host could not get the other directory of a move, or has no room to grant a claim.
     Declined,
     Layout(Layout),
     Offset(u64),
     /// One outcome for each segment, and the writer's turn after the last that was written.
     Written(Vec<Attempt<()>>, Option<u64>),
+    Granted(Grant),
 }
 
 impl Answer {

@@ -3,24 +3,62 @@
 use bytes::Bytes;
 use glockworks_format::directory::{self, Target};
 use glockworks_format::{FileType, Inode};
+use serde::{Deserialize, Serialize};
 
+use super::claimed::NameChange;
 use super::{Step, Transaction};
 use crate::calls::attributes::{is_directory, touch};
-use crate::calls::names::{Child, require_sure};
+use crate::calls::names::require_sure;
 use crate::hot::Answer;
 use crate::interface::{Error, InodeId, Listed};
 
-fn child_of(target: Target) -> Child {
-    Child { inode: InodeId(target.inode), file_type: target.file_type.mode_bits() }
+/// What a name stands for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Child {
+    pub(crate) inode: InodeId,
+    /// The file type bits of `st_mode`.
+    pub(crate) file_type: u32,
+}
+
+impl Child {
+    pub(crate) fn parts(self) -> (InodeId, u32) {
+        (self.inode, self.file_type)
+    }
+
+    pub(crate) fn is_directory(self) -> bool {
+        self.file_type == FileType::Directory.mode_bits()
+    }
+
+    pub(crate) fn target(self) -> Result<Target, Error> {
+        let file_type = FileType::of_mode(self.file_type).ok_or(Error::Invalid)?;
+        Ok(Target { inode: self.inode.0, file_type })
+    }
+}
+
+impl From<Target> for Child {
+    fn from(target: Target) -> Self {
+        Self { inode: InodeId(target.inode), file_type: target.file_type.mode_bits() }
+    }
 }
 
 fn require_directory(reading: &mut Transaction, inode: InodeId) -> Step<Inode> {
-    Ok(Some(reading.inode(inode)?).filter(is_directory).ok_or(Error::NotDirectory)?)
+    let stored = Some(reading.inode(inode)?).filter(is_directory).ok_or(Error::NotDirectory)?;
+    reading.space.rolls.require_known(&stored).map(|()| stored)
 }
 
 pub(crate) fn find(at: &mut Transaction, parent: InodeId, name: &[u8]) -> Step<Option<Child>> {
     require_directory(at, parent)?;
-    Ok(directory::find(at, at.tree(parent), name)?.map(child_of))
+    at.space.rolls.require_unclaimed(parent, name)?;
+    find_stored(at, parent, name)
+}
+
+/// What the entry says, whether or not the name is claimed.
+pub(crate) fn find_stored(
+    at: &mut Transaction,
+    parent: InodeId,
+    name: &[u8],
+) -> Step<Option<Child>> {
+    Ok(directory::find(at, at.tree(parent), name)?.map(Child::from))
 }
 
 pub(crate) fn list(
@@ -44,12 +82,12 @@ pub(crate) fn list(
     let found = directory::list(reading, reading.tree(parent), position, limit - listed.len())?;
     // Only names that share a hash make a listing longer, and that is far more likely damage.
     for entry in found.iter().filter(|_| listed.len() + found.len() > limit) {
-        if find(reading, parent, &entry.name)?.is_none() {
+        if find_stored(reading, parent, &entry.name)?.is_none() {
             return Err(reading.tree(parent).root().damage("has a name under another hash").into());
         }
     }
     listed.extend(found.into_iter().map(|entry| {
-        let Child { inode, file_type } = child_of(entry.target);
+        let Child { inode, file_type } = entry.target.into();
         Listed {
             name: Bytes::from(entry.name),
             inode,
@@ -67,24 +105,53 @@ pub(crate) fn set(
     name: &[u8],
     child: Option<Child>,
 ) -> Step<()> {
-    if require_sure(change, parent)?.links == 0 {
-        return Err(Error::NotFound.into());
-    }
-    let tree = change.tree(parent);
-    let before = match child {
-        None => directory::remove(change, tree, name)?,
-        Some(Child { inode, file_type }) => {
-            let file_type = FileType::of_mode(file_type).ok_or(Error::Invalid)?;
-            let target = Target { inode: inode.0, file_type };
-            directory::insert(change, tree, name, target)?.or(Err(Error::NoSpace))?
-        }
-    };
+    require_changeable(change, parent)?;
+    change.space.rolls.require_unclaimed(parent, name)?;
+    let before = store(change, parent, name, child)?;
     let subdirectories = |child: Option<Child>| u32::from(child.is_some_and(Child::is_directory));
     let stored = change.inode_mut(parent)?;
     let links = stored.links.get().checked_add(subdirectories(child)).ok_or(Error::TooManyLinks)?;
-    stored.links.set(links.saturating_sub(subdirectories(before.map(child_of))));
+    stored.links.set(links.saturating_sub(subdirectories(before.map(Child::from))));
     touch(stored);
     Ok(())
+}
+
+pub(crate) fn require_changeable(change: &mut Transaction, parent: InodeId) -> Step<()> {
+    match require_sure(change, parent)? {
+        stored if !is_directory(&stored) => Err(Error::NotDirectory.into()),
+        stored if stored.links == 0 => Err(Error::NotFound.into()),
+        _ => Ok(()),
+    }
+}
+
+/// Returns what the name stood for.
+fn store(
+    change: &mut Transaction,
+    parent: InodeId,
+    name: &[u8],
+    child: Option<Child>,
+) -> Step<Option<Target>> {
+    let tree = change.tree(parent);
+    let Some(child) = child else { return directory::remove(change, tree, name) };
+    Ok(directory::insert(change, tree, name, child.target()?)?.or(Err(Error::NoSpace))?)
+}
+
+/// Changes the directory's times for its claim number `count`, unless they account for that already.
+pub(crate) fn stamp_grant(change: &mut Transaction, parent: InodeId, count: u64) -> Step<()> {
+    let stored = change.inode_mut(parent)?;
+    if stored.claims_granted() < count {
+        stored.set_claims_granted(count);
+        touch(stored);
+    }
+    Ok(())
+}
+
+/// Applies an intent. Its grant changed the times, but that may have died with an earlier host.
+pub(crate) fn take_in(change: &mut Transaction, parent: InodeId, intent: &NameChange) -> Step<()> {
+    for (name, child) in intent.names().into_iter().zip([None, Some(intent.child)]) {
+        name.map(|name| store(change, parent, name, child)).transpose()?;
+    }
+    stamp_grant(change, parent, intent.grant)
 }
 
 // The sender of the next three holds the child's lock, so nobody else can have changed a name of

@@ -7,6 +7,7 @@
 
 mod buffer;
 mod cache;
+pub(crate) mod claimed;
 mod commit;
 pub(crate) mod contents;
 mod effort;
@@ -221,7 +222,16 @@ impl Storage {
         self.commit_through(number).await
     }
 
-    async fn commit_through(&self, number: u64) -> Result<()> {
+    /// The number of the commit that has the latest change to `owner`.
+    pub(crate) fn last_commit(&self, owner: Owner) -> u64 {
+        self.cache.borrow().last_commit(owner)
+    }
+
+    pub(crate) fn is_durable(&self, commit: u64) -> bool {
+        commit <= self.cache.borrow().durable()
+    }
+
+    pub(crate) async fn commit_through(&self, number: u64) -> Result<()> {
         if number > self.cache.borrow().durable() {
             self.ask(|demand| demand.commit(number));
         }

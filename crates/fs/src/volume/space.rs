@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 
 use glockworks_format::{BlockKind, Blocks, BlocksMut, Geometry, GroupHeader, Place, Run};
 
+use super::claimed::Rolls;
 use super::{Step, Stop, Transaction, Want};
 use crate::calls::reaper::Reaper;
 use crate::coherence::backing::Backing;
@@ -64,6 +65,7 @@ pub(crate) struct Space {
     pub(crate) pool: InodePool,
     pub(crate) backing: Backing,
     pub(crate) reaper: Reaper,
+    pub(crate) rolls: Rolls,
     pub(crate) others_usage: RefCell<OthersUsage>,
     pub(crate) census: tokio::sync::Mutex<Census>,
 }
@@ -85,6 +87,7 @@ impl Space {
             pool: InodePool::new(),
             backing: Backing::default(),
             reaper: Reaper::default(),
+            rolls: Rolls::default(),
             others_usage: RefCell::default(),
             census: tokio::sync::Mutex::default(),
         }

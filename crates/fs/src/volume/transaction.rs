@@ -33,6 +33,11 @@ pub(crate) enum Want {
     Commit(InodeId),
     /// That this file durably have a version of its contents which no running program has seen.
     NewVersion(InodeId),
+    /// That the intents of a directory's claimant in this slot, or of all of them, be taken in.
+    Claims {
+        directory: InodeId,
+        slot: Option<u32>,
+    },
     /// The lock of this allocation group.
     Group(u32),
     /// The lock of any group that has such room.

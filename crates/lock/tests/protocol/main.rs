@@ -1,6 +1,7 @@
 //! The real clients and masters, joined by wires that deliver only when a test says so.
 
 mod blame;
+mod claims;
 mod fuzz;
 mod heat;
 mod model;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use glockworks_fs::interface::{InodeId, WriteAt};
-use glockworks_lock::HotPolicy;
+use glockworks_lock::{HotPolicy, Kind, LockId};
 
 use super::call::{Call, Data, Name};
 use super::mount::Mount;
@@ -100,6 +100,30 @@ pub async fn simulate(nodes: u16, report: impl Fn(Act) + 'static) {
     };
     night.act("the same, as a master dies", lose_master).await;
     farm.start(Host::Master(0));
+
+    let is_host = |mount: &Rc<Mount>| {
+        mount.life.member().and_then(|it| it.tenure(LockId::new(Kind::Host, frames.0, 0))).is_some()
+    };
+    // Each node is left with a claim, which the next host must recall.
+    let claim = async |mount: &Rc<Mount>| {
+        let name = Name::new(frames, mount.life.host.to_string());
+        for call in [Call::create(name.clone(), libc::S_IFREG), Call::Unlink(name)] {
+            mount.must(call).await.expect("nothing is wrong with the farm");
+        }
+    };
+    join_all(night.mounts().iter().map(claim)).await;
+    let (hosts, survivors): (Vec<_>, Vec<_>) = night.mounts().into_iter().partition(is_host);
+    let (host, witness) = (&hosts[0], survivors[0].life.member().expect("it is up"));
+    let lose_host = async {
+        farm.kill(host.life.host);
+        while witness.view().members.contains_key(&host.who()) {
+            world().sleep(Duration::from_millis(1)).await;
+        }
+        night.act("the same, once a host is fenced", work(&survivors)).await;
+        farm.start(host.life.host);
+    };
+    farm.episode(vec![host.life.host], true, lose_host).await;
+    paint(2).await;
 
     for (name, is_silent) in [("a tenth are killed", false), ("a tenth freeze", true)] {
         let mut survivors = night.mounts();

@@ -5,6 +5,7 @@
 mod bad_links;
 mod births;
 mod bridges;
+mod claims;
 mod contention;
 mod crashes;
 mod crowds;

@@ -1,4 +1,4 @@
-//! Young files in a hot directory, whose names are committed by the host, and whose maker dies.
+//! Young files in a hot directory, whose maker dies.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use glockworks_sim::world::world;
 use crate::stage::{Node, ROOMY, bytes, seconds, tell, tell_once};
 
 /// Leaves `maker` with its file `young`, in a directory that `host` hosts.
-async fn start_a_run(maker: &Node, host: &Node, name: &str) -> (InodeId, InodeId) {
+pub async fn start_a_run(maker: &Node, host: &Node, name: &str) -> (InodeId, InodeId) {
     let directory = host.make_directory(name).await;
     for (index, node) in [maker, host, maker, host].into_iter().enumerate() {
         node.create(directory, format!("heat-{index}")).await;
@@ -33,34 +33,44 @@ async fn start_a_run(maker: &Node, host: &Node, name: &str) -> (InodeId, InodeId
 }
 
 /// The number of links of what the name stands for.
-async fn links(node: &Node, directory: InodeId, name: impl ToString) -> Option<u32> {
+pub async fn links(node: &Node, directory: InodeId, name: impl ToString) -> Option<u32> {
     match node.does(Call::Lookup(Name::new(directory, name.to_string()))).await {
         Answer::Missing => None,
         found => Some(found.status().links),
     }
 }
 
-fn crash(simulation: &Simulation, node: &Node) {
+pub fn crash(simulation: &Simulation, node: &Node) {
     simulation.farm.alibis.suspect(node.host);
     simulation.farm.kill(node.host);
     simulation.farm.start(node.host);
 }
 
 #[test]
-fn names_stay_changed_when_their_maker_dies() {
-    tell_once(ROOMY, async |simulation, [a, b, c]| {
-        let (directory, _) = start_a_run(&a, &b, "hot").await;
-        simulation.farm.alibis.suspect(a.host);
-        let started = world().now();
-        a.create(directory, "new").await;
-        a.does(Call::Unlink(Name::new(directory, "young"))).await;
-        assert!(world().now() - started < Duration::from_millis(500));
-        simulation.farm.kill(a.host);
+fn names_that_were_synced_or_seen_stay_changed_when_their_maker_dies() {
+    for way in 0..6 {
+        tell_once(ROOMY, async move |simulation, [a, b, c]| {
+            let (directory, _) = start_a_run(&a, &b, "hot").await;
+            simulation.farm.alibis.suspect(a.host);
+            let started = world().now();
+            a.does(Call::Unlink(Name::new(directory, "young"))).await;
+            let new = a.create(directory, "new").await;
+            assert!(world().now() - started < Duration::from_millis(500));
+            match way {
+                0 => _ = a.does(Call::Sync(new)).await,
+                1 => _ = a.does(Call::Sync(directory)).await,
+                2 => _ = c.does(Call::Sync(directory)).await,
+                3 => _ = c.does(Call::Lookup(Name::new(directory, "new"))).await,
+                4 => _ = c.does(Call::List(directory)).await,
+                _ => seconds(2).await,
+            }
+            simulation.farm.kill(a.host);
 
-        assert_eq!(links(&c, directory, "new").await, Some(1));
-        assert_eq!(links(&c, directory, "young").await, None);
-        simulation.farm.start(a.host);
-    });
+            assert_eq!(links(&c, directory, "new").await, Some(1), "way {way}");
+            assert_eq!(links(&c, directory, "young").await, None, "way {way}");
+            simulation.farm.start(a.host);
+        });
+    }
 }
 
 #[test]
@@ -193,6 +203,7 @@ fn every_young_file_of_a_large_directory_outlives_its_maker() {
                 a.create(directory, format!("young-{index}")).await;
             }
         }
+        a.does(Call::Sync(directory)).await;
         crash(simulation, &a);
         for index in (0..5000).step_by(100) {
             assert_eq!(links(&c, directory, format!("young-{index}")).await, Some(1));
@@ -223,8 +234,13 @@ fn a_name_never_stands_for_an_inode_that_is_not_durable_or_has_another_mode() {
             }
             let at = Name::new(directory, "last");
             let made = a.does(Call::create(at.clone(), libc::S_IFREG | more_permissions)).await;
+            let is_synced = round % 2 == 0;
+            if is_synced {
+                a.does(Call::Sync(directory)).await;
+            }
             crash(simulation, &a);
-            assert_eq!(c.does(Call::Lookup(at)).await, made, "round {round}");
+            let found = c.does(Call::Lookup(at)).await;
+            assert!(found == made || !is_synced && found == Answer::Missing, "round {round}");
         }
     });
 }

@@ -10,10 +10,11 @@ use super::{Child, check_name, links, require_sure};
 use crate::access::Credentials;
 use crate::calls::attributes::{attributes_of, is_directory, now, touch};
 use crate::coherence::{InodeState, LockSet};
-use crate::hot::Work;
+use crate::hot::{Claimed, Work};
 use crate::interface::{Attributes, Entry, Error, InodeId, NewInode};
 use crate::node::Node;
 use crate::setback::{Attempt, Setback};
+use crate::volume::claimed::NameChange;
 use crate::volume::{Step, Transaction, View, entries, space};
 
 /// Makes an inode whose count does not yet include its name.
@@ -157,6 +158,25 @@ impl Node {
             Some(seen) => seen,
             None => self.describe(parent).await?,
         };
+        let child = Child { inode, file_type: new.mode & libc::S_IFMT };
+        let make = |change: &mut Transaction| {
+            make_inode(change, inode, new, &above)?;
+            let made = change.inode_mut(inode)?;
+            made.links += 1;
+            Ok(attributes_of(made))
+        };
+        let change = NameChange::new(child, None, Some(name));
+        match self.claims.senders.change(self, parent, (change, None), make).await? {
+            Claimed::Done(attributes) => {
+                self.remember_name(parent, name, child);
+                return Ok(attributes);
+            }
+            Claimed::Occupied(_) => {
+                self.return_unused_inode(inode);
+                return Err(Error::Exists.into());
+            }
+            Claimed::Declined => {}
+        }
         let made = self.transact(|change| {
             make_inode(change, inode, new, &above)?;
             // Read first, since a long unsure link takes a block for the moment.
@@ -165,7 +185,6 @@ impl Node {
             Ok(made)
         });
         let attributes = attributes_of(&made.await?);
-        let child = Child { inode, file_type: attributes.mode & libc::S_IFMT };
         let work = Work::Insert { name: Bytes::copy_from_slice(name), child };
         self.change_name_at_host(parent, inode, work, true).await?;
         self.remember_name(parent, name, child);

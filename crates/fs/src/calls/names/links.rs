@@ -25,6 +25,7 @@ pub(crate) fn require_sure(reading: &mut Transaction, inode: InodeId) -> Step<In
     if stored.has_flag(Inode::DYING) {
         return Err(Error::Stale.into());
     }
+    reading.space.rolls.require_known(&stored)?;
     if stored.has_flag(Inode::UNSURE) { Err(Setback::Unsure(inode).into()) } else { Ok(stored) }
 }
 
@@ -132,6 +133,8 @@ impl Node {
         };
         let mut locks = LockSet::default();
         self.lock_more(&mut locks, [(inode, Deferral::Refuse)]).await?;
+        // A reader could not take in the intents that a directory's last host has left out.
+        self.inspect(View::Current, |at| at.space.rolls.require_known(&at.inode(inode)?)).await?;
         let Some(link) = self.inspect(View::Current, unsure_link).await? else { return Ok(()) };
         let parent = InodeId(link.directory);
         self.lock_more(&mut locks, [(parent, Deferral::Accept)]).await?;

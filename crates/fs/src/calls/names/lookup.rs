@@ -27,6 +27,9 @@ impl Node {
         if let Some(child) = self.known_child(parent, name) {
             return Ok(Some(child));
         }
+        if let Some(found) = self.claims.senders.find(parent.id, name) {
+            return Ok(found);
+        }
         Ok(answer!(Found, self.perform(parent, Work::Find(Bytes::copy_from_slice(name))).await?))
     }
 

@@ -16,36 +16,18 @@ mod scout;
 
 use std::rc::Rc;
 
-use glockworks_format::{FileType, NAME_BYTES_MAX};
-use serde::{Deserialize, Serialize};
+use glockworks_format::NAME_BYTES_MAX;
 
 pub(crate) use self::keeping::{LatestTurn, Turn};
 pub(crate) use self::known::KnownName;
 pub(crate) use self::links::require_sure;
 pub(crate) use self::scout::Scout;
 use crate::coherence::LockSet;
-use crate::interface::{Error, InodeId, Result};
+use crate::interface::{Error, Result};
 use crate::node::Node;
 use crate::setback::Attempt;
+pub(crate) use crate::volume::entries::Child;
 use crate::volume::{Owner, Step, Transaction};
-
-/// What a name stands for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Child {
-    pub(crate) inode: InodeId,
-    /// The file type bits of `st_mode`.
-    pub(crate) file_type: u32,
-}
-
-impl Child {
-    pub(crate) fn parts(self) -> (InodeId, u32) {
-        (self.inode, self.file_type)
-    }
-
-    pub(crate) fn is_directory(self) -> bool {
-        self.file_type == FileType::Directory.mode_bits()
-    }
-}
 
 pub(crate) fn check_name(name: &[u8]) -> Result<()> {
     if name.len() > NAME_BYTES_MAX {

@@ -8,11 +8,12 @@ use glockworks_cluster::Deferral;
 use super::{Child, check_name, links, require_sure};
 use crate::access::Credentials;
 use crate::coherence::{InodeState, LockSet};
-use crate::hot::Work;
+use crate::hot::{Claimed, Work};
 use crate::interface::{Error, InodeId, Result, Unlinked};
 use crate::node::Node;
 use crate::setback::{Attempt, Setback};
-use crate::volume::{View, entries};
+use crate::volume::claimed::NameChange;
+use crate::volume::{Transaction, View, entries};
 
 /// Whether `child` is of a type that a call meant for directories, or for the rest, can remove.
 pub(super) fn check_type(child: Child, directory_expected: bool) -> Result<()> {
@@ -81,12 +82,27 @@ impl Node {
         let child = self.find(locks.get(parent), name).await?.ok_or(Error::NotFound)?;
         self.lock_more(&mut locks, [(child.inode, Deferral::Refuse)]).await?;
         let directory = locks.get(parent);
+        let judge = async {
+            self.check_removal(caller, directory, locks.get(child.inode)).await?;
+            // Where several errors apply, Linux gives those about permissions first.
+            check_type(child, directory_expected)?;
+            check_expected(Some(child), expected)?;
+            self.once_unlinked(child).await
+        };
+        let verdict = judge.await;
+        // A claim confirms the name by itself.
+        if verdict.is_ok() && directory.is_deferred() && !child.is_directory() {
+            let _changing = self.changing_names(&locks, [child.inode]);
+            let change = (NameChange::new(child, Some(name), None), None);
+            let unlink = |at: &mut Transaction| links::drop_link(at, child.inode);
+            let claimed = self.claims.senders.change(self, directory, change, unlink);
+            if let Claimed::Done(()) = Box::pin(claimed).await? {
+                self.commit_if_no_sync_will().await?;
+                return verdict;
+            }
+        }
         self.confirm_name(directory, name, child).await?;
-        self.check_removal(caller, directory, locks.get(child.inode)).await?;
-        // Where several errors apply, Linux gives those about permissions first.
-        check_type(child, directory_expected)?;
-        check_expected(Some(child), expected)?;
-        let unlinked = self.once_unlinked(child).await?;
+        let unlinked = verdict?;
         self.warn_of_removal(&locks, child).await;
         let _changing = self.changing_names(&locks, [child.inode]);
 

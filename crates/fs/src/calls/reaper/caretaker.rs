@@ -40,13 +40,10 @@ impl Node {
             let all_clear = survey.await.is_ok() && littered.is_empty();
             all_clear_with = all_clear.then_some(in_use);
             for slot in littered {
-                let lock = LockId::new(Kind::Slot, slot.into(), 0);
-                if let Ok(holder) = self.member.acquire(lock, attempt).await {
+                if let Ok(_borrowed) = self.claims.vacant_slots.borrow(&self.member, slot).await {
                     let (slot, orphans) = (self.geometry.slot_inode(slot), Tasks::default());
                     self.reap(InodeId(slot), &orphans, Some(CARETAKER_TURN)).await;
                     orphans.stop();
-                    drop(holder);
-                    self.member.release(lock).await;
                 }
             }
         }

@@ -19,6 +19,8 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::TryFutureExt;
+use futures::future::join;
 use glockworks_runtime::{Tasks, timeout};
 
 use crate::interface::{Error, InodeId};
@@ -99,6 +101,10 @@ impl Space {
 
 impl Node {
     pub(crate) async fn reap_own_slot(self: Rc<Self>) {
+        join(self.reap_now_and_then(), self.claims.senders.deliver_now_and_then(&self)).await;
+    }
+
+    async fn reap_now_and_then(self: &Rc<Self>) {
         let reaper = &self.space.reaper;
         let orphans = Tasks::default();
         self.space.note_litter();
@@ -122,6 +128,7 @@ impl Node {
     /// Ends when all that can be freed has been.
     pub(crate) async fn reap_everything(&self) {
         let reaper = &self.space.reaper;
+        _ = timeout(ROUND_PATIENCE, self.claims.senders.deliver_everything()).await;
         // The second round clears what orphans left, if they outlasted the first. Any round that
         // frees something may leave more, since the slot's own tree shrinks with its lists.
         for number in 1.. {
@@ -142,6 +149,9 @@ impl Node {
         let mut done = take_turn(turn, self.reap_orphans(slot, orphans, patience)).await;
         done &= take_turn(turn, self.clear_pending_inodes(slot, &mut groups)).await;
         done &= take_turn(turn, self.free_blocks(slot, &mut groups)).await;
+        // A directory that is out of reach must not hold up the next round for long.
+        let leftovers = self.claims.vacant_slots.tidy(self, slot).map_ok(|()| true);
+        done &= take_turn(Some(CARETAKER_TURN), Box::pin(leftovers)).await;
         // Nodes in search of room read the headers and the counters in place.
         let counters = (!groups.is_empty()).then_some(Owner::Inode(slot));
         for owner in groups.into_iter().map(Owner::Group).chain(counters) {

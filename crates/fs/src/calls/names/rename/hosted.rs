@@ -6,14 +6,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::Rename;
+use super::{Rename, note_moved};
 use crate::calls::names::{Child, links, require_sure};
 use crate::coherence::{InodeState, LockSet};
-use crate::hot::{Answer, Move, Work};
+use crate::hot::{Answer, Claimed, Move, Work};
 use crate::interface::InodeId;
 use crate::node::Node;
 use crate::setback::Attempt;
-use crate::volume::{Owner, View};
+use crate::volume::claimed::NameChange;
+use crate::volume::{Owner, Transaction, View};
 
 /// Two moves so close together are worth making a directory hot for.
 const MOVES_GAP: Duration = Duration::from_secs(2);
@@ -95,6 +96,18 @@ impl Node {
     ) -> Attempt<Answer> {
         let Rename { from, to, child, other: replaced, .. } = *rename;
         let is_a_move = from.0 != to.0;
+        if !is_a_move {
+            let inodes_half = |change: &mut Transaction| {
+                replaced.map(|replaced| links::drop_link(change, replaced.inode)).transpose()?;
+                note_moved(change, child, to.0)
+            };
+            let change = (NameChange::new(child, Some(from.1), Some(to.1)), replaced);
+            match self.claims.senders.change(self, directory, change, inodes_half).await? {
+                Claimed::Done(()) => return Ok(Answer::Done),
+                Claimed::Occupied(found) => return Ok(Answer::Occupied(found)),
+                Claimed::Declined => {}
+            }
+        }
         self.transact(|change| {
             require_sure(change, child.inode)?;
             replaced.map_or(Ok(()), |replaced| links::make_unsure(change, replaced.inode, to))
@@ -107,11 +120,15 @@ impl Node {
             true => Work::Move(Box::new(Move { from, to, child, replaced })),
             false => Work::Rename { from: from.1, to: to.1, child, replaced },
         };
-        match replaced {
+        let answer = match replaced {
             Some(replaced) => {
-                self.change_name_at_host(directory, replaced.inode, work, false).await
+                self.change_name_at_host(directory, replaced.inode, work, false).await?
             }
-            None => self.perform(directory, work).await,
+            None => self.perform(directory, work).await?,
+        };
+        if matches!(answer, Answer::Done) {
+            self.transact(|change| note_moved(change, child, rename.to.0)).await?;
         }
+        Ok(answer)
     }
 }

@@ -221,7 +221,6 @@ impl Node {
                 outcome => {
                     outcome?;
                     self.remember_name(sent.locks.get(to.0), to.1, child);
-                    self.transact(|change| note_moved(change, child, to.0)).await?;
                     self.announce_replacement(&sent.locks, &rename).await?;
                     self.commit_if_no_sync_will().await?;
                     return Ok(renamed);

@@ -1,0 +1,145 @@
+//! The host's side of a claim, and what other work must first do about the claims that are out.
+
+use glockworks_format::directory::FIRST_POSITION;
+use glockworks_format::{BLOCK_BYTES, claimants};
+use glockworks_lock::claims::{Claimant, Term};
+use glockworks_runtime::random;
+
+use super::{Claim, Delivery, Grant};
+use crate::hot::{Answer, Site, Work};
+use crate::interface::Error;
+use crate::setback::{Attempt, Setback};
+use crate::volume::claimed::{NameChange, key_of};
+use crate::volume::space::{Room, rooms};
+use crate::volume::{Owner, Step, Stop, Transaction, View, Want, entries};
+
+/// Bounds a host's memory, and what taking the intents in can need of the volume's reserve.
+const CLAIMED_NAMES_MAX: usize = 1 << 16;
+/// A host with fewer blocks at hand may be on a full volume, where a new name must be able to fail.
+const FREE_BLOCKS_MIN: u32 = 32;
+
+/// What a claim rests on, all of which must be durable before it is answered.
+struct Footing {
+    claimant: Claimant,
+    count: u64,
+    /// Which names were looked up, rather than taken from their sender's last intent.
+    was_read: [bool; 2],
+}
+
+impl Site<'_> {
+    pub(in crate::hot) async fn grant(&self, claim: &Claim) -> Attempt<Answer> {
+        let (directory, rolls, _pass) = (self.inode(), &self.node.space.rolls, self.enter()?);
+        let footing = match self.transact(|change| self.judge(change, claim)).await? {
+            Ok(footing) => footing,
+            Err(refusal) => return Ok(refusal),
+        };
+        let Footing { claimant, count, .. } = footing;
+        let names = claim.change.names().map(|name| name.map(key_of));
+        let bequest =
+            claim.stands_alone.then(|| NameChange { grant: count, ..claim.change.clone() });
+        rolls.begin(directory);
+        rolls.with(directory, |roll| roll.grant(claimant, claim.number, names, bequest));
+        if !self.inspect(View::Durable, |at| self.bears(at, claim, &footing)).await? {
+            self.node.storage.commit(Owner::Inode(directory)).await?;
+        }
+        Ok(Answer::Granted(Grant { term: claimant.term, count }))
+    }
+
+    /// Enrols the sender and stamps the directory, unless the claim is refused.
+    fn judge(&self, change: &mut Transaction, claim: &Claim) -> Step<Result<Footing, Answer>> {
+        let (directory, rolls) = (self.inode(), &self.node.space.rolls);
+        let slot = change.author.ok_or(Error::Invalid)?;
+        entries::require_changeable(change, directory)?;
+        let enrolled = rolls.with(directory, |roll| roll.claimant(slot)).flatten();
+        if enrolled.is_some_and(|earlier| earlier.incarnation != self.caller()) {
+            return Err(Stop::Wants(Want::Claims { directory, slot: Some(slot) }));
+        }
+        let mut was_read = [false; 2];
+        for (index, name, expected) in claim.expectations() {
+            let is_held = |number| {
+                rolls.with(directory, |it| it.is_held_by(key_of(name), slot, number)) == Some(true)
+            };
+            was_read[index] = !claim.after[index].is_some_and(is_held);
+            match was_read[index].then(|| entries::find(change, directory, name)).transpose()? {
+                Some(found) if found != expected && index == 0 => {
+                    return Err(Setback::Changed.into());
+                }
+                Some(found) if found != expected => return Ok(Err(Answer::Occupied(found))),
+                _ => {}
+            }
+        }
+        let free: u32 = rooms(change, Room::Blocks)?.iter().map(|(_, free)| free).sum();
+        if free < FREE_BLOCKS_MIN
+            || !change.space.backing.allows(BLOCK_BYTES)
+            || rolls.with(directory, |roll| roll.claimed_names()) >= Some(CLAIMED_NAMES_MAX)
+        {
+            return Ok(Err(Answer::Declined));
+        }
+        let claimant = match enrolled {
+            Some(claimant) => claimant,
+            None => {
+                let (incarnation, term) = (self.caller(), random());
+                let stored =
+                    claimants::Claimant { slot, incarnation: incarnation.0, term, applied: 0 };
+                claimants::put(change, change.tree(directory), stored)?;
+                Claimant { slot, incarnation, term: Term(term) }
+            }
+        };
+        let count = change.inode(directory)?.claims_granted().saturating_add(1);
+        entries::stamp_grant(change, directory, count)?;
+        Ok(Ok(Footing { claimant, count, was_read }))
+    }
+
+    fn bears(&self, durable: &mut Transaction, claim: &Claim, footing: &Footing) -> Step<bool> {
+        let (directory, Claimant { slot, term, .. }) = (self.inode(), footing.claimant);
+        for (_, name, expected) in claim.expectations().filter(|it| footing.was_read[it.0]) {
+            if entries::find_stored(durable, directory, name)? != expected {
+                return Ok(false);
+            }
+        }
+        let listed = claimants::get(durable, durable.tree(directory), slot)?;
+        Ok(listed.is_some_and(|listed| listed.term == term.0))
+    }
+
+    /// Takes in what a sender delivers unasked.
+    pub(in crate::hot) async fn receive(&self, delivery: &Delivery) -> Attempt<Answer> {
+        let (node, directory, _pass) = (self.node, self.inode(), self.enter()?);
+        self.require_known_claims().await?;
+        let slot = node.member.view().members.get(&self.caller()).and_then(|it| it.slot);
+        let enrolled = node.space.rolls.with(directory, |roll| roll.claimant(slot?)).flatten();
+        match enrolled.filter(|it| it.incarnation == self.caller()) {
+            Some(claimant) => super::recalling::settle(node, directory, claimant, delivery).await?,
+            None => node.storage.commit(Owner::Inode(directory)).await?,
+        }
+        Ok(Answer::Done)
+    }
+
+    /// Commits every change of a name that has been answered on any node.
+    pub(in crate::hot) async fn collect(&self) -> Attempt<Answer> {
+        let _pass = self.enter()?;
+        self.require_known_claims().await?;
+        self.node.claims.recaller.recall_all(self.node, self.inode()).await?;
+        self.node.storage.commit(Owner::Inode(self.inode())).await?;
+        Ok(Answer::Done)
+    }
+
+    /// Work that shows a whole directory names no name, so no claim would stop its transaction.
+    pub(in crate::hot) async fn catch_up_for(&self, work: &Work) -> Attempt<()> {
+        let has_roll = || self.node.space.rolls.has(self.inode());
+        match work {
+            // What changes once a listing has begun, it may or may not show.
+            Work::List { position: ..=FIRST_POSITION, .. } if has_roll() => {
+                Box::pin(self.collect()).await.map(drop)
+            }
+            Work::Describe if has_roll() => {
+                Ok(self.node.storage.commit(Owner::Inode(self.inode())).await?)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    async fn require_known_claims(&self) -> Attempt<()> {
+        self.inspect(View::Current, |at| at.space.rolls.require_known(&at.inode(self.inode())?))
+            .await
+    }
+}

@@ -1,0 +1,84 @@
+//! Changing the names of files in a hot directory with one call, and no commit on the way.
+//!
+//! [`glockworks_lock::claims`] has the protocol and its rules. Here it meets the disk and the network:
+//! a node asks for claims and delivers its intents ([`sending`]), a host grants them ([`granting`]),
+//! and whoever has the directory calls them in ([`recalling`]), if need be from a dead node's slot.
+
+mod granting;
+mod recalling;
+mod sending;
+mod slots;
+
+use std::rc::Rc;
+
+use glockworks_cluster::Member;
+use glockworks_lock::claims::{self, Claimant, Term};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::recalling::Recaller;
+pub(crate) use self::sending::{Claimed, Senders};
+pub(crate) use self::slots::VacantSlots;
+use super::{Answer, Work};
+use crate::coherence::InodeState;
+use crate::interface::{InodeId, Result};
+use crate::setback::Attempt;
+use crate::volume::claimed::NameChange;
+use crate::volume::entries::Child;
+use crate::volume::space::Space;
+use crate::volume::{Step, Storage, Transaction};
+
+pub(super) type Delivery = claims::Delivery<NameChange>;
+type Intent = claims::Intent<NameChange>;
+
+#[derive(Default)]
+pub(crate) struct Claims {
+    pub(crate) senders: Senders,
+    pub(crate) recaller: Recaller,
+    pub(crate) vacant_slots: VacantSlots,
+}
+
+/// All that claims need of the node that they are on.
+pub(crate) trait Seat: Clone + 'static {
+    fn member(&self) -> &Rc<Member>;
+    fn storage(&self) -> &Storage;
+    fn space(&self) -> &Space;
+    fn claims(&self) -> &Claims;
+    async fn read_tree<T>(&self, body: impl FnMut(&mut Transaction) -> Step<T>) -> Attempt<T>;
+    async fn change_tree<T>(&self, body: impl FnMut(&mut Transaction) -> Step<T>) -> Attempt<T>;
+    /// Has `work` done on a directory whose lock the caller holds.
+    async fn ask(&self, directory: &InodeState, work: Work) -> Attempt<Answer>;
+    /// The same as a call of its own. It succeeds too if the directory is gone.
+    async fn visit(&self, directory: InodeId, work: impl Fn() -> Work) -> Result<()>;
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Claim {
+    number: u64,
+    pub(super) change: NameChange,
+    /// What the new name must stand for beforehand.
+    replaced: Option<Child>,
+    /// For each name, the sender's own intent that left it as this change expects it.
+    after: [Option<u64>; 2],
+    /// A rename that needs nothing more of its sender, so the host makes it should that die.
+    stands_alone: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Grant {
+    term: Term,
+    /// See [`NameChange::grant`].
+    count: u64,
+}
+
+/// For whoever has the claimant's slot. Its answer is a [`Delivery`], if one can be had just now.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Recall {
+    pub(super) directory: InodeId,
+    pub(super) claimant: Claimant,
+    through: u64,
+}
+
+/// How many intents or claimants one transaction may deal with.
+fn batch_size(at: &Transaction) -> usize {
+    (at.scattered_items_max() / 3).clamp(1, 32)
+}

@@ -1,0 +1,90 @@
+//! Names that a directory's entries may be wrong about, because their claimants hold intents.
+//!
+//! Every transaction that uses such a name stops here, with a [`Want::Claims`].
+
+use std::cell::RefCell;
+use std::hash::BuildHasher;
+
+use bytes::Bytes;
+use glockworks_format::Inode;
+use glockworks_lock::claims::{NameKey, Roll};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use serde::{Deserialize, Serialize};
+
+use super::entries::Child;
+use super::{Step, Stop, Want};
+use crate::interface::InodeId;
+
+/// The directory's half of a create, which has only `to`, of an unlink, or of a rename.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct NameChange {
+    pub(crate) child: Child,
+    pub(crate) from: Option<Bytes>,
+    pub(crate) to: Option<Bytes>,
+    /// [`Inode::claims_granted`] as its claim left it, or 0 until then.
+    pub(crate) grant: u64,
+}
+
+impl NameChange {
+    pub(crate) fn new(child: Child, from: Option<&[u8]>, to: Option<&[u8]>) -> Self {
+        let [from, to] = [from, to].map(|name| name.map(Bytes::copy_from_slice));
+        Self { child, from, to, grant: 0 }
+    }
+
+    pub(crate) fn names(&self) -> [Option<&[u8]>; 2] {
+        [self.from.as_deref(), self.to.as_deref()]
+    }
+
+    /// What it makes `name` stand for, if it changes that name.
+    pub(crate) fn leaves(&self, name: &[u8]) -> Option<Option<Child>> {
+        let index = self.names().iter().position(|&it| it == Some(name))?;
+        Some([None, Some(self.child)][index])
+    }
+}
+
+pub(crate) fn key_of(name: &[u8]) -> NameKey {
+    NameKey(FxBuildHasher.hash_one(name))
+}
+
+/// The directories whose every claim this node has granted, in its present tenure as their host.
+#[derive(Default)]
+pub(crate) struct Rolls(RefCell<FxHashMap<InodeId, Roll<NameChange>>>);
+
+impl Rolls {
+    pub(crate) fn with<T>(
+        &self,
+        directory: InodeId,
+        visit: impl FnOnce(&mut Roll<NameChange>) -> T,
+    ) -> Option<T> {
+        self.0.borrow_mut().get_mut(&directory).map(visit)
+    }
+
+    pub(crate) fn has(&self, directory: InodeId) -> bool {
+        self.0.borrow().contains_key(&directory)
+    }
+
+    /// Call in the same step as the transaction that lists a directory's first claimant.
+    pub(crate) fn begin(&self, directory: InodeId) {
+        self.0.borrow_mut().entry(directory).or_default();
+    }
+
+    pub(crate) fn end(&self, directory: InodeId) -> Option<Roll<NameChange>> {
+        self.0.borrow_mut().remove(&directory)
+    }
+
+    /// Stops if an earlier host has left claims on `inode`, which could be on any of its names.
+    pub(crate) fn require_known(&self, inode: &Inode) -> Step<()> {
+        let directory = InodeId(inode.id());
+        match inode.has_flag(Inode::CLAIMED) && !self.has(directory) {
+            true => Err(Stop::Wants(Want::Claims { directory, slot: None })),
+            false => Ok(()),
+        }
+    }
+
+    pub(super) fn require_unclaimed(&self, directory: InodeId, name: &[u8]) -> Step<()> {
+        match self.with(directory, |roll| roll.holder(key_of(name))).flatten() {
+            None => Ok(()),
+            slot => Err(Stop::Wants(Want::Claims { directory, slot })),
+        }
+    }
+}

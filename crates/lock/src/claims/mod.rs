@@ -1,0 +1,75 @@
+//! Claims on the names of a hot directory, which let a change be answered with no commit anywhere.
+//!
+//! A sender asks the directory's host for a *claim* on the names that it means to change. The host
+//! checks them, notes the claim in its [`Roll`], and answers. The sender then records an [`Intent`]
+//! in its own slot, in one transaction with the inode's half, and notes it in its [`Sender`]. So its
+//! next commit decides the whole change. Later it hands its intents over in a [`Delivery`], by itself
+//! or because they are *recalled*.
+//!
+//! Five rules carry the protocol:
+//!
+//! 1. **Enrol first.** A claim is answered only once the directory durably lists its sender's slot,
+//!    and the names that it rests on are durable.
+//! 2. **Nobody uses a claimed name.** Whoever needs it has its claimant recalled. A holder of the
+//!    directory that did not grant the claims recalls every listed slot before it uses any name.
+//! 3. **A recall voids the claim in flight.** So a delivery is complete up to its `through`.
+//! 4. **Only durable intents are delivered.** Those of a dead sender are read from its replayed slot.
+//! 5. **Claims end, and intents are forgotten, only once the directory has committed them.** So the
+//!    live intents of two slots never share a name, and need no common order.
+//!
+//! `tests/protocol/claims.rs` checks them in every order of events, with deaths at every step.
+
+mod roll;
+mod sender;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::roll::Roll;
+pub use self::sender::Sender;
+use crate::Incarnation;
+
+/// One unbroken enrolment of one sender in one directory. It is drawn at random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Term(pub u64);
+
+/// A hash of a name. Two names that share one only make each other wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct NameKey(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Claimant {
+    pub slot: u32,
+    pub incarnation: Incarnation,
+    pub term: Term,
+}
+
+/// A change that its sender has decided on. It has the number of its claim.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Intent<C> {
+    pub number: u64,
+    pub term: Term,
+    pub change: C,
+}
+
+/// Every intent numbered up to `through` that its sender has not forgotten. No other will follow.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Delivery<C> {
+    pub through: u64,
+    pub intents: Vec<Intent<C>>,
+}
+
+impl<C> Delivery<C> {
+    /// All that a dead sender's slot holds.
+    pub fn last(intents: Vec<Intent<C>>) -> Self {
+        Self { through: u64::MAX, intents }
+    }
+
+    pub fn is_last(&self) -> bool {
+        self.through == u64::MAX
+    }
+
+    /// Those that a directory has yet to take in, if it has `term` and has come as far as `applied`.
+    pub fn due(&self, term: Term, applied: u64) -> impl Iterator<Item = &Intent<C>> {
+        self.intents.iter().filter(move |it| it.term == term && it.number > applied)
+    }
+}

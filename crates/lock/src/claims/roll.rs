@@ -1,0 +1,132 @@
+//! A host's record of the claims that it has granted in one directory. It is only ever in memory.
+
+use std::collections::BTreeMap;
+
+use super::{Claimant, Delivery, Intent, NameKey};
+
+#[derive(Clone, Debug, Hash)]
+struct Claim<C> {
+    number: u64,
+    names: [Option<NameKey>; 2],
+    /// The change, if all that it needs of its sender was durable already.
+    bequest: Option<C>,
+}
+
+#[derive(Clone, Debug, Hash)]
+struct Enrolled<C> {
+    claimant: Claimant,
+    claims: Vec<Claim<C>>,
+    delivered: u64,
+}
+
+#[derive(Clone, Debug, Hash)]
+pub struct Roll<C> {
+    /// The slot and number of each name's latest claim.
+    names: BTreeMap<NameKey, (u32, u64)>,
+    claimants: BTreeMap<u32, Enrolled<C>>,
+}
+
+impl<C> Default for Roll<C> {
+    fn default() -> Self {
+        Self { names: BTreeMap::new(), claimants: BTreeMap::new() }
+    }
+}
+
+impl<C: Clone> Roll<C> {
+    pub fn claimant(&self, slot: u32) -> Option<Claimant> {
+        Some(self.claimants.get(&slot)?.claimant)
+    }
+
+    /// The slot that must be recalled before `name` is used.
+    pub fn holder(&self, name: NameKey) -> Option<u32> {
+        Some(self.names.get(&name)?.0)
+    }
+
+    /// Whether `name` has been nobody else's since that claim. Its sender then knows what the name
+    /// stands for, and may claim it again with no recall.
+    pub fn is_held_by(&self, name: NameKey, slot: u32, number: u64) -> bool {
+        self.names.get(&name) == Some(&(slot, number))
+    }
+
+    pub fn claimed_names(&self) -> usize {
+        self.names.len()
+    }
+
+    /// Each claimant, with the number that a recall must reach. That is `None` if it has no claim.
+    pub fn claimants(&self) -> impl Iterator<Item = (Claimant, Option<u64>)> {
+        self.claimants.values().map(|it| (it.claimant, self.latest_claim(it.claimant.slot)))
+    }
+
+    pub fn latest_claim(&self, slot: u32) -> Option<u64> {
+        self.claimants.get(&slot)?.claims.iter().map(|claim| claim.number).max()
+    }
+
+    /// Whether a claim numbered up to `through` has yet to end.
+    pub fn owes(&self, claimant: Claimant, through: u64) -> bool {
+        self.claims_of(claimant).iter().any(|claim| claim.number <= through)
+    }
+
+    /// Enrols `claimant` too, if it is new. Any earlier one of its slot must have been dismissed.
+    pub fn grant(
+        &mut self,
+        claimant: Claimant,
+        number: u64,
+        names: [Option<NameKey>; 2],
+        bequest: Option<C>,
+    ) {
+        let new = Enrolled { claimant, claims: Vec::new(), delivered: 0 };
+        let enrolled = self.claimants.entry(claimant.slot).or_insert(new);
+        assert_eq!(enrolled.claimant, claimant, "a slot has one claimant at a time");
+        let bequest = bequest.filter(|_| number > enrolled.delivered);
+        enrolled.claims.push(Claim { number, names, bequest });
+        self.names.extend(names.into_iter().flatten().map(|name| (name, (claimant.slot, number))));
+    }
+
+    /// Adds to a dead sender's delivery the changes that can be made without its last commit.
+    pub fn add_bequests(&self, claimant: Claimant, delivery: &mut Delivery<C>) {
+        for Claim { number, bequest, .. } in self.claims_of(claimant) {
+            let is_later = delivery.intents.last().is_none_or(|last| last.number < *number);
+            if let Some(change) = bequest.as_ref().filter(|_| is_later && delivery.is_last()) {
+                let (number, change) = (*number, change.clone());
+                delivery.intents.push(Intent { number, term: claimant.term, change });
+            }
+        }
+    }
+
+    /// Call before a delivery is taken in. The claims that it covers are settled by it, so one that
+    /// its sender gave up must not come back as a bequest, even if it has yet to arrive.
+    pub fn expect_release(&mut self, claimant: Claimant, through: u64) {
+        let Some(enrolled) = self.enrolled(claimant) else { return };
+        enrolled.delivered = enrolled.delivered.max(through);
+        for claim in &mut enrolled.claims {
+            claim.bequest.take_if(|_| claim.number <= through);
+        }
+    }
+
+    /// Call once the directory has committed a delivery.
+    pub fn release(&mut self, claimant: Claimant, through: u64) {
+        let Some(Enrolled { claims, .. }) = self.enrolled(claimant) else { return };
+        for claim in Vec::from_iter(claims.extract_if(.., |claim| claim.number <= through)) {
+            for name in claim.names.into_iter().flatten() {
+                if self.is_held_by(name, claimant.slot, claim.number) {
+                    self.names.remove(&name);
+                }
+            }
+        }
+    }
+
+    /// Call once the directory has committed that it no longer lists `claimant`.
+    pub fn dismiss(&mut self, claimant: Claimant) {
+        self.release(claimant, u64::MAX);
+        self.claimants.retain(|_, enrolled| enrolled.claimant != claimant);
+    }
+
+    fn enrolled(&mut self, claimant: Claimant) -> Option<&mut Enrolled<C>> {
+        self.claimants.get_mut(&claimant.slot).filter(|it| it.claimant == claimant)
+    }
+
+    fn claims_of(&self, claimant: Claimant) -> &[Claim<C>] {
+        let enrolled = self.claimants.get(&claimant.slot).filter(|it| it.claimant == claimant);
+        enrolled.map_or(&[], |enrolled| &enrolled.claims)
+    }
+}
