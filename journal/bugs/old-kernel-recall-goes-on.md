@@ -15,12 +15,8 @@ Those kernels needed a call through the daemon's own mount to wait for writeback
 
 ## The fix
 
-At first that part of the recall was sent again until it had worked. Now [such kernels have no dirty pages](old-kernels-writeback.md), and the wait is deleted.
+[The wait](../waiting-for-copies.md) is tried again until it has worked, or the inode or the mount has gone. The lock stays meanwhile.
 
 ## The test
 
-`old-kernels-writeback` in `tests/bugs/lost`.
-
-## The cost
-
-[Shared writable mappings are refused there](old-kernels-refuse-mappings.md).
+None makes the call fail. [`sharing.sh`](../../tests/guest/sharing.sh) covers the wait itself.

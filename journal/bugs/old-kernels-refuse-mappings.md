@@ -1,25 +1,22 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**Shared writable mappings are refused** before Linux 6.18. Use Linux 6.18 or newer; the node warns when it mounts."
-scripts = ["old-kernels-refuse-mappings"]
+status = "fixed"
 +++
 
-# Shared writable mappings are refused
+# Shared writable mappings were refused before Linux 6.18
 
-## How it shows
+## How it showed
 
-Shared writable mappings are refused before Linux 6.18. Use Linux 6.18 or newer; the node warns when it mounts.
+`mmap` gave `ENODEV`, so no render task ended on any kernel that a studio has. `status` said that all was well.
 
 ## The cause
 
 There [`syncfs` does not reach the node](syncfs-without-loop-device.md), so it would confirm stores that a crash can lose. Before 6.16 [a recall could lose them too](old-kernels-writeback.md).
-Before 6.6 the kernel cannot map [a handle that bypasses the page cache](../a-lock-for-each-page.md) shared at all. `mmap` gives `ENODEV` for any shared mapping of a file that was opened with `O_RDWR` or `O_DIRECT`.
+Before 6.6 the kernel cannot map [a handle that bypasses the page cache](../a-lock-for-each-page.md) shared at all.
 
-## What was tried
+## The fix
 
-[Committing a page before its writeback is answered](../hearing-of-syncfs.md) does not help, since `syncfs` returned before the writeback had come.
+One for each cause: [a bell](../a-bell-for-sync.md), [a wait for copies](../waiting-for-copies.md), and [cached handles](../writing-through-the-cache.md).
 
 ## The test
 
-[`old-kernels-refuse-mappings`](../../tests/bugs/wrong/old-kernels-refuse-mappings.py) is expected to fail.
+[`sharing.sh`](../../tests/guest/sharing.sh) and [`syncs.sh`](../../tests/guest/syncs.sh), on Linux 6.1 and 6.12.

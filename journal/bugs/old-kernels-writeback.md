@@ -15,12 +15,8 @@ and that had been run only on newer kernels, which do not need it.
 
 ## The fix
 
-Such a kernel is no longer allowed shared writable mappings, so none of its pages is ever dirty (`kernel/handshake.rs`). The workaround is deleted.
+At first such kernels [were refused the mappings](old-kernels-refuse-mappings.md). Now a recall [waits for the copies](../waiting-for-copies.md).
 
 ## The test
 
-`old-kernels-writeback` in `tests/bugs/lost` tells the nodes that their kernel is old, and tries each way to a writable page. It does not run an old kernel.
-
-## The cost
-
-[Those mappings are refused](old-kernels-refuse-mappings.md) on kernels from 6.6 on that had them.
+`additions` in [`sharing.sh`](../../tests/guest/sharing.sh), on Linux 6.1 and 6.12, and the simulator's `old-sizes`.

@@ -147,11 +147,6 @@ def refuse_loans():
     assert attempt(os.sched_setscheduler, os.getpid(), os.SCHED_OTHER, os.sched_param(0)) == "EPERM"
 
 
-def seem_old():
-    """Nodes that start from now on take their kernel for one before Linux 6.18, and so mount without a loop device."""
-    assert libc.personality(0x0020000) != -1  # UNAME26
-
-
 def memory_of(thread, address, length):
     with open(f"/proc/{thread}/mem", "rb", 0) as memory: return os.pread(memory.fileno(), length, address)
 

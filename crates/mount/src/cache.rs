@@ -264,10 +264,6 @@ impl KernelCache {
 }
 
 impl UpperCache for KernelCache {
-    fn passes_syncs_on(&self) -> bool {
-        self.kernel.get().passes_syncs_on
-    }
-
     fn recall_metadata(&self, inode: InodeId) -> LocalBoxFuture<'static, ()> {
         self.send_claims(inode);
         let recalled = self.take_back_metadata(inode);

@@ -5,7 +5,7 @@
 //! - At the top, [`run`] is a whole node, and [`Mount`] puts a [`Service`] into Linux's mount table.
 //!   A service has one `cache`, its record of what the kernel was given, and for each incarnation
 //!   of the node a `session`, which dispatches the requests. `requirements` refuses a machine on
-//!   which that could not be right.
+//!   which that could not be right, and `old_kernels` serves what only those send.
 //! - `names`, `attributes` and `pages` hand those things to the kernel, and take them back before
 //!   a glock is demoted.
 //! - `handles` has the open files and their locks.
@@ -34,6 +34,7 @@ pub mod machine;
 mod mount;
 mod names;
 mod node;
+mod old_kernels;
 mod pages;
 mod requirements;
 mod runs;

@@ -258,8 +258,13 @@ pub trait OwnFile {
     /// without asking for attributes. It goes on past reads that fail.
     fn touch_pages(&self, pages: Range<u64>) -> Blocking<'_, io::Result<()>>;
 
-    /// Has every dirty page written back, and waits for our replies. It takes no lock on the inode.
+    /// Has every dirty page written back, and waits for our replies unless the kernel writes from copies.
+    /// It takes no lock on the inode.
     fn write_dirty_pages(&self) -> Blocking<'_, io::Result<()>>;
+
+    /// Waits for the pages' writeback as a direct read does, but sends no request. If there is any, this
+    /// takes the kernel's lock on the inode.
+    fn read_into_nothing(&self, pages: Range<u64>) -> Blocking<'_, io::Result<()>>;
 
     /// Those of the pages that lie within the kernel's size. It takes no lock on a page that is
     /// cached, even while that is being written back and dropped. Any other is read.

@@ -1,17 +1,20 @@
 //! One mount on Linux, from before the node's first incarnation until after its last.
 
 use std::ffi::OsString;
-use std::io;
+use std::io::{self, Write};
 use std::net::IpAddr;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use glockworks_cluster::Origin;
 use glockworks_cluster::observer::Observer;
 use glockworks_fs::interface::{Operations, UpperCache};
 use glockworks_runtime::{now, sleep, timeout};
 use nix::errno::Errno;
+use scopeguard::ScopeGuard;
 
 use crate::cache::KernelCache;
 use crate::callers::identify;
@@ -20,12 +23,15 @@ use crate::fuse::device::Device;
 use crate::fuse::doorstep::Doorstep;
 use crate::handles::locked_files::LockedFiles;
 use crate::leftovers::Leftovers;
+use crate::linux::bell::Rings;
 use crate::linux::loop_device::LoopDevice;
 use crate::linux::machine::Linux;
 use crate::linux::own_mount::OwnMount;
-use crate::linux::{blocking, killer, mount_table, procfs, starvation, tuning};
+use crate::linux::{
+    abort_switch, alarm, blocking, killer, mount_table, procfs, starvation, tuning,
+};
 use crate::machine::Machine;
-use crate::requirements::{self, Fit};
+use crate::requirements::{self, Fit, Unfit};
 use crate::service::{Ended, Membership, Service};
 use crate::supervisor::{self, Board, Link};
 use crate::{MountError, Restrictions};
@@ -60,6 +66,8 @@ pub struct Mount {
     predecessor: Option<u64>,
     /// Until it has been mounted on.
     loop_device: Option<LoopDevice>,
+    writes_from_copies: bool,
+    shortfalls: Vec<&'static str>,
     served: Option<mount_table::Served>,
 }
 
@@ -95,14 +103,16 @@ impl Mount {
         );
         let leftovers = Rc::new(leftovers.await.map_err(failed)?);
         mount_table::mount_privately("fusectl").map_err(MountError::Controls)?;
-        let Fit { loop_device, refusal_leaves_entry } =
+        let Fit { loop_device, writes_from_copies, shortfalls, refusal_leaves_entry } =
             blocking::start(requirements::check).await?;
-        if loop_device.is_none() {
-            tracing::warn!(
-                "before Linux 6.18, each change will wait for the disk, and shared writable \
-                 mappings will be refused"
-            );
-        }
+        let (rings, loop_device) = match loop_device {
+            Some(empty) => (None, empty),
+            None => {
+                let started = Rings::start(device.clone(), &mount_point);
+                let (rings, loop_device) = started.map_err(Unfit::LoopDevice)?;
+                (Some(Rc::new(rings)), loop_device)
+            }
+        };
         let board = Board::create_file().map_err(MountError::Supervisor)?;
         let doorstep = Doorstep::open(&board).map_err(MountError::Supervisor)?;
         starvation::enter_loans_in(&board).map_err(MountError::Supervisor)?;
@@ -116,9 +126,11 @@ impl Mount {
             board,
             &leftovers.proof,
             ip,
+            rings.as_ref().map(|it| it.bell.clone()),
         )
         .map_err(MountError::Supervisor)?;
-        let service = Service::new(machine, link, buffer_bytes);
+        let mut service = Service::new(machine, link, buffer_bytes);
+        service.rings = rings;
         service.bar(barred);
         Ok(Self {
             mount_point,
@@ -131,7 +143,9 @@ impl Mount {
             service,
             dirty_bytes: buffer_bytes,
             predecessor,
-            loop_device,
+            loop_device: Some(loop_device),
+            writes_from_copies,
+            shortfalls,
             served: None,
         })
     }
@@ -142,6 +156,7 @@ impl Mount {
             self.service.cache.clone(),
         ));
         self.service.observer = Rc::clone(observer);
+        self.shortfalls.iter().for_each(|it| observer.note_shortfall(it));
     }
 
     pub(crate) fn cache(&self) -> Rc<KernelCache> {
@@ -214,36 +229,69 @@ impl Mount {
             }
             let _already_gone = end_mount(&self.mount_point, served.connection);
         }
+        if let Some(rings) = &self.service.rings {
+            let _stuck_or_silent = timeout(PREDECESSOR_PATIENCE, rings.silence()).await;
+        }
         self.service.cache.link.dismiss();
         let _stuck_or_reaped = timeout(PREDECESSOR_PATIENCE, self.service.cache.link.reap()).await;
     }
 
     async fn mount(&mut self, membership: &impl Membership) -> io::Result<mount_table::Served> {
         let legacy = Legacy::of(&self.mount_point, self.predecessor.is_some());
-        let loop_device = self.loop_device.take();
+        let loop_device = self.loop_device.take().expect("a mount that fails ends the node");
+        let unattached = match &self.service.rings {
+            Some(rings) => Some(self.make_with_a_bell(rings, &loop_device).await?),
+            None => None,
+        };
         let Self { device, source, mount_point, restrictions, predecessor, .. } = &*self;
-        let mut served = mount_table::mount(
+        let served = mount_table::mount(
             device,
             source,
             mount_point,
             *restrictions,
             *predecessor,
-            loop_device,
+            &loop_device,
         )?;
-        let (connection, passes_syncs_on) = (served.connection, served.loop_device.is_some());
+        match unattached {
+            Some(root) => drop(ScopeGuard::into_inner(root)),
+            None => self.service.shake_hands(self.writes_from_copies).await?,
+        }
+        let connection = served.connection;
         self.leftovers.note_mount(connection)?;
         self.service.take_over(&self.mount_point, connection, legacy);
-        self.own_mount.attach(
-            &self.mount_point,
-            connection,
-            device.clone(),
-            served.loop_device.take(),
-        );
-        self.service.connect(membership, &self.mount_point, connection, passes_syncs_on).await?;
+        self.own_mount.attach(&self.mount_point, connection, device.clone(), loop_device.into());
+        self.service.connect(membership, &self.mount_point, connection).await;
         self.service.cache.background.attach(connection);
         tuning::limit_dirty_bytes(connection, self.dirty_bytes);
         (self.on_mounted)();
         Ok(served)
+    }
+
+    /// Makes the file system in nobody's tree, where its tripwire can be laid before any program comes.
+    /// The result keeps it in being. Dropping that aborts it first, since nobody would answer its last request.
+    async fn make_with_a_bell(
+        &self,
+        rings: &Rings,
+        loop_device: &LoopDevice,
+    ) -> io::Result<ScopeGuard<OwnedFd, impl FnOnce(OwnedFd) + use<>>> {
+        let writable = Restrictions::default();
+        let root = mount_table::make(self.device.as_raw_fd(), &self.source, writable, loop_device)?;
+        let mut switch = abort_switch::open(mount_table::number_of(&root)?)?;
+        let root = scopeguard::guard(root, move |_root| _ = switch.write_all(b"1"));
+        self.service.shake_hands(self.writes_from_copies).await?;
+        let lay = alarm::lay_tripwire(&self.device, root.try_clone()?);
+        let mut requests = self.service.cache.machine.requests();
+        tokio::select! {
+            biased;
+            laid = lay => if !laid? {
+                self.service.observer.note_shortfall(requirements::shortfalls::TRIPWIRE);
+            },
+            _ = requests.next() => return Err(io::Error::other("the kernel has sent a request out of turn")),
+        }
+        if self.restrictions.read_only {
+            mount_table::make_read_only(&root)?;
+        }
+        rings.arm().map(|()| root)
     }
 }
 

@@ -21,8 +21,10 @@ use crate::cache::KernelCache;
 use crate::durability::exposure::Legacy;
 use crate::fuse::handshake;
 use crate::handles::table::Handles;
+use crate::linux::bell::Rings;
 use crate::linux::killer::Barred;
 use crate::machine::{Machine, Requests};
+use crate::old_kernels::ringing;
 use crate::session::{Session, Walks};
 use crate::supervisor::{self, LEASE_MARGIN, Link};
 
@@ -64,7 +66,9 @@ pub struct Service {
     deadlines: Rc<Deadlines>,
     walks: Walks,
     pub(crate) observer: Rc<Observer>,
-    /// `None` until the handshake.
+    /// Where the kernel does not pass `syncfs` on.
+    pub(crate) rings: Option<Rc<Rings>>,
+    /// `None` until the supervisor watches.
     reader: Option<Requests>,
 }
 
@@ -76,6 +80,7 @@ impl Service {
             deadlines: Rc::default(),
             walks: Walks::default(),
             observer: Rc::default(),
+            rings: None,
             reader: None,
         }
     }
@@ -100,25 +105,25 @@ impl Service {
         async move { cache.stores_lost.notified().await }
     }
 
-    /// Answers the first request of a new mount and has the supervisor watch it, unless that has been done.
+    /// Answers the first request of a new mount.
+    pub async fn shake_hands(&self, writes_from_copies: bool) -> Result<(), Errno> {
+        let machine = &*self.cache.machine;
+        let first = machine.requests().next().await.ok_or(Errno::ENODEV)??;
+        self.cache.kernel.set(handshake::answer(machine, first, writes_from_copies)?);
+        Ok(())
+    }
+
+    /// Has the supervisor watch the mount.
     pub async fn connect(
         &mut self,
         membership: &impl Membership,
         mount_point: &Path,
         connection: u64,
-        passes_syncs_on: bool,
-    ) -> Result<(), Errno> {
-        if self.reader.is_some() {
-            return Ok(());
-        }
+    ) {
         self.cache.link.publish_lease(|| membership.lease_left());
-        let reader = self.reader.insert(self.cache.machine.requests());
-        let first = reader.next().await.ok_or(Errno::ENODEV)??;
-        let kernel = handshake::answer(&*self.cache.machine, first, passes_syncs_on)?;
-        self.cache.kernel.set(kernel);
+        self.reader = Some(self.cache.machine.requests());
         self.cache.device.set(connection);
         self.cache.link.watch(mount_point, connection).await;
-        Ok(())
     }
 
     /// Call once mounted, before any request is served.
@@ -171,12 +176,13 @@ impl Service {
             std::mem::take(&mut self.walks),
         );
         session.take_size_reviews();
-        let link = self.cache.link.clone();
+        let (link, rings) = (self.cache.link.clone(), self.rings.clone());
         let silences = || membership.silences();
         let outcome = tokio::select! {
             biased;
             never = when_woken(keep_house(&session, &link, membership)) => match never {},
             never = when_woken(session.keep_deadlines(&silences)) => match never {},
+            never = when_woken(ringing::answer(&session, rings.as_deref())) => match never {},
             never = when_woken(session.follow_moves()) => match never {},
             never = when_woken(session.tend_retained_pages()) => match never {},
             outcome = self.serve_until(&session, membership, stop, detach) => outcome,

@@ -229,6 +229,7 @@ impl<F: Operations> Session<F> {
             }
             opcode::READ => start!(read),
             opcode::WRITE if call.request.is_write_back() => start!(write_back),
+            opcode::WRITE if call.request.is_cached_write() => start!(write_through_cache, notice),
             opcode::WRITE => start!(write),
             opcode::FSYNC | opcode::FSYNCDIR => start!(sync),
             opcode::SYNCFS => start!(sync_all),

@@ -1,6 +1,6 @@
 # needs: kind=busy cores=4 seconds=4
 """A node follows another's move of a directory by a rename through its own mount. The mount point may by then lead elsewhere, or be read-only,
-or the directory's parent may be covered. Right: a program inside the directory has the new `..` and path in each case, with a loop device or without."""
+or the directory's parent may be covered. Right: a program inside the directory has the new `..` and path in each case."""
 from tools import *
 
 
@@ -52,8 +52,7 @@ def main():
     mount("-t", "tmpfs", "none", "/run")
     changes = unmounted, read_only_and_unmounted, read_only_folder, under_one_of_its_folders, covered_parent
     wrong = [is_wrong(change, "loop") for change in changes]
-    seem_old()
-    return any(wrong + [is_wrong(change, "plain") for change in changes[:2]])
+    return any(wrong)
 
 
 del M[1:]

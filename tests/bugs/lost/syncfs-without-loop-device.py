@@ -1,14 +1,11 @@
 # needs: kind=busy cores=4 seconds=12
-"""On a mount with no loop device, as on any before Linux 6.18, `syncfs` returns 0 without asking the node. A crash then loses the changes that it covered.
+"""`syncfs` returns 0 without the node having committed. A crash then loses the changes that it covered.
 Right: they survive. Each kind of change is the last on a node of its own, since committing it would cover all before it."""
 from tools import *
 def write(path, data, flags=0): os.write(os.open(path, os.O_WRONLY | flags), data)
 def allocate(path, mode, length): assert libc.fallocate(os.open(path, os.O_RDWR), mode, ctypes.c_long(0), ctypes.c_long(length)) == 0
 def contents(path): return open(path, "rb").read()
-def store(path):
-    """A mapping may be refused instead, and a program then writes."""
-    try: views.append(mmap.mmap(os.open(path, os.O_RDWR), 3)); views[-1][:] = b"new"
-    except OSError as error: assert error.errno == errno.ENODEV; write(path, b"new")
+def store(path): views.append(mmap.mmap(os.open(path, os.O_RDWR), 3)); views[-1][:] = b"new"
 def heat(path):
     files = [os.open(it, os.O_WRONLY) for it in (path, M[0] + "/hot")]
     for _ in range(300):
@@ -38,6 +35,5 @@ def main():
     lost = [kind for kind in KINDS if not KINDS[kind][1](path(kind, 0))]
     print(f"of {len(KINDS)} kinds of change that syncfs had confirmed, these were lost:", lost)
     return lost
-seem_old()
 M[:] = [f"{DIR}/mnt/{n}" for n in range(len(KINDS) + 1)]
 run(main)

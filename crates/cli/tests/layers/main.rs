@@ -9,7 +9,17 @@ use std::path::{Path, PathBuf};
 type Layers = [&'static [&'static str]];
 
 const MOUNT: &Layers = &[
-    &["lib", "node", "mount", "requirements", "service", "session", "cache", "leftovers"],
+    &[
+        "lib",
+        "node",
+        "mount",
+        "requirements",
+        "service",
+        "session",
+        "cache",
+        "leftovers",
+        "old_kernels",
+    ],
     &["names"],
     &["attributes"],
     &["pages"],

@@ -51,10 +51,8 @@ fn no_sync_confirms_names_or_attributes_that_a_fencing_undid() {
         sync_afresh(&here(name)).expect("the error is given once");
     }
     innocent.write_all(b", and more").and_then(|()| innocent.sync_all()).unwrap();
-    if can_confirm_syncfs(&farm) {
-        assert!(syncfs(&innocent).is_err());
-        syncfs(&innocent).unwrap();
-    }
+    assert!(syncfs(&innocent).is_err());
+    syncfs(&innocent).unwrap();
     drop((innocent, renames, private));
     farm.stop_and_check();
 }
@@ -71,22 +69,12 @@ fn a_strangers_syncfs_does_not_use_up_the_error_of_a_program_whose_child_lost_a_
     assert_eq!(fs::read(farm.on(1, "frame")).unwrap(), b"old\n");
     drop(cut);
     eventually("the node is back", seconds(30), || fs::read(farm.on(0, "frame")).is_ok());
-    if can_confirm_syncfs(&farm) {
-        assert!(!run("sync -f ."));
-        assert!(syncfs(&root).is_err());
-        syncfs(&root).expect("the error is given once");
-        assert!(run("sync -f ."), "a program that began later has lost nothing");
-    }
+    assert!(!run("sync -f ."));
+    assert!(syncfs(&root).is_err());
+    syncfs(&root).expect("the error is given once");
+    assert!(run("sync -f ."), "a program that began later has lost nothing");
     drop(root);
     farm.stop_and_check();
-}
-
-/// Older kernels do not pass the call on, and the node must then say so.
-fn can_confirm_syncfs(farm: &Farm) -> bool {
-    let kernel = procfs::KernelVersion::current().unwrap();
-    let can = (kernel.major, kernel.minor) >= (6, 18);
-    assert_eq!(farm.log("node-0").contains("each change will wait for the disk"), !can);
-    can
 }
 
 #[test]
@@ -102,12 +90,10 @@ fn what_syncfs_confirmed_survives_the_nodes_death() {
     }
     syncfs(&frame).unwrap();
     farm.kill("node-0");
-    if can_confirm_syncfs(&farm) {
-        for number in 0..200 {
-            assert!(fs::read(farm.on(1, &number.to_string())).unwrap() == [number; 20_000]);
-        }
-        assert!(fs::read(farm.on(1, "frame")).unwrap().starts_with(b"stored"));
+    for number in 0..200 {
+        assert!(fs::read(farm.on(1, &number.to_string())).unwrap() == [number; 20_000]);
     }
+    assert!(fs::read(farm.on(1, "frame")).unwrap().starts_with(b"stored"));
     drop((mapping, frame));
     farm.up("").succeeds();
     farm.stop_and_check();

@@ -57,6 +57,8 @@ pub struct Totals {
     pub calls_to_hosts: u64,
     pub calls_hosted: u64,
     pub lock_waits: Histogram,
+    /// What its kernel has been found to lack, each with its cost.
+    pub shortfalls: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

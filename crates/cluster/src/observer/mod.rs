@@ -80,6 +80,11 @@ impl Observer {
         self.identifier.replace(Some(identifier));
     }
 
+    pub fn note_shortfall(&self, shortfall: &str) {
+        tracing::info!("this kernel lacks {shortfall}");
+        self.totals.borrow_mut().shortfalls.push(shortfall.into());
+    }
+
     pub fn totals(&self) -> Totals {
         let calls_in_progress = self.errands.borrow().len() as u64;
         Totals { calls_in_progress, ..self.totals.borrow().clone() }

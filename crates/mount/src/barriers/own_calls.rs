@@ -25,6 +25,8 @@ const LONGEST_DETOUR: Duration = Duration::from_secs(1);
 pub enum Purpose {
     /// To look at what the kernel has, or to wait for one of its locks. No reply may change anything.
     Probe,
+    /// The same, through a handle that bypasses the cache.
+    AwaitCopies,
     /// To `stat` the file, so that the kernel takes these attributes and their smaller size.
     Lower(Attributes),
     /// To have the kernel take the file's present attributes.

@@ -36,7 +36,10 @@ impl<F: Operations> Session<F> {
                     &[],
                 );
             }
-            (opcode::GETATTR, Purpose::Probe | Purpose::Merge | Purpose::Move(_)) => {
+            (
+                opcode::GETATTR,
+                Purpose::Probe | Purpose::AwaitCopies | Purpose::Merge | Purpose::Move(_),
+            ) => {
                 // This makes the kernel disregard the reply, except for the file's type.
                 let _not_cached = self.cache.machine.invalidate_attributes(node);
                 let is_directory =
@@ -46,13 +49,15 @@ impl<F: Operations> Session<F> {
                 call.deliver(attributes_out(stat, Duration::ZERO).as_bytes(), &[]);
             }
             (opcode::OPEN, _) => {
-                let flags = opened::KEEP_CACHE | opened::NO_FLUSH;
+                let kind = if let Purpose::AwaitCopies = purpose { opened::DIRECT } else { 0 };
+                let flags = kind | opened::KEEP_CACHE | opened::NO_FLUSH;
                 call.deliver(OpenOut { flags, ..OpenOut::default() }.as_bytes(), &[]);
             }
             (opcode::OPENDIR, _) => {
                 let handle = self.cache.markers.next_handle();
                 call.deliver(OpenOut { handle, ..OpenOut::default() }.as_bytes(), &[]);
             }
+            (opcode::FSYNC, Purpose::AwaitCopies) => _ = call.deliver(&[], &[]),
             (opcode::READ, Purpose::Probe) => call.fail(Errno::EIO),
             (opcode::SETATTR, Purpose::Probe) => {
                 self.cache.forget_old_ends(call.inode);

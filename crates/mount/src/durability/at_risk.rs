@@ -67,6 +67,10 @@ impl AtRisk {
         self.mapped.borrow_mut().entry(inode).or_insert_with(|| (begin_change(), self.add(inode)));
     }
 
+    pub fn expects_stores(&self) -> bool {
+        !self.mapped.borrow().is_empty()
+    }
+
     pub fn expect_no_stores(&self, inode: InodeId) {
         self.mapped.borrow_mut().remove(&inode);
     }

@@ -48,7 +48,7 @@ impl<F: Operations> Session<F> {
         call.reply(&())
     }
 
-    async fn make_all_durable(&self, call: &mut Call) -> Outcome {
+    pub(crate) async fn commit_everything(&self) -> Outcome<Result<(), Error>> {
         // Newer kernels only start their own writeback of a FUSE mount, and may skip pages.
         in_time(self.cache.write_dirty_pages()).await?;
         self.merge_all_late_stores().await?;
@@ -56,6 +56,11 @@ impl<F: Operations> Session<F> {
         in_time(self.cache.backlog.all_landed()).await?;
         let synced = self.filesystem.sync_all().await;
         self.collect_losses();
+        Ok(synced)
+    }
+
+    async fn make_all_durable(&self, call: &mut Call) -> Outcome {
+        let synced = self.commit_everything().await?;
         if call.is_from_outside() {
             self.handles.borrow().losses.latest()?;
         }

@@ -96,6 +96,7 @@ pub mod capability {
     pub const EXTENDED_INIT: u64 = 1 << 30;
     pub const EXPIRE_ONLY: u64 = 1 << 35;
     pub const MAP_DIRECT_HANDLES: u64 = 1 << 36;
+    pub const RESEND: u64 = 1 << 39;
 }
 
 /// Bits of [`OpenOut::flags`].
@@ -122,6 +123,7 @@ pub mod change {
 pub const OPEN_TO_EXECUTE: u32 = 1 << 5;
 pub const READ_HAS_OWNER: u32 = 1 << 1;
 pub const WRITE_FROM_CACHE: u32 = 1 << 0;
+pub const WRITE_HAS_OWNER: u32 = 1 << 1;
 pub const WRITE_DROPS_PRIVILEGES: u32 = 1 << 2;
 pub const LOCK_IS_FLOCK: u32 = 1 << 0;
 pub const ENTRY_EXPIRE_ONLY: u32 = 1 << 0;

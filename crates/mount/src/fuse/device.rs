@@ -64,6 +64,12 @@ impl Device {
         self.send(0, notification::INVALIDATE_ENTRY, [message.as_bytes(), name, &[0]])
     }
 
+    /// Changes the start of the file's first page in the kernel's cache.
+    pub fn store(&self, node: u64, bytes: &[u8]) -> Result<(), Errno> {
+        let store = Store { node, offset: 0, length: bytes.len() as u32, padding: 0 };
+        self.send(0, notification::STORE, [store.as_bytes(), bytes, &[]])
+    }
+
     /// Only a store raises a size unconditionally. We want no byte stored, so we offer one that
     /// cannot be read: the kernel raises the size first, and then gives up on the page.
     #[expect(unsafe_code, reason = "no slice can point at unreadable memory")]

@@ -19,17 +19,20 @@ const WANTED: u64 = capability::ASYNC_READ
     | capability::CACHE_SYMLINKS
     | capability::DROP_PRIVILEGES
     | capability::EXTENDED_INIT
+    | capability::MAP_DIRECT_HANDLES
     // Makes a cached `read` check the attributes' timeout, which ends with the lease.
     | capability::AUTO_INVALIDATE_DATA;
 
 /// What differs between the kernels that we run on.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Kernel {
-    /// Since Linux 6.18, on a loop device. Without it, `sync` and `syncfs` return 0 unasked. So each
-    /// change must then be durable before it is answered, and there are no shared writable mappings,
-    /// since a store to one is never answered. That also keeps mappings from the kernels before 6.16,
-    /// which drop a page without waiting for its writeback.
-    pub passes_syncs_on: bool,
+    /// Before Linux 6.16: a page counts as written once it has been copied, and can then be dropped.
+    pub writes_from_copies: bool,
+    /// Since Linux 6.6: a handle that bypasses the page cache can be mapped shared, and its reads and
+    /// writes first have the dirty pages written back.
+    pub maps_direct_handles: bool,
+    /// Since Linux 6.9: requests that have been read can be sent again.
+    pub resends: bool,
     /// Since Linux 6.5: a name can be made to expire without being detached.
     pub expires_names: bool,
 }
@@ -38,7 +41,7 @@ pub struct Kernel {
 pub fn answer(
     machine: &dyn Machine,
     mut request: Request,
-    passes_syncs_on: bool,
+    writes_from_copies: bool,
 ) -> Result<Kernel, Errno> {
     let init: InitIn = request.take()?;
     if request.header.opcode != abi::opcode::INIT || init.major != abi::MAJOR_VERSION {
@@ -48,8 +51,7 @@ pub fn answer(
     if offered & capability::EXTENDED_INIT != 0 {
         offered |= u64::from(request.take::<u32>()?) << 32;
     }
-    let mappings = if passes_syncs_on { capability::MAP_DIRECT_HANDLES } else { 0 };
-    let agreed = offered & (WANTED | mappings);
+    let agreed = offered & WANTED;
     let reply = InitOut {
         major: abi::MAJOR_VERSION,
         minor: abi::MINOR_VERSION,
@@ -64,17 +66,10 @@ pub fn answer(
         ..InitOut::default()
     };
     machine.reply(request.header.unique, reply.as_bytes(), &[])?;
-    Ok(Kernel { passes_syncs_on, expires_names: offered & capability::EXPIRE_ONLY != 0 })
-}
-
-/// Whether a mount with a block device hears of `syncfs`. No capability shows that, so
-/// the release says whether to try.
-pub fn passes_syncfs_on() -> bool {
-    release().is_some_and(|release| release >= (6, 18))
-}
-
-fn release() -> Option<(u32, u32)> {
-    let system = nix::sys::utsname::uname().ok()?;
-    let mut numbers = system.release().to_str()?.split(['.', '-']).map(str::parse);
-    Some((numbers.next()?.ok()?, numbers.next()?.ok()?))
+    Ok(Kernel {
+        writes_from_copies,
+        maps_direct_handles: offered & capability::MAP_DIRECT_HANDLES != 0,
+        resends: offered & capability::RESEND != 0,
+        expires_names: offered & capability::EXPIRE_ONLY != 0,
+    })
 }

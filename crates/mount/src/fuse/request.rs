@@ -65,10 +65,24 @@ impl Request {
             .is_some_and(|write| write.transfer_flags & abi::WRITE_FROM_CACHE != 0)
     }
 
+    /// Whether this carries bytes that the kernel has in its page cache too.
+    pub fn is_cached_write(&self) -> bool {
+        self.transfer(opcode::WRITE).is_some_and(|it| it.transfer_flags & abi::WRITE_HAS_OWNER == 0)
+    }
+
     /// Whether this changes a file's size. The kernel writes none of its pages back meanwhile.
     pub fn is_truncate(&self) -> bool {
         self.header.opcode == opcode::SETATTR
             && self.peek().is_ok_and(|set: abi::SetAttributesIn| set.valid & abi::change::SIZE != 0)
+    }
+
+    /// Whether its caller has the kernel's lock on the inode until the answer.
+    pub fn holds_the_inodes_lock(&self) -> bool {
+        use opcode::{FALLOCATE, FSYNC, LSEEK, REMOVEXATTR, SETATTR, SETXATTR, WRITE};
+        matches!(
+            self.header.opcode,
+            SETATTR | FALLOCATE | FSYNC | LSEEK | SETXATTR | REMOVEXATTR | WRITE
+        ) && !self.is_write_back()
     }
 
     /// Whether this may count against the kernel's [`super::background::BackgroundLimit`].

@@ -4,10 +4,12 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use nix::fcntl::{OFlag, openat};
 use nix::sys::stat::Mode;
 
+use super::bell::Bell;
 use super::mount_table;
 use crate::fuse::device::Device;
 
@@ -17,18 +19,26 @@ pub struct AbortSwitch {
     file: Option<File>,
     mount_point: PathBuf,
     connection: u64,
+    bell: Option<Arc<Bell>>,
 }
 
 impl AbortSwitch {
-    pub fn of(device: &Device, mount_point: &Path, connection: u64) -> Self {
+    pub fn of(
+        device: &Device,
+        mount_point: &Path,
+        connection: u64,
+        bell: Option<Arc<Bell>>,
+    ) -> Self {
         // Once the device has lost its mount, the number may be another's.
         let file = open(connection).ok().filter(|_| device.is_connected());
-        Self { file, mount_point: mount_point.into(), connection }
+        Self { file, mount_point: mount_point.into(), connection, bell }
     }
 
     /// Ends every call on the mount with `ENOTCONN`, now and later, but leaves it in place.
     pub fn abort(self, device: &Device) -> io::Result<()> {
-        match self.file {
+        // Afterwards, so that no `syncfs` finds the bell gone before the alarm has sounded.
+        scopeguard::defer!(self.bell.iter().for_each(|bell| bell.abort()));
+        match self.file.as_ref() {
             Some(mut file) => file.write_all(b"1"),
             None if device.is_connected() => mount_table::sever(&self.mount_point, self.connection),
             None => Ok(()),

@@ -1,11 +1,11 @@
-//! An empty block device to mount on.
+//! A block device to mount on.
 //!
-//! The kernel passes `syncfs` on only to FUSE mounts of the kind that has a block device, and only
-//! since Linux 6.18. It never reads or writes that device, so an empty loop device will do.
+//! The kernel passes `syncfs` on only to FUSE mounts of the kind that has a block device. It never reads
+//! or writes that device, so an empty one will do. Before Linux 6.18 it must be a [bell](super::bell).
 
 use std::fs::{self, File};
 use std::io;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
@@ -27,14 +27,17 @@ const ATTEMPTS: usize = 4096;
 pub struct LoopDevice(File);
 
 impl LoopDevice {
-    pub fn new() -> io::Result<Self> {
+    pub fn empty() -> io::Result<Self> {
+        Self::over(&memfd_create("glockworks", MFdFlags::MFD_CLOEXEC)?.into())
+    }
+
+    pub fn over(contents: &File) -> io::Result<Self> {
         let open = |path: &str| File::options().read(true).write(true).open(path);
         let control = open("/dev/loop-control")?;
-        let contents = File::from(memfd_create("glockworks", MFdFlags::MFD_CLOEXEC)?);
         let mut attempts = 0;
         loop {
             let device = open(&format!("/dev/loop{}", free_number(&control)?));
-            match device.and_then(|device| attach(&device, &contents).map(|()| Self(device))) {
+            match device.and_then(|device| attach(&device, contents).map(|()| Self(device))) {
                 Err(error) if attempts < ATTEMPTS && was_taken(&error) => attempts += 1,
                 outcome => return outcome,
             }
@@ -60,6 +63,12 @@ impl LoopDevice {
             work()
         };
         std::thread::scope(|scope| scope.spawn(in_an_empty_root).join().expect("it does not panic"))
+    }
+}
+
+impl AsFd for LoopDevice {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
     }
 }
 

@@ -78,7 +78,10 @@ impl Machine for Linux {
                 reader,
             ))
         };
+        let device = self.device.clone();
+        let is_the_alarms = move |request: &_| super::alarm::takes(&device, request);
         futures::stream::unfold(Reader::new(self.device.clone(), self.doorstep.clone()), next)
+            .filter(move |next| std::future::ready(!next.as_ref().is_ok_and(&is_the_alarms)))
             .boxed_local()
     }
 
@@ -392,6 +395,31 @@ impl OwnFile for Opened {
                 // Unlike `read`, this asks for no attributes.
                 if sendfile(&sink, self, Some(&mut ((page * PAGE_BYTES) as i64)), 1) == Ok(0) {
                     break;
+                }
+            }
+            Ok(())
+        })
+    }
+
+    #[expect(unsafe_code, reason = "no slice can point at memory that is not there")]
+    fn read_into_nothing(&self, pages: Range<u64>) -> Blocking<'_, io::Result<()>> {
+        const STEP_PAGES: u64 = 1 << 18;
+        const MOST_STEPS: u64 = 1 << 18;
+        Box::pin(async move {
+            if pages.end - pages.start > MOST_STEPS * STEP_PAGES {
+                return Ok(rustix::fs::fdatasync(self)?);
+            }
+            for first in pages.clone().step_by(STEP_PAGES as usize) {
+                let offset = (first * PAGE_BYTES) as i64;
+                let length = STEP_PAGES.min(pages.end - first) * PAGE_BYTES;
+                let (file, length) =
+                    (self.as_fd().as_raw_fd(), length.min((i64::MAX - offset) as u64));
+                // SAFETY: nothing is mapped at address 0, and the kernel stops at the first fault.
+                match Errno::result(unsafe {
+                    libc::pread(file, std::ptr::null_mut(), length as usize, offset)
+                }) {
+                    Err(Errno::EFAULT) => {}
+                    other => return Err(other.err().unwrap_or(Errno::EIO).into()),
                 }
             }
             Ok(())

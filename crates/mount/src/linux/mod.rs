@@ -1,7 +1,9 @@
 //! The real machine: the mount table, `/proc`, threads and the scheduler.
 
 pub(crate) mod abort_switch;
+pub(crate) mod alarm;
 mod anchors;
+pub(crate) mod bell;
 pub mod blocking;
 mod crowding;
 pub mod killer;

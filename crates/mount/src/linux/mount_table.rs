@@ -13,15 +13,16 @@ use nix::sys::stat::Mode;
 use nix::unistd::{getegid, geteuid};
 use rustix::fs::{AtFlags, StatxFlags, statx};
 use rustix::mount::{
-    FsMountFlags, FsOpenFlags, MountAttrFlags, MoveMountFlags, fsconfig_create, fsconfig_set_flag,
-    fsconfig_set_string, fsmount, fsopen, move_mount,
+    FsMountFlags, FsOpenFlags, FsPickFlags, MountAttrFlags, MoveMountFlags, fsconfig_create,
+    fsconfig_reconfigure, fsconfig_set_flag, fsconfig_set_string, fsmount, fsopen, fspick,
+    move_mount,
 };
 
 use super::loop_device::LoopDevice;
 use super::{abort_switch, procfs};
 use crate::fuse::device::Device;
 
-/// What the mount table calls our mounts: those with a block device, and those without.
+/// What the mount table calls our mounts: those with a block device, and those of earlier releases without.
 pub const TYPES: [&str; 2] = ["fuseblk.glockworks", "fuse.glockworks"];
 /// The kernel's own form of a device's number has the minor in this many low bits.
 const MINOR_BITS: u32 = 20;
@@ -69,7 +70,6 @@ pub struct Served {
     pub connection: u64,
     /// Keeps a mount that has left the tree in being.
     pub anchor: Option<Anchor>,
-    pub loop_device: Option<OwnedFd>,
     /// The dead mounts that had to stay under this one, from the top down.
     pub covered: Vec<u64>,
     abort_switch: File,
@@ -95,27 +95,20 @@ pub fn mount(
     path: &Path,
     restrictions: Restrictions,
     predecessor: Option<u64>,
-    loop_device: Option<LoopDevice>,
+    loop_device: &LoopDevice,
 ) -> io::Result<Served> {
     let namespace = hold_namespace()?;
-    let root = make(device.as_raw_fd(), source, restrictions, loop_device.as_ref())?;
+    let root = make(device.as_raw_fd(), source, restrictions, loop_device)?;
     let connection = number_of(&root)?;
     let abort_switch = abort_switch::open(connection)?;
     attach(&root, path, predecessor)?;
     let mut covered = connections_at(path)?;
     covered.retain(|&other| other != connection);
-    Ok(Served {
-        connection,
-        anchor: None,
-        loop_device: loop_device.map(OwnedFd::from),
-        covered,
-        abort_switch,
-        _namespace: namespace,
-    })
+    Ok(Served { connection, anchor: None, covered, abort_switch, _namespace: namespace })
 }
 
 /// Sends no request, so it works before the handshake.
-fn number_of(root: &OwnedFd) -> io::Result<u64> {
+pub fn number_of(root: &OwnedFd) -> io::Result<u64> {
     let how = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
     let found = statx(root, "", how, StatxFlags::empty())?;
     Ok(device_number(found.stx_dev_major.into(), found.stx_dev_minor.into()))
@@ -147,33 +140,45 @@ pub fn make(
     device: RawFd,
     source: &str,
     restrictions: Restrictions,
-    loop_device: Option<&LoopDevice>,
+    loop_device: &LoopDevice,
 ) -> io::Result<OwnedFd> {
     let name = source.trim_end_matches('/');
-    let filesystem = match loop_device {
-        Some(it) => it.known_as(name, || create(device, "fuseblk", name, restrictions))?,
-        None => create(device, "fuse", source, restrictions)?,
-    };
+    let filesystem = loop_device.known_as(name, || create(device, name, restrictions))?;
     Ok(fsmount(filesystem, FsMountFlags::FSMOUNT_CLOEXEC, restrictions.attributes())?)
 }
 
-fn create(
-    device: RawFd,
-    kind: &str,
-    source: &str,
-    restrictions: Restrictions,
-) -> io::Result<OwnedFd> {
+/// The same for a file system that is one file.
+pub fn make_file(device: RawFd) -> io::Result<OwnedFd> {
+    let filesystem = describe("fuse", device, libc::S_IFREG)?;
+    fsconfig_create(&filesystem)?;
+    Ok(fsmount(filesystem, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?)
+}
+
+/// For the whole file system, through whichever mount.
+pub fn make_read_only(root: &OwnedFd) -> io::Result<()> {
+    let how = FsPickFlags::FSPICK_CLOEXEC | FsPickFlags::FSPICK_EMPTY_PATH;
+    let filesystem = fspick(root, "", how)?;
+    fsconfig_set_flag(&filesystem, "ro")?;
+    Ok(fsconfig_reconfigure(&filesystem)?)
+}
+
+fn describe(kind: &str, device: RawFd, root_type: u32) -> io::Result<OwnedFd> {
     let filesystem = fsopen(kind, FsOpenFlags::FSOPEN_CLOEXEC)?;
     for (key, value) in [
-        ("source", source.to_owned()),
-        ("subtype", "glockworks".to_owned()),
         ("fd", device.to_string()),
-        ("rootmode", format!("{:o}", libc::S_IFDIR)),
+        ("rootmode", format!("{root_type:o}")),
         ("user_id", geteuid().to_string()),
         ("group_id", getegid().to_string()),
     ] {
         fsconfig_set_string(&filesystem, key, value)?;
     }
+    Ok(filesystem)
+}
+
+fn create(device: RawFd, source: &str, restrictions: Restrictions) -> io::Result<OwnedFd> {
+    let filesystem = describe("fuseblk", device, libc::S_IFDIR)?;
+    fsconfig_set_string(&filesystem, "source", source)?;
+    fsconfig_set_string(&filesystem, "subtype", "glockworks")?;
     let read_only = restrictions.read_only.then_some("ro");
     for flag in ["default_permissions", "allow_other"].into_iter().chain(read_only) {
         fsconfig_set_flag(&filesystem, flag)?;

@@ -33,7 +33,7 @@ struct Place {
     connection: u64,
     device: Device,
     /// While this is open, no other mount can have our number.
-    loop_device: Option<OwnedFd>,
+    loop_device: OwnedFd,
 }
 
 /// The open root of a mount that is certainly ours.
@@ -51,7 +51,7 @@ impl OwnMount {
         mount_point: &Path,
         connection: u64,
         device: Device,
-        loop_device: Option<OwnedFd>,
+        loop_device: OwnedFd,
     ) {
         self.0.get_or_init(|| Place {
             mount_point: mount_point.into(),
@@ -124,19 +124,15 @@ impl Place {
         let how = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
         let it = statx(file, "", how, StatxFlags::empty())?;
         let number = device_number(it.stx_dev_major.into(), it.stx_dev_minor.into());
-        // A mount with no block device gives its number up when it ends.
         Ok(number == self.connection && self.device.is_connected())
     }
 
     /// The kernel finds the file system by its device. It cannot make a new one from so little.
     fn mount_again(&self) -> io::Result<OwnedFd> {
-        let (kind, key, value) = match &self.loop_device {
-            Some(it) => ("fuseblk", "source", procfs::path_of(it)?.into_os_string()),
-            None => ("fuse", "fd", self.device.as_raw_fd().to_string().into()),
-        };
+        let source = procfs::path_of(&self.loop_device)?;
         let find = |flag: Option<&str>| {
-            let filesystem = fsopen(kind, FsOpenFlags::FSOPEN_CLOEXEC)?;
-            fsconfig_set_string(&filesystem, key, &value)?;
+            let filesystem = fsopen("fuseblk", FsOpenFlags::FSOPEN_CLOEXEC)?;
+            fsconfig_set_string(&filesystem, "source", &source)?;
             flag.map(|flag| fsconfig_set_flag(&filesystem, flag)).transpose()?;
             fsconfig_create(&filesystem).map(|()| filesystem)
         };

@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use glockworks_fs::interface::{InodeId, Operations, PAGE_BYTES, WriteAt};
+use glockworks_fs::interface::{InodeId, Operations, PAGE_BYTES, UpperCache, WriteAt};
 use nix::errno::Errno;
 
 use crate::admission::deadlines::in_time;
@@ -79,6 +79,10 @@ impl<F: Operations> Session<F> {
         let _room = self.shares.admit_read(call.request.header.user, length).await?;
         self.merge_late_stores(call.inode, offset..offset + u64::from(length)).await?;
         let pages = offset / PAGE_BYTES..(offset + u64::from(length)).div_ceil(PAGE_BYTES);
+        let kernel = self.cache.kernel.get();
+        if !kernel.maps_direct_handles {
+            in_time(self.cache.recall_pages(call.inode, pages.clone(), true)).await?;
+        }
         in_time(self.cache.backlog.landed(call.inode, &pages)).await?;
         let data = match flags & libc::O_DIRECT as u32 {
             0 => self.filesystem.read_and_keep(call.inode, offset, length).await?,
@@ -89,7 +93,10 @@ impl<F: Operations> Session<F> {
         }
         let began = self.handles.borrow().earliest_start(handle, call.thread());
         let mut outcome = Ok(());
-        if self.handles.borrow().has_written_back_since(began) && !data.is_empty() {
+        // A page can go before we have seen its copy.
+        let may_have_lost_a_page = self.handles.borrow().has_written_back_since(began)
+            || kernel.writes_from_copies && self.cache.at_risk.expects_stores();
+        if may_have_lost_a_page && !data.is_empty() {
             outcome = Box::pin(self.write_to_mappings(call, (offset, &data), began)).await;
         }
         // The reply must follow in the same poll, so that no page can be written back in between.

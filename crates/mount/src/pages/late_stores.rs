@@ -91,7 +91,14 @@ impl<F: Operations> Session<F> {
     pub(super) async fn retain(&self, wanted: Vec<FrameId>) {
         let Some((&first, last)) = wanted.first().zip(wanted.last()) else { return };
         let pages = first.page..last.page + 1;
-        let found = self.find_frames(first.inode, pages.clone()).await;
+        let find = self.find_frames(first.inode, pages.clone());
+        let found = match super::copies::unless_dropped(self.cache.kernel.get(), find).await {
+            Some(found) => found,
+            None => {
+                self.suspect_late_stores(first.inode).await;
+                Ok(Vec::new())
+            }
+        };
         let frames = found.unwrap_or_else(|error| {
             self.lose_late_stores(first.inode, &format!("its pages cannot be retained: {error}"));
             Vec::new()
@@ -165,11 +172,11 @@ impl<F: Operations> Session<F> {
         self.retained().attach(id, frame);
     }
 
-    /// For a file whose pages the supervisor has dropped. A pin on one may have ended since.
+    /// For a file whose pages were dropped before they could be retained. A pin on one may have ended since.
     pub(super) async fn suspect_late_stores(&self, inode: InodeId) {
         let users = self.retained().users(inode);
         if may_have_pinned(&self.cache.machine, self.cache.device.get(), users).await {
-            self.lose_late_stores(inode, "its page was dropped while the node had no lease");
+            self.lose_late_stores(inode, "its page was dropped before it could be retained");
         }
     }
 

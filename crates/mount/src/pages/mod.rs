@@ -2,6 +2,8 @@
 
 mod appends;
 pub(crate) mod backlog;
+pub(crate) mod cached_writes;
+pub(crate) mod copies;
 mod direct_reads;
 mod fallocate;
 pub(crate) mod late_stores;

@@ -22,11 +22,12 @@ use nix::errno::Errno;
 use rangemap::RangeSet;
 use tokio::sync::oneshot;
 
+use super::copies;
 use crate::barriers::own_calls::Purpose;
 use crate::cache::{Cached, KernelCache};
 use crate::callers::watches::Sleeper;
 use crate::linux::blocking::Lane;
-use crate::machine::{Anchor, Worker};
+use crate::machine::{Anchor, OwnFile, Worker};
 use crate::runs::{overlap, without};
 use crate::supervisor::Listing;
 
@@ -127,6 +128,12 @@ impl Pages {
             && self.writable.is_empty()
             && self.unanswered_reads.is_empty()
             && self.pieces.is_empty()
+    }
+
+    fn span_of_dirty(&self) -> Option<Range<u64>> {
+        let leaving = self.pieces.iter().filter(|it| it.may_be_dirty).map(|it| &it.pages);
+        let runs = self.writable.iter().chain(leaving).cloned();
+        runs.reduce(|one, other| one.start.min(other.start)..one.end.max(other.end))
     }
 
     fn wake_finished(&mut self) {
@@ -361,7 +368,21 @@ impl KernelCache {
             let file = worker.open_during_syncfs(node, libc::O_RDONLY | libc::O_NONBLOCK).await?;
             file.write_dirty_pages().await
         };
-        self.machine.start(write).await
+        self.machine.start(write).await?;
+        let span = self.existing(inode, |cached| cached.pages.as_ref()?.span_of_dirty()).flatten();
+        self.await_copies(inode, span.unwrap_or_default()).await;
+        Ok(())
+    }
+
+    async fn await_copies(&self, inode: InodeId, pages: Range<u64>) {
+        let read = || {
+            let pages = pages.clone();
+            let read = async |file: &dyn OwnFile| file.read_into_nothing(pages).await;
+            self.through_own_handle(inode, (Purpose::AwaitCopies, Lane::Recall), read)
+        };
+        if self.kernel.get().writes_from_copies {
+            Box::pin(copies::await_all(&self.link, read)).await;
+        }
     }
 
     async fn for_every_file<Work: Future>(&self, work: impl Fn(InodeId) -> Work) {
@@ -449,7 +470,8 @@ impl KernelCache {
         sleepers: Vec<Sleeper>,
         slices_done: Arc<AtomicU64>,
     ) {
-        let Piece { notification, pages, not_before, .. } = piece;
+        let Piece { notification, pages, not_before, may_be_dirty, .. } = piece;
+        let dirty = may_be_dirty.then(|| pages.clone());
         let node = self.node_of(inode);
         let notified = self.machine.start_in(Lane::Recall, async move |worker| {
             for sleeper in sleepers {
@@ -460,7 +482,9 @@ impl KernelCache {
         });
         let cache = self.shared();
         spawn(async move {
-            let _not_cached = notified.await;
+            if let (Ok(()), Some(pages)) = (notified.await, dirty) {
+                cache.await_copies(inode, pages).await;
+            }
             // The supervisor may have taken the dirty pages in our place.
             cache.link.caught_up().await;
             cache.change_pages(inode, |pages| {

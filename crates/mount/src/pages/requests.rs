@@ -125,7 +125,7 @@ impl<F: Operations> Session<F> {
 
     /// Any page in the kernel can be changed through a mapping, however it was filled.
     pub(crate) fn fills_writable(&self, inode: InodeId) -> bool {
-        self.cache.kernel.get().passes_syncs_on && self.handles.borrow().is_mappable(inode)
+        self.handles.borrow().is_mappable(inode)
     }
 
     /// Also says whether they may be changed. They must be handed out in the same poll.
@@ -175,7 +175,9 @@ impl<F: Operations> Session<F> {
         let length = data.len() as u32;
         self.settle_claim(handle).await?;
         self.merge_late_stores(call.inode, offset..offset + u64::from(length)).await?;
-        let drop_privileges = transfer_flags & abi::WRITE_DROPS_PRIVILEGES != 0;
+        // A write through the cache does not say whether its caller may keep them.
+        let drop_privileges = transfer_flags & abi::WRITE_DROPS_PRIVILEGES != 0
+            || transfer_flags & abi::WRITE_HAS_OWNER == 0 && user != 0;
         if let Some(install) = self.cache.install_under_way(call.inode) {
             in_time(install).await?;
         }
@@ -193,7 +195,7 @@ impl<F: Operations> Session<F> {
             self.handles.borrow_mut().set_astray(handle, placed != offset);
         }
         let end = offset + u64::from(length);
-        let syncs = flags & libc::O_DSYNC as u32 != 0 || !self.cache.kernel.get().passes_syncs_on;
+        let syncs = flags & libc::O_DSYNC as u32 != 0;
         // The kernel counts an append on from the size that it had when the call began.
         let falls_short = placed > offset;
         let raise =

@@ -2,6 +2,7 @@
 //!
 //! No check has a time limit, so a busy machine only makes one slower.
 
+pub mod shortfalls;
 mod trial;
 
 use std::fs::{DirBuilder, File};
@@ -11,9 +12,9 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use glockworks_fs::interface::PAGE_BYTES;
 use nix::unistd::{SysconfVar, sysconf};
 
+use self::trial::Findings;
 use crate::callers::stacks::{LOADING, WORKING_FOR_A_RING};
 use crate::durability::exposure::FOLDER;
-use crate::fuse::handshake;
 use crate::linux::loop_device::LoopDevice;
 use crate::linux::{procfs, starvation};
 
@@ -65,8 +66,10 @@ pub enum Unfit {
 }
 
 pub struct Fit {
-    /// To mount on. A kernel before Linux 6.18 has no use for one.
+    /// To mount on, if the kernel passes `syncfs` on. Otherwise it needs one with a bell.
     pub loop_device: Option<LoopDevice>,
+    pub writes_from_copies: bool,
+    pub shortfalls: Vec<&'static str>,
     /// See [`crate::machine::Machine::refusal_leaves_entry`].
     pub refusal_leaves_entry: bool,
 }
@@ -81,16 +84,36 @@ pub fn check() -> Result<Fit, Unfit> {
     procfs::read("thread-self/schedstat").map_err(Unfit::RunTimes)?;
     trial::written_bytes()?;
     try_keeping_a_record().map_err(Unfit::Records)?;
-    let is_new = handshake::passes_syncfs_on();
-    if is_new && !starvation::may_lend()? {
+    if !starvation::may_lend()? {
         return Err(Unfit::Loans);
     }
-    let loop_device = is_new.then(LoopDevice::new).transpose().map_err(Unfit::LoopDevice)?;
+    let loop_device = LoopDevice::empty().map_err(Unfit::LoopDevice)?;
     let symbols = procfs::open("kallsyms").map_err(Unfit::Stacks)?;
     find_functions(BufReader::new(symbols), vec![LOADING, WORKING_FOR_A_RING])?;
+    let Findings { kernel, passes_syncs_on, prunes, refusal_leaves_entry } =
+        trial::run(&loop_device)?;
+    let writes_from_copies = counts_copies()?;
+    let features = [
+        (kernel.maps_direct_handles, shortfalls::DIRECT_MAPPINGS),
+        (kernel.resends, shortfalls::RESEND),
+        (!writes_from_copies, shortfalls::WRITEBACK_IN_PLACE),
+        (passes_syncs_on, shortfalls::SYNCFS),
+        (prunes, shortfalls::PRUNE),
+    ];
+    let shortfalls = features.into_iter().filter_map(|(has, it)| (!has).then_some(it)).collect();
     // The way round a discarded entry is right on any kernel, so an old one is not trusted.
-    let refusal_leaves_entry = trial::run(loop_device.as_ref())? && is_new;
-    Ok(Fit { loop_device, refusal_leaves_entry })
+    let refusal_leaves_entry = refusal_leaves_entry && passes_syncs_on;
+    Ok(Fit {
+        loop_device: passes_syncs_on.then_some(loop_device),
+        writes_from_copies,
+        shortfalls,
+        refusal_leaves_entry,
+    })
+}
+
+/// A kernel that writes from copies counts them. One that has only kept the count is waited for needlessly.
+fn counts_copies() -> io::Result<bool> {
+    Ok(procfs::field_of(&procfs::read("vmstat")?, "nr_writeback_temp").is_some())
 }
 
 fn try_keeping_a_record() -> io::Result<()> {

@@ -19,7 +19,7 @@ use super::Unfit;
 use crate::callers::stacks::{Stack, WAITING_FOR_FUSE};
 use crate::fuse::abi::{self, AttributesOut, EntryOut, LengthOut, OpenOut, Stat, opcode, opened};
 use crate::fuse::device::{BUFFER_BYTES, Device};
-use crate::fuse::handshake;
+use crate::fuse::handshake::{self, Kernel};
 use crate::fuse::request::Request;
 use crate::linux::loop_device::LoopDevice;
 use crate::linux::{Linux, mount_table, procfs};
@@ -39,6 +39,7 @@ struct Outcome {
 /// What their requests have shown.
 #[derive(Default)]
 struct Seen {
+    kernel: Kernel,
     walk: Option<Sight>,
     /// The file's first lookup, the check of its entry, and another if the kernel has discarded that.
     lookups: usize,
@@ -46,6 +47,7 @@ struct Seen {
     making: Option<Sight>,
     removal: Option<Sight>,
     has_synced: bool,
+    has_pruned: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -54,8 +56,15 @@ struct Sight {
     waits_for_fuse: bool,
 }
 
-/// Returns whether a cached name whose check is refused keeps its entry.
-pub fn run(loop_device: Option<&LoopDevice>) -> Result<bool, Unfit> {
+pub struct Findings {
+    pub kernel: Kernel,
+    pub passes_syncs_on: bool,
+    pub prunes: bool,
+    /// Whether a cached name whose check is refused keeps its entry.
+    pub refusal_leaves_entry: bool,
+}
+
+pub fn run(loop_device: &LoopDevice) -> Result<Findings, Unfit> {
     let device = Device::open()?;
     let (descriptor, (mounted, mounting)) = (device.as_raw_fd(), channel());
     let (seen, outcome) = thread::scope(|scope| {
@@ -77,13 +86,13 @@ pub fn run(loop_device: Option<&LoopDevice>) -> Result<bool, Unfit> {
     shows(seen.removal, |it| it.stack.is_removing && !it.stack.is_walking, "unlinkat")?;
     let does = |is_so: bool, what| is_so.then_some(()).ok_or(Unfit::Behaviour(what));
     does(outcome.size == RAISED_SIZE, "raise a file's size for a store that it cannot read")?;
-    if loop_device.is_some() {
-        does(seen.has_synced, "pass `syncfs` on to FUSE")?;
+    // It shows who may have pinned a writable page.
+    shows(seen.walk, |it| it.waits_for_fuse, WAITING_FOR_FUSE)?;
+    if seen.has_synced {
         does(outcome.is_write_counted, "count a direct write in its thread's `write_bytes`")?;
-        // It shows who may have pinned a writable page, and only these kernels get such pages.
-        shows(seen.walk, |it| it.waits_for_fuse, WAITING_FOR_FUSE)?;
     }
-    Ok(seen.lookups == 2)
+    let Seen { kernel, has_synced: passes_syncs_on, has_pruned: prunes, lookups, .. } = seen;
+    Ok(Findings { kernel, passes_syncs_on, prunes, refusal_leaves_entry: lookups == 2 })
 }
 
 /// The calling thread's.
@@ -94,11 +103,7 @@ pub fn written_bytes() -> Result<u64, Unfit> {
 
 /// Gives this thread descriptors of its own, without the device. If the process is killed, the device
 /// is then closed, which ends this thread's wait. Otherwise each would wait for the other, for good.
-fn mount(
-    device: RawFd,
-    loop_device: Option<&LoopDevice>,
-    mounted: &Sender<()>,
-) -> io::Result<OwnedFd> {
+fn mount(device: RawFd, loop_device: &LoopDevice, mounted: &Sender<()>) -> io::Result<OwnedFd> {
     unshare(CloneFlags::CLONE_FILES)?;
     let root = mount_table::make(device, "trial", Default::default(), loop_device)?;
     nix::unistd::close(device)?;
@@ -158,7 +163,7 @@ fn answer(
     let reply = |message: &[u8]| _ = device.reply(unique, message, &[]);
     let keep_seconds = u32::MAX.into();
     match opcode {
-        opcode::INIT => drop(handshake::answer(machine, request, false)?),
+        opcode::INIT => seen.kernel = handshake::answer(machine, request, false)?,
         opcode::GETATTR => {
             seen.walk = seen.walk.or_else(|| look_at(thread));
             let stat = stat(node);
@@ -179,6 +184,7 @@ fn answer(
                 (b"made", _) => seen.making = look_at(thread),
                 (b"removed", _) => {
                     seen.removal = look_at(thread);
+                    seen.has_pruned = device.prune(FILE).is_ok();
                     let _the_size_shows_it = device.raise_size(FILE, RAISED_SIZE);
                 }
                 _ => {}

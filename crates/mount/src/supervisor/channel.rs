@@ -17,6 +17,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use crate::fuse::request::Request;
+use crate::linux::bell::Bell;
 
 /// What a supervisor and its undertaker look after.
 #[derive(Clone, Serialize, Deserialize)]
@@ -117,23 +118,32 @@ where
     Ok((sender, receiver))
 }
 
-/// The device, the board, the sentry's socket and the proof.
-pub fn send_descriptors(socket: &UnixStream, descriptors: [RawFd; 4]) -> io::Result<()> {
+/// The device, the board, the sentry's socket and the proof, and then any bell's.
+pub fn send_descriptors(
+    socket: &UnixStream,
+    descriptors: [RawFd; 4],
+    bell: Option<&Bell>,
+) -> io::Result<()> {
+    let descriptors =
+        Vec::from_iter(descriptors.into_iter().chain(bell.into_iter().flat_map(Bell::descriptors)));
     let rights = [ControlMessage::ScmRights(&descriptors)];
     sendmsg::<()>(socket.as_raw_fd(), &[IoSlice::new(&[0])], &rights, MsgFlags::empty(), None)?;
     Ok(())
 }
 
 #[expect(unsafe_code, reason = "descriptors arrive as plain numbers")]
-pub fn receive_descriptors(socket: &UnixStream) -> io::Result<[OwnedFd; 4]> {
-    let (mut byte, mut room) = ([0], nix::cmsg_space!([RawFd; 4]));
+pub fn receive_descriptors(
+    socket: &UnixStream,
+) -> io::Result<([OwnedFd; 4], Option<[OwnedFd; 4]>)> {
+    let (mut byte, mut room) = ([0], nix::cmsg_space!([RawFd; 8]));
     let mut parts = [IoSliceMut::new(&mut byte)];
     let flags = MsgFlags::MSG_CMSG_CLOEXEC;
     let message = recvmsg::<()>(socket.as_raw_fd(), &mut parts, Some(&mut room), flags)?;
     let Some(ControlMessageOwned::ScmRights(descriptors)) = message.cmsgs()?.next() else {
         return Err(io::ErrorKind::InvalidData.into());
     };
-    let descriptors = <[RawFd; 4]>::try_from(descriptors).or(Err(io::ErrorKind::InvalidData))?;
     // SAFETY: the kernel has just made these descriptors for us, so nothing else owns them.
-    Ok(descriptors.map(|descriptor| unsafe { OwnedFd::from_raw_fd(descriptor) }))
+    let mut owned = descriptors.into_iter().map(|it| unsafe { OwnedFd::from_raw_fd(it) });
+    let first = Vec::from_iter(owned.by_ref().take(4)).try_into();
+    Ok((first.or(Err(io::ErrorKind::InvalidData))?, Vec::from_iter(owned).try_into().ok()))
 }

@@ -10,6 +10,7 @@ use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::path::Path;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use glockworks_cluster::Sentry;
@@ -23,6 +24,7 @@ use super::channel::{self, Charge, Order, Passed, Report};
 use super::{Proof, Starting, ends, last_purge, reap, start_as};
 use crate::fuse::device::Device;
 use crate::fuse::request::Request;
+use crate::linux::bell::Bell;
 use crate::machine::Machine;
 
 /// The undertaker has no socket to the daemon.
@@ -63,6 +65,7 @@ pub(super) struct Starter {
     board: File,
     sentry: (Sentry, UdpSocket),
     proof: OwnedFd,
+    bell: Option<Arc<Bell>>,
     latest: Cell<Option<Starting>>,
 }
 
@@ -73,7 +76,11 @@ impl Starter {
         drop(self.latest.replace(Some(process)).map(reap));
         let descriptors =
             [self.device.as_fd(), self.board.as_fd(), self.sentry.1.as_fd(), self.proof.as_fd()];
-        channel::send_descriptors(&socket, descriptors.map(|it| it.as_raw_fd()))?;
+        channel::send_descriptors(
+            &socket,
+            descriptors.map(|it| it.as_raw_fd()),
+            self.bell.as_deref(),
+        )?;
         channel::open(socket)
     }
 }
@@ -87,10 +94,12 @@ impl Link {
         board: File,
         proof: &Proof,
         ip: IpAddr,
+        bell: Option<Arc<Bell>>,
     ) -> io::Result<Self> {
         let (opened, sentry) = (Board::open(&board, machine)?, Sentry::bind(ip)?);
         let proof = proof.as_fd().try_clone_to_owned()?;
-        let starter = Starter { arguments, device, board, sentry, proof, latest: Cell::new(None) };
+        let starter =
+            Starter { arguments, device, board, sentry, proof, bell, latest: Cell::new(None) };
         let channel = starter.start()?;
         Ok(Self::over(opened, Some(starter), channel))
     }

@@ -56,6 +56,7 @@ use crate::fuse::background::BackgroundLimit;
 use crate::fuse::device::Device;
 use crate::fuse::request::Request;
 use crate::linux::abort_switch::AbortSwitch;
+use crate::linux::bell::Bell;
 use crate::linux::machine::Linux;
 use crate::linux::{blocking, mount_table};
 use crate::machine::{Machine, Requests};
@@ -124,7 +125,7 @@ async fn supervise_over(
     mut orphaned: tokio::signal::unix::Signal,
     forced: LocalBoxFuture<'static, ()>,
 ) -> io::Result<()> {
-    let [device, board, post, proof] = channel::receive_descriptors(&socket)?;
+    let ([device, board, post, proof], bell) = channel::receive_descriptors(&socket)?;
     let (reports, mut orders) = channel::open(socket)?;
     let Some(Order::Watch(mut charge)) = orders.recv().await else { return Ok(()) };
     // No signal tells of a death before we asked for one. The last undertaker is still there for that.
@@ -140,14 +141,16 @@ async fn supervise_over(
     let (descriptors, file) =
         ([&device, &board, &post, &proof].map(AsRawFd::as_raw_fd), board.into());
     let device = Device::from(device);
+    let bell = bell.map(|it| Bell::over(it, device.clone(), mount_point)).transpose()?;
+    bell.clone().map(Bell::stand_by).transpose()?;
     let machine: Rc<dyn Machine> = Rc::new(Linux::new(device.clone()));
     let board = Board::open(&file, Rc::clone(&machine))?;
     // It stays open, and so locked, after the switch has been used.
     let proof = Rc::new(Proof::from(proof));
-    let switch = AbortSwitch::of(&device, mount_point, connection);
+    let switch = AbortSwitch::of(&device, mount_point, connection, bell.clone());
     let switch = Some((switch, device.clone(), Rc::clone(&proof)));
     sentry.map(|it| sentry::post(it, &post, &device, &file)).transpose()?;
-    let first_undertaker = undertaker::engage(descriptors, charge.clone()).await?;
+    let first_undertaker = undertaker::engage(descriptors, bell.as_deref(), charge.clone()).await?;
     if !board.take_office(number) {
         return Ok(());
     }
@@ -158,7 +161,8 @@ async fn supervise_over(
             if !device.is_connected() {
                 pending::<()>().await;
             }
-            if let Ok(next) = undertaker::engage(descriptors, charge.clone()).await {
+            if let Ok(next) = undertaker::engage(descriptors, bell.as_deref(), charge.clone()).await
+            {
                 next.await;
             }
         }

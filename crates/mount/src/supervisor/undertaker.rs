@@ -22,6 +22,7 @@ use super::{LEASE_MARGIN, Proof, last_purge, reap, sentry, start_as};
 use crate::fuse::background::BackgroundLimit;
 use crate::fuse::device::Device;
 use crate::linux::abort_switch::AbortSwitch;
+use crate::linux::bell::Bell;
 use crate::linux::loan_book::LoanBook;
 use crate::linux::machine::Linux;
 use crate::linux::procfs::{self, Unseen, status_of};
@@ -46,12 +47,13 @@ pub enum Life {
 /// Starts an undertaker. The result ends when that one has died.
 pub async fn engage(
     descriptors: [RawFd; 4],
+    bell: Option<&Bell>,
     charge: Charge,
 ) -> io::Result<impl Future<Output = ()> + use<>> {
     let arguments: Vec<_> = std::env::args_os().skip(1).collect();
     let (process, socket) = start_as(NAME.as_ref(), &arguments)?;
     drop(reap(process));
-    channel::send_descriptors(&socket, descriptors)?;
+    channel::send_descriptors(&socket, descriptors, bell)?;
     let (sender, mut reports) = channel::open::<Charge, ()>(socket)?;
     let _noticed_below = sender.send(charge);
     reports.recv().await.ok_or(io::ErrorKind::UnexpectedEof)?;
@@ -69,12 +71,14 @@ pub fn run(socket: UnixStream) -> io::Result<()> {
     leave_the_control_group();
     let _needs_a_capability =
         procfs::open_to_write("self/oom_score_adj").and_then(|mut file| file.write_all(b"-1000"));
-    let [device, board, post, proof] = channel::receive_descriptors(&socket)?;
+    let ([device, board, post, proof], bell) = channel::receive_descriptors(&socket)?;
     block_on(async {
         let (reports, mut charges) = channel::open::<(), Charge>(socket)?;
         let Some(charge) = charges.recv().await else { return Ok(()) };
         let (device, proof) = (Device::from(device), Proof::from(proof));
-        let switch = AbortSwitch::of(&device, &charge.mount_point, charge.connection);
+        let bell =
+            bell.map(|it| Bell::over(it, device.clone(), &charge.mount_point)).transpose()?;
+        let switch = AbortSwitch::of(&device, &charge.mount_point, charge.connection, bell);
         let _died_meanwhile = reports.send(());
         let machine: Rc<dyn Machine> = Rc::new(Linux::new(device.clone()));
         let file = board.into();

@@ -21,13 +21,13 @@ const BUFFER_SHARE: u64 = 16;
 pub struct Daemon {
     pub kernel: Rc<Kernel>,
     service: Service,
-    passes_syncs_on: bool,
+    is_connected: bool,
     pub exposure: Rc<Exposure>,
 }
 
 impl Daemon {
     /// Call in the node's process.
-    pub fn start(life: &Life, memory_bytes: u64, passes_syncs_on: bool) -> Self {
+    pub fn start(life: &Life, memory_bytes: u64) -> Self {
         let world = world();
         let dice = &world.dice;
         let kernel =
@@ -51,7 +51,7 @@ impl Daemon {
             supervised.abort();
         });
         kernel.start_housekeeping(Duration::from_millis(dice.pick(&[50, 2000, 30_000])), temper);
-        Self { kernel, service, passes_syncs_on, exposure: Rc::default() }
+        Self { kernel, service, is_connected: false, exposure: Rc::default() }
     }
 
     pub fn upper_cache(&self) -> Rc<dyn UpperCache> {
@@ -78,9 +78,11 @@ impl Daemon {
         stop: impl Future<Output = ()>,
     ) -> Option<Self> {
         let incarnation = Incarnation { member, filesystem: filesystem.clone() };
-        let connected =
-            self.service.connect(&incarnation, "/".as_ref(), 0, self.passes_syncs_on).await;
-        connected.expect("the model's handshake is valid");
+        if !std::mem::replace(&mut self.is_connected, true) {
+            let agreed = self.service.shake_hands(false).await;
+            agreed.expect("the model's handshake is valid");
+            self.service.connect(&incarnation, "/".as_ref(), 0).await;
+        }
         match self.service.serve(filesystem, &incarnation, stop, async {}).await {
             Ok(Ended::Fenced) => return Some(self),
             Ok(Ended::Stopped) => {}

@@ -74,8 +74,6 @@ impl Shape {
 pub enum Upper {
     /// The real mount and its supervisor, under the model of Linux.
     RealMount,
-    /// The same, on machines whose kernels do not pass `syncfs` on.
-    RealMountWithoutSyncs,
     /// A plain cache that calls the file system directly, and so can cut any call short.
     StandIn,
 }

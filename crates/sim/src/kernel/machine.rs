@@ -389,6 +389,14 @@ impl OwnFile for Opened {
         }))
     }
 
+    fn read_into_nothing(&self, pages: Range<u64>) -> Blocking<'_, io::Result<()>> {
+        let inode = Rc::clone(&self.inode);
+        Box::pin(self.thread.enter(async move |thread| {
+            thread.write_and_wait(&inode, pages).await;
+            Ok(())
+        }))
+    }
+
     fn frames(&self, pages: Range<u64>) -> Blocking<'_, io::Result<Vec<Box<dyn Frame>>>> {
         let (inode, file) = (Rc::clone(&self.inode), self.file.clone());
         Box::pin(self.thread.enter(async move |thread| {

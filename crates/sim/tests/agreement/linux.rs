@@ -39,7 +39,8 @@ pub fn run(seed: u64) -> Vec<String> {
         .unwrap();
     let device = Device::from(OwnedFd::from(device));
     let machine = Rc::new(Linux::new(device.clone()));
-    machine.own_mount().attach(path, connection_at(path).unwrap().unwrap(), device, None);
+    let no_loop_device = std::fs::File::open("/dev/null").unwrap().into();
+    machine.own_mount().attach(path, connection_at(path).unwrap().unwrap(), device, no_loop_device);
     let programs = USERS.map(|user| {
         let mut command = Command::new(std::env::current_exe().unwrap());
         command.arg(PROGRAM).arg(path).arg(user.to_string());

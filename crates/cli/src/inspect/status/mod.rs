@@ -56,6 +56,7 @@ struct Status {
     nodes: Vec<Process>,
     shards: Shards,
     fencings: Vec<Fencing>,
+    shortfalls: Vec<Shortfall>,
     space: Option<Space>,
     /// Of the store's own disk, which may fill before the volume does. Less the journals' room.
     headroom: Option<Headroom>,
@@ -77,6 +78,14 @@ struct Fencing {
     /// These two are the word of the node that does it.
     step: Option<String>,
     running_ms: Option<u64>,
+}
+
+/// It needs no attention, so the cluster still counts as healthy.
+#[derive(Serialize)]
+struct Shortfall {
+    nodes: Vec<String>,
+    /// What their kernels lack, each with its cost.
+    lacks: Vec<String>,
 }
 
 #[derive(Clone, Copy, Serialize)]
@@ -153,6 +162,7 @@ async fn gather(config: &Config) -> Result<Status> {
         nodes: processes::nodes(config, &survey, asked.as_ref(), &summaries),
         shards: Shards::count(&survey),
         fencings: survey.view.iter().flat_map(|view| fencings(view, &summaries)).collect(),
+        shortfalls: asked.iter().flat_map(|view| shortfalls(view, &summaries)).collect(),
         space,
         headroom,
     })
@@ -179,6 +189,17 @@ fn fencings(view: &View, summaries: &Summaries) -> impl Iterator<Item = Fencing>
             running_ms: progress.map(|progress| milliseconds(progress.age)),
         })
     })
+}
+
+fn shortfalls(view: &View, summaries: &Summaries) -> impl Iterator<Item = Shortfall> {
+    let mut alike = BTreeMap::<_, Vec<_>>::new();
+    for (member, entry) in &view.members {
+        let lacks = summaries.get(member).map(|it| it.totals.shortfalls.clone());
+        if let Some(lacks) = lacks.filter(|it| !it.is_empty()) {
+            alike.entry(lacks).or_default().push(entry.name.clone());
+        }
+    }
+    alike.into_iter().map(|(lacks, nodes)| Shortfall { nodes, lacks })
 }
 
 impl Shards {
@@ -257,6 +278,11 @@ impl Status {
         });
         table(["PROCESS", "ADDRESS", "STATE", ""], rows).iter().for_each(|line| println!("{line}"));
         println!();
+        for Shortfall { nodes, lacks } in &self.shortfalls {
+            println!("The kernel of {} lacks", nodes.join(", "));
+            lacks.iter().for_each(|it| println!("  {it}"));
+            println!();
+        }
         println!("Version  {}", self.version);
         if self.epoch.is_some() {
             let Shards { granting, rebuilding, unserved } = self.shards;
