@@ -277,6 +277,10 @@ impl Operations for Filesystem {
         self.node().await_everyones_closes(target).await;
     }
 
+    fn outline_of_file(&self, file: InodeId) -> Option<Attributes> {
+        self.node().outline_of_file(file)
+    }
+
     fn outline(&self, directory: InodeId) -> Option<Attributes> {
         self.node().outline(directory)
     }

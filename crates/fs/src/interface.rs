@@ -482,6 +482,11 @@ pub trait Operations: 'static {
     /// parent are right just now. The rest may be old, and is not fit to be shown.
     fn outline(&self, directory: InodeId) -> Option<Attributes>;
 
+    /// The same for a hot file. Its size is the greatest that this node has seen.
+    fn outline_of_file(&self, _file: InodeId) -> Option<Attributes> {
+        None
+    }
+
     /// The owners and the mode. Unlike the other attributes, they seldom need a hot inode's host.
     async fn protection(&self, inode: InodeId) -> Result<Protection>;
 

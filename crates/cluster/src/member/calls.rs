@@ -104,6 +104,9 @@ impl Calls {
     }
 }
 
+/// Calls are numbered from one.
+const NOT_TO_BE_ANSWERED: u64 = 0;
+
 impl Core {
     pub(super) fn call(
         self: &Rc<Self>,
@@ -113,6 +116,13 @@ impl Core {
     ) -> impl Future<Output = Result<Bytes, CallError>> + use<> {
         let answer = self.start_call(to, subject, body);
         async move { answer?.await.unwrap_or(Err(CallError::Fenced)) }
+    }
+
+    pub(super) fn notify(self: &Rc<Self>, to: Incarnation, body: Bytes) {
+        let (number, roster_epoch) = (NOT_TO_BE_ANSWERED, self.view.borrow().roster_epoch);
+        if let Some(peer) = self.calls.peers.borrow_mut().get_mut(&to) {
+            peer.send(self, to, CallFrame::Request { number, roster_epoch, body });
+        }
     }
 
     fn start_call(
@@ -170,6 +180,9 @@ impl Core {
                 self.environment.observer.count(|totals| &mut totals.calls_hosted);
                 self.tasks.spawn(async move {
                     let body = Actor::Guest(from, number).awaits(work).await;
+                    if number == NOT_TO_BE_ANSWERED {
+                        return;
+                    }
                     core.outwait_unreachable_cache().await;
                     let body = Some(body).filter(|body| body.len() <= MAX_BODY_BYTES);
                     let roster_epoch = core.view.borrow().roster_epoch;

@@ -303,6 +303,11 @@ impl Member {
         self.core.call(peer, Some(inode), request)
     }
 
+    /// A short call that gets no answer. It may be lost, or overtaken by later ones.
+    pub fn notify(&self, peer: Incarnation, request: Bytes) {
+        self.core.notify(peer, request);
+    }
+
     /// For a member that mounts nothing. Announcements go to every member, and wait for its answer.
     pub fn answer_calls_with_nothing(&self) {
         self.serve(Rc::new(|_, _| Box::pin(async { Bytes::new() })));

@@ -222,6 +222,11 @@ impl Node {
         deferred.last_seen.of_directory().filter(|_| is_current)
     }
 
+    pub(crate) fn outline_of_file(&self, file: InodeId) -> Option<Attributes> {
+        let seen = self.inodes.get(file)?.deferred()?.last_seen.of_plain_file();
+        seen.filter(|_| !self.member.lease_left().is_zero())
+    }
+
     pub(crate) async fn attributes(
         self: &Rc<Self>,
         inode: InodeId,

@@ -37,8 +37,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::{InodeState, lock_of};
-use crate::hot::{Message, Work, answer};
-use crate::interface::{InodeId, Interest};
+use crate::hot::{Deferred, Message, Work, answer};
+use crate::interface::{Attributes, InodeId, Interest};
 use crate::node::Node;
 use crate::peers::watchers::{Watchers, Whom, Word};
 use crate::setback::{Attempt, Setback};
@@ -134,10 +134,10 @@ impl<'a> Racer<'a> {
             || !self.watchers.are_behind(self.size, Whom::Responsive)
     }
 
-    pub(crate) async fn finish(mut self) {
+    pub(crate) async fn finish(mut self, is_followed: bool) {
         let may_go = || self.watchers.moved_on.until(|| self.may_go());
         // Appends that take turns never overlap, and would each wait in vain.
-        if self.has_raced && !self.may_go() {
+        if (self.has_raced || is_followed) && !self.may_go() {
             let _relieved = timeout(self.watchers.patience(), may_go()).await;
         }
         if !self.may_go() {
@@ -199,6 +199,21 @@ impl Node {
         Ok(deferred.last_seen.size())
     }
 
+    /// Describes a regular file for a lookup. The caller holds its lock.
+    pub(crate) async fn meet(self: &Rc<Self>, state: &InodeState) -> Attempt<Attributes> {
+        let is_new =
+            |it: &Rc<Deferred>| it.last_seen.get().is_none() && !self.upper.is_watching(state.id);
+        let Some(deferred) = state.deferred().filter(is_new) else {
+            return self.describe(state).await;
+        };
+        let number = self.next_number();
+        let (attributes, interest) = answer!(Met, self.perform(state, Work::Meet(number)).await?);
+        if !self.upper.hides_end(state.id) {
+            deferred.standing.confirm(Word { interest, number });
+        }
+        Ok(deferred.last_seen.note(attributes))
+    }
+
     /// For a file's last close. A node stays a watcher, to spare its next open a call, unless the
     /// next append would probably have to tell it.
     pub(crate) fn stop_watching(self: &Rc<Self>, state: &InodeState) {
@@ -215,11 +230,7 @@ impl Node {
                 return self.hear_of_close((own, number), inode, tenure);
             }
             let message = Message::<()>::Unwatched { inode, tenure, number }.encode();
-            let member = Rc::clone(&self.member);
-            self.tasks.spawn(async move {
-                let call = member.call_about(inode.0, host, message);
-                let _or_it_asks = timeout(ANSWER_PATIENCE, call).await;
-            });
+            self.member.notify(host, message);
         }
     }
 

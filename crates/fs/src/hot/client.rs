@@ -136,7 +136,13 @@ impl Node {
                 Host::Here(tenure, pass) => {
                     let stay = Some(pass).filter(|_| !work.locks_other_inodes());
                     match self
-                        .host(state, tenure, (self.member.incarnation(), None), stay, work)
+                        .host(
+                            state,
+                            tenure,
+                            (self.member.incarnation(), None),
+                            (stay, Vec::new()),
+                            work,
+                        )
                         .await
                     {
                         Err(Setback::NotHost | Setback::Busy) => continue,

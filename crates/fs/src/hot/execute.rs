@@ -10,13 +10,14 @@ use glockworks_format::FileType;
 use glockworks_format::receipts::{self, Receipt};
 use glockworks_runtime::{Instant, now};
 
+use super::appends::Follower;
 use super::{Answer, Deferred, Serial, Work};
 use crate::calls::attributes;
 use crate::calls::names::Child;
 use crate::coherence::InodeState;
-use crate::interface::{Error, InodeId};
+use crate::interface::{Error, InodeId, Interest};
 use crate::node::Node;
-use crate::peers::watchers::Watchers;
+use crate::peers::watchers::{Watchers, Word};
 use crate::setback::{Attempt, Setback};
 use crate::signal::Pass;
 use crate::volume::{Owner, Step, Transaction, View, entries};
@@ -34,13 +35,40 @@ pub(crate) struct Site<'a> {
     stay: RefCell<Option<Pass>>,
     /// The size at which hosted work last saw a file, and those who must know of it first.
     pub(super) size_shown: Cell<Option<(Rc<Watchers>, u64)>>,
+    /// The appends that this one is to write too, and afterwards those that it has written.
+    pub(crate) followers: Cell<Vec<Follower>>,
+}
+
+impl Serial {
+    /// What its receipt says, if the work has been done.
+    pub(crate) fn result(
+        self,
+        reading: &mut Transaction,
+        inode: InodeId,
+        caller: Incarnation,
+    ) -> Step<Option<u64>> {
+        let is_its = |it: &Receipt| it.incarnation == caller.0 && it.sequence >= self.sequence;
+        let receipt = receipts::get(reading, reading.tree(inode), self.slot)?;
+        Ok(receipt.filter(is_its).map(|it| it.result))
+    }
+
+    pub(crate) fn leave_receipt(
+        self,
+        change: &mut Transaction,
+        inode: InodeId,
+        caller: Incarnation,
+        result: u64,
+    ) -> Step<()> {
+        let receipt = Receipt { incarnation: caller.0, sequence: self.sequence, result };
+        receipts::put(change, change.tree(inode), self.slot, receipt)
+    }
 }
 
 impl<'a> Site<'a> {
     pub(super) fn local(node: &'a Rc<Node>, state: &'a InodeState) -> Self {
         let caller = node.member.incarnation();
-        let (stay, size_shown) = Default::default();
-        Self { node, state, hosting: None, caller, until: None, stay, size_shown }
+        let (stay, size_shown, followers) = Default::default();
+        Self { node, state, hosting: None, caller, until: None, stay, size_shown, followers }
     }
 
     pub(super) fn hosted(
@@ -52,7 +80,16 @@ impl<'a> Site<'a> {
         stay: Option<Pass>,
     ) -> Self {
         let (stay, size_shown) = (RefCell::new(stay), Cell::default());
-        Self { node, state, hosting: Some((deferred, tenure)), caller, until, stay, size_shown }
+        Self {
+            node,
+            state,
+            hosting: Some((deferred, tenure)),
+            caller,
+            until,
+            stay,
+            size_shown,
+            followers: Cell::default(),
+        }
     }
 
     /// Waits for something that may itself need a host. Work that was keeping the host lock lets
@@ -137,6 +174,15 @@ impl<'a> Site<'a> {
             Work::Describe => {
                 self.state.has_unseen_version.update(|it| it && self.hosting.is_none());
                 Answer::Description(attributes::describe(at, inode)?)
+            }
+            Work::Meet(number) => {
+                let attributes = attributes::describe(at, inode)?;
+                let watchers = self.node.watchers(self.state);
+                let interest =
+                    if watchers.is_of_a_log() { Interest::Appends } else { Interest::Everything };
+                self.state.has_unseen_version.set(false);
+                watchers.join(self.caller, Word { interest, number: *number }, attributes.size);
+                Answer::Met((attributes, interest))
             }
             Work::Watch(word) => {
                 let attributes = attributes::describe(at, inode)?;
@@ -249,16 +295,12 @@ impl<'a> Site<'a> {
         serial: Option<Serial>,
         body: impl FnOnce(&mut Transaction) -> Step<u64>,
     ) -> Step<u64> {
-        let Some(Serial { slot, sequence }) = serial else { return body(change) };
-        let (tree, incarnation) = (change.tree(self.inode()), self.caller.0);
-        if let Some(receipt) = receipts::get(change, tree, slot)?
-            && receipt.incarnation == incarnation
-            && receipt.sequence >= sequence
-        {
-            return Ok(receipt.result);
+        let Some(serial) = serial else { return body(change) };
+        if let Some(result) = serial.result(change, self.inode(), self.caller)? {
+            return Ok(result);
         }
         let result = body(change)?;
-        receipts::put(change, tree, slot, Receipt { incarnation, sequence, result })?;
+        serial.leave_receipt(change, self.inode(), self.caller, result)?;
         Ok(result)
     }
 

@@ -14,6 +14,7 @@
 //!
 //! Most changes of names are not done by the host at all, which only grants [`claims`] for them.
 
+pub(crate) mod appends;
 mod claims;
 mod client;
 mod clocks;
@@ -34,6 +35,7 @@ use glockworks_runtime::{Instant, now};
 use rustc_hash::FxHashMap;
 use tokio::sync::Mutex;
 
+use self::appends::Gathering;
 pub(crate) use self::claims::{Claimed, Claims};
 pub(crate) use self::clocks::HostClocks;
 use self::cooling::Activity;
@@ -62,6 +64,7 @@ pub(crate) struct Deferred {
     awaiting_receipt: Mutex<()>,
     /// Keeps the end of the file still while the host locks the pages there.
     pub(crate) appending: Mutex<()>,
+    gathering: Gathering,
     pub(crate) outbox: Outbox,
     pub(crate) pages: PageLocks,
     pub(crate) guesses: Guesses,
@@ -91,6 +94,7 @@ impl Deferred {
             activity: Activity::new(),
             awaiting_receipt: Mutex::default(),
             appending: Mutex::default(),
+            gathering: Gathering::default(),
             outbox: Outbox::default(),
             pages: PageLocks::default(),
             guesses: Guesses::default(),

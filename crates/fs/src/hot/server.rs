@@ -6,9 +6,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use glockworks_cluster::{Deferral, Incarnation, Kind, Mode, Request, Tenure, Wait};
-use glockworks_runtime::{Instant, now, sleep};
+use glockworks_runtime::{Instant, now, sleep, yield_now};
 use serde::Serialize;
 
+use super::appends::{Follower, Part, offsets_before, release};
 use super::work::{Call, Message, Reply};
 use super::{Answer, Site, Work};
 use crate::coherence::watchers::Racer;
@@ -101,9 +102,23 @@ impl Node {
         let Call { inode, tenure, until, ref work } = *call;
         work.vet()?;
         let state = self.inodes.get(inode).ok_or(Setback::NotHost)?;
-        if state.deferred().is_none_or(|deferred| deferred.tenure.get() != Some(tenure)) {
+        let Some(deferred) = state.deferred().filter(|it| it.tenure.get() == Some(tenure)) else {
             self.outwait_handover(inode, tenure).await;
             return Err(Setback::NotHost);
+        };
+        let (until, mut followers) = (Instant::from_nanoseconds(until), Vec::new());
+        match deferred.gathering.join(caller, until, work) {
+            Part::Alone => {}
+            Part::Leader => {
+                let _fenced = self.storage.commit(Owner::Inode(inode)).await;
+                yield_now().await;
+                followers = deferred.gathering.take();
+            }
+            Part::Follower(placed) => {
+                if let Ok(offset) = placed.await {
+                    return Ok(Answer::Offset(offset));
+                }
+            }
         }
         // Pages may be locked only under the inode's lock.
         let request = Request::new(Mode::Shared, Wait::Try).with_deferral(Deferral::Accept);
@@ -111,8 +126,7 @@ impl Node {
             true => Some(self.acquire_inode(inode, request).await.map_err(|_| Setback::NotHost)?),
             false => None,
         };
-        let until = Some(Instant::from_nanoseconds(until));
-        self.host(&state, tenure, (caller, until), None, work).await
+        self.host(&state, tenure, (caller, Some(until)), (None, followers), work).await
     }
 
     /// A caller that is refused for long queues for the host lock itself. If all did so during one
@@ -132,10 +146,13 @@ impl Node {
         state: &InodeState,
         tenure: Tenure,
         (caller, until): (Incarnation, Option<Instant>),
-        stay: Option<Pass>,
+        (stay, followers): (Option<Pass>, Vec<Follower>),
         work: &Work,
     ) -> Attempt<Answer> {
         let deferred = state.deferred().ok_or(Setback::NotHost)?;
+        if !followers.is_empty() {
+            deferred.activity.note_shared_use();
+        }
         // Ending the deferral would wait for an appender that has been left behind.
         if deferred.activity.has_cooled(caller, work.kind_of_use())
             && !self.watchers(state).has_overdue()
@@ -143,13 +160,18 @@ impl Node {
             self.end_deferral(state.id);
         }
         let site = Site::hosted(self, state, &deferred, tenure, (caller, until), stay);
+        site.followers.set(followers);
         let outcome = site.execute(work).await;
-        let shown = site.size_shown.take();
+        let (shown, followers) = (site.size_shown.take(), site.followers.take());
         drop(site);
         if let (Some((watchers, _)), Work::Append { data, .. }, Ok(Answer::Offset(offset))) =
             (&shown, work, &outcome)
         {
-            watchers.note_append(caller, offset + data.len() as u64, now());
+            let now = now();
+            watchers.note_append(caller, offset + data.len() as u64, now);
+            for (it, offset) in followers.iter().rev().zip(offsets_before(*offset, &followers)) {
+                watchers.note_append(it.caller, offset + it.data.len() as u64, now);
+            }
         }
         let grown = shown.as_ref().filter(|_| work.may_grow_file());
         let racer = grown.map(|(watchers, size)| Racer::new(self, state.id, watchers, *size));
@@ -163,8 +185,12 @@ impl Node {
         if let Some((watchers, size)) = untold() {
             self.tell_watchers(state.id, watchers, *size, Whom::Readers).await;
         }
+        if let Ok(Answer::Offset(offset)) = outcome {
+            self.confirm_lease().await;
+            release(followers, offset);
+        }
         if let Some(racer) = racer {
-            racer.finish().await;
+            racer.finish(deferred.gathering.has_leader()).await;
         }
         // A host that was fenced unawares would answer from a cache that others have moved past.
         self.confirm_lease().await;

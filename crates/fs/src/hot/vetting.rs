@@ -117,6 +117,7 @@ impl Work {
                 Self::Describe | Self::Watch(_) | Self::SetAttributes { .. },
                 Answer::Description(it),
             ) => describes(it, inode, geometry),
+            (Self::Meet(_), Answer::Met((it, _))) => describes(it, inode, geometry),
             (Self::ExtendedAttribute(_), Answer::Bytes(value)) => {
                 value.len() <= extended_attributes::VALUE_BYTES_MAX
             }

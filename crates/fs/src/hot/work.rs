@@ -12,7 +12,9 @@ use super::claims::{Claim, Delivery, Grant, Recall};
 use crate::calls::data::Layout;
 use crate::calls::names::Child;
 use crate::coherence::watchers::Growth;
-use crate::interface::{AttributeChanges, Attributes, Error, InodeId, Listed, MovedDirectory};
+use crate::interface::{
+    AttributeChanges, Attributes, Error, InodeId, Interest, Listed, MovedDirectory,
+};
 use crate::peers::watchers::Word;
 use crate::setback::Attempt;
 
@@ -24,7 +26,7 @@ pub(crate) enum Message<W> {
     ProtectionChanged(InodeId),
     /// For a watcher, which answers with a [`Word`].
     Grown(Growth),
-    /// For the host with this tenure, from a watcher that has closed the file. Its answer is empty.
+    /// For the host with this tenure, from a watcher that has closed the file. It has no answer.
     Unwatched {
         inode: InodeId,
         tenure: Tenure,
@@ -110,6 +112,9 @@ pub(crate) enum Work {
     Describe,
     /// As `Describe`, and the sender is to be told of any growth from now on.
     Watch(Word),
+    /// As `Watch`, for a node's first look at a file, with its word's number. The host guesses the
+    /// interest, so that the open which follows needs no call.
+    Meet(u64),
     /// Anything but making a file shorter, dating its data, or changing owners or permissions.
     SetAttributes {
         changes: AttributeChanges,
@@ -223,6 +228,7 @@ impl Work {
 pub(crate) enum Answer {
     Done,
     Description(Attributes),
+    Met((Attributes, Interest)),
     Bytes(Bytes),
     /// Some names, and where the next stretch starts.
     Names((Vec<Bytes>, Option<u64>)),

@@ -135,6 +135,10 @@ impl Watchers {
         self.activity.set(activity);
     }
 
+    pub(crate) fn is_of_a_log(&self) -> bool {
+        self.activity.get().period.is_some()
+    }
+
     /// How long the last of a race waits for another to take its place, before it tells everybody.
     pub(crate) fn patience(&self) -> Duration {
         let [now, before] = self.activity.get().appenders;

@@ -103,6 +103,13 @@ impl<F: Operations> Session<F> {
         if let Some(lapsed) = self.cache.lapsed_in(call.inode) {
             Box::pin(self.see_past(call.inode, lapsed)).await?;
         }
+        if handle == 0
+            && let Some(file) = self.filesystem.outline_of_file(call.inode)
+            && self.cache.admit_check(&file, call.thread())
+        {
+            self.note_visit(call, call.inode);
+            return call.reply(&attributes_out(self.show(&file), Duration::ZERO));
+        }
         let mut attributes = self.attributes_to_judge_by(call, handle != 0).await;
         let mut judged = None;
         while let Ok(mode) = attributes.as_ref().map(|it| Protection::from(&it.value))

@@ -16,7 +16,7 @@ impl Thread {
     /// goes by the cached ones, which are as they were if the reply was dropped.
     pub(super) async fn check_access(&self, inode: &Rc<Inode>, wanted: u32) -> Result {
         if !self.kernel.is_fresh(inode, part::OWNERSHIP) || !self.is_granted(inode, wanted) {
-            self.fetch_attributes(inode, None).await?;
+            self.within("fuse_permission", self.fetch_attributes(inode, None)).await?;
         }
         if self.is_granted(inode, wanted) { Ok(()) } else { Err(Errno::EACCES) }
     }

@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use glockworks_cluster::{Holder, Kind, LockError, Mode};
-use glockworks_runtime::sleep;
+use glockworks_runtime::{now, sleep};
 
 use super::{pages_of, regular_file};
 use crate::coherence::shortage::Search;
 use crate::coherence::{InodeState, lock_of, runs_to_lock};
+use crate::hot::appends::offsets_before;
 use crate::hot::{Answer, Segment, Serial, Site, Work, answer};
 use crate::interface::{Error, InodeId, PAGE_BYTES, WriteAt};
 use crate::node::Node;
@@ -198,6 +199,7 @@ impl Site<'_> {
         serial: Option<Serial>,
     ) -> Attempt<u64> {
         let inode = self.inode();
+        let mut followers = self.followers.take();
         let _alone = match self.deferred() {
             Some(deferred) => Some(self.step_aside_for(deferred.appending.lock()).await?),
             None => None,
@@ -205,14 +207,21 @@ impl Site<'_> {
         loop {
             let offset =
                 self.inspect(View::Current, |at| regular_file(at, inode)).await?.size.get();
-            let pages = pages_of(offset, data.len());
+            let all = || followers.iter().map(|it| &it.data[..]).chain([&data[..]]);
+            let whole: Bytes = if followers.is_empty() {
+                data.clone()
+            } else {
+                Vec::from_iter(all()).concat().into()
+            };
+            let own_offset = offset + (whole.len() - data.len()) as u64;
+            let pages = pages_of(offset, whole.len());
             let _pages = self.take_pages(pages.clone(), Mode::Exclusive).await?;
             let segment = Segment {
                 offset,
-                data: data.clone(),
+                data: whole,
                 may_grow: true,
                 last_page: None,
-                drop_privileges,
+                drop_privileges: drop_privileges || followers.iter().any(|it| it.drop_privileges),
             };
             self.node.upper.bytes_will_change(inode, segment.bytes());
             let append = |change: &mut Transaction| {
@@ -225,11 +234,28 @@ impl Site<'_> {
                 write_segment(change, inode, &segment)?;
                 // The bytes have their room, so the host's receipt must not fail for lack of it.
                 change.may_use_reserve = true;
-                Ok(offset)
+                for (it, at) in followers.iter().rev().zip(offsets_before(own_offset, &followers)) {
+                    if !self.node.member.is_member(it.caller)
+                        || now() >= it.until
+                        || it.serial.result(change, inode, it.caller)?.is_some()
+                    {
+                        return Err(Setback::NotHost.into());
+                    }
+                    it.serial.leave_receipt(change, inode, it.caller, at)?;
+                }
+                Ok(own_offset)
             };
-            match self.transact(|change| self.once(change, serial, append)).await {
+            let mut is_new = false;
+            let append_once = |change: &mut Transaction| {
+                is_new = false;
+                self.once(change, serial, |change| append(change).inspect(|_| is_new = true))
+            };
+            match self.transact(append_once).await {
                 Err(Setback::Changed) => {}
+                // Only alone can each learn whether the trouble is its own.
+                Err(_) if !followers.is_empty() => followers.clear(),
                 outcome => {
+                    self.followers.set(if is_new { followers } else { Vec::new() });
                     let ahead = pages.end.next_multiple_of(APPEND_LOCKS_AHEAD);
                     if ahead > offset.div_ceil(PAGE_BYTES).next_multiple_of(APPEND_LOCKS_AHEAD) {
                         self.node

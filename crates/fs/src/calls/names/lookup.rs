@@ -61,6 +61,9 @@ impl Node {
                 .and_then(|it| it.last_seen.of_plain_file().or(it.last_seen.of_directory()));
             let described = match seen {
                 Some(seen) => Ok(seen),
+                None if held.is_deferred() && child.parts().1 == libc::S_IFREG => {
+                    Box::pin(self.meet(&held)).await
+                }
                 None => self.describe(&held).await,
             };
             let attributes = match described {

@@ -1,0 +1,92 @@
+//! Joining the short appends that reach a host together, so that they cost it one transaction.
+//!
+//! The first to come *leads*: it waits for the commit before it, takes all that have come meanwhile,
+//! and writes their bytes ahead of its own. If anything is unusual, each is sent back to go alone.
+
+use std::cell::RefCell;
+
+use bytes::Bytes;
+use glockworks_cluster::Incarnation;
+use glockworks_runtime::Instant;
+use tokio::sync::oneshot;
+
+use super::{Serial, Work};
+
+/// A longer append gains little, and would be copied once more.
+const LONGEST_JOINED: usize = 4096;
+/// With that length, this keeps the whole within the size of the longest write.
+const MOST_FOLLOWERS: usize = 255;
+
+/// An append that is written by another's transaction.
+pub(crate) struct Follower {
+    pub(crate) caller: Incarnation,
+    pub(crate) until: Instant,
+    pub(crate) serial: Serial,
+    pub(crate) data: Bytes,
+    pub(crate) drop_privileges: bool,
+    placed: oneshot::Sender<u64>,
+}
+
+pub(super) enum Part {
+    Alone,
+    /// It must call [`Gathering::take`].
+    Leader,
+    /// Gives the offset, once that may be answered. Fails if the append must go alone after all.
+    Follower(oneshot::Receiver<u64>),
+}
+
+/// The leader's slot and its followers, while there is a leader.
+#[derive(Default)]
+pub(super) struct Gathering(RefCell<Option<(u32, Vec<Follower>)>>);
+
+impl Gathering {
+    pub(super) fn join(&self, caller: Incarnation, until: Instant, work: &Work) -> Part {
+        let &Work::Append { ref data, only_at: None, drop_privileges, serial: Some(serial) } = work
+        else {
+            return Part::Alone;
+        };
+        match &mut *self.0.borrow_mut() {
+            _ if data.len() > LONGEST_JOINED => Part::Alone,
+            // A slot has only one receipt. Its node sends a second append if it has given one up.
+            Some((leader, followers))
+                if followers.len() == MOST_FOLLOWERS
+                    || *leader == serial.slot
+                    || followers.iter().any(|it| it.serial.slot == serial.slot) =>
+            {
+                Part::Alone
+            }
+            Some((_, followers)) => {
+                let ((placed, offset), data) = (oneshot::channel(), data.clone());
+                followers.push(Follower { caller, until, serial, data, drop_privileges, placed });
+                Part::Follower(offset)
+            }
+            none => {
+                *none = Some((serial.slot, Vec::new()));
+                Part::Leader
+            }
+        }
+    }
+
+    pub(super) fn has_leader(&self) -> bool {
+        self.0.borrow().is_some()
+    }
+
+    pub(super) fn take(&self) -> Vec<Follower> {
+        self.0.take().unwrap_or_default().1
+    }
+}
+
+/// Each follower's offset, from the last to the first, if their leader's bytes are at `offset`.
+pub(crate) fn offsets_before(offset: u64, followers: &[Follower]) -> impl Iterator<Item = u64> {
+    followers.iter().rev().scan(offset, |offset, follower| {
+        *offset -= follower.data.len() as u64;
+        Some(*offset)
+    })
+}
+
+pub(super) fn release(followers: Vec<Follower>, leaders_offset: u64) {
+    let offsets = Vec::from_iter(offsets_before(leaders_offset, &followers));
+    for (follower, offset) in followers.into_iter().zip(offsets.into_iter().rev()) {
+        let _node_has_ended = follower.placed.send(offset);
+    }
+}
