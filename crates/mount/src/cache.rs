@@ -19,6 +19,7 @@ use tokio::sync::Notify;
 
 use crate::attributes::installs::Install;
 use crate::attributes::protections::Protections;
+use crate::barriers::decoy::Decoy;
 use crate::barriers::own_calls::{Detours, OwnCalls};
 use crate::barriers::receipts::Receipts;
 use crate::durability::at_risk::AtRisk;
@@ -62,6 +63,7 @@ pub struct KernelCache {
     /// The number of the mount's device, which is also that of its connection.
     pub device: Cell<u64>,
     pub own_calls: OwnCalls,
+    pub(crate) decoy: Decoy,
     pub(crate) sizes: Sizes,
     pub(crate) truncates: Truncates,
     pub(crate) punches: Punches,
@@ -116,6 +118,7 @@ impl KernelCache {
     pub fn new(machine: Rc<dyn Machine>, link: Link, buffer_bytes: u64) -> Rc<Self> {
         Rc::new_cyclic(|this| Self {
             this: Weak::clone(this),
+            decoy: Decoy::new(Rc::clone(&machine)),
             machine,
             link,
             kernel: Cell::default(),

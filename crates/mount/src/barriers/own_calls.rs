@@ -39,6 +39,8 @@ pub enum Purpose {
     Move(u64),
     /// To have the kernel discard the directory's entry.
     Discard,
+    /// To put the [`super::decoy`] into the kernel.
+    Plant,
 }
 
 #[derive(Clone, Default)]

@@ -6,6 +6,7 @@ use glockworks_fs::interface::Operations;
 use nix::errno::Errno;
 use zerocopy::IntoBytes;
 
+use super::decoy::Decoy;
 use super::own_calls::Purpose;
 use crate::attributes::requests::attributes_out;
 use crate::fuse::abi::{self, InHeader, OpenOut, Stat, opcode, opened};
@@ -29,6 +30,10 @@ impl<F: Operations> Session<F> {
                 let errno = self.let_discard(call, directory);
                 call.fail(errno);
             }
+            (opcode::LOOKUP, _) if let Some((_, Purpose::Plant)) = aim => {
+                call.deliver(Decoy::entry().as_bytes(), &[]);
+            }
+            (_, Purpose::Plant) => call.fail(Errno::EOPNOTSUPP),
             (opcode::GETATTR, Purpose::Discard) => call.fail(Errno::ESTALE),
             (opcode::GETATTR, Purpose::Lower(attributes)) => {
                 call.deliver(

@@ -136,6 +136,12 @@ impl KernelCache {
         self.await_receipt_of(caller, |answer| answer.describes = Some(inode));
     }
 
+    /// Whether a lookup's reply with a timeout for these attributes may not have been taken in yet.
+    pub(crate) fn may_arrive_with_attributes(&self, inode: InodeId) -> bool {
+        let brings_it = |it: &Answer| it.has_attributes_of(inode) && it.watch.caller.inode != inode;
+        self.receipts.awaited.borrow().values().any(brings_it)
+    }
+
     /// Whether a reply that puts `directory` under another parent may not have been taken in yet.
     pub fn may_arrive_elsewhere(&self, directory: InodeId, parent: InodeId) -> bool {
         self.receipts.awaited.borrow().values().any(|it| it.puts_elsewhere(directory, parent))

@@ -113,8 +113,7 @@ fn with_margin(keep_for: Duration) -> Duration {
 impl KernelCache {
     /// Notes that `caller` is being given attributes, and returns the timeout to give with them.
     ///
-    /// The request must be addressed to the inode, so that the caller keeps it in the kernel. No
-    /// notification reaches any other, so a late caller would bring in what has been recalled.
+    /// The request must be a lookup or a `GETATTR`. The kernel takes in any other reply however late.
     pub fn give_attributes(&self, of: Protection, keep_for: Duration, caller: Caller) -> Duration {
         let (inode, timeout) = (of.inode, with_margin(keep_for));
         if timeout.is_zero()
@@ -123,6 +122,7 @@ impl KernelCache {
             || self.existing(inode, |cached| cached.metadata.withholds_attributes()) == Some(true)
             || self.tree.borrow().may_be_elsewhere(inode)
             || self.moves.borrow().is_closed(inode)
+            || caller.inode != inode && !self.decoy.is_ready(&self.own_calls)
             || !self.list_attributes(inode, caller)
         {
             return Duration::ZERO;
@@ -285,13 +285,28 @@ impl KernelCache {
 
     /// This mount has changed the inode in a way that the kernel does not fully account for.
     pub fn attributes_changed(&self, inode: InodeId) {
+        self.void_lookups_of(inode);
         let given = self.existing(inode, |cached| cached.metadata.attributes).flatten();
         if given.is_some_and(|given| given.may_be_cached(now())) {
             let _not_cached = self.machine.invalidate_attributes(self.node_of(inode));
         }
     }
 
+    /// Sees to it that no lookup which has been answered brings the inode in with a timeout.
+    fn void_lookups_of(&self, inode: InodeId) {
+        if !self.may_arrive_with_attributes(inode) {
+            return;
+        }
+        let (machine, node) = (self.machine.clone(), self.node_of(inode));
+        let drop_what_came_first = move |()| _ = machine.invalidate_attributes(node);
+        if self.decoy.evict() {
+            return drop_what_came_first(());
+        }
+        drop(self.start_recall(inode, self.decoy.clone().see_evicted().map(drop_what_came_first)));
+    }
+
     pub(crate) fn take_back_metadata(&self, inode: InodeId) -> LocalBoxFuture<'static, ()> {
+        self.void_lookups_of(inode);
         self.recalls.update(|count| count + 1);
         let mut awaited =
             self.awaited(|answer| answer.has_name_in(inode) || answer.has_attributes_of(inode));

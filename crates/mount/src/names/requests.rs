@@ -15,6 +15,7 @@ use crate::fuse::abi::{
     DirectoryEntryOut, EntryOut, MakeDirectoryIn, MakeNodeIn, TransferIn, opcode,
 };
 use crate::fuse::call::{Call, Outcome};
+use crate::pages::sizes::Bounds;
 use crate::session::Session;
 
 /// A listed entry with a short name.
@@ -33,8 +34,7 @@ fn missing_entry(timeout: Duration) -> EntryOut {
 }
 
 impl<F: Operations> Session<F> {
-    /// An entry's attributes get no timeout. The kernel may not have the inode until the caller
-    /// has run, and then no recall could reach them.
+    /// Its attributes get no timeout. Only a lookup can add one, since only that can be taken back.
     pub(crate) fn entry(
         &self,
         call: &Call,
@@ -193,14 +193,36 @@ impl<F: Operations> Session<F> {
             let may_keep = !found.keep_for.is_zero() && self.may_cache_name(place, inode);
             let keep_for = if may_keep { found.keep_for } else { Duration::ZERO };
             let name_timeout = self.cache.give_name(place, Some(inode), keep_for, caller);
+            let size = attributes.value.size;
             self.admit_unseen(&mut attributes.value);
             if self.would_drop_pages(&attributes) {
                 attributes.value.modified = self.cache.unchanging_time(&attributes.value);
             }
-            let entry = self.entry(call, &attributes.value, name_timeout);
+            let mut entry = self.entry(call, &attributes.value, name_timeout);
+            if self.may_spare_stat(call, &Attributes { size, ..attributes.value }) {
+                let protection = (&attributes.value).into();
+                let timeout = self.cache.give_attributes(protection, attributes.keep_for, caller);
+                entry.attributes_seconds = timeout.as_secs();
+                entry.attributes_nanoseconds = timeout.subsec_nanos();
+            }
             self.drop_reply_if_count_is_falling(inode);
             return call.reply(&entry);
         }
+    }
+
+    /// Whether a `GETATTR` after this lookup would have nothing to do but give these attributes.
+    fn may_spare_stat(&self, call: &Call, found: &Attributes) -> bool {
+        let Attributes { inode, size, mode, .. } = *found;
+        let has_its_size = || {
+            self.cache.size_bounds(inode) == Bounds::exactly(size)
+                && !self.cache.may_hide_end(inode, size)
+        };
+        call.second_pass.is_none()
+            && mode & libc::S_ISVTX == 0
+            && (!has_type(found, libc::S_IFREG) || has_its_size())
+            && !self.is_misplaced(found)
+            && !self.handles.borrow().has_broken_reader(inode)
+            && !self.is_own(call)
     }
 
     fn note_answer(

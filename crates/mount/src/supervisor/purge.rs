@@ -17,7 +17,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use zerocopy::IntoBytes;
 
 use super::board::{Board, Row};
-use crate::fuse::abi::LengthOut;
+use crate::fuse::abi::{DECOY_NODE, LengthOut};
 use crate::linux::blocking::Lane;
 use crate::machine::Machine;
 use crate::runs::{overlap, without};
@@ -63,6 +63,8 @@ impl Purge {
             next_number: 0,
             last_progress: now(),
         };
+        // Lookups that are on their way then bring in no attributes.
+        let _not_cached = purge.machine.prune(DECOY_NODE);
         for (node, row) in board.rows() {
             match row {
                 Row::File { end } => purge.waiting.push_back((node, 0..end)),

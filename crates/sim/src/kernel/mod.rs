@@ -76,6 +76,8 @@ pub struct Kernel {
     release: (u32, u32),
     /// `/proc` refuses to say which call a thread is in, as under a strict security module.
     pub(crate) hides_calls: Cell<bool>,
+    /// No shortage of memory drops a name or an inode.
+    pub(crate) keeps_names: Cell<bool>,
     /// Woken whenever the daemon has failed a write of dirty pages.
     pub(crate) stores_lost: Notify,
 }
@@ -107,6 +109,7 @@ impl Kernel {
             read_around,
             release: world().dice.pick(&[OLDER_RELEASE, RELEASE]),
             hides_calls: Cell::new(false),
+            keeps_names: Cell::new(false),
             stores_lost: Notify::new(),
         });
         let root = Stat { inode: abi::ROOT_NODE, mode: libc::S_IFDIR, links: 1, ..Stat::default() };
@@ -142,7 +145,7 @@ impl Kernel {
     async fn keep_house(&self, thread: &Thread) {
         let world = world();
         if world.dice.one_in(2) {
-            return self.dentries.reclaim(|| world.dice.one_in(2));
+            return self.dentries.reclaim(|| !self.keeps_names.get() && world.dice.one_in(2));
         }
         for inode in self.cached_inodes() {
             thread.start_writeback(&inode, 0..u64::MAX).await;

@@ -89,6 +89,38 @@ fn a_late_lookup_of_an_inode_that_was_just_dropped_brings_in_no_old_attributes()
     });
 }
 
+/// Its attributes have a timeout, and the kernel has no inode for a recall or a purge to reach.
+#[test]
+fn a_late_first_lookup_brings_in_no_old_attributes_even_from_a_daemon_that_has_since_frozen() {
+    for pause in [None, Some(Duration::from_secs(18))] {
+        play(async move |simulation, stage, [root, user]| {
+            stage.call(&root, Call::MakeDirectory("/d/e".into(), 0o755)).await.unwrap();
+            // Any eviction would make the kernel distrust the reply, and so hide a fault.
+            stage.keep_names(0);
+            for _ in 0..2 {
+                stage.call(&user, Call::Stat("/d".into())).await.unwrap();
+                seconds(20).await;
+            }
+            let enter_twice = async {
+                user.starve_after(opcode::LOOKUP, Duration::from_secs(15));
+                let entered = stage.call(&user, Call::ChangeDirectory("e".into())).await;
+                assert_eq!(entered.and(stage.call(&user, enter()).await), Err(Errno::EACCES));
+            };
+            let freeze = async {
+                world().sleep(MOMENT).await;
+                if let Some(pause) = pause {
+                    simulation.farm.suffer(Fault::Pause(Host::Node(0)), pause).await;
+                }
+            };
+            let shut = async {
+                seconds(3).await;
+                stage.call(&root, Call::SetMode("/d/e".into(), 0o700)).await.unwrap();
+            };
+            join!(enter_twice, freeze, shut);
+        });
+    }
+}
+
 /// Nothing would show when its reply had been taken in.
 #[test]
 fn a_program_outside_the_process_namespace_of_the_daemon_can_change_nothing() {

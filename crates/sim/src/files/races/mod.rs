@@ -121,6 +121,11 @@ impl Stage {
         self.kernel(node).hides_calls.set(are_hidden);
     }
 
+    /// From now on, no shortage of memory drops that node's names or inodes.
+    pub fn keep_names(&self, node: usize) {
+        self.kernel(node).keeps_names.set(true);
+    }
+
     fn new_thread(&self, node: usize, user: u32, temper: Temper) -> Thread {
         self.kernel(node).new_thread(user, temper)
     }
