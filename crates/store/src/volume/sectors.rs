@@ -233,11 +233,21 @@ impl Sectors {
             if self.reserve.is_nearly_needed() {
                 return self.stripes.allocate(range.clone());
             }
-            let granules = numbers(&range, GRANULE_BYTES);
+            let granules = self.with_those_ahead(numbers(&range, GRANULE_BYTES));
             self.stripes.allocate(granules.start * GRANULE_BYTES..granules.end * GRANULE_BYTES)?;
             remember(&mut self.allocated.lock().granules, granules);
             Ok(())
         })
+    }
+
+    /// A node fills its space in order, and a commit waits for each allocation. So a run takes the
+    /// rest of its stripe at once, but never over half as much again as it has.
+    fn with_those_ahead(&self, granules: Range<u64>) -> Range<u64> {
+        const PER_STRIPE: u64 = STRIPE_BYTES / GRANULE_BYTES;
+        let allocated = self.allocated.lock();
+        let earlier = (0..granules.start).rev().take(2 * PER_STRIPE as usize);
+        let behind = earlier.take_while(|it| allocated.granules.contains(it)).count() as u64;
+        granules.start..(granules.end + behind / 2).min(granules.end.next_multiple_of(PER_STRIPE))
     }
 
     /// Within one stripe, and with `sums` already durable in the log. The data is durable on return.
