@@ -1,22 +1,70 @@
-//! Buffers that are aligned for direct I/O, and reused so that requests cause no page faults.
+//! Memory for requests. It is reused, so that they cause no page faults, and is in huge pages, which
+//! make a direct transfer one segment for the host's disk and not hundreds.
 
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::mem;
 use std::ops::{Deref, DerefMut};
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use parking_lot::Mutex;
 
 /// What direct I/O needs of addresses, offsets and lengths, on any device.
 pub const ALIGNMENT: usize = 4096;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// One for each power of two up to the longest NBD request.
 const SIZE_CLASSES: usize = 26;
 const SPARE_BYTES_PER_CLASS: usize = 32 << 20;
+/// Enough for the short writes of two checkpoints.
+const MOST_USED_PAGES: usize = 64;
 
-static SPARE: [Mutex<Vec<Vec<u8>>>; SIZE_CLASSES] =
+static SPARE: [Mutex<Vec<BytesMut>>; SIZE_CLASSES] =
     [const { Mutex::new(Vec::new()) }; SIZE_CLASSES];
+/// The unused end of each, oldest first. It gets the rest back once all of that has been dropped.
+static USED_PAGES: Mutex<VecDeque<BytesMut>> = Mutex::new(VecDeque::new());
 
+thread_local! {
+    static OPEN_PAGE: RefCell<BytesMut> = RefCell::default();
+}
+
+/// Exact room for a short write, which is kept until a checkpoint. Those are dropped in the order
+/// in which they came, and by another thread, which would leave the heap in slow little pieces.
+pub fn room_to_keep(length: usize) -> BytesMut {
+    OPEN_PAGE.with_borrow_mut(|page| {
+        if page.capacity() < length {
+            let mut used = USED_PAGES.lock();
+            let free = used.iter_mut().position(|it| it.try_reclaim(2 * HUGE_PAGE_BYTES));
+            let free = free.and_then(|index| used.remove(index));
+            let next =
+                free.map_or_else(|| huge_pages(HUGE_PAGE_BYTES), |it| aligned(it, HUGE_PAGE_BYTES));
+            used.push_back(mem::replace(page, next));
+            if used.len() > MOST_USED_PAGES {
+                used.pop_front();
+            }
+        }
+        let rest = page.split_off(length);
+        mem::replace(page, rest)
+    })
+}
+
+/// Empty, with room for `length`.
+#[allow(unsafe_code)]
+fn huge_pages(length: usize) -> BytesMut {
+    let mut pages = aligned(BytesMut::with_capacity(length + HUGE_PAGE_BYTES), length);
+    // SAFETY: the range is ours, and this advice changes none of its bytes.
+    unsafe { libc::madvise(pages.as_mut_ptr().cast(), length, libc::MADV_HUGEPAGE) };
+    pages
+}
+
+fn aligned(mut room: BytesMut, length: usize) -> BytesMut {
+    let mut pages = room.split_off(room.as_ptr().align_offset(HUGE_PAGE_BYTES));
+    drop(pages.split_off(length));
+    pages
+}
+
+/// Aligned for direct I/O.
 pub struct Buffer {
-    storage: Vec<u8>,
-    start: usize,
+    storage: BytesMut,
     length: usize,
 }
 
@@ -25,8 +73,15 @@ impl Buffer {
     pub fn new(length: usize) -> Self {
         let class = size_class(length);
         let spare = SPARE[class].lock().pop();
-        let storage = spare.unwrap_or_else(|| vec![0; (1 << class) + ALIGNMENT]);
-        Self { start: storage.as_ptr().align_offset(ALIGNMENT), storage, length }
+        let storage = spare.unwrap_or_else(|| {
+            let mut pages = huge_pages(HUGE_PAGE_BYTES.max(1 << class));
+            pages.resize(pages.capacity(), 0);
+            while pages.len() > 1 << class {
+                SPARE[class].lock().push(pages.split_to(1 << class));
+            }
+            pages
+        });
+        Self { storage, length }
     }
 
     pub fn freeze(self) -> Bytes {
@@ -43,7 +98,7 @@ impl Drop for Buffer {
         let class = size_class(self.length);
         let mut spare = SPARE[class].lock();
         if spare.len() < SPARE_BYTES_PER_CLASS >> class {
-            spare.push(std::mem::take(&mut self.storage));
+            spare.push(mem::take(&mut self.storage));
         }
     }
 }
@@ -52,13 +107,13 @@ impl Deref for Buffer {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        &self.storage[self.start..][..self.length]
+        &self.storage[..self.length]
     }
 }
 
 impl DerefMut for Buffer {
     fn deref_mut(&mut self) -> &mut [u8] {
-        &mut self.storage[self.start..][..self.length]
+        &mut self.storage[..self.length]
     }
 }
 

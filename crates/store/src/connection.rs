@@ -15,7 +15,7 @@ use tokio::net::TcpStream;
 use tokio::sync::Notify;
 
 use super::access::Gate;
-use super::buffer::Buffer;
+use super::buffer::{Buffer, room_to_keep};
 use super::burst::Burst;
 use super::export::Export;
 use super::loops::{Loops, Message};
@@ -141,15 +141,14 @@ enum Payload {
     Steps(Steps),
 }
 
-/// A long write is aligned, to go straight to the disk. A short one is kept as it is until a
-/// checkpoint, so it gets no more memory than it needs.
+/// A long write is aligned, to go straight to the disk. A short one is kept until a checkpoint.
 async fn read_data(stream: &SharedStream<'_>, length: usize) -> io::Result<Bytes> {
     if length >= STREAMING_BYTES {
         let mut buffer = Buffer::new(length);
         stream.read_payload(&mut &mut buffer[..], || ()).await?;
         return Ok(buffer.freeze());
     }
-    let mut data = Vec::with_capacity(length).limit(length);
+    let mut data = room_to_keep(length).limit(length);
     stream.read_payload(&mut data, || ()).await?;
     Ok(data.into_inner().into())
 }
