@@ -96,6 +96,11 @@ impl Outbox {
                 let written = ready!(self.queue.borrow_mut().poll_write(stream.as_mut(), context))?;
                 self.unflushed_bytes.set(written);
                 is_flushed = false;
+                // Otherwise all that is queued goes as one lump, while requests for more lie unread.
+                if written >= WRITE_LIMIT_BYTES {
+                    wake_last(context.waker().clone());
+                    return Poll::Pending;
+                }
             }
         })
     }

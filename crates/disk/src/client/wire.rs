@@ -4,16 +4,21 @@
 //! socket would take half of that thread's time, so the connection goes to a thread of its own. It
 //! moves only between two replies, and takes along whatever has not been written yet.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use bytes::{BufMut, Bytes};
+use bytes::{BufMut, Bytes, BytesMut};
 use glockworks_net::{Outbox, SharedStream, Stream};
-use glockworks_runtime::{try_block_on, when_woken};
+use glockworks_runtime::{next_turn, try_block_on, when_woken};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use crate::nbd::Reply;
+
+const LONG_BYTES: usize = 512 << 10;
+/// More than a node reads ahead.
+const MOST_USED_ROOMS: usize = 40;
 
 /// What the session and whichever thread has the connection tell each other.
 #[derive(Default)]
@@ -22,6 +27,30 @@ pub struct Signs {
     pub heard: AtomicBool,
     /// Whether the connection should have a thread of its own.
     pub streaming: AtomicBool,
+}
+
+/// Memory for replies. The heap gives long blocks back to the kernel, so a stream keeps its own, and
+/// does not fault each page in afresh.
+struct Rooms {
+    /// Each gets its room back once the reply that had it is dropped.
+    used: VecDeque<BytesMut>,
+    are_kept: bool,
+}
+
+impl Rooms {
+    fn take(&mut self, length: usize) -> BytesMut {
+        if !self.are_kept || length < LONG_BYTES {
+            return BytesMut::with_capacity(length);
+        }
+        let free = self.used.iter_mut().position(|room| room.try_reclaim(LONG_BYTES));
+        let mut room = free.and_then(|index| self.used.remove(index)).unwrap_or_default();
+        if room.capacity() < length {
+            room = BytesMut::with_capacity(length);
+        }
+        self.used.truncate(MOST_USED_ROOMS - 1);
+        self.used.push_front(room.split_off(room.capacity()));
+        room
+    }
 }
 
 enum News {
@@ -64,11 +93,16 @@ async fn pump(
 ) -> io::Result<()> {
     let stream = SharedStream::new(stream);
     let receive = async {
+        let mut rooms = Rooms { used: VecDeque::new(), are_kept: is_aside };
         loop {
-            let (reply, payload) = read_reply(&stream, &signs.heard).await?;
+            let (reply, payload) = read_reply(&stream, &signs.heard, &mut rooms).await?;
             take(reply, payload)?;
             if signs.streaming.load(Ordering::Relaxed) != is_aside {
                 return Ok(());
+            }
+            if reply.payload_bytes as usize >= LONG_BYTES {
+                // The next requests must leave meanwhile, or the store runs dry.
+                next_turn().await;
             }
         }
     };
@@ -82,11 +116,12 @@ async fn pump(
 async fn read_reply(
     mut stream: &SharedStream<'_>,
     heard: &AtomicBool,
+    rooms: &mut Rooms,
 ) -> io::Result<(Reply, Bytes)> {
     let reply = Reply::read_attached(&mut stream).await?;
     heard.store(true, Ordering::Relaxed);
     let length = reply.payload_bytes as usize;
-    let mut payload = Vec::with_capacity(length).limit(length);
+    let mut payload = rooms.take(length).limit(length);
     stream.read_payload(&mut payload, || heard.store(true, Ordering::Relaxed)).await?;
     Ok((reply, payload.into_inner().into()))
 }
