@@ -65,11 +65,17 @@ impl Extent {
 #[derive(Default)]
 pub struct ExtentMap {
     by_end: BTreeMap<u64, Extent>,
+    bytes: u64,
 }
 
 impl ExtentMap {
     pub fn is_empty(&self) -> bool {
         self.by_end.is_empty()
+    }
+
+    /// The total length of the extents.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Extent> {
@@ -85,8 +91,13 @@ impl ExtentMap {
     pub fn insert(&mut self, extent: Extent) {
         if !extent.range().is_empty() {
             self.clear(extent.range());
-            self.by_end.insert(extent.range().end, extent);
+            self.add(extent);
         }
+    }
+
+    fn add(&mut self, extent: Extent) {
+        self.bytes += extent.content.length();
+        self.by_end.insert(extent.range().end, extent);
     }
 
     pub fn clear(&mut self, range: Range<u64>) {
@@ -94,13 +105,15 @@ impl ExtentMap {
             && extent.offset.max(range.start) < range.end
         {
             let rest = [extent.within(0..range.start), extent.within(range.end..end)];
+            self.bytes -= extent.content.length();
             self.by_end.remove(&end);
-            self.by_end.extend(rest.into_iter().flatten().map(|part| (part.range().end, part)));
+            rest.into_iter().flatten().for_each(|part| self.add(part));
         }
     }
 
     pub fn retain(&mut self, keep: impl Fn(&Extent) -> bool) {
         self.by_end.retain(|_, extent| keep(extent));
+        self.bytes = self.iter().map(|extent| extent.content.length()).sum();
     }
 }
 
@@ -126,6 +139,7 @@ mod tests {
         let mut random = StdRng::seed_from_u64(1);
         let (mut map, mut model) = (ExtentMap::default(), [None; 64]);
         for _ in 0..10_000 {
+            assert_eq!(map.bytes(), model.iter().flatten().count() as u64);
             let start = random.random_range(0..64);
             let range = start..random.random_range(start..=64);
             let offsets = range.start as u64..range.end as u64;

@@ -1,17 +1,17 @@
-//! File data on its way to the disk, in whole blocks, by block number.
+//! File data on its way to the disk, in runs of whole blocks, as they were written.
 //!
 //! Clean data is the kernel's to cache. The one exception is *edges*: blocks that a write covered
 //! only part of, as each append does, and that the next write will probably need again.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
+use glockworks_disk::extents::{Content, Extent, ExtentMap};
 use glockworks_format::{BLOCK_BYTES, Run};
 
 use super::{BLOCK, Loading};
 use crate::interface::InodeId;
-
-const WRITE_BLOCKS_MAX: usize = 256;
 
 enum Edge {
     Loading(Loading),
@@ -21,8 +21,8 @@ enum Edge {
 type Edges = BTreeMap<(InodeId, u64), Edge>;
 
 pub(super) struct DataBuffer {
-    gathered: BTreeMap<u64, Bytes>,
-    sealed: BTreeMap<u64, Bytes>,
+    gathered: ExtentMap,
+    sealed: ExtentMap,
     /// When the newer generation is full, it replaces the older one.
     edges: [Edges; 2],
     edges_per_generation: usize,
@@ -31,64 +31,65 @@ pub(super) struct DataBuffer {
 impl DataBuffer {
     pub(super) fn new(edges_per_generation: usize) -> Self {
         Self {
-            gathered: BTreeMap::new(),
-            sealed: BTreeMap::new(),
+            gathered: ExtentMap::default(),
+            sealed: ExtentMap::default(),
             edges: Default::default(),
             edges_per_generation: edges_per_generation.max(64),
         }
     }
 
     pub(super) fn gathered_bytes(&self) -> usize {
-        self.gathered.len() * BLOCK
+        self.gathered.bytes() as usize
     }
 
     pub(super) fn unwritten_bytes(&self) -> usize {
-        (self.gathered.len() + self.sealed.len()) * BLOCK
+        (self.gathered.bytes() + self.sealed.bytes()) as usize
     }
 
-    pub(super) fn get(&self, inode: InodeId, block: u64) -> Option<&Bytes> {
-        self.gathered.get(&block).or_else(|| self.sealed.get(&block)).or_else(|| {
-            match self.edge(inode, block)? {
-                Edge::Ready(page) => Some(page),
-                Edge::Loading(_) => None,
-            }
-        })
+    pub(super) fn get(&self, inode: InodeId, block: u64) -> Option<Bytes> {
+        let address = block * BLOCK_BYTES;
+        let find =
+            |generation: &ExtentMap| generation.within(address..address + BLOCK_BYTES).next();
+        if let Some(unwritten) = find(&self.gathered).or_else(|| find(&self.sealed)) {
+            return Some(data_of(&unwritten));
+        }
+        match self.edge(inode, block)? {
+            Edge::Ready(page) => Some(page.clone()),
+            Edge::Loading(_) => None,
+        }
     }
 
-    /// The blocks of `run` that are newer than the disk's.
-    pub(super) fn within(&self, run: Run) -> BTreeMap<u64, Bytes> {
-        [&self.sealed, &self.gathered]
-            .into_iter()
-            .flat_map(|pages| pages.range(run.start..run.end()))
-            .map(|(&block, page)| (block, page.clone()))
-            .collect()
+    /// The parts of `run` that are newer than the disk's.
+    pub(super) fn within(&self, run: Run) -> ExtentMap {
+        let mut newer = ExtentMap::default();
+        for generation in [&self.sealed, &self.gathered] {
+            let parts = generation.within(run.start * BLOCK_BYTES..run.end() * BLOCK_BYTES);
+            parts.for_each(|part| newer.insert(part));
+        }
+        newer
     }
 
-    pub(super) fn write(&mut self, inode: InodeId, block: u64, page: Bytes, is_edge: bool) {
-        self.set_edge(inode, block, is_edge.then(|| Edge::Ready(page.clone())));
-        self.gathered.insert(block, page);
+    /// An edge is one block long.
+    pub(super) fn write(&mut self, inode: InodeId, block: u64, pages: Bytes, is_edge: bool) {
+        self.drop_edges_in(inode, block..=block + (pages.len() / BLOCK - 1) as u64);
+        if is_edge {
+            self.set_edge(inode, block, Some(Edge::Ready(pages.clone())));
+        }
+        self.gathered.insert(Extent {
+            offset: block * BLOCK_BYTES,
+            content: Content::Data(pages),
+            tag: 0,
+        });
     }
 
-    /// Ends the gathering of one commit. Returns the blocks of each of its disk writes.
-    pub(super) fn seal(&mut self) -> Vec<Run> {
+    /// Ends the gathering of one commit. Returns its data, in the order of the addresses.
+    pub(super) fn seal(&mut self) -> Vec<(u64, Bytes)> {
         self.sealed = std::mem::take(&mut self.gathered);
-        let blocks = Vec::from_iter(self.sealed.keys().copied());
-        blocks
-            .chunk_by(|block, next| block + 1 == *next)
-            .flat_map(|run| run.chunks(WRITE_BLOCKS_MAX))
-            .map(|run| Run { start: run[0], length: run.len() as u32 })
-            .collect()
-    }
-
-    /// The address and contents of one of the writes that [`Self::seal`] returned.
-    pub(super) fn sealed_write(&self, run: Run) -> (u64, Bytes) {
-        let mut data = BytesMut::with_capacity(run.length as usize * BLOCK);
-        self.sealed.range(run.start..run.end()).for_each(|(_, page)| data.extend_from_slice(page));
-        (run.start * BLOCK_BYTES, data.freeze())
+        self.sealed.iter().map(|extent| (extent.offset, data_of(extent))).collect()
     }
 
     pub(super) fn note_written(&mut self) {
-        self.sealed.clear();
+        self.sealed = ExtentMap::default();
     }
 
     fn edge(&self, inode: InodeId, block: u64) -> Option<&Edge> {
@@ -108,8 +109,13 @@ impl DataBuffer {
     }
 
     pub(super) fn drop_edges(&mut self, inode: InodeId) {
+        self.drop_edges_in(inode, 0..=u64::MAX);
+    }
+
+    fn drop_edges_in(&mut self, inode: InodeId, blocks: RangeInclusive<u64>) {
         for edges in &mut self.edges {
-            edges.extract_if((inode, 0)..=(inode, u64::MAX), |_, _| true).for_each(drop);
+            let keys = (inode, *blocks.start())..=(inode, *blocks.end());
+            edges.extract_if(keys, |_, _| true).for_each(drop);
         }
     }
 
@@ -140,4 +146,9 @@ impl DataBuffer {
             self.set_edge(inode, block, page.map(|page| Edge::Ready(Bytes::copy_from_slice(page))));
         }
     }
+}
+
+fn data_of(extent: &Extent) -> Bytes {
+    let Content::Data(data) = &extent.content else { unreachable!("only data is buffered") };
+    data.clone()
 }

@@ -16,17 +16,15 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use futures::future::{try_join, try_join_all};
+use futures::future::try_join;
 use glockworks_disk::{DiskError, Steps};
+use glockworks_format::BLOCK_BYTES;
 use glockworks_format::journal::{Mark, RecordBuilder, Ring, Write};
-use glockworks_format::{BLOCK_BYTES, Run};
 
 use super::{BLOCK, Owner, PatientDisk, Settling, Storage};
 
 /// Copying more data than this into a record would cost more than the round trip that it saves.
 const COPIED_DATA_BYTES_MAX: usize = 32 << 10;
-/// Copying this much data together takes long enough for the disk to start on the first of it.
-const STREAMED_BYTES_MIN: usize = 4 << 20;
 /// Placing old blocks rides along with commits that callers wait for, so it goes in small loads.
 const BACKGROUND_PLACEMENTS: usize = 32;
 
@@ -132,20 +130,14 @@ impl<'a> Committer<'a> {
         let forgetting = self.plan_settling(&mut placing, &mut record);
         let number = storage.cache.borrow().gathering();
         let changes = storage.cache.borrow_mut().seal(&mut record);
-        let runs = storage.buffer.borrow_mut().seal();
+        let data_bytes = storage.buffer.borrow().gathered_bytes();
+        let mut first = storage.buffer.borrow_mut().seal();
         storage.progress.raise();
 
-        let data_bytes: usize = runs.iter().map(|run| run.length as usize * BLOCK).sum();
         let is_copied = !self.disk.writes_in_steps()
             && forgetting.is_empty()
             && data_bytes <= COPIED_DATA_BYTES_MAX
             && (record.len() + 2 * data_bytes) as u64 + BLOCK_BYTES <= self.ring.free_bytes();
-        let mut first = Vec::new();
-        if data_bytes >= STREAMED_BYTES_MIN {
-            self.stream(&runs).await?;
-        } else {
-            first.extend(runs.iter().map(|&run| storage.buffer.borrow().sealed_write(run)));
-        }
         if is_copied {
             self.copy_data(&first, &mut record);
         }
@@ -222,21 +214,6 @@ impl<'a> Committer<'a> {
             let witness = self.storage.geometry.witness_for(address, &image);
             [(address, image)].into_iter().chain(witness)
         })
-    }
-
-    /// The data of a large commit. Each long write leaves as soon as it has been put together.
-    async fn stream(&self, runs: &[Run]) -> Result<(), DiskError> {
-        let mut writes = Vec::new();
-        for &run in runs {
-            let (address, bytes) = self.storage.buffer.borrow().sealed_write(run);
-            let is_long = bytes.len() >= STREAMED_BYTES_MIN / 8;
-            writes.push(self.disk.write(address, bytes));
-            if is_long {
-                glockworks_runtime::next_turn().await;
-            }
-        }
-        try_join_all(writes).await?;
-        self.disk.flush().await
     }
 
     fn write_header(

@@ -87,24 +87,32 @@ pub(crate) fn fill_hole(
     Ok(extent)
 }
 
-/// Replaces whole pages, from `first` on. Each is marked with whether it is an edge.
+/// Replaces whole pages, from `first` on. Each run is marked with whether it is one page, and an edge.
 pub(crate) fn store_pages(
     change: &mut Transaction,
     inode: InodeId,
     first: u64,
     pages: Vec<(Bytes, bool)>,
 ) -> Step<()> {
-    let (size, written) = (change.inode(inode)?.size.get(), first..first + pages.len() as u64);
+    let count: usize = pages.iter().map(|(run, _)| run.len() / PAGE).sum();
+    let (size, written) = (change.inode(inode)?.size.get(), first..first + count as u64);
     if !size.is_multiple_of(PAGE_BYTES) && written.contains(&(size / PAGE_BYTES)) {
         change.require_shrink_committed(inode)?;
     }
     if first == 0 {
         inline::write(change, change.tree(inode), &[])?;
     }
-    let mapped = allocate_pages(change, inode, written)?;
-    let blocks = mapped.into_iter().flat_map(|extent| extent.physical..extent.run().end());
-    for (block, (page, is_edge)) in blocks.zip(pages) {
-        change.write_data(inode, block, page, is_edge);
+    let mut mapped = allocate_pages(change, inode, written)?.into_iter().map(|it| it.run());
+    let mut blocks = 0..0;
+    for (mut run, is_edge) in pages {
+        while !run.is_empty() {
+            if blocks.is_empty() {
+                blocks = mapped.next().map(|it| it.start..it.end()).expect("each page has a block");
+            }
+            let count = (run.len() / PAGE).min((blocks.end - blocks.start) as usize);
+            change.write_data(inode, blocks.start, run.split_to(count * PAGE), is_edge);
+            blocks.start += count as u64;
+        }
     }
     Ok(())
 }
@@ -191,15 +199,16 @@ fn write_blocks(
         require_zeros_up_to(change, inode, size, pages.start)?;
         clear_tail(change, inode, size)?;
     }
-    let mut contents = Vec::with_capacity((pages.end - pages.start) as usize);
-    for page in pages.clone() {
-        let start = page * PAGE_BYTES;
-        let (from, to) = (offset.max(start), end.min(start + PAGE_BYTES));
-        let new = data.slice((from - offset) as usize..(to - offset) as usize);
-        if new.len() == PAGE {
-            contents.push((new, false));
+    let (mut contents, mut rest) = (Vec::with_capacity(3), data.clone());
+    while !rest.is_empty() {
+        let from = end - rest.len() as u64;
+        let (page, start) = (from / PAGE_BYTES, from - from % PAGE_BYTES);
+        if from == start && rest.len() >= PAGE {
+            contents.push((rest.split_to(rest.len() / PAGE * PAGE), false));
             continue;
         }
+        let to = end.min(start + PAGE_BYTES);
+        let new = rest.split_to((to - from) as usize);
         let keeps_some = from > start || to < size;
         let old = if keeps_some { page_contents(change, inode, page, size)? } else { None };
         let mut merged = old.unwrap_or_else(|| BytesMut::zeroed(PAGE));

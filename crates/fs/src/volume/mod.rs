@@ -423,7 +423,7 @@ impl Storage {
     pub(crate) fn read_data(&self, run: Run) -> impl Future<Output = Result<Bytes>> + use<> {
         let newer = self.buffer.borrow().within(run);
         let length = run.length as usize * BLOCK;
-        let read = (newer.len() < run.length as usize)
+        let read = (newer.bytes() < length as u64)
             .then(|| self.disk.read(run.start * BLOCK_BYTES, length));
         let ticket = self.data_reads.join();
         async move {
@@ -433,9 +433,7 @@ impl Storage {
                 Some(read) => BytesMut::from(Deadline::at_the_disk(read).await?),
                 None => BytesMut::zeroed(length),
             };
-            for (block, page) in newer {
-                data[(block - run.start) as usize * BLOCK..][..BLOCK].copy_from_slice(&page);
-            }
+            newer.iter().for_each(|part| part.copy_into(run.start * BLOCK_BYTES, &mut data));
             Ok(data.freeze())
         }
     }

@@ -30,37 +30,44 @@ impl PatientDisk {
         Self { disk: member.disk(), member }
     }
 
-    pub(super) fn write(&self, address: u64, bytes: Bytes) -> impl Future<Output = Outcome> {
-        self.persist(move || self.disk.write(address, bytes.clone()))
-    }
-
     pub(super) fn writes_in_steps(&self) -> bool {
         self.disk.writes_in_steps()
     }
 
     /// As [`Disk::write_in_steps`], but for any disk and any size.
     pub(super) async fn write_in_steps(&self, steps: Steps) -> Outcome {
-        if self.disk.writes_in_steps() && steps.fit_one_request() {
-            let steps = Rc::new(steps);
-            return self.persist(|| self.disk.write_in_steps(Rc::clone(&steps))).await;
+        if self.writes_in_steps() && steps.fit_one_request() {
+            return self.request(steps).await;
         }
-        for step in [steps.first, steps.second] {
-            if step.len() <= FORCED_WRITES_MAX {
-                let force = |(address, bytes): (u64, Bytes)| {
-                    self.persist(move || self.disk.write_forced(address, bytes.clone()))
-                };
-                try_join_all(step.into_iter().map(force)).await?;
+        for requests in [steps.first, steps.second].map(Steps::cut) {
+            if self.writes_in_steps() {
+                try_join_all(requests.into_iter().map(|it| self.request(it))).await?;
             } else {
-                try_join_all(step.into_iter().map(|(address, bytes)| self.write(address, bytes)))
-                    .await?;
-                self.flush().await?;
+                self.write_each(&Vec::from_iter(requests.iter().flat_map(Steps::places))).await?;
             }
         }
         Ok(())
     }
 
-    pub(super) fn flush(&self) -> impl Future<Output = Outcome> {
-        self.persist(|| self.disk.flush())
+    fn request(&self, steps: Steps) -> impl Future<Output = Outcome> {
+        let steps = Rc::new(steps);
+        self.persist(move || self.disk.write_in_steps(Rc::clone(&steps)))
+    }
+
+    async fn write_each(&self, places: &[&[(u64, Bytes)]]) -> Outcome {
+        let is_forced = places.len() <= FORCED_WRITES_MAX;
+        let write = if is_forced { Disk::write_forced } else { Disk::write };
+        let submit = |pieces: &&[(u64, Bytes)]| {
+            let (address, bytes) = match pieces {
+                [only] => only.clone(),
+                _ => {
+                    (pieces[0].0, Vec::from_iter(pieces.iter().map(|it| &it.1[..])).concat().into())
+                }
+            };
+            self.persist(move || write(&*self.disk, address, bytes.clone()))
+        };
+        try_join_all(places.iter().map(submit)).await?;
+        if is_forced { Ok(()) } else { self.persist(|| self.disk.flush()).await }
     }
 
     /// As with the disk itself, the request is submitted when this is called.

@@ -14,10 +14,10 @@ use glockworks_format::{
 };
 use smallvec::SmallVec;
 
-use super::View;
 use super::buffer::DataBuffer;
 use super::cache::Cache;
 use super::space::{Room, Space};
+use super::{BLOCK, View};
 use crate::coherence::shortage::Search;
 use crate::interface::{Error, InodeId};
 use crate::setback::Setback;
@@ -80,8 +80,14 @@ struct PrivateCopy {
 struct DataWrite {
     inode: InodeId,
     block: u64,
-    page: Bytes,
+    pages: Bytes,
     is_edge: bool,
+}
+
+impl DataWrite {
+    fn blocks(&self) -> Range<u64> {
+        self.block..self.block + (self.pages.len() / BLOCK) as u64
+    }
 }
 
 #[derive(Default)]
@@ -195,9 +201,11 @@ impl<'a> Transaction<'a> {
 
     /// The contents of a data block that a write will cover only part of.
     pub(crate) fn edge(&self, inode: InodeId, block: u64) -> Step<Bytes> {
-        let own = self.changes.data.iter().rfind(|write| write.block == block);
-        let page = own.map(|write| &write.page).or_else(|| self.buffer.get(inode, block));
-        page.cloned().ok_or(Stop::Wants(Want::Edge { inode, block }))
+        let own = self.changes.data.iter().rfind(|write| write.blocks().contains(&block));
+        let own =
+            own.map(|it| it.pages.slice((block - it.block) as usize * BLOCK..).split_to(BLOCK));
+        own.or_else(|| self.buffer.get(inode, block))
+            .ok_or(Stop::Wants(Want::Edge { inode, block }))
     }
 
     /// Call before writing the block in which a file ends.
@@ -213,9 +221,13 @@ impl<'a> Transaction<'a> {
         }
     }
 
-    pub(crate) fn write_data(&mut self, inode: InodeId, block: u64, page: Bytes, is_edge: bool) {
-        assert_eq!(page.len() as u64, BLOCK_BYTES);
-        self.changes.data.push(DataWrite { inode, block, page, is_edge });
+    /// Takes whole blocks, or just one if it is an edge.
+    pub(crate) fn write_data(&mut self, inode: InodeId, block: u64, pages: Bytes, is_edge: bool) {
+        assert!(
+            pages.len() == BLOCK
+                || !is_edge && pages.len() > BLOCK && pages.len().is_multiple_of(BLOCK)
+        );
+        self.changes.data.push(DataWrite { inode, block, pages, is_edge });
     }
 
     /// The blocks can be used again only some time after this transaction is durable.
@@ -341,7 +353,7 @@ impl Changes {
         (self.copies.iter().map(|copy| copy.place.address))
             .chain(self.freed_nodes.iter().copied())
             .chain(self.freed_offcuts.iter().map(|(place, ..)| place.address))
-            .chain(self.data.iter().map(|write| write.block * BLOCK_BYTES))
+            .chain(self.data.iter().flat_map(DataWrite::blocks).map(|block| block * BLOCK_BYTES))
     }
 
     pub(super) fn apply(self, cache: &mut Cache, buffer: &mut DataBuffer) {
@@ -350,8 +362,8 @@ impl Changes {
         for (place, node, slot) in self.freed_offcuts {
             cache.free_offcut(place, node, slot);
         }
-        for DataWrite { inode, block, page, is_edge } in self.data {
-            buffer.write(inode, block, page, is_edge);
+        for DataWrite { inode, block, pages, is_edge } in self.data {
+            buffer.write(inode, block, pages, is_edge);
         }
         if let Some(inode) = self.lost_data {
             buffer.drop_edges(inode);

@@ -380,10 +380,9 @@ impl Disk for Handle {
         ranges.sort_by_key(|range| range.start);
         assert!(ranges.is_sorted_by(|one, next| one.end <= next.start), "writes overlap");
         let bytes = steps.bytes() as usize;
-        let longest = ranges.iter().map(|range| range.end - range.start).max().unwrap_or(0);
-        self.0.transfer(bytes, 0, longest as usize, move |client| {
-            Box::pin(ready(client.land(&steps)))
-        })
+        let lengths = steps.places().map(|pieces| pieces.iter().map(|it| it.1.len()).sum());
+        let longest = lengths.max().unwrap_or(0);
+        self.0.transfer(bytes, 0, longest, move |client| Box::pin(ready(client.land(&steps))))
     }
 
     fn flush(&self) -> DiskFuture<()> {
