@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use glockworks_cluster::{Holder, Kind, LockError, LockId, Member, Mode, Request, Wait};
-use glockworks_runtime::{sleep, yield_now};
+use glockworks_runtime::{now, sleep, yield_now};
 use rangemap::RangeSet;
 
 use super::{ALL_PAGES, InodeState, lock_of, patient};
@@ -34,6 +34,11 @@ const SPAN_PAGES: u64 = 32;
 /// How long locks stay that a read took, and under which nothing is cached. They would be in the
 /// way of the next node that maps those pages or their neighbours.
 const READ_LINGER: Duration = Duration::from_millis(50);
+/// A program that maps, writes and syncs one tile keeps its spans for about this many round trips,
+/// however busy the farm is. To wait for that costs far less than to share them page by page.
+const TRIPS_IN_A_PAUSE: u32 = 8;
+const LONGEST_PAUSE: Duration = Duration::from_millis(200);
+const MOST_PAUSES: u32 = 3;
 
 pub(super) fn span_of(page: u64) -> Range<u64> {
     let first = page - page % SPAN_PAGES;
@@ -91,6 +96,8 @@ pub(crate) enum Purpose {
 pub(crate) struct HeldPages {
     count: u64,
     holders: Vec<Holder>,
+    /// The run ends at a span that is whole on another node.
+    meets_a_whole_span: bool,
 }
 
 impl HeldPages {
@@ -100,6 +107,7 @@ impl HeldPages {
 
     fn append(&mut self, mut next: Self) {
         self.count += next.count;
+        self.meets_a_whole_span = next.meets_a_whole_span;
         self.holders.append(&mut next.holders);
     }
 }
@@ -201,6 +209,24 @@ impl Taker<'_> {
         Ok(held)
     }
 
+    /// As a try, but gives a neighbour who is in the way of the first `needed` time to finish.
+    pub(crate) async fn try_patiently(&self, pages: Range<u64>, needed: u64) -> Result<HeldPages> {
+        for _ in 0..MOST_PAUSES {
+            let spans = parts_of(pages.clone()).map(|part| self.span_lock(part.start));
+            let new =
+                Vec::from_iter(spans.filter(|&it| self.member.cached_mode(it) == Mode::Unlocked));
+            let (asked, held) = (now(), self.try_for(pages.clone(), Wait::Try).await?);
+            if held.count >= needed || !held.meets_a_whole_span {
+                return Ok(held);
+            }
+            drop(held);
+            // Or the next neighbour would wait for this one.
+            new.into_iter().for_each(|span| drop(self.member.release(span)));
+            sleep(LONGEST_PAUSE.min(asked.elapsed() * TRIPS_IN_A_PAUSE)).await;
+        }
+        self.try_for(pages, Wait::Try).await
+    }
+
     /// One page is best queued for at once, unless its span would have to be asked for first.
     fn is_worth_a_try(&self, pages: &Range<u64>) -> bool {
         pages.start + 1 < pages.end
@@ -216,11 +242,18 @@ impl Taker<'_> {
             if let Some(whole) = if_granted(try_for_span(Mode::Exclusive).await)? {
                 self.locks.covered.borrow_mut().insert(part.clone());
                 let holders = vec![self.note(whole)];
-                return Ok(HeldPages { count: part.end - part.start, holders });
+                return Ok(HeldPages {
+                    count: part.end - part.start,
+                    holders,
+                    meets_a_whole_span: false,
+                });
             }
             // If it is whole somewhere, the locks of its pages would be of no use.
             let Some(holder) = if_granted(try_for_span(Mode::Shared).await)? else {
-                return Ok(HeldPages::default());
+                return Ok(HeldPages {
+                    meets_a_whole_span: cached == Mode::Unlocked,
+                    ..HeldPages::default()
+                });
             };
             shared = Some(holder);
         }
@@ -231,8 +264,11 @@ impl Taker<'_> {
             shared = if_granted(answer.await)?;
         }
         let mut is_unbroken = shared.is_some();
-        let mut held =
-            HeldPages { count: 0, holders: Vec::from_iter(shared.map(|it| self.note(it))) };
+        let mut held = HeldPages {
+            count: 0,
+            holders: Vec::from_iter(shared.map(|it| self.note(it))),
+            meets_a_whole_span: false,
+        };
         for answer in asked {
             let holder = if_granted(answer.await)?.map(|it| self.note(it));
             is_unbroken &= holder.is_some();
@@ -249,7 +285,7 @@ impl Taker<'_> {
         for (lock, mode) in span.into_iter().chain([(self.page_lock(page), self.mode)]) {
             holders.push(self.note(self.member.acquire(lock, patient(mode)).await?));
         }
-        Ok(HeldPages { count: 1, holders })
+        Ok(HeldPages { count: 1, holders, meets_a_whole_span: false })
     }
 
     fn note(&self, holder: Holder) -> Holder {

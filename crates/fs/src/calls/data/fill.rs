@@ -159,6 +159,7 @@ impl Node {
         let holders = async {
             match count {
                 1 => taker.claim(wanted.clone()).await,
+                _ if wanted.end > pages.end => taker.try_patiently(wanted.clone(), count).await,
                 _ => taker.try_for(wanted.clone(), Wait::Try).await,
             }
         };
