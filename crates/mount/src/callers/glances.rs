@@ -39,6 +39,15 @@ pub fn glance_while_waiting(
     machine.glance(thread, file).ok()
 }
 
+/// Whether such a thread is seen to be in this function of the kernel. Only `syscall` waits for a
+/// thread to leave the run queue, which a busy scheduler puts off, so this seldom fails.
+pub fn is_seen_in(machine: &dyn Machine, thread: u32, function: &str) -> bool {
+    let has_it = |stack: Vec<u8>| {
+        stack.split(|byte| b" +".contains(byte)).any(|word| word == function.as_bytes())
+    };
+    !Deadline::current().has_passed() && machine.glance(thread, "stack").is_ok_and(has_it)
+}
+
 /// The `syscall` or `stack` of a thread that waits for our answer. `None` if it did not fall asleep.
 pub(super) async fn read_once_asleep(
     machine: &(dyn Machine + 'static),

@@ -15,15 +15,19 @@
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
-use glockworks_fs::interface::{Error, InodeId, Operations, WriteAt};
+use glockworks_fs::interface::{Error, InodeId, Operations, PAGE_BYTES, WriteAt};
 use nix::errno::Errno;
 
 use super::long_appends::{SEGMENTS_IN_A_PIECE, Unfinished, WRITTEN};
 use crate::admission::deadlines::in_time;
+use crate::callers::glances::is_seen_in;
 use crate::callers::intents::{Direction, Intent, Piece, Proof};
 use crate::fuse::call::{Call, Outcome};
 use crate::session::Session;
 use crate::supervisor::HIDDEN_END;
+
+/// The kernel's function for `write`.
+const PLAIN_WRITE: &str = "ksys_write";
 
 pub struct Write {
     pub offset: u64,
@@ -71,6 +75,15 @@ impl<F: Operations> Session<F> {
         };
         let mut count = None;
         let placed = match OptionFuture::from(at.map(|at| self.write_at(inode, at, write))).await {
+            // That call has no flags and one segment, so a short piece is the whole of it.
+            None | Some(Err(Error::Misplaced))
+                if write.handle_appends
+                    && previous.is_none()
+                    && length < (SEGMENTS_IN_A_PIECE - 1) * PAGE_BYTES
+                    && is_seen_in(&*call.machine, thread, PLAIN_WRITE) =>
+            {
+                return Ok(self.write_at(inode, WriteAt::End, write).await?);
+            }
             None | Some(Err(Error::Misplaced)) => {
                 let intents = look().await?;
                 let may_be_repeated = write.is_direct && !is_certain(&intents);

@@ -26,7 +26,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, ready};
-use glockworks_fs::interface::{Attributes, Deadline, InodeId};
+use glockworks_fs::interface::{Attributes, InodeId};
 use glockworks_runtime::{sleep, spawn};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot};
@@ -39,13 +39,11 @@ pub use self::watches::SizeWatch;
 use self::watches::{Reviewer, Watched};
 use crate::barriers::own_calls::Purpose;
 use crate::cache::KernelCache;
-use crate::callers::glances::glance_while_waiting;
+use crate::callers::glances::is_seen_in;
 use crate::callers::watches::waits_for_a_page;
 use crate::linux::blocking::Lane;
 use crate::machine::OwnFile;
 
-/// In the stack of a thread whose permission the kernel is checking.
-const CHECKING: &str = " fuse_permission+";
 const LOOK_INTERVAL: Duration = Duration::from_micros(50);
 /// After this many looks at a thread, the kernel is asked too. It may not say what threads wait for.
 const LOOKS_AT_A_TIME: usize = 200;
@@ -124,12 +122,10 @@ impl KernelCache {
     /// For a request for a hot file's attributes. Returns whether these old ones will do, because the
     /// kernel only wants to check a permission, and has the right mode. It then drops the reply.
     pub fn admit_check(&self, file: &Attributes, thread: u32) -> bool {
-        let is_checking = |stack: Vec<u8>| String::from_utf8_lossy(&stack).contains(CHECKING);
         // If the file has shrunk, this is the last chance to lower the size before it is opened.
         self.size_bounds(file.inode).ceiling <= file.size
             && self.protections.borrow().is_in_place(file.into())
-            && !Deadline::current().has_passed()
-            && glance_while_waiting(&*self.machine, thread, "stack").is_some_and(is_checking)
+            && is_seen_in(&*self.machine, thread, "fuse_permission")
             && self.machine.invalidate_attributes(self.node_of(file.inode)).is_ok()
     }
 
