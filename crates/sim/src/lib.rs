@@ -32,12 +32,16 @@ pub enum Subject {
     Files,
     /// The same, through real mounts and supervisors.
     Mounts,
+    /// The same, on Linux 6.1 and 6.12.
+    OldMounts,
     /// As `files`, followed by damage to the volume and its repair.
     Repair,
     /// Running nodes, under which metadata rots or goes back to older copies.
     Decay,
     /// Races on one file's size and pages, through real mounts.
     Sizes,
+    /// The same, on Linux 6.1 and 6.12.
+    OldSizes,
     /// As `sizes`, with `sendfile` near the file's end
     Growth,
     /// Races on a few names of files.
@@ -61,6 +65,8 @@ impl Subject {
             Self::Power => "power",
             Self::Files => "files",
             Self::Mounts => "mounts",
+            Self::OldMounts => "old-mounts",
+            Self::OldSizes => "old-sizes",
             Self::Repair => "repair",
             Self::Decay => "decay",
             Self::Sizes => "sizes",
@@ -86,6 +92,13 @@ impl Subject {
             Self::Power => world::run(seed, replay, detail, power::simulate()),
             Self::Files => world::run(seed, replay, detail, files::simulate(Upper::StandIn)),
             Self::Mounts => world::run(seed, replay, detail, files::simulate(Upper::RealMount)),
+            Self::OldMounts => world::run(seed, replay, detail, files::simulate(Upper::OldMount)),
+            Self::OldSizes => world::run(
+                seed,
+                replay,
+                detail,
+                races::simulate_under(Upper::OldMount, Theme::Sizes),
+            ),
             Self::Repair => world::run(seed, replay, detail, files::repair::simulate()),
             Self::Decay => world::run(seed, replay, detail, files::decay::simulate()),
             Self::Growth => world::run(seed, replay, detail, races::simulate(Theme::Growth)),

@@ -27,11 +27,15 @@ pub struct Daemon {
 
 impl Daemon {
     /// Call in the node's process.
-    pub fn start(life: &Life, memory_bytes: u64) -> Self {
+    pub fn start(life: &Life, memory_bytes: u64, is_old: bool) -> Self {
         let world = world();
         let dice = &world.dice;
-        let kernel =
-            Kernel::mount(&format!("{}/k", life.host), life.process, dice.pick(&[1, 4, 32]));
+        let kernel = Kernel::mount(
+            &format!("{}/k", life.host),
+            life.process,
+            dice.pick(&[1, 4, 32]),
+            is_old,
+        );
         let starved = dice.one_in(3).then_some((20, Duration::from_millis(5)));
         let temper = Temper { starved, computes: false };
         let supervisor = world.start_process_beside(format!("{}/s", life.host), life.process);
@@ -79,7 +83,7 @@ impl Daemon {
     ) -> Option<Self> {
         let incarnation = Incarnation { member, filesystem: filesystem.clone() };
         if !std::mem::replace(&mut self.is_connected, true) {
-            let agreed = self.service.shake_hands(false).await;
+            let agreed = self.service.shake_hands(self.kernel.writes_from_copies()).await;
             agreed.expect("the model's handshake is valid");
             self.service.connect(&incarnation, "/".as_ref(), 0).await;
         }

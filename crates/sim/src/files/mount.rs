@@ -55,7 +55,9 @@ impl Mount {
             settings.far_round_trip = Duration::ZERO;
         }
         let served = match simulation.upper {
-            Upper::RealMount => Self::run_daemon(&simulation, &member, life, settings).await,
+            Upper::RealMount | Upper::OldMount => {
+                Self::run_daemon(&simulation, &member, life, settings).await
+            }
             Upper::StandIn => Self::run_stand_in(&simulation, &member, life, settings).await,
         };
         match served {
@@ -74,7 +76,8 @@ impl Mount {
         settings: Settings,
     ) -> Result<(), StartError> {
         let daemons = &simulation.daemons;
-        let start = || Daemon::start(&life, settings.memory_bytes);
+        let start =
+            || Daemon::start(&life, settings.memory_bytes, simulation.upper == Upper::OldMount);
         let cache = daemons.borrow_mut().entry(life.process).or_insert_with(start).upper_cache();
         let filesystem = Filesystem::start(Rc::clone(member), cache, settings).await?;
         let daemon =

@@ -25,7 +25,6 @@ use crate::world::world;
 
 /// With this capability, it is the `OPEN` that empties a file.
 const ATOMIC_TRUNCATE: u64 = 1 << 3;
-const WRITE_HAS_OWNER: u32 = 1 << 1;
 const LARGEST_TRANSFER: usize = abi::LARGEST_WRITE_BYTES;
 
 pub struct File {
@@ -190,8 +189,29 @@ impl Thread {
             return Ok(());
         }
         self.write_and_wait(&file.inode, 0..u64::MAX).await;
+        if self.kernel.writes_from_copies() {
+            let _locked = self.lock(&file.inode).await;
+            self.wait_for_all_copies(&file.inode).await;
+        }
         let request = FlushIn { handle: file.handle, padding: 0, owner: self.id.into() };
         self.ask(opcode::FLUSH, file.inode.node, &[request.as_bytes()]).await.map(drop)
+    }
+
+    /// Call with the inode locked. Newer copies are held back until this thread has run again.
+    async fn wait_for_all_copies(&self, inode: &Rc<Inode>) {
+        self.suspend_writeback(inode).await;
+        self.may_be_preempted().await;
+        inode.resume_writeback();
+    }
+
+    pub(super) async fn prepare_direct_read(&self, inode: &Rc<Inode>, pages: Range<u64>) {
+        if self.kernel.maps_direct_handles() {
+            self.write_and_wait(inode, pages.clone()).await;
+        }
+        if inode.pages.has_copies(&pages) {
+            let _locked = self.lock(inode).await;
+            self.wait_for_all_copies(inode).await;
+        }
     }
 
     pub(crate) async fn read(&self, file: &File, bytes: Range<u64>) -> Result<Bytes> {
@@ -199,7 +219,7 @@ impl Thread {
             self.attributes(&file.inode, part::SIZE, Some(file.handle)).await?;
             return self.read_cached(file, bytes).await;
         }
-        self.write_and_wait(&file.inode, pages_under(&bytes)).await;
+        self.prepare_direct_read(&file.inode, pages_under(&bytes)).await;
         let mut read = Vec::new();
         for offset in bytes.clone().step_by(LARGEST_TRANSFER) {
             let length = (bytes.end - offset).min(LARGEST_TRANSFER as u64) as usize;
@@ -254,16 +274,22 @@ impl Thread {
 
     /// An append goes to the kernel's idea of the end, and the daemon is told that it is one.
     pub(crate) async fn write(&self, file: &File, offset: u64, data: &[u8]) -> Result<u64> {
-        assert!(file.is_direct(), "the model has no writes through the page cache; add them");
         let (inode, appends) = (&file.inode, file.flags & libc::O_APPEND != 0);
         let _locked = inode.lock.take(self, Mode::Exclusive).await;
         let offset = if appends { inode.size() } else { offset };
         self.may_be_preempted().await;
         let pages = pages_under(&(offset..offset + data.len() as u64));
-        self.write_and_wait(inode, pages.clone()).await;
-        self.invalidate_pages(inode, pages.clone()).await;
-        let flags =
-            WRITE_HAS_OWNER | if self.is_privileged() { 0 } else { abi::WRITE_DROPS_PRIVILEGES };
+        if !file.is_direct() {
+            return self.write_through_cache(file, offset, data).await;
+        }
+        let flushed = if self.kernel.maps_direct_handles() { pages.clone() } else { 0..0 };
+        self.write_and_wait(inode, flushed.clone()).await;
+        if inode.pages.has_copies(&pages) {
+            self.wait_for_all_copies(inode).await;
+        }
+        self.invalidate_pages(inode, flushed.clone()).await;
+        let flags = abi::WRITE_HAS_OWNER
+            | if self.is_privileged() { 0 } else { abi::WRITE_DROPS_PRIVILEGES };
         let mut written = 0;
         for part in data.chunks(LARGEST_TRANSFER) {
             let request = file.transfer(offset + written, part.len(), flags);
@@ -276,13 +302,56 @@ impl Thread {
                 }
             }
         }
-        self.invalidate_pages(inode, pages).await;
+        self.invalidate_pages(inode, flushed).await;
         // A `stat` on another processor can see the new size before it is marked as stale.
         inode.note_change();
         inode.set_size(inode.size().max(offset + written));
         self.may_be_preempted().await;
         inode.mark_stale(part::SIZE | part::TIMES);
         Ok(written)
+    }
+
+    /// Call with the inode locked.
+    async fn write_through_cache(&self, file: &File, offset: u64, data: &[u8]) -> Result<u64> {
+        let inode = &file.inode;
+        self.drop_privileges(inode).await?;
+        inode.is_size_unstable.set(inode.size() < offset + data.len() as u64);
+        let (mut written, mut outcome) = (0, Ok(()));
+        while written < data.len() && outcome.is_ok() {
+            let piece = self.write_cached_piece(file, offset + written as u64, &data[written..]);
+            outcome = piece.await.map(|length| written += length);
+        }
+        inode.extend_to(if written > 0 { offset + written as u64 } else { 0 });
+        inode.is_size_unstable.set(false);
+        if written > 0 { Ok(written as u64) } else { outcome.map(|()| 0) }
+    }
+
+    /// A page that is neither cached nor filled by the write ends the piece, and stays locked.
+    async fn write_cached_piece(&self, file: &File, offset: u64, data: &[u8]) -> Result<usize> {
+        let (inode, mut length, mut changed, mut kept) = (&file.inode, 0, Vec::new(), None);
+        while length < data.len().min(LARGEST_TRANSFER) && kept.is_none() {
+            self.may_be_preempted().await;
+            let place = offset + length as u64;
+            let page = inode.pages.get_or_add(place / PAGE_BYTES);
+            let Some(locked) = self.lock_page(&page).await else { continue };
+            let start = (place % PAGE_BYTES) as usize;
+            let part = &data[length..data.len().min(length + PAGE_BYTES as usize - start)];
+            match page.is_filled() {
+                true => page.data.borrow_mut()[start..start + part.len()].copy_from_slice(part),
+                false if part.len() as u64 == PAGE_BYTES => drop(page.data.replace(part.into())),
+                false => kept = Some(locked),
+            }
+            length += part.len();
+            changed.push(page);
+        }
+        for page in &changed {
+            self.wait_for_copy(inode, page).await;
+        }
+        self.may_be_preempted().await;
+        let request = file.transfer(offset, length, 0);
+        let reply =
+            self.ask(opcode::WRITE, inode.node, &[request.as_bytes(), &data[..length]]).await;
+        reply.map(|_| length)
     }
 
     pub(crate) async fn sync(&self, file: &File) -> Result {

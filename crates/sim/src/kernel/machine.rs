@@ -101,11 +101,17 @@ impl Machine for Access {
 
     fn prune(&self, node: u64) -> Result {
         self.kernel.connection.check()?;
+        if self.kernel.release < (6, 18) {
+            return Err(Errno::EINVAL);
+        }
         self.kernel.dentries.prune(node);
         Ok(())
     }
 
     fn resend(&self) -> Result {
+        if self.kernel.release < (6, 9) {
+            return Err(Errno::EINVAL);
+        }
         self.kernel.connection.resend();
         Ok(())
     }
@@ -391,8 +397,9 @@ impl OwnFile for Opened {
 
     fn read_into_nothing(&self, pages: Range<u64>) -> Blocking<'_, io::Result<()>> {
         let inode = Rc::clone(&self.inode);
+        assert!(self.file.as_ref().is_some_and(|file| file.is_direct()));
         Box::pin(self.thread.enter(async move |thread| {
-            thread.write_and_wait(&inode, pages).await;
+            thread.prepare_direct_read(&inode, pages).await;
             Ok(())
         }))
     }

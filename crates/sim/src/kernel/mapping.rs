@@ -85,6 +85,7 @@ impl Thread {
         check_size()?;
         if stores {
             self.wait_for_write(&page).await;
+            self.wait_for_copy(inode, &page).await;
             page.is_dirty.set(true);
         }
         page.mapped_by.borrow_mut().insert(*number, stores);

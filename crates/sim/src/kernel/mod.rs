@@ -52,6 +52,8 @@ use crate::world::{ProcessId, world};
 pub const RELEASE: (u32, u32) = (7, 3);
 /// Half of its kernels wipe a punched range as this one does, and call themselves so.
 const OLDER_RELEASE: (u32, u32) = (6, 18);
+/// What it can be asked to follow instead, in writeback, mappings and notifications.
+const OLD_RELEASES: [(u32, u32); 2] = [(6, 1), (6, 12)];
 
 pub type Result<T = ()> = std::result::Result<T, Errno>;
 
@@ -94,7 +96,7 @@ pub struct Thread {
 
 impl Kernel {
     /// Mounts, on the machine that runs `daemon`. The first request is waiting to be read.
-    pub fn mount(name: &str, daemon: ProcessId, read_around: u64) -> Rc<Self> {
+    pub fn mount(name: &str, daemon: ProcessId, read_around: u64, is_old: bool) -> Rc<Self> {
         let kernel = Rc::new(Self {
             process: world().start_process_beside(name, daemon),
             connection: Connection::default(),
@@ -107,7 +109,11 @@ impl Kernel {
             threads: RefCell::default(),
             last_number: Cell::new(100),
             read_around,
-            release: world().dice.pick(&[OLDER_RELEASE, RELEASE]),
+            release: world().dice.pick(&if is_old {
+                OLD_RELEASES
+            } else {
+                [OLDER_RELEASE, RELEASE]
+            }),
             hides_calls: Cell::new(false),
             keeps_names: Cell::new(false),
             stores_lost: Notify::new(),
@@ -116,6 +122,14 @@ impl Kernel {
         kernel.dentries.set_root(kernel.new_inode(abi::ROOT_NODE, root));
         kernel.begin_handshake();
         kernel
+    }
+
+    pub fn writes_from_copies(&self) -> bool {
+        self.release < (6, 16)
+    }
+
+    fn maps_direct_handles(&self) -> bool {
+        self.release >= (6, 6)
     }
 
     /// Its group has the same number as its user.

@@ -3,9 +3,11 @@
 //! A page is locked while it is being read, and while it is being dropped. The kernel's own idea
 //! of the size decides what is written back: it zeroes the rest of the last page, and forgets that
 //! later pages were dirty.
+//!
+//! An old kernel writes from a copy. Then only a read of the page, or a store to it, waits for that write.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -28,6 +30,8 @@ pub struct Pages {
     /// While a truncate waits for its reply, writes wait here.
     suspended: RefCell<Option<Vec<Rc<Page>>>>,
     writes_under_way: Cell<usize>,
+    /// The pages of which a copy is being written, or waits to be.
+    copies: RefCell<BTreeSet<u64>>,
     write_ended: Queue,
     /// The handle that writeback names: that of a writable mapping.
     pub writer: Cell<u64>,
@@ -106,6 +110,10 @@ impl Pages {
         self.cached.borrow().range(pages).map(|(_, page)| Rc::clone(page)).collect()
     }
 
+    pub fn has_copies(&self, pages: &Range<u64>) -> bool {
+        self.copies.borrow().iter().any(|index| pages.contains(index))
+    }
+
     /// Drops those clean pages that `is_chosen`, as a shortage of memory does.
     pub fn reclaim(&self, is_chosen: impl Fn() -> bool) {
         let all = self.within(0..u64::MAX);
@@ -155,11 +163,16 @@ impl Inode {
             return detail(format_args!("dirty page {} lies past the kernel's size", page.index));
         }
         page.zero(&(self.size()..u64::MAX));
+        let mut page = Rc::clone(page);
+        if self.kernel.upgrade().is_some_and(|kernel| kernel.writes_from_copies()) {
+            self.pages.copies.borrow_mut().insert(page.index);
+            page = Rc::new(Page { index: page.index, data: page.data.clone(), ..Page::default() });
+        }
         page.is_being_written.set(true);
         if let Some(waiting) = &mut *self.pages.suspended.borrow_mut() {
-            return waiting.push(Rc::clone(page));
+            return waiting.push(page);
         }
-        self.send_page(Rc::clone(page));
+        self.send_page(page);
     }
 
     fn send_page(self: &Rc<Self>, page: Rc<Page>) {
@@ -176,6 +189,7 @@ impl Inode {
             }
             inode.mark_stale(part::TIMES);
             pages.writes_under_way.update(|count| count - 1);
+            pages.copies.borrow_mut().remove(&page.index);
             pages.write_ended.wake_all();
             page.is_being_written.set(false);
             page.changed.wake_all();
@@ -212,10 +226,19 @@ impl Thread {
         self.wait_until(&page.changed, Sleep::FOR_PAGE, || !page.is_being_written.get()).await;
     }
 
+    pub(super) async fn wait_for_copy(&self, inode: &Inode, page: &Page) {
+        let has_ended = || !inode.pages.copies.borrow().contains(&page.index);
+        self.wait_until(&inode.pages.write_ended, Sleep::FOR_PAGE, has_ended).await;
+    }
+
     /// Asks for the missing ones among `pages`, and does not wait for them.
     pub(super) fn read_ahead(&self, inode: &Rc<Inode>, handle: u64, pages: Range<u64>) {
         let pages = pages.start..pages.end.min(inode.size().div_ceil(PAGE_BYTES));
         let missing: Vec<u64> = pages.filter(|&index| inode.pages.get(index).is_none()).collect();
+        // One that has a copy is left for whoever needs it.
+        let (copied, missing): (Vec<_>, Vec<_>) =
+            missing.into_iter().partition(|at| inode.pages.copies.borrow().contains(at));
+        copied.into_iter().for_each(|index| drop(inode.pages.get_or_add(index)));
         for run in missing.chunk_by(|one, next| one + 1 == *next) {
             let run: Vec<_> = run.iter().map(|&at| Locked(inode.pages.get_or_add(at))).collect();
             run.iter().for_each(|Locked(page)| page.is_locked.set(true));
@@ -229,6 +252,7 @@ impl Thread {
     /// What a thread does when reading ahead has not brought the page that it needs. The page
     /// stays locked until the thread has run.
     pub(super) async fn read_page(&self, inode: &Inode, handle: u64, page: Locked) -> Result {
+        self.wait_for_copy(inode, &page.0).await;
         let (pages, asked) = ([page], self.kernel.asking());
         let read = read_request(handle, &pages);
         inode.end_read(&pages, self.ask(opcode::READ, inode.node, &[read.as_bytes()]).await, asked)
@@ -267,8 +291,11 @@ impl Thread {
             if let Some(_locked) = self.lock_page(&page).await {
                 self.wait_for_write(&page).await;
                 page.mapped_by.take();
-                inode.write_page(&page);
-                self.wait_for_write(&page).await;
+                if page.is_dirty.get() {
+                    inode.write_page(&page);
+                    self.wait_for_write(&page).await;
+                    self.wait_for_copy(inode, &page).await;
+                }
                 inode.pages.remove(&page);
             }
         }

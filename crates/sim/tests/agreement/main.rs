@@ -27,7 +27,7 @@ fn run_on_the_model(seed: u64) -> Vec<String> {
     let written = Rc::clone(&transcript);
     world::run(seed, format!("script {seed}"), Detail::OnFailure, async move {
         let process = world().current_process();
-        let kernel = Kernel::mount("kernel", process, 1);
+        let kernel = Kernel::mount("kernel", process, 1, false);
         let programs = USERS.map(|user| Program::new(kernel.new_thread(user, Temper::PROMPT)));
         let call = async |user: usize, call| programs[user].call(call).await;
         written.replace(script::run(seed, kernel.machine_for(process, Temper::PROMPT), call).await);

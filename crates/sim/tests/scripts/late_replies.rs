@@ -154,7 +154,7 @@ fn a_chown_waits_for_a_node_however_long_that_takes_to_get_the_new_owner_in() {
 /// The other kernel judges `fchmod` by the owner that it has, without asking.
 #[test]
 fn a_chown_that_fails_in_its_commit_is_announced_all_the_same() {
-    play_under(Upper::RealMount, async |simulation, stage, [root, user]| {
+    play_under(Upper::OldMount, async |simulation, stage, [root, user]| {
         must(stage, &root, [Call::SetMode("/d".into(), 0o777)]).await;
         seconds(10).await;
         let give = async {

@@ -28,6 +28,10 @@ use crate::world::{note, world};
 const SCENES: u64 = 6;
 
 pub async fn simulate(theme: Theme) {
+    simulate_under(Upper::RealMount, theme).await;
+}
+
+pub async fn simulate_under(upper: Upper, theme: Theme) {
     let world = world();
     let shape = Shape {
         nodes: world.dice.pick(&[2, 2, 3]),
@@ -38,7 +42,7 @@ pub async fn simulate(theme: Theme) {
         // Long enough for some names and attributes to run out, and for hot inodes to cool.
         longest_rest: Duration::from_millis(world.dice.pick(&[1, 30, 300, 5000])),
     };
-    let simulation = Simulation::start_under(Upper::RealMount, shape).await;
+    let simulation = Simulation::start_under(upper, shape).await;
     for number in 0..SCENES {
         let stage = Stage::new(&simulation, format!("/s{number}"));
         theme.play(&stage).await;
