@@ -30,6 +30,7 @@ use crate::names::placing::Plans;
 use crate::names::retries::Retries;
 use crate::names::sightings::Sightings;
 use crate::names::stand_ins::StandIns;
+use crate::old_kernels::writes::CachedWrites;
 use crate::pages::late_stores::LateStores;
 
 /// What the system calls that are under way have been told. They go on through a fencing.
@@ -57,6 +58,7 @@ pub struct Session<F> {
     /// When the log last said that an outsider was refused.
     pub(crate) last_complaint: Cell<Option<Instant>>,
     pub(crate) late_stores: LateStores,
+    pub(crate) cached_writes: CachedWrites,
     /// By request. Sending tells the wait of a signal, and dropping the sender just ends it.
     pub(crate) lock_waiters: RefCell<FxHashMap<u64, oneshot::Sender<()>>>,
     /// The calls that could not be answered at once.
@@ -98,6 +100,7 @@ impl<F: Operations> Session<F> {
             stand_ins: StandIns::default(),
             last_complaint: Cell::new(None),
             late_stores: LateStores::default(),
+            cached_writes: CachedWrites::default(),
             lock_waiters: RefCell::default(),
             parked: Tasks::default(),
             parked_count: Cell::new(0),
@@ -134,6 +137,9 @@ impl<F: Operations> Session<F> {
         }
         let notice = self.cache.take_notice(&call.request, inode);
         self.cache.note_landings(&call.request, inode);
+        if !self.cache.kernel.get().maps_direct_handles {
+            self.cached_writes.follow(&self.cache, &call);
+        }
         let purpose = self.cache.own_calls.purpose(call.thread(), inode);
         let is_ours = purpose.is_some();
         if purpose.is_some_and(|purpose| self.answer_at_once(&mut call, purpose)) {
@@ -229,7 +235,7 @@ impl<F: Operations> Session<F> {
             }
             opcode::READ => start!(read),
             opcode::WRITE if call.request.is_write_back() => start!(write_back),
-            opcode::WRITE if call.request.is_cached_write() => start!(write_through_cache, notice),
+            opcode::WRITE if call.request.is_cached_write() => start!(write_through_cache),
             opcode::WRITE => start!(write),
             opcode::FSYNC | opcode::FSYNCDIR => start!(sync),
             opcode::SYNCFS => start!(sync_all),

@@ -76,15 +76,6 @@ impl Request {
             && self.peek().is_ok_and(|set: abi::SetAttributesIn| set.valid & abi::change::SIZE != 0)
     }
 
-    /// Whether its caller has the kernel's lock on the inode until the answer.
-    pub fn holds_the_inodes_lock(&self) -> bool {
-        use opcode::{FALLOCATE, FSYNC, LSEEK, REMOVEXATTR, SETATTR, SETXATTR, WRITE};
-        matches!(
-            self.header.opcode,
-            SETATTR | FALLOCATE | FSYNC | LSEEK | SETXATTR | REMOVEXATTR | WRITE
-        ) && !self.is_write_back()
-    }
-
     /// Whether this may count against the kernel's [`super::background::BackgroundLimit`].
     pub fn may_be_in_background(&self) -> bool {
         self.is_release() || self.is_write_back() || self.pages_to_fill().is_some()

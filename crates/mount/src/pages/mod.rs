@@ -2,7 +2,6 @@
 
 mod appends;
 pub(crate) mod backlog;
-pub(crate) mod cached_writes;
 pub(crate) mod copies;
 mod direct_reads;
 mod fallocate;

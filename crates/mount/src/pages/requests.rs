@@ -175,10 +175,11 @@ impl<F: Operations> Session<F> {
         let length = data.len() as u32;
         self.settle_claim(handle).await?;
         self.merge_late_stores(call.inode, offset..offset + u64::from(length)).await?;
-        // A write through the cache does not say whether its caller may keep them.
-        let drop_privileges = transfer_flags & abi::WRITE_DROPS_PRIVILEGES != 0
-            || transfer_flags & abi::WRITE_HAS_OWNER == 0 && user != 0;
-        if let Some(install) = self.cache.install_under_way(call.inode) {
+        // A write through the cache does not say whether its caller may keep them, and holds installs up.
+        let is_cached = transfer_flags & abi::WRITE_HAS_OWNER == 0;
+        let drop_privileges =
+            transfer_flags & abi::WRITE_DROPS_PRIVILEGES != 0 || is_cached && user != 0;
+        if let Some(install) = self.cache.install_under_way(call.inode).filter(|_| !is_cached) {
             in_time(install).await?;
         }
         // The write itself clears the bits that give privileges. The other depends on the caller.

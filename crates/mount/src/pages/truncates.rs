@@ -18,11 +18,11 @@ use glockworks_runtime::{now, sleep, spawn};
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock, oneshot};
 
-use super::cached_writes::CachedWrites;
 use super::sizes::Effect;
 use crate::barriers::own_calls::Purpose;
 use crate::cache::KernelCache;
 use crate::callers::watches::{Caller, Watch};
+use crate::fuse::abi::opcode;
 use crate::fuse::request::Request;
 use crate::machine::OwnFile;
 
@@ -31,7 +31,7 @@ const USUAL_NOTICE: Duration = Duration::from_millis(50);
 
 /// While it lives, the file has no writable pages.
 pub struct Notice {
-    pub(super) thread: u32,
+    thread: u32,
     _turn: OwnedRwLockWriteGuard<()>,
 }
 
@@ -44,7 +44,6 @@ pub struct Truncates {
     notices: RefCell<FxHashMap<InodeId, (Notice, oneshot::Sender<()>)>>,
     /// The thread of each file's latest truncate, which may not have run since its answer.
     answered: RefCell<FxHashMap<InodeId, u32>>,
-    pub(crate) writes: CachedWrites,
 }
 
 impl Truncates {
@@ -93,23 +92,19 @@ impl KernelCache {
         self.is_pending(inode, |it| it.thread == thread && it.effect.sets_size())
     }
 
-    pub(crate) async fn hold_fills_back(&self, inode: InodeId, thread: u32) -> Notice {
+    /// For a request to remove the file's capabilities, which must be answered only after this.
+    pub async fn give_notice(&self, inode: InodeId, thread: u32) {
         // A cut of our own would wait for the fills that the notice holds back.
-        loop {
+        let turn = loop {
             self.see_landed(inode, |it| it.effect == Effect::OwnCut).await;
             let turn = self.truncates.turn(inode).write_owned().await;
             if !self.is_pending(inode, |it| it.effect == Effect::OwnCut) {
-                return Notice { thread, _turn: turn };
+                break turn;
             }
-        }
-    }
-
-    /// For a request to remove the file's capabilities, which must be answered only after this.
-    pub async fn give_notice(&self, inode: InodeId, thread: u32) {
-        let notice = self.hold_fills_back(inode, thread).await;
+        };
         self.recall_pages(inode, 0..u64::MAX, true).await;
         let (cache, (stands, ended)) = (self.shared(), oneshot::channel());
-        self.truncates.notices.borrow_mut().insert(inode, (notice, stands));
+        self.truncates.notices.borrow_mut().insert(inode, (Notice { thread, _turn: turn }, stands));
         spawn(async move {
             tokio::select! {
                 biased;
@@ -123,13 +118,16 @@ impl KernelCache {
 
     /// Call for every request. Returns the notice if this is the truncate that it announced.
     pub fn take_notice(&self, request: &Request, inode: InodeId) -> Option<Notice> {
-        let end = || Some(self.truncates.notices.borrow_mut().remove(&inode)?.0);
-        let ended = request.holds_the_inodes_lock().then(end).flatten();
-        let ended = ended.filter(|notice| notice.thread == request.header.thread);
-        match self.kernel.get().maps_direct_handles {
-            true => ended.filter(|_| request.is_truncate()),
-            false => self.truncates.writes.follow(request, inode, ended, &mut self.ends()),
+        use opcode::{FALLOCATE, FSYNC, LSEEK, REMOVEXATTR, SETATTR, SETXATTR, WRITE};
+        let holds_lock = matches!(
+            request.header.opcode,
+            SETATTR | FALLOCATE | FSYNC | LSEEK | SETXATTR | REMOVEXATTR | WRITE
+        );
+        if !holds_lock || request.is_write_back() {
+            return None;
         }
+        let (notice, _) = self.truncates.notices.borrow_mut().remove(&inode)?;
+        (request.is_truncate() && request.header.thread == notice.thread).then_some(notice)
     }
 
     /// No truncate follows if the thread is killed, or if a program asked for the removal itself.

@@ -31,7 +31,7 @@ use glockworks_runtime::{sleep, spawn};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot};
 
-pub use self::ends::Ends;
+use self::ends::Ends;
 use self::ledger::Ledger;
 pub use self::ledger::{Bounds, Effect, Pending};
 pub use self::readers::Readers;

@@ -82,6 +82,10 @@ impl Readers {
         }
     }
 
+    pub fn threads_of(&self, inode: InodeId) -> Vec<u32> {
+        self.files.get(&inode).map(|file| file.threads.clone()).unwrap_or_default()
+    }
+
     /// The kernel is about to have a page with zeros from `end` on.
     pub fn note_last_page(&mut self, inode: InodeId, end: u64) {
         if let Some(file) = self.files.get_mut(&inode) {
@@ -143,7 +147,7 @@ impl KernelCache {
 
     /// Ends when the thread has run since this call. A thread may have
     /// thousands of growing files open, so they all share one watch of it.
-    pub(super) fn next_run(&self, caller: Caller) -> oneshot::Receiver<()> {
+    pub(crate) fn next_run(&self, caller: Caller) -> oneshot::Receiver<()> {
         let (done, run) = oneshot::channel();
         let is_watched = self.readers.borrow().awaited.contains_key(&caller.thread);
         self.readers.borrow_mut().awaited.entry(caller.thread).or_default().push(done);
