@@ -1,6 +1,6 @@
 # Each target first installs whatever it needs and the machine lacks (Debian 12, with Rust).
 
-.PHONY: build quick lint build-tests test lists bugs soak races fuzz demo deb studio clean
+.PHONY: build quick lint build-tests test lists bugs soak races fuzz demo deb rpm studio clean
 
 build:
 	@scripts/install-missing build run
@@ -65,6 +65,10 @@ demo:
 deb: build
 	@scripts/install-missing deb
 	@packaging/make-deb
+
+rpm: build
+	@scripts/install-missing rpm
+	@packaging/make-rpm
 
 # Blender and OpenImageIO on several nodes, compared with a local disk (docs/studio.md).
 studio: build
