@@ -2,7 +2,7 @@
 
 mod processes;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -83,7 +83,7 @@ struct Fencing {
 /// It needs no attention, so the cluster still counts as healthy.
 #[derive(Serialize)]
 struct Shortfall {
-    nodes: Vec<String>,
+    nodes: BTreeSet<String>,
     /// What their kernels lack, each with its cost.
     lacks: Vec<String>,
 }
@@ -192,11 +192,11 @@ fn fencings(view: &View, summaries: &Summaries) -> impl Iterator<Item = Fencing>
 }
 
 fn shortfalls(view: &View, summaries: &Summaries) -> impl Iterator<Item = Shortfall> {
-    let mut alike = BTreeMap::<_, Vec<_>>::new();
+    let mut alike = BTreeMap::<_, BTreeSet<_>>::new();
     for (member, entry) in &view.members {
         let lacks = summaries.get(member).map(|it| it.totals.shortfalls.clone());
         if let Some(lacks) = lacks.filter(|it| !it.is_empty()) {
-            alike.entry(lacks).or_default().push(entry.name.clone());
+            alike.entry(lacks).or_default().insert(entry.name.clone());
         }
     }
     alike.into_iter().map(|(lacks, nodes)| Shortfall { nodes, lacks })
@@ -279,7 +279,7 @@ impl Status {
         table(["PROCESS", "ADDRESS", "STATE", ""], rows).iter().for_each(|line| println!("{line}"));
         println!();
         for Shortfall { nodes, lacks } in &self.shortfalls {
-            println!("The kernel of {} lacks", nodes.join(", "));
+            println!("The kernel of {} lacks", Vec::from_iter(nodes.clone()).join(", "));
             lacks.iter().for_each(|it| println!("  {it}"));
             println!();
         }
