@@ -30,6 +30,6 @@ def main():
         seen, share = ctypes.string_at(view + place, 1), share_cached()
         print(f"the {name} took {took:.2f} s, the mapping shows {seen}, and {share:.0%} of it is cached", flush=True)
         assert seen == due, "the mapping is stale"
-        if (took > 2 or share < 0.7) and name != "truncate": return True   # The kernel itself drops every page at a smaller size.
+        if (took > 2 or share < 0.7) and name != "truncate": return True   # A smaller size costs every page.
     assert not logged("member marked dead")
 run(main)

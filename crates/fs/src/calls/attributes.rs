@@ -17,7 +17,7 @@ use crate::coherence::{ALL_PAGES, Held, InodeState};
 use crate::hot::{Work, answer};
 use crate::interface::{
     AttributeChanges, Attributes, Cacheable, Error, ExtendedAttributeMode, InodeId, NewTime,
-    PAGE_BYTES, Timestamp,
+    Timestamp,
 };
 use crate::node::Node;
 use crate::setback::{Attempt, Setback};
@@ -273,7 +273,10 @@ impl Node {
             self.recall_pages(&held.state, ALL_PAGES, true).await;
         }
         if let Some(size) = changes.size {
-            self.prepare_to_change(&held, size / PAGE_BYTES..u64::MAX).await?;
+            // A kernel drops every page as it takes a smaller size, and shows no progress meanwhile.
+            if size < self.size_in_this_tenure(&held).await? {
+                self.prepare_to_change(&held, ALL_PAGES).await?;
+            }
             self.upper.bytes_will_change(inode, size..u64::MAX);
         }
         let changed = self.transact_resizing(&held.state, |change| {

@@ -5,12 +5,12 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{LocalBoxFuture, join};
+use futures::future::{LocalBoxFuture, join, join_all};
 use glockworks_cluster::{DemoteFailed, Demoter, Kind, LockId, Mode};
 use glockworks_format::Inode;
 use glockworks_runtime::yield_now;
 
-use super::{ALL_PAGES, InodeState, lock_of, zones};
+use super::{ALL_PAGES, InodeState, lock_of};
 use crate::interface::{InodeId, Result};
 use crate::node::Node;
 use crate::volume::{Owner, Settling, View};
@@ -93,7 +93,7 @@ impl Node {
                 .boxed_local()
             }
             Kind::Zone => async move {
-                zones::demote(&self, InodeId(lock.object), lock.index).await;
+                self.demote_zone(InodeId(lock.object), lock.index).await;
                 Ok(())
             }
             .boxed_local(),
@@ -152,6 +152,36 @@ impl Node {
         self.upper.pages_leave(inode, pages, state.own_turn.get(), least_size);
     }
 
+    async fn demote_zone(&self, inode: InodeId, first_page: u64) {
+        let state = self.inodes.pin(inode);
+        let is_covered =
+            matches!(state.mode(), Mode::Shared | Mode::Exclusive) && !state.is_demoting();
+        let zones = state.zones.zones(&self.member, inode, self.settings.zone_pages);
+        if let Some(pages) = zones.stop_keeping(first_page).filter(|_| !is_covered) {
+            self.recall_pages(&state, pages, false).await;
+        }
+    }
+
+    async fn recall_all_but_kept_zones(self: &Rc<Self>, state: &InodeState) {
+        let zones = state.zones.zones(&self.member, state.id, self.settings.zone_pages);
+        // A lock that is evicted must not leave others behind.
+        if matches!(state.mode(), Mode::Shared | Mode::Exclusive)
+            && state.opens.get() > 0
+            && self.member.is_called_back(lock_of(Kind::Inode, state.id))
+            && let cached = self.upper.read_only_pages(state.id)
+            && cached.iter().map(|run| run.end - run.start).sum::<u64>() >= self.settings.zone_pages
+            && let Ok(size) = Box::pin(self.size_in_this_tenure(state)).await
+        {
+            Box::pin(zones.start_keeping(&cached, size)).await;
+        }
+        if !state.zones.keeps_any() {
+            return self.recall_pages(state, ALL_PAGES, false).await;
+        }
+        let kept = zones.kept_pages();
+        let recalls = kept.gaps(&ALL_PAGES).map(|gap| (gap, false)).chain([(ALL_PAGES, true)]);
+        join_all(recalls.map(|(pages, writable)| self.recall_pages(state, pages, writable))).await;
+    }
+
     async fn demote_inode(self: Rc<Self>, state: Rc<InodeState>, to: Mode) -> Result<()> {
         let (inode, owner) = (state.id, Owner::Inode(state.id));
         // Its mode is unlocked already if the call that asked for the lock was dropped.
@@ -171,7 +201,7 @@ impl Node {
             return Ok(());
         }
 
-        let pages = zones::recall_all_but_the_kept(&self, &state);
+        let pages = self.recall_all_but_kept_zones(&state);
         let metadata = self.upper.recall_metadata(inode);
         join(pages, self.recalls.watch((inode, self.next_number()), metadata)).await;
         self.let_pages_go(&state, ALL_PAGES).await;

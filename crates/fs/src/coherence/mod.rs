@@ -18,7 +18,7 @@ pub(crate) mod survey;
 pub(crate) mod usage;
 mod values;
 pub(crate) mod watchers;
-pub(crate) mod zones;
+mod zones;
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -36,6 +36,7 @@ pub(crate) use self::state::{InodeState, InodeTable};
 use crate::interface::{InodeId, Result};
 use crate::node::Node;
 use crate::setback::Attempt;
+use crate::volume::View;
 use glockworks_cluster::Deadline;
 
 pub(crate) const ALL_PAGES: std::ops::Range<u64> = 0..u64::MAX;
@@ -113,7 +114,20 @@ impl Node {
         pages: std::ops::Range<u64>,
     ) -> Attempt<()> {
         self.recent_pages.forget(state.id, &pages);
-        zones::clear(self, state, &pages).await
+        let zones = state.zones.zones(&self.member, state.id, self.settings.zone_pages);
+        if state.only_here.get() || zones.are_clear(&pages) {
+            return Ok(());
+        }
+        Box::pin(async { zones.clear(&pages, self.size_in_this_tenure(state).await?).await }).await
+    }
+
+    /// It is the present one, unless the inode is deferred.
+    pub(crate) async fn size_in_this_tenure(self: &Rc<Self>, state: &InodeState) -> Attempt<u64> {
+        Ok(match state.deferred().map(|deferred| deferred.last_seen.get()) {
+            Some(Some(seen)) => seen.size,
+            Some(None) => Box::pin(self.describe(state)).await?.size,
+            None => self.inspect(View::Current, |at| at.inode(state.id)).await?.size.get(),
+        })
     }
 
     /// Adds to `set`. To keep to the order, some of its locks may be let go and taken again, so

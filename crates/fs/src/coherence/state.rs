@@ -13,7 +13,7 @@ use super::recalls::NOTICEABLE;
 use super::refused::RefusedPages;
 use super::size_hold::SizeHolds;
 use super::watchers::Watching;
-use super::zones::Zones;
+use super::zones::ZoneState;
 use crate::calls::data::Straddles;
 use crate::calls::names::{KnownName, Scout};
 use crate::hot::Deferred;
@@ -109,7 +109,7 @@ pub(crate) struct InodeState {
     pub(crate) name: KnownName,
     pub(crate) scout: Scout,
     pub(super) refused: RefusedPages,
-    pub(super) zones: Zones,
+    pub(super) zones: ZoneState,
     pub(crate) straddles: Straddles,
     pub(crate) size_holds: SizeHolds,
     deferred: RefCell<Option<Rc<Deferred>>>,
@@ -136,7 +136,7 @@ impl InodeState {
             name: KnownName::default(),
             scout: Scout::default(),
             refused: RefusedPages::default(),
-            zones: Zones::default(),
+            zones: ZoneState::default(),
             straddles: Straddles::default(),
             size_holds: SizeHolds::default(),
             deferred: RefCell::default(),

@@ -13,29 +13,26 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::rc::Rc;
 
 use futures::future::{join_all, try_join_all};
-use glockworks_cluster::{Kind, LockId, Mode, Request, Wait};
+use glockworks_cluster::{Kind, LockId, Member, Mode, Request, Wait};
 use rangemap::RangeSet;
 
-use super::{ALL_PAGES, InodeState, lock_of, patient};
+use super::{lock_of, patient};
 use crate::interface::{InodeId, PAGE_BYTES};
-use crate::node::Node;
 use crate::setback::Attempt;
-use crate::volume::View;
 
 /// No later zone is kept, which bounds the locks that one truncate takes.
 const MOST_ZONES: u64 = 4096;
 
 #[derive(Default)]
-pub(crate) struct Zones {
+pub(super) struct ZoneState {
     kept: RefCell<BTreeSet<u64>>,
     /// Those that other nodes may be keeping. `None` until this tenure's first change.
     uncleared: RefCell<Option<RangeSet<u64>>>,
 }
 
-impl Zones {
+impl ZoneState {
     pub(super) fn keeps_any(&self) -> bool {
         !self.kept.borrow().is_empty()
     }
@@ -43,96 +40,85 @@ impl Zones {
     pub(super) fn end_tenure(&self) {
         self.uncleared.take();
     }
-}
 
-fn zones_of(node: &Node, pages: &Range<u64>) -> Range<u64> {
-    pages.start / node.settings.zone_pages..pages.end.div_ceil(node.settings.zone_pages)
-}
-
-fn pages_of(node: &Node, zone: u64) -> Range<u64> {
-    zone * node.settings.zone_pages..(zone + 1) * node.settings.zone_pages
-}
-
-fn zone_lock(node: &Node, inode: InodeId, zone: u64) -> LockId {
-    LockId::new(Kind::Zone, inode.0, pages_of(node, zone).start)
-}
-
-/// A file gets shorter only after it has been cleared, so any size from this tenure will do.
-async fn count_zones(node: &Rc<Node>, state: &InodeState) -> Attempt<u64> {
-    let size = match state.deferred().map(|deferred| deferred.last_seen.get()) {
-        Some(Some(seen)) => seen.size,
-        Some(None) => Box::pin(node.describe(state)).await?.size,
-        None => node.inspect(View::Current, |at| at.inode(state.id)).await?.size.get(),
-    };
-    Ok((size / PAGE_BYTES / node.settings.zone_pages).min(MOST_ZONES))
-}
-
-/// Ends when no other node keeps any of `pages`. The caller holds the inode's lock for changing it.
-pub(crate) async fn clear(node: &Rc<Node>, state: &InodeState, pages: &Range<u64>) -> Attempt<()> {
-    let (zones, uncleared) = (zones_of(node, pages), &state.zones.uncleared);
-    let is_clear = uncleared.borrow().as_ref().is_some_and(|it| !it.overlaps(&zones));
-    if is_clear || state.only_here.get() || pages.is_empty() {
-        return Ok(());
+    pub(super) fn zones<'a>(
+        &'a self,
+        member: &'a Member,
+        inode: InodeId,
+        zone_pages: u64,
+    ) -> Zones<'a> {
+        Zones { state: self, member, inode, zone_pages }
     }
-    let pass_through = async |zone| {
-        let lock = zone_lock(node, state.id, zone);
-        drop(node.member.acquire(lock, patient(Mode::Exclusive)).await?);
-        drop(node.member.release(lock));
-        uncleared.borrow_mut().iter_mut().for_each(|it| it.remove(zone..zone + 1));
-        node.member.note_progress(lock_of(Kind::Inode, state.id), node.next_number());
-        Attempt::Ok(())
-    };
-    Box::pin(async {
-        if uncleared.borrow().is_none() {
-            let all = Some(0..count_zones(node, state).await?).filter(|all| !all.is_empty());
-            uncleared.borrow_mut().get_or_insert_with(|| all.into_iter().collect());
-        }
-        let left = uncleared.borrow().clone().into_iter().flatten().flatten();
-        try_join_all(left.filter(|zone| zones.contains(zone)).map(&pass_through)).await.map(drop)
-    })
-    .await
 }
 
-/// For the demote that gives up the inode's lock.
-pub(super) async fn recall_all_but_the_kept(node: &Rc<Node>, state: &InodeState) {
-    // A lock that is evicted must not leave others behind.
-    if matches!(state.mode(), Mode::Shared | Mode::Exclusive)
-        && node.member.is_called_back(lock_of(Kind::Inode, state.id))
-        && state.opens.get() > 0
-    {
-        Box::pin(start_keeping(node, state)).await;
-    }
-    if !state.zones.keeps_any() {
-        return node.recall_pages(state, ALL_PAGES, false).await;
-    }
-    let kept = RangeSet::from_iter(state.zones.kept.borrow().iter().map(|&it| pages_of(node, it)));
-    let recalls = kept.gaps(&ALL_PAGES).map(|gap| (gap, false)).chain([(ALL_PAGES, true)]);
-    join_all(recalls.map(|(pages, writable_only)| node.recall_pages(state, pages, writable_only)))
-        .await;
+/// One file's zones. A file gets shorter only after it has been cleared, so where its size is
+/// needed, any from the present tenure will do.
+pub(super) struct Zones<'a> {
+    state: &'a ZoneState,
+    member: &'a Member,
+    inode: InodeId,
+    zone_pages: u64,
 }
 
-/// Whatever fails here only has more pages recalled.
-async fn start_keeping(node: &Rc<Node>, state: &InodeState) {
-    let cached = node.upper.read_only_pages(state.id);
-    if cached.iter().map(|run| run.end - run.start).sum::<u64>() < node.settings.zone_pages {
-        return;
+impl Zones<'_> {
+    pub(super) fn are_clear(&self, pages: &Range<u64>) -> bool {
+        let uncleared = self.state.uncleared.borrow();
+        pages.is_empty() || uncleared.as_ref().is_some_and(|it| !it.overlaps(&self.around(pages)))
     }
-    let count = count_zones(node, state).await.unwrap_or(0);
-    let zones = cached.iter().flat_map(|run| zones_of(node, run).take_while(|&it| it < count));
-    let keep = async |zone| {
-        let request = Request::new(Mode::Shared, Wait::Try);
-        if let Ok(_holder) = node.member.acquire(zone_lock(node, state.id, zone), request).await {
-            state.zones.kept.borrow_mut().insert(zone);
-        }
-    };
-    join_all(BTreeSet::from_iter(zones).into_iter().map(keep)).await;
-}
 
-pub(super) async fn demote(node: &Node, inode: InodeId, first_page: u64) {
-    let (state, zone) = (node.inodes.pin(inode), first_page / node.settings.zone_pages);
-    let is_covered = matches!(state.mode(), Mode::Shared | Mode::Exclusive) && !state.is_demoting();
-    let was_kept = state.zones.kept.borrow_mut().remove(&zone);
-    if was_kept && !is_covered {
-        node.recall_pages(&state, pages_of(node, zone), false).await;
+    /// Ends when no other node keeps any of `pages`.
+    pub(super) async fn clear(&self, pages: &Range<u64>, size: u64) -> Attempt<()> {
+        let (zones, uncleared) = (self.around(pages), &self.state.uncleared);
+        let all = || Some(self.within(size)).filter(|all| !all.is_empty()).into_iter().collect();
+        let left = uncleared.borrow_mut().get_or_insert_with(all).clone();
+        let pass_through = async |zone| {
+            let lock = self.lock(zone);
+            drop(self.member.acquire(lock, patient(Mode::Exclusive)).await?);
+            drop(self.member.release(lock));
+            uncleared.borrow_mut().iter_mut().for_each(|it| it.remove(zone..zone + 1));
+            self.member.note_progress(lock_of(Kind::Inode, self.inode), zone);
+            Attempt::Ok(())
+        };
+        let wanted = left.into_iter().flatten().filter(|zone| zones.contains(zone));
+        try_join_all(wanted.map(pass_through)).await.map(drop)
+    }
+
+    /// A zone that cannot be had at once only has its pages recalled.
+    pub(super) async fn start_keeping(&self, cached: &[Range<u64>], size: u64) {
+        let count = self.within(size).end;
+        let zones = cached.iter().flat_map(|run| self.around(run).take_while(|&it| it < count));
+        let keep = async |zone| {
+            let request = Request::new(Mode::Shared, Wait::Try);
+            if let Ok(_holder) = self.member.acquire(self.lock(zone), request).await {
+                self.state.kept.borrow_mut().insert(zone);
+            }
+        };
+        join_all(BTreeSet::from_iter(zones).into_iter().map(keep)).await;
+    }
+
+    /// Returns the zone's pages, if it was kept.
+    pub(super) fn stop_keeping(&self, first_page: u64) -> Option<Range<u64>> {
+        let zone = first_page / self.zone_pages;
+        self.state.kept.borrow_mut().remove(&zone).then(|| self.pages(zone))
+    }
+
+    pub(super) fn kept_pages(&self) -> RangeSet<u64> {
+        self.state.kept.borrow().iter().map(|&zone| self.pages(zone)).collect()
+    }
+
+    fn around(&self, pages: &Range<u64>) -> Range<u64> {
+        pages.start / self.zone_pages..pages.end.div_ceil(self.zone_pages)
+    }
+
+    fn within(&self, size: u64) -> Range<u64> {
+        0..(size / PAGE_BYTES / self.zone_pages).min(MOST_ZONES)
+    }
+
+    fn pages(&self, zone: u64) -> Range<u64> {
+        zone * self.zone_pages..(zone + 1) * self.zone_pages
+    }
+
+    fn lock(&self, zone: u64) -> LockId {
+        LockId::new(Kind::Zone, self.inode.0, self.pages(zone).start)
     }
 }

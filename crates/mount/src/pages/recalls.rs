@@ -46,6 +46,9 @@ const MOST_RUNS: usize = 1024;
 /// Dropping gigabytes that many programs have mapped takes seconds, and must not look like a hang.
 /// So a long piece is notified in slices, each of which counts as progress.
 const SLICE_PAGES: u64 = 4096;
+/// Several threads drop a very long one together.
+const LEAST_SHARE_PAGES: u64 = 32 * SLICE_PAGES;
+const MOST_SHARES: u64 = 6;
 /// A piece can span a sparse file of any size.
 const MOST_SLICES: u64 = 4096;
 /// Whoever lets go of an inode last drops its pages, and the event loop's notifications about it wait
@@ -89,6 +92,14 @@ struct Piece {
 }
 
 impl Piece {
+    /// One for each thread that is worth starting.
+    fn into_shares(self) -> impl Iterator<Item = Self> {
+        let Range { start, end } = self.pages;
+        let length = LEAST_SHARE_PAGES.max((end - start).div_ceil(MOST_SHARES));
+        let share = move |first: u64| first..first.saturating_add(length).min(end);
+        (start..end).step_by(length as usize).map(move |it| Self { pages: share(it), ..self })
+    }
+
     /// Takes in a piece that starts no earlier, if the two touch.
     fn absorb(&mut self, next: &Self) -> bool {
         let touches = next.pages.start <= self.pages.end;
@@ -472,7 +483,7 @@ impl KernelCache {
             pages.pieces.extract_if(.., |piece| piece.notification.is_none()).collect();
         planned.sort_by_key(|piece| piece.pages.start);
         planned.dedup_by(|next, piece| piece.absorb(next));
-        for mut piece in planned {
+        for mut piece in planned.into_iter().flat_map(Piece::into_shares) {
             piece.notification = Some(self.number());
             let given = pages.sleepers.iter().filter(|(given, _)| overlap(given, &piece.pages));
             let sleepers = given.map(|&(_, sleeper)| sleeper).filter(Sleeper::is_worth_waiting_for);

@@ -16,7 +16,7 @@ use glockworks_cluster::{Mode, Wait};
 use glockworks_runtime::{Instant, now};
 
 use super::{Layout, PAGE};
-use crate::coherence::{InodeState, Purpose, zones};
+use crate::coherence::{InodeState, Purpose};
 use crate::interface::{Error, InodeId, PAGE_BYTES};
 use crate::node::Node;
 use crate::setback::Attempt;
@@ -181,7 +181,7 @@ impl Node {
             return Err(Error::OnePageAtATime.into());
         }
         if writable {
-            zones::clear(self, &held, &pages).await?;
+            self.prepare_to_change(&held, pages.clone()).await?;
         }
         if (!writable || deferred.is_storer.get())
             && let Some(ready) = guesses.ready.borrow_mut().take(&pages)
@@ -206,7 +206,7 @@ impl Node {
         foreseen: Option<Layout>,
     ) -> Attempt<Bytes> {
         if mode == Mode::Exclusive {
-            zones::clear(self, state, &pages).await?;
+            self.prepare_to_change(state, pages.clone()).await?;
         }
         let (offset, length) = (pages.start * PAGE_BYTES, (pages.end - pages.start) * PAGE_BYTES);
         let data = match state.deferred().zip(foreseen) {
