@@ -52,6 +52,8 @@ pub enum Finding {
     Nothing,
     UnansweredSince(Instant),
     Slot(Use),
+    /// Its sentry says that nothing is left which could use the lease.
+    Farewell,
 }
 
 pub struct Fencing {
@@ -111,6 +113,7 @@ impl Fencing {
             {
                 Step::Replay { slot }
             }
+            (Step::WaitOutLease { slot, .. }, Finding::Farewell) => Step::Replay { slot },
             (step @ (Step::Anchor { .. } | Step::WaitOutLease { .. }), _) => step,
             (Step::Replay { slot }, _) => Step::Free { slot },
             (Step::Free { .. } | Step::Done, _) => Step::Done,

@@ -47,7 +47,7 @@ pub use member::{
     Keeper, LongJob, Member, MemberSettings, OpenDisk, RecordCall, RecordLocks, Recovery, Silences,
 };
 pub use orders::{Order, give_order};
-pub use sentry::Sentry;
+pub use sentry::{Remains, Sentry};
 pub use status::{ClusterStatus, MasterReport, ask_master_for_hosts, ask_member, inspect, survey};
 pub use store::{
     EtcdSettings, EtcdStore, EtcdTls, MemoryStore, StoreError, StoreFuture, ViewStore, read_view,

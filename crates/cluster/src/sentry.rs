@@ -4,13 +4,17 @@
 //! its machine, which outlives the daemon, says whether that is still going on, and the node's locks
 //! wait for that, up to a limit. A machine that cannot be heard leaves only the lease to go by.
 //!
-//! The datagrams carry two secrets from the view, so a stranger can neither ask nor answer.
+//! When the daemon is dead and the kernel has nothing left, the sentry says that too. Nothing can then
+//! use the lease, so the locks need not wait for it.
+//!
+//! Every datagram carries a secret from the view, so a stranger can neither ask nor answer. That last
+//! answer carries a second, which has never been sent before, so not even an eavesdropper can give it.
 
 use std::io;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
-use glockworks_runtime::{now, random, sleep};
+use glockworks_runtime::{now, random, sleep, timeout};
 use serde::{Deserialize, Serialize};
 use socket2::{Domain, SockFilter, Socket, Type};
 
@@ -24,28 +28,50 @@ const UNANSWERED_LATER: u32 = 200;
 pub struct Sentry {
     pub port: u16,
     pub question: u64,
-    pub answer: u64,
+    pub farewell: u64,
 }
+
+/// What is left of a node on its machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Remains {
+    /// Whatever it may have under its lease.
+    Leased,
+    BeingDropped,
+    /// The daemon is dead, and no call, name, attribute or page will ever be served again.
+    Nothing,
+}
+
+/// A member's own address and sentry.
+type Asker = (IpAddr, Option<Sentry>);
 
 impl Sentry {
     /// A new sentry, and the socket on which it is to stand.
     pub fn bind(ip: IpAddr) -> io::Result<(Self, UdpSocket)> {
-        let (question, answer) = (random(), random());
+        let (question, farewell) = (random(), random().max(2));
         let socket = listen_for(question, SocketAddr::new(ip, 0))?;
         // Only now, or it could have been given the port of another sentry.
         socket.set_reuse_port(true)?;
         let socket = UdpSocket::from(socket);
-        Ok((Self { port: socket.local_addr()?.port(), question, answer }, socket))
+        Ok((Self { port: socket.local_addr()?.port(), question, farewell }, socket))
     }
 
     /// Blocks for good, and answers on the socket that has this sentry's port.
-    pub fn stand(self, socket: &UdpSocket, is_dropping_pages: impl Fn() -> bool) -> ! {
+    pub fn stand(
+        self,
+        socket: &UdpSocket,
+        remains: impl Fn() -> Remains,
+        after_farewell: impl Fn(),
+    ) -> ! {
         loop {
             let mut heard = [0; 8];
             if let Ok((8, asker)) = socket.recv_from(&mut heard)
                 && heard == self.question.to_le_bytes()
             {
-                let _asked_again = socket.send_to(&self.reply(is_dropping_pages()), asker);
+                let remains = remains();
+                let _asked_again = socket.send_to(&self.reply(remains), asker);
+                if remains == Remains::Nothing {
+                    after_farewell();
+                }
             }
         }
     }
@@ -54,13 +80,51 @@ impl Sentry {
     /// or if after `limit` it is still at it, or there is still no socket to ask with.
     pub(crate) async fn outwait(
         self,
-        (own_ip, own_sentry): (IpAddr, Option<Self>),
+        asker: Asker,
         machine: IpAddr,
         limit: Duration,
     ) -> io::Result<()> {
         let began = now();
+        let socket = self.connect(asker, machine, limit).await?;
+        let mut questions_left = UNANSWERED_AT_FIRST;
+        while questions_left > 0 {
+            questions_left -= 1;
+            match self.ask(&socket).await {
+                Ok(Some(Remains::BeingDropped)) if began.elapsed() > limit => {
+                    return Err(io::Error::other("it is still dropping them"));
+                }
+                Ok(Some(Remains::BeingDropped)) => questions_left = UNANSWERED_LATER,
+                Ok(Some(Remains::Leased | Remains::Nothing)) | Err(_) => break,
+                Ok(None) => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether `machine` says within `limit` that nothing is left of its node.
+    pub(crate) async fn hears_farewell(
+        self,
+        asker: Asker,
+        machine: IpAddr,
+        limit: Duration,
+    ) -> bool {
+        let farewell = async {
+            let socket = self.connect(asker, machine, limit).await?;
+            while self.ask(&socket).await? != Some(Remains::Nothing) {}
+            io::Result::Ok(())
+        };
+        matches!(timeout(limit, farewell).await, Ok(Ok(())))
+    }
+
+    async fn connect(
+        self,
+        (own_ip, own_sentry): Asker,
+        machine: IpAddr,
+        limit: Duration,
+    ) -> io::Result<UdpSocket> {
+        let began = now();
         let socket = loop {
-            let listen = |port| listen_for(self.answer, SocketAddr::new(own_ip, port));
+            let listen = |port| listen_for(self.question, SocketAddr::new(own_ip, port));
             // A user can take every free port, but cannot share our own sentry's. Once the new socket
             // is connected, it gets only what its peer sends.
             match listen(0).or_else(|error| listen(own_sentry.ok_or(error)?.port)) {
@@ -70,28 +134,29 @@ impl Sentry {
         };
         socket.set_nonblocking(true)?;
         socket.connect(SocketAddr::new(machine, self.port))?;
-        let (mut questions_left, mut heard) = (UNANSWERED_AT_FIRST, [0; 9]);
-        while questions_left > 0 {
-            let _as_if_lost = socket.send(&self.question.to_le_bytes());
-            questions_left -= 1;
-            sleep(ASKING_INTERVAL).await;
-            match socket.recv(&mut heard) {
-                Ok(9) if heard == self.reply(true) && began.elapsed() > limit => {
-                    return Err(io::Error::other("it is still dropping them"));
-                }
-                Ok(9) if heard == self.reply(true) => questions_left = UNANSWERED_LATER,
-                Ok(9) if heard == self.reply(false) => break,
-                Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => break,
-                Ok(_) | Err(_) => {}
-            }
-        }
-        Ok(())
+        Ok(socket)
     }
 
-    fn reply(self, is_dropping_pages: bool) -> [u8; 9] {
-        let mut reply = [is_dropping_pages.into(); 9];
-        reply[..8].copy_from_slice(&self.answer.to_le_bytes());
-        reply
+    /// Fails if the machine says that no sentry is there.
+    async fn ask(self, socket: &UdpSocket) -> io::Result<Option<Remains>> {
+        let _as_if_lost = socket.send(&self.question.to_le_bytes());
+        sleep(ASKING_INTERVAL).await;
+        let (answers, mut heard) =
+            ([Remains::Leased, Remains::BeingDropped, Remains::Nothing], [0; 16]);
+        match socket.recv(&mut heard) {
+            Ok(16) => Ok(answers.into_iter().find(|&remains| heard == self.reply(remains))),
+            Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => Err(error),
+            Ok(_) | Err(_) => Ok(None),
+        }
+    }
+
+    fn reply(self, remains: Remains) -> [u8; 16] {
+        let word = match remains {
+            Remains::Leased => 0,
+            Remains::BeingDropped => 1,
+            Remains::Nothing => self.farewell,
+        };
+        (u128::from(word) << 64 | u128::from(self.question)).to_le_bytes()
     }
 }
 
@@ -124,31 +189,47 @@ mod tests {
     use std::sync::atomic::AtomicU32;
     use std::sync::atomic::Ordering::SeqCst;
 
-    use glockworks_runtime::{block_on, timeout};
+    use glockworks_runtime::block_on;
 
     use super::*;
 
     const HERE: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 
-    /// Waits for a sentry that knows the secret `answer`, and always says that pages are being
-    /// dropped. Also returns how often it was asked.
-    fn outwait_an_endless_purge(answer: u64) -> (io::Result<()>, u32) {
+    const LIMIT: Duration = Duration::from_millis(500);
+
+    /// A sentry whose port always gives this reply. Also returns how often it has been asked.
+    fn always(reply: fn(Sentry) -> [u8; 16]) -> (Sentry, Arc<AtomicU32>) {
         let (sentry, socket) = Sentry::bind(HERE).unwrap();
-        let sentry = Sentry { answer: 2, ..sentry };
         let asked = Arc::new(AtomicU32::new(0));
         let count = Arc::clone(&asked);
         std::thread::spawn(move || {
-            Sentry { answer, ..sentry }.stand(&socket, || count.fetch_add(1, SeqCst) < u32::MAX)
+            while let Ok((_, asker)) = socket.recv_from(&mut [0; 8]) {
+                count.fetch_add(1, SeqCst);
+                let _asked_again = socket.send_to(&reply(sentry), asker);
+            }
         });
-        let wait = sentry.outwait((HERE, None), HERE, Duration::from_millis(500));
-        let outcome = block_on(async { timeout(Duration::from_secs(60), wait).await }).unwrap();
-        (outcome, asked.load(SeqCst))
+        (sentry, asked)
+    }
+
+    fn outwait(sentry: Sentry) -> io::Result<()> {
+        let wait = sentry.outwait((HERE, None), HERE, LIMIT);
+        block_on(async { timeout(Duration::from_secs(60), wait).await }).unwrap()
     }
 
     #[test]
     fn a_stranger_on_the_sentrys_port_cannot_hold_the_locks() {
-        let (outcome, asked) = outwait_an_endless_purge(3);
-        assert!(outcome.is_ok() && asked <= UNANSWERED_AT_FIRST);
+        let (sentry, asked) =
+            always(|it| Sentry { question: !it.question, ..it }.reply(Remains::BeingDropped));
+        assert!(outwait(sentry).is_ok() && asked.load(SeqCst) <= UNANSWERED_AT_FIRST);
+    }
+
+    #[test]
+    fn only_the_secret_that_was_never_sent_ends_a_lease_early() {
+        let hears =
+            |reply, limit| block_on(always(reply).0.hears_farewell((HERE, None), HERE, limit));
+        assert!(hears(|it| it.reply(Remains::Nothing), 100 * LIMIT));
+        assert!(!hears(|it| it.reply(Remains::Leased), LIMIT));
+        assert!(!hears(|it| Sentry { farewell: it.question, ..it }.reply(Remains::Nothing), LIMIT));
     }
 
     #[test]
@@ -169,6 +250,6 @@ mod tests {
     /// The wait may also end because the sentry's thread is too late to be heard.
     #[test]
     fn an_endless_purge_does_not_hold_the_locks_for_good() {
-        let _ends_either_way = outwait_an_endless_purge(2);
+        let _ends_either_way = outwait(always(|it| it.reply(Remains::BeingDropped)).0);
     }
 }

@@ -6,11 +6,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::error::Error;
 use std::rc::Rc;
 
+use futures::FutureExt;
 use futures::future::try_join_all;
 use glockworks_disk::{DiskError, Key};
 use glockworks_lock::Incarnation;
 use glockworks_runtime::{now, sleep, sleep_until};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
 
 use super::Core;
 use super::anchor::AnchorError;
@@ -86,10 +87,21 @@ impl Core {
         let (by, cause) = (&self.candidate.name, cause.to_string());
         tracing::warn!(node, member, slot, by, cause, "fencing a dead member");
         let (mut step_began, mut times) = (began, BTreeMap::new());
+        // From the start, since a sentry does not stay for long.
+        let (tell, farewell) = oneshot::channel();
+        self.tasks.spawn(Rc::clone(&self).listen_for_farewell(entry.clone(), tell));
+        let mut farewell = farewell.fuse();
         while fencing.step() != Step::Done {
             let step = fencing.step();
             self.register.fencings.borrow_mut().insert(victim, (began, step.name()));
-            match self.take_step(step, victim, &entry, &displaced).await {
+            let outcome = tokio::select! {
+                biased;
+                Ok(()) = &mut farewell, if matches!(step, Step::WaitOutLease { .. }) => {
+                    Ok(Finding::Farewell)
+                }
+                outcome = self.take_step(step, victim, &entry, &displaced) => outcome,
+            };
+            match outcome {
                 Ok(found) => fencing.advance(found, now()),
                 Err(error) => {
                     self.endure(step.name(), error).await;
@@ -168,6 +180,16 @@ impl Core {
             Step::Done => {}
         }
         Ok(Finding::Nothing)
+    }
+
+    async fn listen_for_farewell(self: Rc<Self>, entry: MemberEntry, tell: oneshot::Sender<()>) {
+        // Our own sentry's port is kept for the wait that safety needs.
+        let own = (self.candidate.address.ip(), None);
+        if let Some(sentry) = entry.sentry
+            && sentry.hears_farewell(own, entry.address.ip(), entry.lease).await
+        {
+            let _fenced_already = tell.send(());
+        }
     }
 
     /// Ends when the member's machine is not known to be dropping pages.

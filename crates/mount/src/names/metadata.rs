@@ -18,6 +18,7 @@ use crate::barriers::receipts::Answer;
 use crate::cache::KernelCache;
 use crate::callers::watches::{Caller, USUAL_RECEIPT};
 use crate::fuse::abi;
+use crate::supervisor::Listing;
 
 /// The kernel rounds a timeout up to its clock's ticks, and honours it for one tick more.
 const ROUNDING: Duration = Duration::from_millis(21);
@@ -27,6 +28,8 @@ pub(super) type Names = FxHashMap<Bytes, Given>;
 #[derive(Default)]
 pub struct Metadata {
     attributes: Option<Given>,
+    /// For the supervisor to end their timeout, if the daemon dies.
+    listing: Option<Listing>,
     pub(super) names: Names,
     pub(super) absences: Absences,
     pub(super) lapses: Vec<Lapse>,
@@ -92,6 +95,7 @@ impl Metadata {
     /// Forgets what has run out, and says whether anything is left.
     pub fn prune(&mut self, now: Instant) -> bool {
         self.attributes.take_if(|given| !given.may_be_cached(now));
+        self.listing.take_if(|_| self.attributes.is_none());
         self.names.retain(|_, given| given.may_be_in_use(now));
         self.names.shrink_to(2 * self.names.len());
         self.recall.take_if(|recall| recall.peek().is_some());
@@ -174,6 +178,10 @@ impl KernelCache {
 
     fn note_attributes(&self, inode: InodeId, given: Given) {
         self.record(inode, now(), |cached| {
+            cached
+                .metadata
+                .listing
+                .get_or_insert_with(|| self.link.list_timed(self.node_of(inode)));
             let attributes = &mut cached.metadata.attributes;
             *attributes = Some(attributes.unwrap_or(given).renewed(given));
         });

@@ -29,7 +29,9 @@ const FORSAKEN: usize = 5;
 const PURGE_TRUSTED: usize = 6;
 /// The number of the supervisor that is in office, or [`CLOSED`].
 const OFFICE: usize = 7;
-const HEADER_WORDS: usize = 8;
+/// A [`Farewell`].
+const FAREWELL: usize = 8;
+const HEADER_WORDS: usize = 9;
 const CLOSED: u64 = u64::MAX;
 /// A node, or zero; then what [`Row`] has.
 const ROW_WORDS: usize = 3;
@@ -39,6 +41,7 @@ const WORDS: usize = Doorstep::WORDS + LoanBook::WORDS + HEADER_WORDS + ROWS * R
 const WHOLE_FILE: u64 = u64::MAX;
 const ATTRIBUTES: u64 = u64::MAX - 1;
 const WATCHED: u64 = u64::MAX - 2;
+const TIMED: u64 = u64::MAX - 3;
 const WRITE_BACK: u64 = 1 << 63;
 
 pub struct Board {
@@ -56,12 +59,21 @@ pub enum Row {
     File { end: u64 },
     /// A thread may not have taken in the inode's attributes, so their timeout may not have begun.
     Attributes,
+    /// The kernel has the inode's attributes, until a timeout that ends before the lease.
+    Timed,
     /// The file is open for reading, so the kernel's size of it must not fall behind.
     Watched { size: u64 },
     /// The daemon has yet to answer a read of these pages.
     Read(Range<u64>),
     /// The daemon has these dirty pages, but has yet to say so.
     WriteBack { unique: u64, length: u32 },
+}
+
+/// Whether other nodes can be told that nothing is left of this one.
+#[derive(Clone, Copy)]
+pub enum Farewell {
+    Ready = 1,
+    Said = 2,
 }
 
 impl Board {
@@ -151,10 +163,19 @@ impl Board {
         self.words()[PURGE_TRUSTED].store(0, SeqCst);
     }
 
+    pub fn advance_farewell(&self, to: Farewell) {
+        self.words()[FAREWELL].fetch_max(to as u64, SeqCst);
+    }
+
+    pub fn is_farewell(&self, at_least: Farewell) -> bool {
+        self.words()[FAREWELL].load(SeqCst) >= at_least as u64
+    }
+
     pub fn set_row(&self, index: usize, node: u64, row: &Row) {
         let (start, end) = match row {
             Row::File { end } => (WHOLE_FILE, *end),
             Row::Attributes => (ATTRIBUTES, 0),
+            Row::Timed => (TIMED, 0),
             Row::Watched { size } => (WATCHED, *size),
             Row::Read(pages) => (pages.start, pages.end),
             Row::WriteBack { unique, length } => (WRITE_BACK | u64::from(*length), *unique),
@@ -182,6 +203,7 @@ impl Board {
                 [0, ..] => None,
                 [node, WHOLE_FILE, end] => Some((node, Row::File { end })),
                 [node, ATTRIBUTES, _] => Some((node, Row::Attributes)),
+                [node, TIMED, _] => Some((node, Row::Timed)),
                 [node, WATCHED, size] => Some((node, Row::Watched { size })),
                 [node, length, unique] if length >= WRITE_BACK => {
                     Some((node, Row::WriteBack { unique, length: length as u32 }))

@@ -27,6 +27,8 @@ const MOST_FILLS: usize = 8192;
 pub struct Cover {
     machine: Rc<dyn Machine>,
     pub purge: Purge,
+    /// A last purge has dropped every page, and hidden every end.
+    pub is_all_gone: bool,
     held: Vec<Request>,
     fills_by_user: FxHashMap<u32, usize>,
     kept: Kept,
@@ -43,6 +45,7 @@ impl Cover {
         Self {
             machine,
             purge,
+            is_all_gone: false,
             held: Vec::new(),
             fills_by_user: FxHashMap::default(),
             kept: board.kept.clone(),

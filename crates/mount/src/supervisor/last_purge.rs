@@ -39,13 +39,15 @@ pub async fn run(machine: &Rc<dyn Machine>, board: &Board) -> Cover {
     loop {
         tokio::select! {
             biased;
-            () = &mut hiding => return cover,
+            () = &mut hiding => break,
             () = refuse_for(machine, &mut cover, LONGEST_STANDSTILL) => {}
         }
         if !cover.refuse(Errno::ENOTCONN) {
             return cover;
         }
     }
+    cover.is_all_gone = cover.purge.is_done();
+    cover
 }
 
 pub async fn refuse_for(machine: &Rc<dyn Machine>, cover: &mut Cover, time: Duration) {

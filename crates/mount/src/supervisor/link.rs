@@ -223,6 +223,10 @@ impl Link {
         self.list(node, &Row::Attributes)
     }
 
+    pub fn list_timed(&self, node: u64) -> Listing {
+        self.list(node, &Row::Timed)
+    }
+
     pub fn list_watched(&self, node: u64, size: u64) -> Listing {
         self.list(node, &Row::Watched { size })
     }

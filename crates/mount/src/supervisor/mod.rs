@@ -180,7 +180,10 @@ async fn supervise_over(
     }
     supervisor.background.widen();
     let cover = last_purge::run(&supervisor.machine, &supervisor.board).await;
-    supervisor.abort(&cover)
+    sentry::prepare_farewell(&*supervisor.machine, &device, &supervisor.board, &cover, daemon);
+    supervisor.abort(&cover)?;
+    sentry::linger(&supervisor.board).await;
+    Ok(())
 }
 
 /// A link to a supervisor that is a future, and that future. The simulator runs it.

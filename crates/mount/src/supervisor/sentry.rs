@@ -1,15 +1,24 @@
-//! Telling the node that fences this one whether the kernel's cache is still being emptied.
+//! Telling the node that fences this one how far the emptying of the kernel's cache has got.
 
 use std::fs::File;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::rc::Rc;
+use std::time::Duration;
 
-use glockworks_cluster::Sentry;
+use glockworks_cluster::{Remains, Sentry};
+use glockworks_runtime::{now, sleep};
 
-use super::board::Board;
+use super::board::{Board, Farewell, Row};
+use super::cover::Cover;
+use super::undertaker::{Life, life_of};
 use crate::fuse::device::Device;
 use crate::linux::machine::Linux;
+use crate::machine::Machine;
+
+/// A node is usually being fenced within a tenth of this after its death.
+const LINGERING: Duration = Duration::from_millis(750);
+const LOOK_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The supervisor and the undertaker both do this, since either may be the last. It takes a thread
 /// of its own, which no purge keeps busy.
@@ -17,7 +26,44 @@ pub fn post(sentry: Sentry, socket: &OwnedFd, device: &Device, board: &File) -> 
     let (socket, device, file) = (socket.try_clone()?.into(), device.clone(), board.try_clone()?);
     let stand = move || -> io::Result<()> {
         let board = Board::open(&file, Rc::new(Linux::new(device)))?;
-        sentry.stand(&socket, || board.is_purge_getting_on())
+        let remains = || match board.is_purge_getting_on() {
+            _ if board.is_farewell(Farewell::Ready) => Remains::Nothing,
+            true => Remains::BeingDropped,
+            false => Remains::Leased,
+        };
+        sentry.stand(&socket, remains, || board.advance_farewell(Farewell::Said))
     };
     std::thread::Builder::new().name("sentry".into()).spawn(stand).map(drop)
+}
+
+/// Call between the last purge and the abort. Ends the attributes' timeouts, as the lease's end would.
+/// That puts the names out of reach too, since every step of a walk checks a directory's mode.
+pub fn prepare_farewell(
+    machine: &dyn Machine,
+    device: &Device,
+    board: &Board,
+    cover: &Cover,
+    daemon: u32,
+) {
+    // A daemon that is alive may still be answering other nodes under its lease.
+    if !cover.is_all_gone || life_of(daemon) == Life::Running {
+        return;
+    }
+    for (node, row) in board.rows() {
+        if let Row::Attributes | Row::Timed = row {
+            let _not_cached = machine.invalidate_attributes(node);
+        }
+    }
+    // After an abort, notifications do nothing.
+    if device.is_connected() {
+        board.advance_farewell(Farewell::Ready);
+    }
+}
+
+/// Keeps this process, and so its sentry, until a farewell that is ready has been asked for.
+pub async fn linger(board: &Board) {
+    let end = now() + LINGERING.min(board.lease_left());
+    while board.is_farewell(Farewell::Ready) && !board.is_farewell(Farewell::Said) && now() < end {
+        sleep(LOOK_INTERVAL).await;
+    }
 }

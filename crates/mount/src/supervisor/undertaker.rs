@@ -98,6 +98,7 @@ pub fn run(socket: UnixStream) -> io::Result<()> {
         if cover.purge.is_done() {
             proof.note_purge(&device);
         }
+        sentry::prepare_farewell(&*machine, &device, &board, &cover, charge.processes[0]);
         board.forsake();
         starvation::end_loans(&loans);
         switch.abort(&device)?;
@@ -106,6 +107,7 @@ pub fn run(socket: UnixStream) -> io::Result<()> {
         while device.is_connected() && (is_any_stuck() || !cover.purge.is_done()) {
             last_purge::refuse_for(&machine, &mut cover, LOOK_INTERVAL).await;
         }
+        sentry::linger(&board).await;
         Ok(())
     })
 }
