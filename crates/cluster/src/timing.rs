@@ -15,9 +15,7 @@ const fn milliseconds(count: u64) -> Duration {
 /// How long one successful write to the disk lets a member answer from its caches, by default.
 pub const LEASE: Duration = milliseconds(2_000);
 pub const RENEWALS_PER_LEASE: u32 = 4;
-/// A member whose renewal is this late asks the masters to bridge its lease.
-pub const OVERDUE_RENEWAL: Duration = milliseconds(200);
-/// For how long after the last renewal they can.
+/// For how long after the last renewal the masters can bridge a lease.
 pub const DISK_OUTAGE: Duration = milliseconds(30_000);
 
 /// However long the lease is, masters and `fsck` take a pause in renewals to mean something.
@@ -26,7 +24,7 @@ pub(crate) fn renewal_interval(lease: Duration) -> Duration {
 }
 
 /// How often a member reports to each master.
-pub const PULSE: Duration = milliseconds(500);
+pub const PULSE: Duration = glockworks_runtime::BEAT;
 /// How often a master weighs its evidence when nothing urgent has come.
 pub const JUDGEMENT: Duration = milliseconds(250);
 /// Silence that is worth mentioning, though nothing is done about it yet.

@@ -13,7 +13,7 @@ use glockworks_cluster::{Holder, Kind, LockId, Member, Mode, Recovery};
 use glockworks_disk::Disk;
 use glockworks_format::journal::{JournalState, Ring, journals_in_use};
 use glockworks_format::{Geometry, VolumeError, fence_tools, read_geometry, replay};
-use glockworks_runtime::{Tasks, random, sleep, timeout};
+use glockworks_runtime::{Tasks, beat, random, timeout};
 
 use crate::Settings;
 use crate::access::{Credentials, Protection, Rights};
@@ -216,7 +216,7 @@ async fn write_commits(node: Rc<Node>, ring: Ring) {
 async fn commit_now_and_then(node: Rc<Node>) {
     let mut commit_at_interval = [0; PLACE_AFTER_INTERVALS];
     for index in (0..PLACE_AFTER_INTERVALS).cycle() {
-        sleep(COMMIT_INTERVAL).await;
+        beat(COMMIT_INTERVAL).await;
         commit_at_interval[index] = node.storage.catch_up(commit_at_interval[index]);
         // Other nodes read this slot's counters in place.
         let slot = Owner::Inode(node.space.slot_inode());

@@ -268,6 +268,10 @@ impl Membership for Incarnation {
         self.member.lease_left()
     }
 
+    async fn lease_extended(&self) {
+        self.member.lease_extended().await;
+    }
+
     fn silences(&self) -> Silences {
         self.member.silences()
     }

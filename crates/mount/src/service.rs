@@ -12,7 +12,7 @@ use futures::future::{LocalBoxFuture, join};
 use glockworks_cluster::observer::Observer;
 use glockworks_cluster::{RecordLocks, Silences};
 use glockworks_fs::interface::{Error, Operations, UpperCache};
-use glockworks_runtime::{now, sleep, timeout, when_woken};
+use glockworks_runtime::{next_beat, now, sleep, timeout, when_woken};
 use nix::errno::Errno;
 
 use crate::MountError;
@@ -37,6 +37,11 @@ const WIND_DOWN_LIMIT: Duration = Duration::from_secs(60);
 #[expect(async_fn_in_trait, reason = "a node is one thread, so no future needs to be Send")]
 pub trait Membership {
     fn lease_left(&self) -> Duration;
+
+    /// Ends when the lease may have become longer.
+    async fn lease_extended(&self) {
+        sleep(self.lease_left() / 4 + ANXIOUS_INTERVAL).await;
+    }
 
     fn silences(&self) -> Silences;
 
@@ -327,16 +332,16 @@ async fn keep_house<F: Operations>(
     link: &Link,
     membership: &impl Membership,
 ) -> Infallible {
-    let mut swept = now();
+    let mut sweep_at = next_beat(SWEEP_INTERVAL);
     loop {
         let calm = membership.lease_left().saturating_sub(LEASE_MARGIN);
         if !calm.is_zero() {
             link.publish_lease(|| membership.lease_left());
         }
-        if !calm.is_zero() && swept.elapsed() >= SWEEP_INTERVAL {
-            swept = now();
+        if !calm.is_zero() && now() >= sweep_at {
+            sweep_at = next_beat(SWEEP_INTERVAL);
             session.sweep();
         }
-        sleep((calm / 4).clamp(ANXIOUS_INTERVAL, SWEEP_INTERVAL)).await;
+        membership.lease_extended().await;
     }
 }

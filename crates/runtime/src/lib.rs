@@ -27,7 +27,10 @@ pub use event_loop::{BusyTime, Source, block_on, next_turn, try_block_on, wake_l
 pub use meter::{Meter, Reading};
 pub use socket::Socket;
 pub use tasks::{Tasks, spawn, yield_now};
-pub use time::{Instant, TimedOut, now, sleep, sleep_until, timeout, timeout_at, wall_clock};
+pub use time::{
+    BEAT, Instant, TimedOut, beat, next_beat, now, sleep, sleep_until, timeout, timeout_at,
+    wall_clock,
+};
 pub use woken::when_woken;
 
 /// What the simulator supplies in place of the machine.

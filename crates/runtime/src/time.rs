@@ -93,6 +93,20 @@ pub fn sleep(duration: Duration) -> impl Future<Output = ()> {
     Sleep::For(duration)
 }
 
+/// An idle node wakes only this often, since a wake costs far more than the work that it is for.
+pub const BEAT: Duration = Duration::from_millis(500);
+
+/// The next multiple of `period` on this process's clock. Regular work whose periods are multiples of
+/// [`BEAT`] so shares one wake, and its messages share packets.
+pub fn next_beat(period: Duration) -> Instant {
+    let period = period.as_nanos() as u64;
+    Instant((now().0 / period + 1) * period)
+}
+
+pub fn beat(period: Duration) -> impl Future<Output = ()> {
+    sleep_until(next_beat(period))
+}
+
 enum Sleep {
     For(Duration),
     Until(Instant),

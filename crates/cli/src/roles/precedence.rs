@@ -12,11 +12,11 @@ use std::time::Duration;
 
 use glockworks_cluster::observer::Observer;
 use glockworks_mount::linux::procfs;
-use glockworks_runtime::{now, sleep};
+use glockworks_runtime::{BEAT, beat, now};
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// An idle node is woken less often.
-const IDLE_LOOK_EVERY: Duration = Duration::from_millis(200);
+const IDLE_LOOK_EVERY: Duration = BEAT;
 /// About a tenth of a core.
 const BUSY_CALLS_PER_SECOND: f64 = 2000.0;
 const BUSY_LASTS: Duration = Duration::from_secs(1);
@@ -36,7 +36,7 @@ pub async fn take_while_hosting(observer: Rc<Observer>) {
     let (mut busy_until, mut is_ahead) = (looked_at, false);
     let mut pause = IDLE_LOOK_EVERY;
     loop {
-        sleep(pause).await;
+        beat(pause).await;
         let (now, calls) = (now(), observer.calls_hosted());
         let rate = (calls - calls_before) as f64 / (now - looked_at).as_secs_f64();
         pause = if rate < BUSY_CALLS_PER_SECOND / 4.0 { IDLE_LOOK_EVERY } else { LOOK_EVERY };

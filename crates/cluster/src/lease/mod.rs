@@ -25,7 +25,7 @@ use glockworks_runtime::Instant;
 use serde::{Deserialize, Serialize};
 
 pub use self::pledges::{Pledges, Revocation, Revoked};
-use crate::timing::{OVERDUE_RENEWAL, renewal_interval};
+use crate::timing::renewal_interval;
 
 /// Their addresses must fit in a record's sector.
 const MOST_VOUCHERS: usize = 16;
@@ -81,7 +81,7 @@ impl Lease {
     pub fn pleas_begin(&self, now: Instant) -> Option<Instant> {
         let renewed = self.renewed.filter(|_| !self.named.is_empty())?;
         (renewed + self.bridge_limit > now.max(self.until))
-            .then(|| renewed + renewal_interval(self.length) + OVERDUE_RENEWAL)
+            .then(|| renewed + 2 * renewal_interval(self.length))
     }
 
     /// `master` has answered the plea that was sent at `asked`.

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use glockworks_lock::MasterId;
 use glockworks_net::full_size_padding;
-use glockworks_runtime::{Instant, sleep};
+use glockworks_runtime::{Instant, beat, next_beat, sleep};
 
 use super::Core;
 use super::disk_links::{DataLink, DiskLink, Setting};
@@ -24,6 +24,9 @@ const LONG_WAIT: Duration = Duration::from_secs(1);
 /// A node that moves this much may be filling a queue on its own link. It is a third of 100 Mbit/s.
 const STREAM_BYTES_PER_SECOND: f64 = 4e6;
 const DISK_PROBES_PER_PULSE: u32 = 4;
+/// A member that has moved no data for this long is resting. Its link to the disk holds nobody up, and is
+/// probed only this often. That saves most of what an idle node costs the store.
+const REST: Duration = Duration::from_secs(4);
 
 /// Of the links to masters that are not good, and of the link to the disk.
 type Grades = (Vec<(MasterId, Grade)>, Grade);
@@ -57,9 +60,18 @@ impl Health {
 struct Traffic {
     counted: (Instant, u64),
     slight_delay: SlightDelay,
+    /// Since when the data's handle has had this count of bytes.
+    disk_used: (Instant, u64),
 }
 
 impl Traffic {
+    fn is_resting(&mut self, disk_bytes: u64, now: Instant) -> bool {
+        if disk_bytes != self.disk_used.1 {
+            self.disk_used = (now, disk_bytes);
+        }
+        now - self.disk_used.0 >= REST
+    }
+
     fn note(&mut self, total_bytes: u64, now: Instant) -> SlightDelay {
         let (then, bytes_then) = self.counted;
         if now - then >= 2 * PULSE {
@@ -83,13 +95,19 @@ impl Core {
         let troubles = |(masters, disk): &Grades| masters.len() + usize::from(*disk != Grade::Good);
         let mut before = grades();
         let counted = (self.masters.clock.now(), 0);
-        let mut traffic = Traffic { counted, slight_delay: SlightDelay::Counted };
+        let mut traffic =
+            Traffic { counted, slight_delay: SlightDelay::Counted, disk_used: counted };
+        let mut probed_for = Instant::ORIGIN;
         loop {
             let now = self.masters.clock.now();
             let probes_all = now < self.health.probing_all_until.get();
             let slight_delay = traffic.note(self.bytes_moved(), now);
+            let is_resting = traffic.is_resting(self.disk.bytes_moved(), now)
+                && !probes_all
+                && troubles(&before) == 0;
+            let is_due = std::mem::replace(&mut probed_for, next_beat(REST)) != probed_for;
             let is_probing = self.masters.probe(probes_all, slight_delay)
-                | self.probe_disk_link(probes_all, slight_delay, now)
+                | ((is_due || !is_resting) && self.probe_disk_link(probes_all, slight_delay, now))
                 | self.probe_peers(slight_delay, now);
 
             let after = grades();
@@ -107,6 +125,8 @@ impl Core {
             before = after;
             if is_probing || has_new_trouble {
                 sleep(PROBING).await;
+            } else if is_resting {
+                beat(PULSE).await;
             } else {
                 self.sample_disk_link(slight_delay).await;
             }
@@ -117,12 +137,12 @@ impl Core {
     /// carries so little else that a quarter of its packets could go missing unseen for seconds.
     async fn sample_disk_link(&self, slight_delay: SlightDelay) {
         for _ in 1..DISK_PROBES_PER_PULSE {
-            sleep(PULSE / DISK_PROBES_PER_PULSE).await;
+            beat(PULSE / DISK_PROBES_PER_PULSE).await;
             if self.probe_disk_link(false, slight_delay, self.masters.clock.now()) {
                 return;
             }
         }
-        sleep(PULSE / DISK_PROBES_PER_PULSE).await;
+        beat(PULSE / DISK_PROBES_PER_PULSE).await;
     }
 
     fn log_bad_links(&self, (masters_before, disk_before): &Grades, (masters, disk): &Grades) {

@@ -13,7 +13,8 @@ use futures::FutureExt;
 use futures::future::try_join;
 use glockworks_disk::{Disk, DiskError, DiskFuture};
 use glockworks_lock::MasterId;
-use glockworks_runtime::{Instant, now, sleep, timeout, timeout_at};
+use glockworks_runtime::{Instant, next_beat, now, sleep, timeout, timeout_at};
+use tokio::sync::Notify;
 
 use super::Core;
 use super::hindsight::Footprint;
@@ -29,6 +30,7 @@ pub struct Lease {
     pace: RefCell<Pace>,
     pub machine: RefCell<lease::Lease>,
     pub pleaded_at: Cell<Instant>,
+    pub extended: Notify,
     revoked: Cell<bool>,
     renewals: Cell<u64>,
     /// A notice has been seen, and is not yet known to be durably down.
@@ -39,8 +41,8 @@ impl Lease {
     pub fn new(disk: Rc<dyn Disk>, timing: Timing) -> Self {
         let machine = lease::Lease::new(timing.lease, timing.disk_outage).into();
         let pace = Pace::new(timing.lease).into();
-        let (pleaded_at, revoked, renewals, on_notice) = Default::default();
-        Self { disk, pace, machine, pleaded_at, revoked, renewals, on_notice }
+        let (pleaded_at, extended, revoked, renewals, on_notice) = Default::default();
+        Self { disk, pace, machine, pleaded_at, extended, revoked, renewals, on_notice }
     }
 
     pub fn left(&self) -> Duration {
@@ -72,7 +74,7 @@ impl Core {
             while self.disk.is_reconnecting() {
                 self.bridging(sleep(PROBING)).await;
             }
-            let (began, slot) = (now(), self.slot());
+            let (began, slot, next) = (now(), self.slot(), next_beat(renewal_interval(length)));
             let answer = match slot {
                 Some(slot) => self.bridging(self.renew_once(slot, &mut taking_down)).await,
                 // It has no caches yet, but must show that it is fit to fence others.
@@ -96,7 +98,7 @@ impl Core {
                     None => self.until(|| self.slot().is_some()).await,
                 }
             };
-            let _ = self.bridging(timeout_at(began + renewal_interval(length), given_slot)).await;
+            let _ = self.bridging(timeout_at(next, given_slot)).await;
         }
     }
 
@@ -192,6 +194,7 @@ impl Core {
     fn extend_lease(&self, event: impl FnOnce(&mut lease::Lease)) {
         let had_lapsed = self.lease.left().is_zero();
         event(&mut self.lease.machine.borrow_mut());
+        self.lease.extended.notify_waiters();
         if had_lapsed {
             self.announce();
         }

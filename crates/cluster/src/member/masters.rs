@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::future::{AbortHandle, abortable};
 use glockworks_lock::{DEFAULT_WAIT, LockId, MasterId, ToClient};
 use glockworks_net::{Connection, NetError, Sender, Service};
-use glockworks_runtime::{Instant, random, sleep, timeout};
+use glockworks_runtime::{Instant, beat, next_beat, random, timeout, timeout_at};
 
 use super::Core;
 use crate::clock::AttentiveClock;
@@ -284,7 +284,7 @@ impl Core {
     async fn redial_when_silent(&self, master: MasterId, address: SocketAddr) -> Connection {
         let silent = || self.masters.losses().iter().any(|loss| loss.master == master);
         loop {
-            sleep(PULSE).await;
+            beat(PULSE).await;
             if silent()
                 && let Some(connection) = self.dial_master(master, address).await
                 && silent()
@@ -377,7 +377,7 @@ impl Core {
             for loss in self.masters.losses().iter().filter(|loss| loss.silence >= DEFAULT_WAIT) {
                 self.drive(|client, _| client.give_up_records_at(loss.master));
             }
-            let _ = timeout(PULSE, self.news.notified()).await;
+            let _ = timeout_at(next_beat(PULSE), self.news.notified()).await;
         }
     }
 
@@ -418,7 +418,7 @@ impl Core {
     /// Views normally come from the masters. The store is read only when none of them answers.
     pub(super) async fn search_for_masters(self: Rc<Self>) {
         loop {
-            sleep(PULSE).await;
+            beat(PULSE).await;
             if self.masters.in_touch(&self.view()).is_empty()
                 && let Ok(Some(stored)) = read_view(&*self.environment.store).await
             {

@@ -137,6 +137,11 @@ impl Member {
         self.core.lease.left()
     }
 
+    /// Resolves when the lease may next have become longer.
+    pub async fn lease_extended(&self) {
+        self.core.lease.extended.notified().await;
+    }
+
     /// Whether no renewal has counted for a whole lease. The masters may be bridging that.
     pub fn is_without_disk(&self) -> bool {
         self.core.lease.is_without_disk()

@@ -10,7 +10,9 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 use futures::FutureExt;
 use glockworks_net::{FULL_SIZE_BYTES, Outbox, Stream, full_size_padding};
-use glockworks_runtime::{Instant, Meter, Reading, now, random, sleep, timeout, when_woken};
+use glockworks_runtime::{
+    BEAT, Instant, Meter, Reading, beat, now, random, sleep, timeout, when_woken,
+};
 use tokio::sync::oneshot;
 
 use super::StoreClient;
@@ -270,7 +272,12 @@ impl Session {
     async fn watch(&self) -> io::Error {
         let mut silent_ticks = 0;
         while silent_ticks < SILENT_TICKS_BEFORE_RECONNECTING {
-            sleep(WATCHDOG_TICK).await;
+            let is_calm = silent_ticks == 0 && !self.signs.streaming.load(Relaxed);
+            if is_calm {
+                beat(BEAT).await
+            } else {
+                sleep(WATCHDOG_TICK).await
+            }
             self.signs.streaming.fetch_and(self.bulk_bytes.take() >= STREAM_BYTES / 4, Relaxed);
             // A probe that is stuck holds up all that follows, long after its cause has gone.
             let idle = self.requests.borrow().oldest().is_none() && self.open_pings.get() == 0;

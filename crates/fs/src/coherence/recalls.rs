@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use glockworks_runtime::{Instant, now, sleep, timeout};
+use glockworks_runtime::{BEAT, Instant, beat, now, sleep, timeout};
 
 use crate::interface::InodeId;
 use crate::node::Node;
@@ -86,7 +86,7 @@ impl Node {
     pub(crate) async fn call_roll_during_callbacks(self: Rc<Self>) {
         let awaited = || self.member.oldest_callback().filter(|_| !self.member.is_without_disk());
         loop {
-            sleep(NOTICEABLE).await;
+            beat(BEAT).await;
             let Some(since) = awaited() else { continue };
             self.give_up_if_hung(async {
                 while awaited() == Some(since) {

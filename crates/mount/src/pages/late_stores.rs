@@ -18,7 +18,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use glockworks_fs::interface::{InodeId, Operations, PAGE_BYTES, UpperCache};
-use glockworks_runtime::{now, timeout, yield_now};
+use glockworks_runtime::{next_beat, now, timeout_at, yield_now};
 use nix::errno::Errno;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Mutex, Notify};
@@ -341,7 +341,10 @@ impl<F: Operations> Session<F> {
         let mut searched = now();
         loop {
             if full_since.is_none() {
-                let _or_it_is_time = timeout(MERGE_INTERVAL, search_wanted.notified()).await;
+                let has_pages = self.retained().has_older_than(Duration::ZERO);
+                let due =
+                    if has_pages { now() + MERGE_INTERVAL } else { next_beat(MERGE_INTERVAL) };
+                let _or_it_is_time = timeout_at(due, search_wanted.notified()).await;
             }
             let is_crowded = self.retained().is_filling_up();
             let must_let_go = self.late_stores.has_a_crowded_page.take() || is_crowded;

@@ -11,10 +11,12 @@ use std::io::{self, Write};
 use std::os::fd::RawFd;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use glockworks_runtime::{block_on, sleep};
+use futures::future::{FusedFuture, FutureExt};
+use glockworks_runtime::{block_on, sleep, timeout};
 
 use super::board::Board;
 use super::channel::{self, Charge};
@@ -85,7 +87,7 @@ pub fn run(socket: UnixStream) -> io::Result<()> {
         charge.sentry.map(|it| sentry::post(it, &post, &device, &file)).transpose()?;
         let board = Board::open(&file, Rc::clone(&machine))?;
         let loans = LoanBook::open(&file)?;
-        await_deaths(&device, &board, &loans, &charge).await;
+        await_deaths(&device, &board, &loans, &charge, charges.recv()).await;
         end_orphaned_loans(&device, &loans, charge.processes[0]);
         // Its number may belong to another mount by now.
         if !device.is_connected() || !board.close_office(charge.number) {
@@ -114,10 +116,23 @@ pub fn run(socket: UnixStream) -> io::Result<()> {
 
 /// Ends when nobody else can be relied on to empty the kernel's cache in time, or the mount has ended,
 /// or has another supervisor.
-async fn await_deaths(device: &Device, board: &Board, loans: &LoanBook, charge: &Charge) {
+async fn await_deaths(
+    device: &Device,
+    board: &Board,
+    loans: &LoanBook,
+    charge: &Charge,
+    hung_up: impl Future,
+) {
+    let mut hung_up = pin!(hung_up.fuse());
     while device.is_connected() && !board.has_passed_on(charge.number) {
-        end_orphaned_loans(device, loans, charge.processes[0]);
         let calm = board.lease_left().saturating_sub(LEASE_MARGIN);
+        // A supervisor that is not covering has no thread that could be stuck, so its socket tells.
+        let is_all_well = !calm.is_zero() && !hung_up.is_terminated() && !board.is_covering();
+        if is_all_well && loans.review(false).next().is_none() {
+            let _or_the_lease_is_short = timeout(calm, &mut hung_up).await;
+            continue;
+        }
+        end_orphaned_loans(device, loans, charge.processes[0]);
         match charge.processes.map(|process| life_of(process) == Life::Running) {
             [false, false] => return,
             // The supervisor may be paused. If it is at work, it is only helped.

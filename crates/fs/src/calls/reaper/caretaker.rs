@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use glockworks_cluster::{Kind, LockId, Mode, Request, Wait};
 use glockworks_format::Inode;
-use glockworks_runtime::{Tasks, sleep};
+use glockworks_runtime::{Tasks, beat};
 
 use super::CARETAKER_TURN;
 use crate::interface::InodeId;
@@ -21,7 +21,7 @@ impl Node {
         let attempt = Request::new(Mode::Exclusive, Wait::Try);
         let (mut all_clear_with, mut rounds) = (None, 0_u32);
         loop {
-            sleep(CARETAKER_PAUSE).await;
+            beat(CARETAKER_PAUSE).await;
             if self.member.acquire(CARETAKER, attempt).await.is_err() {
                 continue;
             }

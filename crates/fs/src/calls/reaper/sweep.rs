@@ -9,7 +9,7 @@ use std::rc::Rc;
 
 use glockworks_cluster::{Holder, Mode};
 use glockworks_format::GroupMap;
-use glockworks_runtime::sleep;
+use glockworks_runtime::beat;
 
 use super::caretaker::{CARETAKER, CARETAKER_PAUSE};
 use crate::coherence::groups::group_lock;
@@ -47,7 +47,7 @@ impl Node {
     pub(crate) async fn sweep_when_room_is_low(self: Rc<Self>) {
         let mut has_swept = false;
         loop {
-            sleep(CARETAKER_PAUSE).await;
+            beat(CARETAKER_PAUSE).await;
             if self.member.cached_mode(CARETAKER) != Mode::Exclusive {
                 continue;
             }
