@@ -1,4 +1,5 @@
-//! The view store on etcd: one key, a linearizable get, and a transaction.
+//! The view store on etcd: one key for the view, and one for its [`patch`], always used together in a
+//! transaction.
 
 use std::cell::{Cell, RefCell};
 use std::net::{IpAddr, SocketAddr};
@@ -6,13 +7,16 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use etcd_client::{AlarmAction, AlarmType, Channel, Client, Compare, CompareOp, Txn, TxnOp};
+use etcd_client::{
+    AlarmAction, AlarmType, Channel, Client, Compare, CompareOp, KeyValue, Txn, TxnOp,
+    TxnOpResponse,
+};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use glockworks_runtime::timeout;
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Identity};
 
-use super::{StoreError, StoreFuture, ViewStore};
+use super::{StoreError, StoreFuture, ViewStore, patch};
 
 /// How long one member of etcd has to answer before the next is asked as well.
 const HEAD_START: Duration = Duration::from_millis(300);
@@ -41,9 +45,29 @@ pub struct EtcdStore(Rc<Etcd>);
 
 struct Etcd {
     key: String,
+    patch_key: String,
+    /// As last read or written. It saves a swap its read, and the transaction checks it.
+    latest: RefCell<Option<Stored>>,
     servers: Vec<Server>,
     /// The one that answered last.
     favourite: Cell<usize>,
+}
+
+#[derive(Clone)]
+struct Stored {
+    base: Bytes,
+    base_revision: i64,
+    patch: Option<Vec<u8>>,
+}
+
+impl Stored {
+    fn patched(&self) -> Option<Bytes> {
+        patch::apply(&self.base, self.patch.as_ref()?)
+    }
+
+    fn value(&self) -> Bytes {
+        self.patched().unwrap_or_else(|| self.base.clone())
+    }
 }
 
 struct Server {
@@ -63,7 +87,14 @@ impl EtcdStore {
             Err(error) => Err(describe(address, &error)),
         };
         let servers = settings.endpoints.iter().map(server).collect::<Result<_, _>>()?;
-        Ok(Self(Rc::new(Etcd { key: settings.key, servers, favourite: Cell::new(0) })))
+        let (patch_key, latest) = (format!("{}/patch", settings.key), RefCell::default());
+        Ok(Self(Rc::new(Etcd {
+            key: settings.key,
+            patch_key,
+            latest,
+            servers,
+            favourite: Cell::new(0),
+        })))
     }
 
     /// Fails while etcd has an alarm raised. It then answers reads as usual, but refuses writes.
@@ -157,24 +188,73 @@ impl Etcd {
     }
 }
 
+impl Etcd {
+    async fn read(&self) -> Result<Option<Stored>, StoreError> {
+        let both =
+            Txn::new().and_then([&self.key, &self.patch_key].map(|key| TxnOp::get(&**key, None)));
+        let found = self.ask_any(async |client| client.txn(both.clone()).await).await?;
+        let mut pairs = found.op_responses().into_iter().map(|answer| match answer {
+            TxnOpResponse::Get(mut answer) => answer.take_kvs().pop(),
+            _ => None,
+        });
+        let value = |pair: KeyValue| pair.into_key_value().1;
+        let stored = pairs.next().flatten().map(|base| Stored {
+            base_revision: base.mod_revision(),
+            base: value(base).into(),
+            patch: pairs.next().flatten().map(value),
+        });
+        self.latest.replace(stored.clone());
+        Ok(stored)
+    }
+
+    async fn swap(&self, expected: Option<Bytes>, value: Bytes) -> Result<bool, StoreError> {
+        let is_expected = |stored: &Option<Stored>| stored.as_ref().map(Stored::value) == expected;
+        let latest = self.latest.take();
+        let stored = if is_expected(&latest) { latest } else { self.read().await? };
+        if !is_expected(&stored) {
+            return Ok(false);
+        }
+        let (key, patch_key) = (&*self.key, &*self.patch_key);
+        let patch = stored.as_ref().and_then(|stored| patch::between(&stored.base, &value));
+        let swap = Txn::new().when(self.is_still(stored.as_ref())).and_then(match &patch {
+            Some(patch) => vec![TxnOp::put(patch_key, &**patch, None)],
+            None => vec![TxnOp::put(key, value.clone(), None), TxnOp::delete(patch_key, None)],
+        });
+        let answer = self.ask_any(async |client| client.txn(swap.clone()).await).await?;
+        if let Some(header) = answer.header().filter(|_| answer.succeeded()) {
+            self.latest.replace(Some(match stored.filter(|_| patch.is_some()) {
+                Some(stored) => Stored { patch, ..stored },
+                None => Stored { base: value, base_revision: header.revision(), patch },
+            }));
+        }
+        Ok(answer.succeeded())
+    }
+
+    /// Revisions repeat after a restore. So one stands for the base only beside a patch, which has the
+    /// base's checksum and the view's own era, epoch and stamps.
+    fn is_still(&self, stored: Option<&Stored>) -> Vec<Compare> {
+        let (key, patch_key, equal) = (&*self.key, &*self.patch_key, CompareOp::Equal);
+        let Some(stored) = stored else { return vec![Compare::create_revision(key, equal, 0)] };
+        let base = match stored.patched() {
+            Some(_) => Compare::mod_revision(key, equal, stored.base_revision),
+            None => Compare::value(key, equal, stored.base.clone()),
+        };
+        let patch = match &stored.patch {
+            Some(patch) => Compare::value(patch_key, equal, &**patch),
+            None => Compare::create_revision(patch_key, equal, 0),
+        };
+        vec![base, patch]
+    }
+}
+
 impl ViewStore for EtcdStore {
     fn read(&self) -> StoreFuture<Option<Bytes>> {
         let etcd = Rc::clone(&self.0);
-        Box::pin(async move {
-            let found = etcd.ask_any(async |client| client.get(&*etcd.key, None).await).await?;
-            Ok(found.kvs().first().map(|pair| Bytes::copy_from_slice(pair.value())))
-        })
+        Box::pin(async move { Ok(etcd.read().await?.as_ref().map(Stored::value)) })
     }
 
     fn swap(&self, expected: Option<Bytes>, value: Bytes) -> StoreFuture<bool> {
         let etcd = Rc::clone(&self.0);
-        let unchanged = match expected {
-            Some(expected) => Compare::value(&*etcd.key, CompareOp::Equal, expected),
-            None => Compare::create_revision(&*etcd.key, CompareOp::Equal, 0),
-        };
-        let swap = Txn::new().when([unchanged]).and_then([TxnOp::put(&*etcd.key, value, None)]);
-        Box::pin(async move {
-            Ok(etcd.ask_any(async |client| client.txn(swap.clone()).await).await?.succeeded())
-        })
+        Box::pin(async move { etcd.swap(expected, value).await })
     }
 }

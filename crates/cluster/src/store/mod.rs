@@ -2,6 +2,7 @@
 
 mod etcd;
 mod memory;
+mod patch;
 
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;

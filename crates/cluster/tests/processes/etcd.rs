@@ -98,6 +98,18 @@ fn it_swaps_by_value_gets_past_a_paused_member_and_refuses_a_stranger() {
             advance(&store, Some(value(index)), value(index + 1)).await;
             member.signal(Signal::SIGCONT);
         }
+        // Values that differ only at their ends are kept as patches. Two masters take turns.
+        let middle = || (0..5_000_u32).flat_map(u32::to_le_bytes);
+        let alike = |end: u8| Bytes::from_iter([end].into_iter().chain(middle()).chain([end]));
+        let stores = [store, connect(clients, &ours, &ours)];
+        advance(&stores[0], Some(value(3)), alike(0)).await;
+        for end in 0..4 {
+            let [late, next] = [end, end + 1].map(|turn| &stores[usize::from(turn % 2)]);
+            advance(next, Some(alike(end)), alike(end + 1)).await;
+            assert_eq!(late.swap(Some(alike(end)), alike(9)).await, Ok(false));
+        }
+        advance(&stores[1], Some(alike(4)), value(0)).await;
+        assert_eq!(stores[0].swap(Some(alike(4)), alike(9)).await, Ok(false));
         assert!(connect(clients, &ours, &strangers).read().await.is_err());
     });
 }
