@@ -87,8 +87,13 @@ impl Geometry {
         layout: Layout,
     ) -> Result<Self, LayoutError> {
         let fewest_slots = if disk_bytes < 2048 * MIB { 128 } else { 256 };
-        let slots =
-            layout.slots.unwrap_or((disk_bytes / (256 * MIB)).clamp(fewest_slots, 1024) as u32);
+        // Past 1,024, only as many as get a journal of full size. The ledger has no room for so many
+        // large sectors.
+        let ceiling = if sector_bytes == 512 { SLOTS_MAX.into() } else { 1024 };
+        let most_slots = (disk_bytes / (1024 * MIB)).clamp(1024, ceiling);
+        let slots = layout
+            .slots
+            .unwrap_or((disk_bytes / (256 * MIB)).clamp(fewest_slots, most_slots) as u32);
         let journal_share = disk_bytes / 32 / u64::from(slots.max(1)) / MIB;
         let mut geometry = Self {
             format: Format::Current,

@@ -46,7 +46,7 @@ fn the_farms_volume_is_nearly_all_data() {
     let geometry = Geometry::plan(1, 40 << 40, 512, Layout::default()).unwrap();
     assert!(geometry.total_blocks() * BLOCK_BYTES > (40 << 40) / 100 * 96);
     assert!(geometry.total_inodes() > 300_000_000);
-    assert_eq!(geometry.slots(), 1024);
+    assert_eq!(geometry.slots(), 4096);
 }
 
 #[test]
