@@ -10,7 +10,8 @@ use futures::future::join_all;
 use glockworks_cluster::{StoreError, inspect, read_view, replace_earlier_view};
 use glockworks_disk::Disk;
 use glockworks_format::{
-    FORMAT_VERSION, SuperblockError, Upgrade, check_cluster, read_cluster_area, read_superblock,
+    FORMAT_VERSION, Features, SuperblockError, Upgrade, check_cluster, read_cluster_area,
+    read_superblock,
 };
 use glockworks_net::NetError;
 use glockworks_runtime::{block_on, timeout};
@@ -31,7 +32,8 @@ For a folder that `up` made, `glockworks down` does all that is needed.
 A volume of format 1 or 3 is copied to a second disk, and is itself only read. So the upgrade can be \
 interrupted at any time, and then starts again. With the block store, run it on the store's machine: \
 the copy takes the place of the store's folder, and the earlier one is kept beside it. With a device, \
-name a blank one with --to. A volume of format 4 needs no copy.
+name a blank one with --to. A volume of format 4 needs no copy. It is only given this release's \
+features, after which earlier releases refuse it.
 
 Then the list of members that the earlier release kept in etcd is replaced.";
 
@@ -123,12 +125,12 @@ async fn upgrade_volume(arguments: &Arguments, config: &Config) -> Result<usize>
     let format = match read_superblock(&*disk).await? {
         Err(SuperblockError::Older(format)) => format,
         Err(error) => bail!(error),
-        Ok(_) => {
-            println!("The volume has format {FORMAT_VERSION}, and needs no change.");
+        Ok(geometry) => {
             let users = users(config, &*disk).await?;
             if arguments.fence_crashed {
                 refuse_live_nodes(config, &*disk, users).await?;
             }
+            renew_features(arguments, config, &*disk, geometry.features(), users).await?;
             return Ok(users);
         }
     };
@@ -155,6 +157,28 @@ async fn upgrade_volume(arguments: &Arguments, config: &Config) -> Result<usize>
         println!("The earlier volume is kept in {}; delete it when you like.", kept.display());
     }
     Ok(0)
+}
+
+async fn renew_features(
+    arguments: &Arguments,
+    config: &Config,
+    disk: &dyn Disk,
+    features: Features,
+    users: usize,
+) -> Result<()> {
+    if features == features.renewed() {
+        println!("The volume has format {FORMAT_VERSION}, and needs no change.");
+    } else if users > 0 {
+        println!(
+            "The volume works as it is, but its hot directories are slower than a new one's. To \
+             change that, run this again once all {users} of its nodes have unmounted cleanly."
+        );
+    } else {
+        let work = async { Ok(Features::renew(disk).await?) };
+        claim::alone(config, disk, "upgrade", arguments.fence_crashed, work).await?;
+        println!("The volume now has this release's features. Earlier releases refuse it.");
+    }
+    Ok(())
 }
 
 fn beside_the_store(config: &Config) -> Result<PathBuf> {

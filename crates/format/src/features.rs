@@ -1,5 +1,10 @@
 //! What a volume uses beyond format 4, as bits in its superblock.
 
+use glockworks_disk::Disk;
+use glockworks_runtime::random;
+
+use crate::{ToolKey, VolumeError, read_geometry, superblock};
+
 /// The bit is set while `glockworks upgrade` fills the disk.
 pub(crate) const UNFINISHED_UPGRADE: u64 = 1;
 
@@ -23,6 +28,21 @@ impl Features {
 
     pub fn has_intents(self) -> bool {
         self.incompatible & Self::INTENTS != 0
+    }
+
+    /// With every bit that a new volume has.
+    pub fn renewed(self) -> Self {
+        Self { incompatible: self.incompatible | Self::OF_A_NEW_VOLUME.incompatible, ..self }
+    }
+
+    /// Renews those of a volume that no node has mounted. Takes a handle without a key, and uses it up.
+    pub async fn renew(disk: &dyn Disk) -> Result<(), VolumeError> {
+        let work = async {
+            let geometry = read_geometry(disk).await?;
+            let renewed = geometry.with_features(geometry.features.renewed());
+            Ok(superblock::write(disk, renewed.to_superblock()).await?)
+        };
+        ToolKey::new(random()).hold(disk, work).await
     }
 
     pub(crate) fn unknown_incompatible(self) -> u64 {

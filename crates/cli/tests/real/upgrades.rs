@@ -106,6 +106,16 @@ fn a_folder_of_the_first_release_needs_only_up() {
 }
 
 #[test]
+fn a_volume_of_the_first_release_gains_features_in_place() {
+    let farm = unpack("77438c8-full");
+    assert!(farm.run("upgrade").succeeds().contains("now has this release's features"));
+    assert!(farm.run("upgrade").succeeds().contains("needs no change"));
+    runs_again_whole(&farm, Volume::Same);
+    drop(farm);
+    assert!(unpack("77438c8-crashed").run("upgrade").succeeds().contains("unmounted cleanly"));
+}
+
+#[test]
 fn up_replaces_no_view_while_a_process_that_may_be_the_earlier_releases_runs() {
     let farm = unpack("77438c8-full");
     farm.up("--only store,etcd-0").succeeds();
