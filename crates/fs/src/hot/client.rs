@@ -75,7 +75,18 @@ impl Seat for Rc<Node> {
     }
 
     async fn ask(&self, directory: &InodeState, work: Work) -> Attempt<Answer> {
-        self.perform(directory, work).await
+        let answer = self.perform(directory, work).await?;
+        if matches!(&answer, Answer::Granted(grant) if grant.should_host) {
+            let (node, directory) = (Rc::clone(self), directory.id);
+            self.tasks.spawn(async move {
+                if let Ok(held) = node.lock(directory, Mode::Shared).await
+                    && let Some(deferred) = held.deferred()
+                {
+                    let _only_for_speed = node.become_host(directory, &deferred).await;
+                }
+            });
+        }
+        Ok(answer)
     }
 
     async fn visit(&self, directory: InodeId, work: impl Fn() -> Work) -> Result<()> {

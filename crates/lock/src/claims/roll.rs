@@ -1,6 +1,9 @@
 //! A host's record of the claims that it has granted in one directory. It is only ever in memory.
 
 use std::collections::BTreeMap;
+use std::hash::{Hash, Hasher};
+
+use rustc_hash::FxHashMap;
 
 use super::{Claimant, Delivery, Intent, NameKey};
 
@@ -19,16 +22,24 @@ struct Enrolled<C> {
     delivered: u64,
 }
 
-#[derive(Clone, Debug, Hash)]
+#[derive(Clone, Debug)]
 pub struct Roll<C> {
     /// The slot and number of each name's latest claim.
-    names: BTreeMap<NameKey, (u32, u64)>,
+    names: FxHashMap<NameKey, (u32, u64)>,
     claimants: BTreeMap<u32, Enrolled<C>>,
+    /// The slot of the latest claim, and how many it has had in a row.
+    run: (u32, u32),
+}
+
+impl<C: Hash> Hash for Roll<C> {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (BTreeMap::from_iter(&self.names), &self.claimants).hash(state);
+    }
 }
 
 impl<C> Default for Roll<C> {
     fn default() -> Self {
-        Self { names: BTreeMap::new(), claimants: BTreeMap::new() }
+        Self { names: FxHashMap::default(), claimants: BTreeMap::new(), run: (0, 0) }
     }
 }
 
@@ -46,6 +57,11 @@ impl<C: Clone> Roll<C> {
     /// stands for, and may claim it again with no recall.
     pub fn is_held_by(&self, name: NameKey, slot: u32, number: u64) -> bool {
         self.names.get(&name) == Some(&(slot, number))
+    }
+
+    /// How many claims in a row the latest claimant has had.
+    pub fn run(&self) -> u32 {
+        self.run.1
     }
 
     pub fn claimed_names(&self) -> usize {
@@ -77,6 +93,8 @@ impl<C: Clone> Roll<C> {
         let new = Enrolled { claimant, claims: Vec::new(), delivered: 0 };
         let enrolled = self.claimants.entry(claimant.slot).or_insert(new);
         assert_eq!(enrolled.claimant, claimant, "a slot has one claimant at a time");
+        let earlier = if self.run.0 == claimant.slot { self.run.1 } else { 0 };
+        self.run = (claimant.slot, earlier.wrapping_add(1));
         let bequest = bequest.filter(|_| number > enrolled.delivered);
         enrolled.claims.push(Claim { number, names, bequest });
         self.names.extend(names.into_iter().flatten().map(|name| (name, (claimant.slot, number))));

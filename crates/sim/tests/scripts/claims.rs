@@ -151,3 +151,18 @@ fn a_directory_whose_only_name_is_an_intent_is_not_empty() {
         assert_eq!(removal, Err(Failure::Refused(Error::NotEmpty)));
     });
 }
+
+#[test]
+fn the_only_node_that_changes_a_listed_directory_becomes_its_host() {
+    tell_once(ROOMY, async |_, [a, b, _]| {
+        let (directory, _) = start_a_run(&a, &b, "hot").await;
+        let listed = async || b.does(Call::List(directory)).await.listing().entries.len();
+        let before = listed().await;
+        for made in 1..=150 {
+            a.create(directory, format!("more-{made}")).await;
+            assert_eq!(listed().await, before + made);
+        }
+        let lock = LockId::new(Kind::Host, directory.0, 0);
+        assert!(a.mount.life.member().unwrap().tenure(lock).is_some());
+    });
+}

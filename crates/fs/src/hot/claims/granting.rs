@@ -17,6 +17,8 @@ use crate::volume::{Owner, Step, Stop, Transaction, View, Want, entries};
 const CLAIMED_NAMES_MAX: usize = 1 << 16;
 /// A host with fewer blocks at hand may be on a full volume, where a new name must be able to fail.
 const FREE_BLOCKS_MIN: u32 = 32;
+/// A sender with so many claims in a row is worth a change of host.
+const LONE_RUN: u32 = 128;
 
 /// What a claim rests on, all of which must be durable before it is answered.
 struct Footing {
@@ -39,10 +41,11 @@ impl Site<'_> {
             claim.stands_alone.then(|| NameChange { grant: count, ..claim.change.clone() });
         rolls.begin(directory);
         rolls.with(directory, |roll| roll.grant(claimant, claim.number, names, bequest));
+        let should_host = rolls.with(directory, |roll| roll.run()) == Some(LONE_RUN);
         if !self.inspect(View::Durable, |at| self.bears(at, claim, &footing)).await? {
             self.node.storage.commit(Owner::Inode(directory)).await?;
         }
-        Ok(Answer::Granted(Grant { term: claimant.term, count }))
+        Ok(Answer::Granted(Grant { term: claimant.term, count, should_host }))
     }
 
     /// Enrols the sender and stamps the directory, unless the claim is refused.

@@ -68,6 +68,8 @@ pub(crate) struct Grant {
     term: Term,
     /// See [`NameChange::grant`].
     count: u64,
+    /// Only the sender changes the directory, and would need no calls as its host.
+    pub(super) should_host: bool,
 }
 
 /// For whoever has the claimant's slot. Its answer is a [`Delivery`], if one can be had just now.

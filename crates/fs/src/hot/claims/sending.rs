@@ -7,8 +7,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use glockworks_format::intents;
-use glockworks_lock::claims::Sender;
+use glockworks_lock::claims::{NameKey, Sender};
 use glockworks_runtime::{Tasks, random, sleep, timeout};
+use rustc_hash::FxHashSet;
 use tokio::sync::Mutex;
 
 use super::{Claim, Delivery, Grant, Intent, Recall, Seat, slots};
@@ -17,7 +18,7 @@ use crate::hot::{Answer, Work};
 use crate::interface::{Error, InodeId, Result};
 use crate::setback::{Attempt, Setback};
 use crate::signal::Signal;
-use crate::volume::claimed::NameChange;
+use crate::volume::claimed::{NameChange, key_of};
 use crate::volume::entries::Child;
 use crate::volume::{Owner, Step, Storage, Transaction};
 
@@ -40,6 +41,8 @@ pub(crate) enum Claimed<T> {
 /// The claims in one directory.
 struct Account {
     sender: RefCell<Sender<NameChange>>,
+    /// Those of the undelivered intents, so that other names need no search.
+    names: RefCell<FxHashSet<NameKey>>,
     claiming: Mutex<()>,
     /// The commit that has the latest intent.
     commit: Cell<u64>,
@@ -114,7 +117,7 @@ impl Senders {
         let claim = account.draw_up(number, change.clone(), replaced, storage);
         account.sender.borrow_mut().open(number);
         let _in_flight = InFlight(&account);
-        let Grant { term, count } = match node.ask(directory, Work::Claim(claim.into())).await {
+        let Grant { term, count, .. } = match node.ask(directory, Work::Claim(claim.into())).await {
             Ok(Answer::Granted(grant)) => grant,
             Ok(Answer::Occupied(found)) => return Ok(Claimed::Occupied(found)),
             Ok(_) | Err(Setback::Failed(Error::NoSpace)) => return Ok(Claimed::Declined),
@@ -135,6 +138,7 @@ impl Senders {
             Err(setback) => return Err(setback),
         };
         change.grant = count;
+        account.names.borrow_mut().extend(change.names().into_iter().flatten().map(key_of));
         account.sender.borrow_mut().record(Intent { number, term, change });
         account.commit.set(storage.last_commit(Owner::Inode(node.space().slot_inode())));
         if account.sender.borrow().kept() >= FULL_DELIVERY {
@@ -213,8 +217,8 @@ impl Senders {
             self.untended.borrow_mut().push(directory);
             self.accounts_changed.raise();
             let sender = RefCell::new(Sender::new(self.latest_number.get()));
-            let (claiming, commit, filled) = Default::default();
-            Rc::new(Account { sender, claiming, commit, filled })
+            let (names, claiming, commit, filled) = Default::default();
+            Rc::new(Account { sender, names, claiming, commit, filled })
         };
         Rc::clone(self.accounts.borrow_mut().entry(directory).or_insert_with(open))
     }
@@ -223,6 +227,7 @@ impl Senders {
 impl Account {
     /// The number of the undelivered intent that last changed `name`, and what it left there.
     fn latest_change(&self, name: &[u8]) -> Option<(u64, Option<Child>)> {
+        self.names.borrow().get(&key_of(name))?;
         self.sender.borrow().undelivered().find_map(|it| Some((it.number, it.change.leaves(name)?)))
     }
 
@@ -248,6 +253,7 @@ impl Account {
 
     async fn deliver(&self, storage: &Storage, through: u64) -> Result<Delivery> {
         let delivery = self.sender.borrow_mut().deliver(through);
+        self.names.borrow_mut().clear();
         storage.commit_through(self.commit.get()).await.map(|()| delivery)
     }
 
