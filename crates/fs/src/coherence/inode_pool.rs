@@ -6,8 +6,10 @@
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
+use std::time::Duration;
 
 use glockworks_cluster::{Kind, Mode, Request, Wait};
+use glockworks_runtime::{Instant, now};
 
 use super::lock_of;
 use super::shortage::Search;
@@ -17,7 +19,11 @@ use crate::setback::Attempt;
 use crate::volume::space::{Room, header, rooms};
 use crate::volume::{Step, Stop, Transaction, View, Want};
 
-const BATCH: usize = 8;
+const LEAST_BATCH: usize = 8;
+/// Each batch wakes the masters, and their answers wake this node.
+const LARGEST_BATCH: usize = 64;
+/// A batch that lasts less than this is followed by one twice as large.
+const BRISK: Duration = Duration::from_secs(4);
 
 pub(crate) struct InodePool {
     ready: RefCell<VecDeque<InodeId>>,
@@ -25,15 +31,30 @@ pub(crate) struct InodePool {
     next: Cell<(u32, u32)>,
     /// Starts anywhere, so that a sector's next user is unlikely to repeat its last generation.
     generation: Cell<u64>,
+    /// The size of the last batch, and when it was chosen.
+    last_batch: Cell<(usize, Instant)>,
 }
 
 impl InodePool {
     pub(crate) fn new() -> Self {
         let generation = Cell::new(glockworks_runtime::random() >> 32);
-        Self { ready: RefCell::default(), next: Cell::default(), generation }
+        Self {
+            ready: RefCell::default(),
+            next: Cell::default(),
+            generation,
+            last_batch: Cell::default(),
+        }
     }
 
-    fn choose(&self, reading: &mut Transaction) -> Step<Vec<InodeId>> {
+    fn next_batch(&self, cached_locks: usize) -> usize {
+        let (last, chosen_at) = self.last_batch.get();
+        let wanted = if chosen_at.elapsed() < BRISK { 2 * last } else { last / 2 };
+        let batch = wanted.min(cached_locks / 16).clamp(LEAST_BATCH, LARGEST_BATCH);
+        self.last_batch.set((batch, now()));
+        batch
+    }
+
+    fn choose(&self, reading: &mut Transaction, batch: usize) -> Step<Vec<InodeId>> {
         let rooms = rooms(reading, Room::Inodes)?;
         let (last_group, next_index) = self.next.get();
         let going_on = rooms.iter().any(|&(group, _)| group == last_group)
@@ -45,7 +66,7 @@ impl InodePool {
         };
         let header = header(reading, group)?;
         let mut chosen = Vec::new();
-        while let Some(free) = header.next_free_inode(index).filter(|_| chosen.len() < BATCH) {
+        while let Some(free) = header.next_free_inode(index).filter(|_| chosen.len() < batch) {
             self.generation.update(|generation| generation + 1);
             chosen.push(InodeId(header.inode_id(free, self.generation.get())));
             index = free + 1;
@@ -65,8 +86,10 @@ impl Node {
                 group.is_some_and(|group| self.space.groups.borrow().contains(&group))
             };
             pool.ready.borrow_mut().retain(is_ours);
-            if pool.ready.borrow().len() < BATCH / 2 {
-                let chosen = self.inspect(View::Current, |reading| pool.choose(reading)).await?;
+            if pool.ready.borrow().len() < LEAST_BATCH / 2 {
+                let batch = pool.next_batch(self.settings.cached_locks());
+                let chosen =
+                    self.inspect(View::Current, |reading| pool.choose(reading, batch)).await?;
                 for &inode in &chosen {
                     let request = Request::new(Mode::Exclusive, Wait::Try);
                     let granted = self.member.acquire(lock_of(Kind::Inode, inode), request);
