@@ -301,12 +301,6 @@ pub type Result<T> = std::result::Result<T, Error>;
 /// The caches above the file system. Recalls may overlap, and must finish even while calls for
 /// the same inode are waiting below.
 pub trait UpperCache {
-    /// Whether a program's sync of the whole volume reaches [`Operations::sync_all`]. If not, each
-    /// call makes its change durable before it returns. A write leaves that to its caller.
-    fn passes_syncs_on(&self) -> bool {
-        true
-    }
-
     /// Ends when no attribute of `inode`, and no name or missing name in it, can be used
     /// unchecked.
     fn recall_metadata(&self, inode: InodeId) -> LocalBoxFuture<'static, ()>;

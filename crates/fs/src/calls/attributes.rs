@@ -298,7 +298,6 @@ impl Node {
             Audience::Nobody
         };
         let untold = untold(audience);
-        self.commit_if_no_sync_will().await?;
         Ok((self.cacheable(&held.state, attributes), untold))
     }
 
@@ -401,7 +400,6 @@ impl Node {
             change.inode_mut(inode)?.changed = now();
             Ok(())
         })
-        .await?;
-        Ok(self.commit_if_no_sync_will().await?)
+        .await
     }
 }

@@ -94,11 +94,6 @@ impl Node {
         Ok(self.storage.commit_all().await?)
     }
 
-    /// Call after a change, with its locks still held, so that the answer is still true when it is given.
-    pub(crate) async fn commit_if_no_sync_will(&self) -> Result<(), Error> {
-        if self.upper.passes_syncs_on() { Ok(()) } else { self.storage.commit_all().await }
-    }
-
     pub(crate) fn take_losses(&self) -> Vec<(InodeId, Error)> {
         let mut losses = self.refusals.0.take();
         if self.has_ended() {

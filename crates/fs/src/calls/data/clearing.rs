@@ -204,11 +204,7 @@ impl Node {
         let (mut method, end) = (Method::of(kind), bytes.end);
         while !bytes.is_empty() {
             let step = |change: &mut Transaction| clear_some(change, inode, &bytes, method);
-            let attempt = async || {
-                let rest = self.transact(step).await?;
-                self.commit_if_no_sync_will().await?;
-                Ok(rest)
-            };
+            let attempt = async || self.transact(step).await;
             match self.call_patiently(attempt).await {
                 Ok(rest) => {
                     (bytes, method) = (rest, Method::of(kind));
@@ -227,10 +223,7 @@ impl Node {
                 change.may_use_reserve = true;
                 extend(change, inode, end)
             };
-            let attempt = async || {
-                self.transact_resizing(&state, step).await?;
-                Ok(self.commit_if_no_sync_will().await?)
-            };
+            let attempt = async || self.transact_resizing(&state, step).await;
             self.call_patiently(attempt).await?;
         }
         Ok(())

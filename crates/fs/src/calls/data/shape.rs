@@ -140,7 +140,6 @@ impl Node {
             }
             note_progress();
         }
-        self.commit_if_no_sync_will().await?;
         match kept {
             Some(held) => self.lend(Rc::new(held), Mode::Exclusive).await.map(Some),
             None => Ok(None),

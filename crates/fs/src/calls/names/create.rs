@@ -125,7 +125,6 @@ impl Node {
             })?
         };
         directory.modified_seconds.set(attributes.changed.seconds);
-        self.commit_if_no_sync_will().await?;
         held.opens.update(|opens| opens + u32::from(open));
         Ok(self.cacheable_name(&directory, self.cacheable(&held, attributes)))
     }
@@ -225,7 +224,6 @@ impl Node {
             }
             Some(linked) => linked?,
         };
-        self.commit_if_no_sync_will().await?;
         Ok(self.cacheable_name(locks.get(parent), self.cacheable(locks.get(inode), attributes)))
     }
 

@@ -97,7 +97,6 @@ impl Node {
             let unlink = |at: &mut Transaction| links::drop_link(at, child.inode);
             let claimed = self.claims.senders.change(self, directory, change, unlink);
             if let Claimed::Done(()) = Box::pin(claimed).await? {
-                self.commit_if_no_sync_will().await?;
                 return verdict;
             }
         }
@@ -113,7 +112,6 @@ impl Node {
                     let work = Work::Remove { name: Bytes::copy_from_slice(name), child };
                     self.change_name_at_host(directory, child.inode, work, false).await?;
                     self.announce_removal(&locks, parent, child).await?;
-                    self.commit_if_no_sync_will().await?;
                     return Ok(unlinked);
                 }
                 // As the host, this node has no doubt to find room for.
@@ -127,7 +125,6 @@ impl Node {
         })
         .await?;
         self.announce_removal(&locks, parent, child).await?;
-        self.commit_if_no_sync_will().await?;
         Ok(unlinked)
     }
 }

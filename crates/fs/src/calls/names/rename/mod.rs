@@ -196,7 +196,6 @@ impl Node {
                 let _changing = self.changing_names(&locks, rename.inodes());
                 self.transact_on(&locks, |change| rename.apply(change)).await?;
                 self.announce_replacement(&locks, &rename).await?;
-                self.commit_if_no_sync_will().await?;
                 return Ok(renamed);
             };
             self.confirm_names(&locks, &rename).await?;
@@ -222,7 +221,6 @@ impl Node {
                     outcome?;
                     self.remember_name(sent.locks.get(to.0), to.1, child);
                     self.announce_replacement(&sent.locks, &rename).await?;
-                    self.commit_if_no_sync_will().await?;
                     return Ok(renamed);
                 }
             }
