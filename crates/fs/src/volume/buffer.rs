@@ -10,16 +10,8 @@ use bytes::Bytes;
 use glockworks_disk::extents::{Content, Extent, ExtentMap};
 use glockworks_format::{BLOCK_BYTES, Run};
 
-use super::Loading;
-use super::transaction::DataWrite;
+use super::{BLOCK, Loading};
 use crate::interface::InodeId;
-
-/// The tags of gathered data.
-const OVERWRITE: u64 = 0;
-const FRESH: u64 = 1;
-const SENT_AHEAD: u64 = 2;
-/// Only whole mebibytes of the disk are sent ahead, since the block store takes those most cheaply.
-const AHEAD_UNIT_BYTES: u64 = 1 << 20;
 
 enum Edge {
     Loading(Loading),
@@ -31,8 +23,6 @@ type Edges = BTreeMap<(InodeId, u64), Edge>;
 pub(super) struct DataBuffer {
     gathered: ExtentMap,
     sealed: ExtentMap,
-    /// The numbers of the units whose last block has been gathered fresh.
-    filled_units: Vec<u64>,
     /// When the newer generation is full, it replaces the older one.
     edges: [Edges; 2],
     edges_per_generation: usize,
@@ -43,7 +33,6 @@ impl DataBuffer {
         Self {
             gathered: ExtentMap::default(),
             sealed: ExtentMap::default(),
-            filled_units: Vec::new(),
             edges: Default::default(),
             edges_per_generation: edges_per_generation.max(64),
         }
@@ -80,52 +69,23 @@ impl DataBuffer {
         newer
     }
 
-    pub(super) fn write(&mut self, write: DataWrite) {
-        let (blocks, DataWrite { inode, block, pages, is_edge, is_fresh }) =
-            (write.blocks(), write);
-        self.drop_edges_in(inode, block..=blocks.end - 1);
+    /// An edge is one block long.
+    pub(super) fn write(&mut self, inode: InodeId, block: u64, pages: Bytes, is_edge: bool) {
+        self.drop_edges_in(inode, block..=block + (pages.len() / BLOCK - 1) as u64);
         if is_edge {
             self.set_edge(inode, block, Some(Edge::Ready(pages.clone())));
         }
-        let (offset, end) = (block * BLOCK_BYTES, blocks.end * BLOCK_BYTES);
-        // A stream that is not aligned writes its edges twice.
-        let is_fresh =
-            is_fresh || is_edge && self.gathered.within(offset..end).any(|it| it.tag == FRESH);
-        if is_fresh {
-            self.filled_units.extend(offset / AHEAD_UNIT_BYTES..end / AHEAD_UNIT_BYTES);
-            self.filled_units.dedup();
-        }
-        let tag = if is_fresh { FRESH } else { OVERWRITE };
-        self.gathered.insert(Extent { offset, content: Content::Data(pages), tag });
-    }
-
-    pub(super) fn may_send_ahead(&self) -> bool {
-        !self.filled_units.is_empty()
-    }
-
-    /// Gathered data that may reach the disk at any time. [`Self::seal`] leaves it out.
-    pub(super) fn take_to_send_ahead(&mut self) -> Vec<(u64, Bytes)> {
-        let mut taken = Vec::new();
-        for start in self.filled_units.drain(..).map(|unit| unit * AHEAD_UNIT_BYTES) {
-            let fresh = Vec::from_iter(
-                self.gathered.within(start..start + AHEAD_UNIT_BYTES).filter(|it| it.tag == FRESH),
-            );
-            if fresh.iter().map(|it| it.content.length()).sum::<u64>() == AHEAD_UNIT_BYTES {
-                for extent in fresh {
-                    taken.push((extent.offset, data_of(&extent)));
-                    self.gathered.insert(Extent { tag: SENT_AHEAD, ..extent });
-                }
-            }
-        }
-        taken
+        self.gathered.insert(Extent {
+            offset: block * BLOCK_BYTES,
+            content: Content::Data(pages),
+            tag: 0,
+        });
     }
 
     /// Ends the gathering of one commit. Returns its data, in the order of the addresses.
     pub(super) fn seal(&mut self) -> Vec<(u64, Bytes)> {
-        self.filled_units.clear();
         self.sealed = std::mem::take(&mut self.gathered);
-        let unsent = self.sealed.iter().filter(|extent| extent.tag != SENT_AHEAD);
-        unsent.map(|extent| (extent.offset, data_of(extent))).collect()
+        self.sealed.iter().map(|extent| (extent.offset, data_of(extent))).collect()
     }
 
     pub(super) fn note_written(&mut self) {

@@ -16,9 +16,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use futures::future::{LocalBoxFuture, try_join};
-use futures::stream::FuturesUnordered;
-use futures::{StreamExt, TryStreamExt};
+use futures::future::try_join;
 use glockworks_disk::{DiskError, Steps};
 use glockworks_format::BLOCK_BYTES;
 use glockworks_format::journal::{Mark, RecordBuilder, Ring, Write};
@@ -27,8 +25,6 @@ use super::{BLOCK, Owner, PatientDisk, Settling, Storage};
 
 /// Copying more data than this into a record would cost more than the round trip that it saves.
 const COPIED_DATA_BYTES_MAX: usize = 32 << 10;
-/// A commit with this much data is taken for part of a stream.
-const STREAM_BYTES_MIN: usize = 2 << 20;
 /// Placing old blocks rides along with commits that callers wait for, so it goes in small loads.
 const BACKGROUND_PLACEMENTS: usize = 32;
 
@@ -72,20 +68,11 @@ pub(crate) struct Committer<'a> {
     starts: VecDeque<(u64, Mark)>,
     /// The data blocks that the last record has copies of.
     copied: Vec<u64>,
-    /// The writes of the gathering commit that have been sent ahead.
-    ahead: FuturesUnordered<LocalBoxFuture<'a, Result<(), DiskError>>>,
 }
 
 impl<'a> Committer<'a> {
     pub(crate) fn new(storage: &'a Storage, disk: &'a PatientDisk, ring: Ring) -> Self {
-        Self {
-            storage,
-            disk,
-            ring,
-            starts: VecDeque::new(),
-            copied: Vec::new(),
-            ahead: FuturesUnordered::new(),
-        }
+        Self { storage, disk, ring, starts: VecDeque::new(), copied: Vec::new() }
     }
 
     /// Returns only if the disk fails, after which this node must never let a lock go.
@@ -163,21 +150,7 @@ impl<'a> Committer<'a> {
         if is_copied {
             first.append(&mut second);
         }
-        let (disk, steps) = (self.disk, Steps { first, second });
-        if data_bytes < STREAM_BYTES_MIN && self.ahead.is_empty() {
-            disk.write_in_steps(steps).await?;
-        } else {
-            let ahead = std::mem::take(&mut self.ahead);
-            let written = async {
-                ahead.try_collect::<()>().await?;
-                disk.write_in_steps(steps).await
-            };
-            tokio::select! {
-                biased;
-                outcome = written => outcome?,
-                error = self.send_ahead() => return Err(error),
-            }
-        }
+        self.disk.write_in_steps(Steps { first, second }).await?;
 
         storage.buffer.borrow_mut().note_written();
         let mut cache = storage.cache.borrow_mut();
@@ -187,24 +160,6 @@ impl<'a> Committer<'a> {
         }
         cache.note_durable(number, changes);
         Ok(())
-    }
-
-    /// Keeps the disk busy while a stream's commit waits for its last writes, and then for its record.
-    async fn send_ahead(&mut self) -> DiskError {
-        let Storage { buffer, demanded, .. } = self.storage;
-        loop {
-            tokio::select! {
-                biased;
-                Some(outcome) = self.ahead.next() => if let Err(error) = outcome {
-                    return error;
-                },
-                () = demanded.until(|| buffer.borrow().may_send_ahead()) => {
-                    let first = buffer.borrow_mut().take_to_send_ahead();
-                    let steps = Steps { first, second: Vec::new() };
-                    self.ahead.push(Box::pin(self.disk.write_in_steps(steps)));
-                }
-            }
-        }
     }
 
     fn copy_data(&mut self, data: &[(u64, Bytes)], record: &mut RecordBuilder) {

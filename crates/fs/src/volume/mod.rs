@@ -182,8 +182,6 @@ impl Storage {
         // Start on a stream's data early, so that the disk works while the writer goes on.
         if buffer.gathered_bytes() > self.commit_data_bytes / 4 {
             self.ask(|demand| demand.commit(cache.gathering()));
-        } else if buffer.may_send_ahead() {
-            self.demanded.raise();
         }
         Ok(output)
     }

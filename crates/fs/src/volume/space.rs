@@ -196,7 +196,6 @@ pub(crate) fn allocate(
         .expect("a verified header's free count is right");
     count_usage(transaction, group, run.length.into(), 0)?;
     space.next_block.set(run.end());
-    transaction.allocated.push(run);
 
     let left: u32 = rooms.iter().map(|(_, free)| free).sum();
     let low = (geometry.data_blocks_per_group() as u32 / 4).min(space.bearings.blocks_to_expect());

@@ -77,17 +77,15 @@ struct PrivateCopy {
     new: bool,
 }
 
-pub(super) struct DataWrite {
-    pub(super) inode: InodeId,
-    pub(super) block: u64,
-    pub(super) pages: Bytes,
-    pub(super) is_edge: bool,
-    /// Its own transaction allocated the blocks, so no earlier commit gives them to any file.
-    pub(super) is_fresh: bool,
+struct DataWrite {
+    inode: InodeId,
+    block: u64,
+    pages: Bytes,
+    is_edge: bool,
 }
 
 impl DataWrite {
-    pub(super) fn blocks(&self) -> Range<u64> {
+    fn blocks(&self) -> Range<u64> {
         self.block..self.block + (self.pages.len() / BLOCK) as u64
     }
 }
@@ -117,7 +115,6 @@ pub(crate) struct Transaction<'a> {
     pub(crate) zeroed_pages: Range<u64>,
     /// An earlier attempt's [`Want::NewVersion`] has been met.
     pub(crate) has_new_version: bool,
-    pub(super) allocated: SmallVec<[Run; 2]>,
     view: View,
     cache: &'a Cache,
     buffer: &'a DataBuffer,
@@ -146,7 +143,6 @@ impl<'a> Transaction<'a> {
             search,
             zeroed_pages: 0..0,
             has_new_version: false,
-            allocated: SmallVec::new(),
             view,
             cache,
             buffer,
@@ -231,9 +227,7 @@ impl<'a> Transaction<'a> {
             pages.len() == BLOCK
                 || !is_edge && pages.len() > BLOCK && pages.len().is_multiple_of(BLOCK)
         );
-        let end = block + (pages.len() / BLOCK) as u64;
-        let is_fresh = self.allocated.iter().any(|run| run.start <= block && end <= run.end());
-        self.changes.data.push(DataWrite { inode, block, pages, is_edge, is_fresh });
+        self.changes.data.push(DataWrite { inode, block, pages, is_edge });
     }
 
     /// The blocks can be used again only some time after this transaction is durable.
@@ -368,7 +362,9 @@ impl Changes {
         for (place, node, slot) in self.freed_offcuts {
             cache.free_offcut(place, node, slot);
         }
-        self.data.into_iter().for_each(|write| buffer.write(write));
+        for DataWrite { inode, block, pages, is_edge } in self.data {
+            buffer.write(inode, block, pages, is_edge);
+        }
         if let Some(inode) = self.lost_data {
             buffer.drop_edges(inode);
             cache.note_cut(inode);
