@@ -91,6 +91,8 @@ pub mod command_flag {
 
     pub const FORCE: u16 = 1;
     pub const NO_HOLE: u16 = 2;
+    /// Ours, for writes in steps.
+    pub const STREAM: u16 = 1 << 13;
     // Ours, for reads.
     const MARK_ROT: u16 = 1 << 14;
     const SALVAGE: u16 = 1 << 15;

@@ -12,7 +12,7 @@ use glockworks_net::Outbox;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use crate::extents::split;
-use crate::nbd::{Request, SECTOR_BYTES, command, require};
+use crate::nbd::{Request, SECTOR_BYTES, command, command_flag, require};
 
 const ENTRY_BYTES: usize = 12;
 /// As for any other request, so that a slow link shows progress as often.
@@ -25,6 +25,8 @@ const MOST_WRITES: usize = MOST_BYTES as usize / SECTOR_BYTES;
 pub struct Steps {
     pub first: Vec<(u64, Bytes)>,
     pub second: Vec<(u64, Bytes)>,
+    /// Advice that its long writes are not worth caching.
+    pub is_stream: bool,
 }
 
 impl Steps {
@@ -88,8 +90,9 @@ impl Steps {
             })
         };
         let (offset, length) = (places(&self.first).count() as u64, self.places().count() as u32);
+        let flags = if self.is_stream { command_flag::STREAM } else { 0 };
         outbox.append(|buffer| {
-            Request { flags: 0, command: command::WRITE_IN_STEPS, cookie, offset, length }
+            Request { flags, command: command::WRITE_IN_STEPS, cookie, offset, length }
                 .encode(buffer);
             for (offset, pieces) in entries() {
                 buffer.put_u64(offset);
@@ -120,7 +123,7 @@ impl Steps {
             first.push((offset, data.clone()));
         }
         let second = first.split_off(request.offset as usize);
-        Ok(Self { first, second })
+        Ok(Self { first, second, is_stream: request.flags & command_flag::STREAM != 0 })
     }
 }
 

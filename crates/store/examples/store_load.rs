@@ -261,7 +261,7 @@ impl Node {
             Vec::from_iter((length > 0).then(|| (offset, self.noise.slice(..length as usize))));
         let second =
             [0, JOURNAL_BYTES / 2].map(|half| (self.area + half + head, record.clone())).into();
-        self.disk.write_in_steps(Rc::new(Steps { first, second })).await
+        self.disk.write_in_steps(Rc::new(Steps { first, second, is_stream: false })).await
     }
 }
 

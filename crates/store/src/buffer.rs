@@ -122,3 +122,26 @@ impl AsRef<[u8]> for Buffer {
         self
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use bytes::BufMut;
+
+    use super::*;
+
+    #[test]
+    fn room_is_used_again_only_once_it_has_been_dropped() {
+        let mut kept = VecDeque::new();
+        for number in 0..2000_usize {
+            let length = (number * 37 % 500) << 9;
+            let mut room = room_to_keep(length);
+            assert_eq!((room.len(), room.capacity()), (0, length));
+            room.put_bytes(number as u8, length);
+            kept.push_back((number as u8, room.freeze()));
+            if kept.len() > 50 {
+                let (byte, oldest) = kept.pop_front().unwrap();
+                assert!(oldest == vec![byte; oldest.len()]);
+            }
+        }
+    }
+}

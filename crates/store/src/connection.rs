@@ -20,7 +20,7 @@ use super::burst::Burst;
 use super::export::Export;
 use super::loops::{Loops, Message};
 use super::negotiation::{Choice, answer_attach, negotiate};
-use super::volume::STREAMING_BYTES;
+use super::volume::{Route, STREAMING_BYTES};
 use glockworks_disk::extents::{Content, split};
 use glockworks_disk::nbd::{self, Reply, Request, SECTOR_BYTES, command, command_flag};
 use glockworks_disk::{Key, OnRot, Steps};
@@ -344,7 +344,11 @@ impl Connection {
         if !steps.ranges().all(|range| self.is_inside(&range)) {
             return Err(nbd::error::INVALID);
         }
-        let route = |content: &Content| self.history.burst.route(content, now);
+        let is_stream = steps.is_stream;
+        let route = |content: &Content| match is_stream {
+            true => Route::Direct,
+            false => self.history.burst.route(content, now),
+        };
         self.host.export.write_in_steps(&self.gate, steps, route).await
     }
 

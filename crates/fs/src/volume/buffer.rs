@@ -26,6 +26,8 @@ pub(super) struct DataBuffer {
     /// When the newer generation is full, it replaces the older one.
     edges: [Edges; 2],
     edges_per_generation: usize,
+    /// Whether some of what is gathered lies far into a large file.
+    pub(super) has_stream: bool,
 }
 
 impl DataBuffer {
@@ -35,6 +37,7 @@ impl DataBuffer {
             sealed: ExtentMap::default(),
             edges: Default::default(),
             edges_per_generation: edges_per_generation.max(64),
+            has_stream: false,
         }
     }
 

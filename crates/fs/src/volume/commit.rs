@@ -131,6 +131,7 @@ impl<'a> Committer<'a> {
         let number = storage.cache.borrow().gathering();
         let changes = storage.cache.borrow_mut().seal(&mut record);
         let data_bytes = storage.buffer.borrow().gathered_bytes();
+        let is_stream = std::mem::take(&mut storage.buffer.borrow_mut().has_stream);
         let mut first = storage.buffer.borrow_mut().seal();
         storage.progress.raise();
 
@@ -150,7 +151,7 @@ impl<'a> Committer<'a> {
         if is_copied {
             first.append(&mut second);
         }
-        self.disk.write_in_steps(Steps { first, second }).await?;
+        self.disk.write_in_steps(Steps { first, second, is_stream }).await?;
 
         storage.buffer.borrow_mut().note_written();
         let mut cache = storage.cache.borrow_mut();
@@ -220,7 +221,7 @@ impl<'a> Committer<'a> {
         &self,
         header: [Write; 2],
     ) -> impl Future<Output = Result<(), DiskError>> + use<'a> {
-        self.disk.write_in_steps(Steps { first: Vec::new(), second: both_halves(header) })
+        self.disk.write_in_steps(Steps { second: both_halves(header), ..Steps::default() })
     }
 
     /// The ring has room.
@@ -277,7 +278,7 @@ impl<'a> Committer<'a> {
         self.disk
             .write_in_steps(Steps {
                 first: self.placements(&placing).collect(),
-                second: Vec::new(),
+                ..Steps::default()
             })
             .await?;
         placing

@@ -20,6 +20,8 @@ use crate::interface::{Error, InodeId, PAGE_BYTES};
 
 /// Leaves room in an inode for a name in doubt, or a receipt or two.
 const INLINE_BYTES_MAX: u64 = 256;
+/// The block store caches new files for their first readers, but that halves a stream's speed.
+const CACHED_BYTES_MAX: u64 = 64 << 20;
 
 /// A page as it reads now, zero-padded, or `None` if it is a hole.
 pub(crate) fn page_contents(
@@ -98,6 +100,9 @@ pub(crate) fn store_pages(
     let (size, written) = (change.inode(inode)?.size.get(), first..first + count as u64);
     if !size.is_multiple_of(PAGE_BYTES) && written.contains(&(size / PAGE_BYTES)) {
         change.require_shrink_committed(inode)?;
+    }
+    if first >= CACHED_BYTES_MAX / PAGE_BYTES {
+        change.note_stream();
     }
     if first == 0 {
         inline::write(change, change.tree(inode), &[])?;

@@ -39,9 +39,13 @@ impl PatientDisk {
         if self.writes_in_steps() && steps.fit_one_request() {
             return self.request(steps).await;
         }
+        let is_stream = steps.is_stream;
         for requests in [steps.first, steps.second].map(Steps::cut) {
             if self.writes_in_steps() {
-                try_join_all(requests.into_iter().map(|it| self.request(it))).await?;
+                try_join_all(
+                    requests.into_iter().map(|it| self.request(Steps { is_stream, ..it })),
+                )
+                .await?;
             } else {
                 self.write_each(&Vec::from_iter(requests.iter().flat_map(Steps::places))).await?;
             }

@@ -98,6 +98,7 @@ pub(super) struct Changes {
     freed_offcuts: Vec<(Place, Bytes, InodeId)>,
     data: Vec<DataWrite>,
     lost_data: Option<InodeId>,
+    has_stream: bool,
     pub(super) backing_bytes: u64,
 }
 
@@ -230,6 +231,11 @@ impl<'a> Transaction<'a> {
         self.changes.data.push(DataWrite { inode, block, pages, is_edge });
     }
 
+    /// Says that the disk need not cache the data of this commit.
+    pub(super) fn note_stream(&mut self) {
+        self.changes.has_stream = true;
+    }
+
     /// The blocks can be used again only some time after this transaction is durable.
     pub(crate) fn free_data(&mut self, inode: InodeId, offcuts: Vec<Offcut>) {
         if !offcuts.is_empty() {
@@ -357,6 +363,7 @@ impl Changes {
     }
 
     pub(super) fn apply(self, cache: &mut Cache, buffer: &mut DataBuffer) {
+        buffer.has_stream |= self.has_stream;
         self.freed_nodes.into_iter().for_each(|address| cache.free(address));
         cache.change(self.copies.into_iter().map(|copy| (copy.place, copy.bytes.into(), copy.new)));
         for (place, node, slot) in self.freed_offcuts {

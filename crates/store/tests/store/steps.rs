@@ -15,7 +15,8 @@ const LONG: u64 = MIB / 2;
 fn commit(number: u8) -> Rc<Steps> {
     let (data_at, record) = (2 * MIB * u64::from(number), filled(number, 512));
     let first = vec![(data_at, filled(number, LONG))];
-    Rc::new(Steps { first, second: vec![(0, record.clone()), (8192, record)] })
+    let second = vec![(0, record.clone()), (8192, record)];
+    Rc::new(Steps { first, second, is_stream: number.is_multiple_of(2) })
 }
 
 #[test]
