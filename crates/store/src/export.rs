@@ -30,6 +30,8 @@ const OLD_COPY_FILE: &str = "old-copy";
 const PREDECESSOR_EXIT_TIME: Duration = Duration::from_secs(3);
 /// A forced write up to this long is a lease or a journal record.
 const URGENT_BYTES: u64 = 16 << 10;
+/// A step with more is scattered data, which must leave the leases their room in the log.
+const MOST_URGENT_WRITES: usize = 16;
 
 pub struct Export {
     pub transport: Transport,
@@ -144,7 +146,8 @@ impl Export {
         route: Route,
     ) -> Result<u64, u32> {
         let inside = self.access.enter(gate).await?;
-        let position = self.apply(gate, offset, content, forced, route).await?;
+        let lane = lane_for(&content, forced);
+        let position = self.apply(gate, offset, content, forced, lane, route).await?;
         drop(inside);
         // A standard client does not send its writes again after a restart, and few of them flush.
         if forced || !gate.is_attached() {
@@ -165,10 +168,11 @@ impl Export {
         self.volume.make_room(steps.ranges()).await.map_err(error_code)?;
         let mut position = 0;
         for step in [steps.first, steps.second] {
+            let may_be_urgent = step.len() <= MOST_URGENT_WRITES;
             let each = step.into_iter().map(|(offset, data)| {
                 let content = Content::Data(data);
-                let route = route(&content);
-                self.apply(gate, offset, content, true, route)
+                let (lane, route) = (lane_for(&content, may_be_urgent), route(&content));
+                self.apply(gate, offset, content, true, lane, route)
             });
             for applied in join_all(each).await {
                 position = applied?.max(position);
@@ -186,10 +190,9 @@ impl Export {
         offset: u64,
         content: Content,
         forced: bool,
+        lane: Lane,
         route: Route,
     ) -> Result<u64, u32> {
-        let lane =
-            if forced && content.length() <= URGENT_BYTES { Lane::Urgent } else { Lane::Bulk };
         self.access.note_step(gate);
         let applied = match &self.volatile {
             Some(cache) => {
@@ -259,6 +262,10 @@ impl Export {
     }
 }
 
+fn lane_for(content: &Content, may_be_urgent: bool) -> Lane {
+    if may_be_urgent && content.length() <= URGENT_BYTES { Lane::Urgent } else { Lane::Bulk }
+}
+
 /// Locks the directory against other stores, and creates the disk if that is wanted and needed.
 fn prepare(directory: &Path, create_bytes: Option<u64>) -> Result<File, StoreError> {
     match create_bytes {
@@ -286,4 +293,40 @@ fn prepare(directory: &Path, create_bytes: Option<u64>) -> Result<File, StoreErr
 fn error_code(error: io::Error) -> u32 {
     tracing::error!(%error, "a request failed on the store's own disk");
     if error.is_lack_of_space() { nbd::error::NO_SPACE } else { nbd::error::IO }
+}
+
+#[cfg(test)]
+mod tests {
+    use glockworks_runtime::{block_on, timeout};
+
+    use super::*;
+
+    /// No checkpoint is ever made, so the log fills.
+    #[test]
+    fn commits_of_scattered_blocks_leave_room_in_the_log_for_leases() {
+        let directory = tempfile::tempdir().unwrap();
+        let export = Export::open(StoreSettings {
+            directory: directory.path().into(),
+            address: ([127, 0, 0, 1], 0).into(),
+            transport: Transport { cluster_id: 1, source: None, tls: None },
+            create_bytes: Some(48 << 20),
+            lose_unflushed_writes: false,
+            trace: None,
+        })
+        .unwrap();
+        let (volume, gate) = (Arc::clone(&export.volume), export.access.open_gate(None));
+        let writer = std::thread::spawn(move || volume.run_log_writer());
+        let passes = async |blocks: u64, seconds| {
+            let first = (0..blocks).map(|at| (at * 8192, Bytes::from_static(&[1; 4096]))).collect();
+            let written = export
+                .write_in_steps(&gate, Steps { first, ..Steps::default() }, |_| Route::Direct);
+            timeout(Duration::from_secs(seconds), written).await.map(Result::unwrap).is_ok()
+        };
+        block_on(async {
+            while passes(200, 2).await {}
+            assert!(passes(1, 20).await, "a lease waits for a checkpoint");
+        });
+        export.volume.stop();
+        writer.join().unwrap();
+    }
 }
