@@ -180,7 +180,9 @@ fn a_kept_write_that_cannot_be_resent_fails_all_that_follows() {
 #[test]
 fn steps_keep_their_turn_at_each_of_their_places_and_supersede_what_is_kept() {
     let sector = |offset| vec![(offset, Bytes::from(vec![9; 512]))];
-    let steps = Operation::Steps(crate::Steps { first: sector(0), second: sector(4096) }.into());
+    let steps = Operation::Steps(
+        crate::Steps { first: sector(0), second: sector(4096), is_stream: false }.into(),
+    );
     let mut script = Script::new();
     let chain = [write(4096, 1024, 1), steps, write(0, 512, 2)];
     chain.iter().for_each(|operation| script.submit(operation.clone()));

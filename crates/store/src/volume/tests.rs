@@ -101,6 +101,22 @@ fn recover(directory: &TempDir) -> Vec<u8> {
 }
 
 #[test]
+fn a_run_of_short_writes_takes_the_hosts_space_about_once_for_each_stripe() {
+    const PIECE: usize = 64 << 10;
+    run(&new_disk(), async |volume| {
+        let lacks_room =
+            |at: usize| !volume.sectors.is_known_to_have_room(&(at as u64..(at + PIECE) as u64));
+        let mut allocations = 0;
+        for offset in (0..8 * MIB).step_by(PIECE) {
+            allocations += usize::from(lacks_room(offset));
+            write(volume, offset, PIECE, 1, Lane::Bulk).await;
+            assert!(lacks_room((offset + PIECE) * 3 / 2), "too much was taken at {offset}");
+        }
+        assert!(allocations <= 16, "{allocations} for 128 writes");
+    });
+}
+
+#[test]
 fn the_log_restores_what_the_page_cache_lost_lap_after_lap() {
     const PIECE: usize = 200 << 10;
     let directory = new_disk();
