@@ -229,7 +229,9 @@ fn real_user(status: &str) -> u32 {
 }
 
 async fn direct_read(process: &Process<'_>, device: u64) -> Option<Sighting> {
-    let waits_for_fuse = process.about("wchan").await?.contains(WAITING_FOR_FUSE);
+    // An ordinary read into a mapping waits for FUSE too, in a fault, and pins nothing.
+    let waits_for_fuse = process.about("wchan").await?.contains(WAITING_FOR_FUSE)
+        && process.about("stack").await.is_none_or(|stack| stack.contains("fuse_direct_"));
     let arguments = Arguments::parse(&process.about("syscall").await?)?;
     let Shape::Transfer(intent) = arguments.shape(Direction::Read) else { return None };
     let descriptor = intent.descriptor?;
