@@ -1002,3 +1002,17 @@ A second reader found both as strict as before, and added that the assertion abo
 This script of an open bug asserted that `fsck` was clean just after the growth, and found the damage only after some writes. Since [a growth keeps the map's sectors](bugs/cut-growth-wipes-live-groups.md), `fsck` sees it at once, and the script gave no verdict.
 Damage at either point now counts as the bug, and the script also asserts that the volume is clean before the growth.
 A second reader found it as strict, once it also asserted that this `fsck` does not fail in another way, which it now does.
+
+## Old kernels are run, and no longer imitated
+
+A node no longer reads its kernel's release, so `seem_old` has gone. No second reader has checked these yet.
+
+| Change | As strict? |
+|---|---|
+| `old-kernels-refuse-mappings` and `old-kernels-writeback` give way to `guest/sharing`. | It demands the mappings, and that no store is lost, on real kernels. |
+| `syncfs-without-loop-device` runs on the machine's own kernel, and its mapping may not be refused. | With `guest/syncs`, which has each kind of sync on the old ones, but only stores and a write. |
+| `moves-reach-every-kind-of-mount` loses its two cases without a loop device. | There is no such mount. |
+| `unfit-machine-is-mounted` expects a mount where `syncfs` is not passed on, and none without a loop device. | Both changed by decision. |
+| `can_confirm_syncfs` has gone from `real/durability.rs`. | Stricter: its checks hold on any kernel. |
+| `a_chown_that_fails_in_its_commit_is_announced_all_the_same` runs on mounts that do not commit each change. | Its checks are the same. |
+| In `old-sizes`, a punch may also be refused beside a `read`. | That subject is new. Before Linux 6.6 such a read fills pages as a load does. |

@@ -5,7 +5,7 @@ topic = "kernel"
 # Hearing of syncfs
 
 **The mount is of the kind that has a block device, `fuseblk`, on an empty loop device. That is the only way that we found
-to hear of `syncfs`, and it needs Linux 6.18.** Elsewhere the node [commits each change before it answers](bugs/syncfs-without-loop-device.md).
+to hear of `syncfs`, and it needs Linux 6.18.** Older kernels have since been given [a bell](a-bell-for-sync.md).
 
 ## The problem
 

@@ -39,7 +39,7 @@ pool now grows past eight only while its queue stands still.
 memory scenario, with a budget of 64 MiB, daemons peaked at 66 to 71 MiB with the kernel limited to an
 eighth of it. With a sixteenth (2206b64, and other changes in between) the same seed passed.
 
-**Old kernels.** Before 6.16 a notification does not wait for writeback under way, so [they get no writable pages](bugs/old-kernels-writeback.md).
+**Old kernels.** Before 6.16 a notification does not wait for writeback under way, so [the node does](waiting-for-copies.md).
 
 **One load, two pages.** On slow emulated machines, copying 8 KiB out of a mapping took 34 faults and 67 s while another node kept
 rewriting it. A load that crosses a page's edge needs both pages at once, and each was recalled before the other came. A longer

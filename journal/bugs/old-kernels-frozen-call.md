@@ -22,7 +22,7 @@ The background is in [The supervisor](../the-supervisor.md).
 The kernel numbers its requests in order, so another process can answer one that it has never seen. A trial, on Linux 7.3, froze a daemon as it read a request, and sent `EIO` for every number up to 20,000 through a copy of its device.
 A `mkdir` then ended in 0.02 s. But the daemon made the directory when it woke. And the numbers do not tell a call from a writeback: that was failed too, so `msync` gave `EIO` for a store that the daemon went on to write.
 
-The fix that is left to try is for the daemon to list every call that it has read, as it lists writebacks, so that the supervisor can answer just those. It would serve only kernels on which [shared writable mappings are refused](old-kernels-refuse-mappings.md), and could be tested only there.
+The fix that is left to try is for the daemon to list every call that it has read, as it lists writebacks, so that the supervisor can answer just those.
 
 ## The test
 

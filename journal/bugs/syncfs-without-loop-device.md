@@ -14,6 +14,8 @@ FUSE [passes `syncfs` on](../hearing-of-syncfs.md) only for a mount that has a b
 
 ## The fix
 
+Now [a bell](../a-bell-for-sync.md) tells the node of each sync, which [`syncs.sh`](../../tests/guest/syncs.sh) tests. The rest of this page is about the first fix, which that has replaced.
+
 On such a mount nothing is left for a sync to do. Every write is treated as if it had `O_DSYNC`, and every other change is committed, under its locks, before it is answered (`fs/src/durability.rs`).
 A hot inode's host did that already. A store to a mapping is never answered, and `syncfs` does not wait for its writeback, so shared writable mappings are refused there.
 

@@ -1,0 +1,22 @@
++++
+status = "open"
+class = "wrong-data"
+issue = "**A write through an `O_RDWR` handle is not atomic** before Linux 6.6, and can undo a change that is made to the same bytes before it returns. Lock those bytes, or open the file with `O_WRONLY`."
+no_test_yet = "It needs a race within one call, on a kernel before Linux 6.6."
++++
+
+# A write through the cache is not atomic
+
+## How it shows
+
+The simulator's `old-sizes` showed it once in some thousands of seeds: another node read a write that had not returned, and changed those bytes, and the write then took effect again.
+
+By reading, a program on the writer's node can also see the write before other nodes do, or see one that then fails. Two nodes' overlapping writes can each win on a different page. And a store to a page that a write is filling fails the file's next sync.
+
+## The cause
+
+The kernel [copies the write into its cache](../writing-through-the-cache.md) before it sends the request. If the page is dirty, a recall meanwhile carries the bytes into the file.
+
+## What is left to try
+
+Take the pages' locks at the write's notice, and keep them until it is done. The notice does not name the bytes, so they would have to be looked up in the caller.
