@@ -1,10 +1,15 @@
 # Each target first installs whatever it needs and the machine lacks (Debian 12, with Rust).
 
-.PHONY: build quick lint build-tests test lists bugs soak races fuzz demo deb rpm studio clean
+.PHONY: build guide quick lint build-tests test lists bugs soak races fuzz demo deb rpm studio clean
 
 build:
 	@scripts/install-missing build run
 	cargo build --release --locked --bin glockworks --bin audit
+
+# Renews the counts that release builds are optimised for. Do it before a release, and before timing a change.
+guide:
+	@scripts/install-missing build run guide
+	guide/train
 
 # For editing and trying, in target/quick. Never time this build.
 quick:
