@@ -67,6 +67,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Writing into space that was set aside](writing-into-space-set-aside.md)
 
 **The kernel's side**
+- [A bell for sync](a-bell-for-sync.md)
 - [A FUSE layer of our own, on the node's one thread](a-fuse-layer-of-our-own.md)
 - [A second pass that cannot lose](a-second-pass-that-cannot-lose.md)
 - [Checking permissions again](checking-permissions-again.md)
@@ -89,9 +90,11 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Telling readers of growth](telling-readers-of-growth.md)
 - [The kernel's own truncate](the-kernels-own-truncate.md)
 - [The supervisor](the-supervisor.md)
+- [Waiting for copies](waiting-for-copies.md)
 - [What a sync answers for](what-a-sync-answers-for.md)
 - [What FUSE leaves no way to do](what-fuse-leaves-no-way-to-do.md): and what only seemed so
 - [When a late store may be merged](when-a-late-store-may-be-merged.md)
+- [Writing through the cache](writing-through-the-cache.md)
 
 **Running it**
 - [A hostile user](a-hostile-user.md)
@@ -112,10 +115,13 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [The baseline](baseline.md)
 - [Bounce against defer](bounce-against-defer.md)
 - [Carrying the peak](carrying-the-peak.md)
+- [Claims on names: a publish is one commit](claims-on-names.md)
+- [Connections in a large farm](connections-in-a-large-farm.md): why nodes of a large farm call through a master until they call often
 - [Earlier measurements](earlier-measurements.md)
 - [Fewer requests for each task](fewer-requests-for-each-task.md)
 - [Moves between directories: one host for both](moves-between-hot-directories.md)
 - [Round trips on separate machines](round-trips-on-separate-machines.md)
+- [Searching only our own callers](searching-only-our-own-callers.md)
 - [Streaming one file](streaming-one-file.md)
 - [What the cures cost](what-the-cures-cost.md)
 - [What the fixes cost](what-the-fixes-cost.md)
@@ -155,6 +161,8 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A store to a pinned page of a mapping is lost, though `msync` returns 0](bugs/unseen-pin-loses-store.md)
 - [A SAN device that has gone back by a moment is believed](bugs/device-goes-back-unnoticed.md)
 - [A read-only remount that bypasses the helper hides a loss from `syncfs`](bugs/direct-remount-hides-loss.md)
+- [A page can go before it is retained](bugs/old-kernels-drop-pinned-page.md)
+- [After a crash, `syncfs` fails only once for each handle](bugs/old-kernels-syncfs-fails-once.md)
 - [An old copy of the disk is believed](bugs/recent-copy-of-disk-believed.md)
 - [The block store misses two kinds of double damage](bugs/store-misses-paired-rot.md)
 
@@ -173,6 +181,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`getcwd` can give an old path just after another node's rename](bugs/getcwd-lags-behind-rename.md)
 - [`stat` or `SEEK_END` gives 2^62](bugs/hidden-end-is-seen.md)
 - [A store to a pinned page reaches the file late](bugs/late-store-is-merged-late.md)
+- [A write through the cache is not atomic](bugs/old-kernels-write-is-not-atomic.md)
 - [The file position is wrong after appends that race](bugs/racing-append-position-is-wrong.md)
 - [A write through an `io_uring` that races a growth is in doubt](bugs/racing-ring-write-is-in-doubt.md)
 - [A tool that reconnects across a whole mount makes a damaged copy](bugs/reconnecting-copy-is-damaged.md)
@@ -212,7 +221,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [One bad sector can make the right disk look old, past 224 slots](bugs/shared-ledger-copy-goes-back.md)
 - [One file that is out of reach holds up a node that rejoins](bugs/slow-reopen-holds-up-node.md)
 - [A starved program holds up other nodes](bugs/starved-caller-holds-up-other-nodes.md)
-- [Every node empties its cache, which stalled a busy farm for 16 s](bugs/store-restart-empties-caches.md)
 - [Others get `EIO` while a node with one stuck recall is excused](bugs/stuck-holder-is-excused.md)
 - [A block that the disk cannot read stops a replay](bugs/unreadable-block-stops-replay.md)
 - [A wait of 10.9 s, 270 broken connections, an abort of the store and a soak that did not end were each seen once](bugs/untraced-failures.md)
@@ -227,7 +235,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Filling the volume gave other nodes `EIO` and `SIGBUS`](bugs/full-volume-gives-eio.md)
 - [An append under `RLIMIT_FSIZE` gets `SIGXFSZ`](bugs/hidden-end-kills-appender.md)
 - [After a crash, `fsync` fails for a hot file whose store another node has just synced](bugs/hot-file-fails-fsync.md)
-- [Shared writable mappings are refused](bugs/old-kernels-refuse-mappings.md)
 - [A store to a pinned page is refused beside another node's write](bugs/overwritten-late-store-gives-eio.md)
 - [A punch gives `EBUSY` or `EOPNOTSUPP`, and a slow punch or shrink fails a fault or the next sync](bugs/punch-beside-faults-gives-ebusy.md)
 - [A punch is said to have wiped stores that nobody made](bugs/punch-raises-false-alarm.md)
@@ -414,6 +421,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A lock that outlived its close when a node was slow](bugs/ofd-lock-outlives-close.md)
 - [An old copy of an inode showed another file's data](bugs/old-inode-shows-other-file.md)
 - [On old kernels, a recall went on without waiting for writeback](bugs/old-kernel-recall-goes-on.md)
+- [Shared writable mappings were refused before Linux 6.18](bugs/old-kernels-refuse-mappings.md)
 - [Before Linux 6.16, stores to mappings rested on a workaround that had never run there](bugs/old-kernels-writeback.md)
 - [The daemon reached its own mount by path](bugs/old-node-renames-for-real.md)
 - [Nodes took over a mebibyte more than a full store had room for](bugs/old-share-overfills-store.md)
@@ -504,6 +512,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A rename was refused by a new sticky bit and an old name](bugs/sticky-bit-judges-an-old-name.md)
 - [Stopping a node while it joined cut its machine's power](bugs/stop-while-joining-cuts-power.md)
 - [The ends of open files were hidden late, or never](bugs/stopped-node-gives-old-end.md)
+- [Every node emptied its cache when the store was away](bugs/store-restart-empties-caches.md)
 - [The block store served rot](bugs/store-serves-rot.md)
 - [A store under a write lease failed the next sync](bugs/store-under-lease-fails-sync.md)
 - [A healthy node lost unsynced stores to a mapping](bugs/stores-lost-while-masters-away.md)
