@@ -13,7 +13,7 @@ fn main() -> std::process::ExitCode {
             let (start, end) = line.split(' ').next().unwrap().split_once('-').unwrap();
             let [start, end] = [start, end].map(|it| usize::from_str_radix(it, 16).unwrap());
             // SAFETY: advice changes no contents.
-            unsafe { libc::madvise(start as *mut _, end - start, libc::MADV_HUGEPAGE) };
+            unsafe { libc::madvise(start as *mut _, end - start, 25) };
         }
     }
     glockworks_cli::main()
