@@ -159,12 +159,6 @@ impl Up {
         let (mut etcd_members, mounted) = (Vec::new(), mounts::all()?);
         for service in missing {
             let mut command = Command::new(std::env::current_exe()?);
-            if let (Service::Node(index), Ok(variants)) = (service, std::env::var("VARIANTS")) {
-                let variants: Vec<_> = variants.split(' ').collect();
-                let mut words = variants[usize::from(index) / 4 % variants.len()].split(',');
-                command = Command::new(words.next().unwrap_or_default());
-                command.envs(words.filter_map(|word| word.split_once('=')));
-            }
             match service {
                 Service::Etcd(member) => {
                     etcd_members.push(member);

@@ -157,20 +157,9 @@ impl EventLoop {
         }
         self.events.clear();
         let patience = has_work.then_some(&Timespec { tv_sec: 0, tv_nsec: 0 });
-        static SPIN: std::sync::LazyLock<u64> =
-            std::sync::LazyLock::new(|| std::env::var("SPIN").map_or(0, |it| it.parse().unwrap()));
-        if !has_work && *SPIN > 0 {
-            let began = Instant::now();
-            while self.events.is_empty() && began.elapsed() < Duration::from_micros(*SPIN) {
-                let now = Some(&Timespec { tv_sec: 0, tv_nsec: 0 });
-                _ = epoll::wait(&*self.epoll, spare_capacity(&mut self.events), now);
-            }
-        }
-        if self.events.is_empty() {
-            match epoll::wait(&*self.epoll, spare_capacity(&mut self.events), patience) {
-                Ok(_) | Err(rustix::io::Errno::INTR) => {}
-                Err(error) => panic!("cannot wait for events: {error}"),
-            }
+        match epoll::wait(&*self.epoll, spare_capacity(&mut self.events), patience) {
+            Ok(_) | Err(rustix::io::Errno::INTR) => {}
+            Err(error) => panic!("cannot wait for events: {error}"),
         }
         let busy = self.measured.take().map(|(busy, _)| busy).or_else(|| BUSY_TIME.take());
         self.measured = busy.map(|busy| (busy, Instant::now()));
