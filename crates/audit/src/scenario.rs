@@ -91,6 +91,7 @@ const BAD_LINKS: [Kind; 17] = [
 const STALLS: [Kind; 3] = [BlinkFlushes, StallFlushes, StallCheckpoints];
 const OUTAGES: [Kind; 3] = [StoreOutage, EtcdOutage, MastersOutage];
 const LONG_OUTAGES: [Kind; 4] = [LongCutNode, LongStoreOutage, LongEtcdOutage, LongMastersOutage];
+const BRIDGES: [Kind; 3] = [BridgedStoreOutage, KillInStoreOutage, FailOverPath];
 const DISKS: [Kind; 6] = [OldEtcdMember, EmptyEtcdMember, OldEtcd, EmptyEtcd, OldStore, EmptyStore];
 
 pub fn all() -> Vec<Scenario> {
@@ -109,7 +110,9 @@ pub fn all() -> Vec<Scenario> {
     let brief =
         [&KILLS[..], &PAUSES, &CUTS, &BAD_LINKS, &OUTAGES, &STALLS, &[JumpClock, SaturateCpus]]
             .concat();
-    let any = Vec::from_iter(Kind::value_variants().iter().copied().filter(|it| !it.fills_store()));
+    // One more kind here would change what every recorded seed draws.
+    let is_drawn = |kind: &Kind| !kind.fills_store() && !BRIDGES.contains(kind);
+    let any = Vec::from_iter(Kind::value_variants().iter().copied().filter(is_drawn));
     vec![
         Scenario { seconds: 20, ..farm("calm", "The main job and the probes, with no fault", &[]) },
         farm(
@@ -141,6 +144,7 @@ pub fn all() -> Vec<Scenario> {
             "The volume fills, and a node dies then; the CPUs are saturated",
             &[FillVolume, SaturateCpus, KillOnFullVolume],
         ),
+        farm("bridges", "The disk is away from all nodes or from one, and caches stay", &BRIDGES),
         farm("stalls", "The store's own disk stops making writes durable", &STALLS),
         farm(
             "full-store",
@@ -159,7 +163,11 @@ pub fn all() -> Vec<Scenario> {
         ),
         Scenario {
             seconds: 180,
-            ..farm("any", "Faults of every kind but a full store, one at a time", &any)
+            ..farm(
+                "any",
+                "Faults of every kind but those of full-store and bridges, one at a time",
+                &any,
+            )
         },
         Scenario {
             seconds: 180,

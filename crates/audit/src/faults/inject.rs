@@ -32,6 +32,8 @@ const SHORT_OF_A_FENCE: Range<u64> = 2200..3200;
 const PAST_THE_LEASE: Range<u64> = 11_000..14_000;
 /// Sometimes shorter than a lease and sometimes longer, to race the healing with the fence.
 const ANY: Range<u64> = 1000..14_000;
+const FAILOVER: Range<u64> = 14_000..15_000;
+const BRIDGED: Range<u64> = 19_000..20_000;
 const PAST_THE_CALL_LIMIT: Range<u64> = 36_000..40_000;
 
 const CLOCK_OFFSET_SECONDS: [i64; 6] = [-86_400, -3600, -60, 60, 3600, 86_400];
@@ -125,6 +127,22 @@ impl<'a> Injection<'a> {
             CutEtcdMember => self.cut(&member, &all, PAST_THE_LEASE),
 
             StoreOutage => self.outage(OnlyWaits).ending_cleanly().restart(&store, ANY),
+            BridgedStoreOutage => self.outage(OnlyWaits).ending_cleanly().keeping_caches(|it| {
+                match it.random.random() {
+                    true => it.restart(&store, BRIDGED),
+                    false => it.freeze(&store, BRIDGED),
+                }
+            }),
+            KillInStoreOutage => self.strike(number).outage(OnlyWaits).keeping_caches(|it| {
+                it.kill(&store)?;
+                pause(it.length(DOWNTIME))?;
+                it.kill(&node)?;
+                pause(it.length(DOWNTIME))?;
+                it.start(&[store, node].concat())
+            }),
+            FailOverPath => self.reach(OnlyWaits).with_a_devices_timing(|it| {
+                it.keeping_caches(|it| it.cut(&node, &store, FAILOVER))
+            }),
             EtcdOutage => self.outage(Unnoticed).restart(&etcd, ANY),
             MastersOutage => self.outage(NobodyElseFenced).restart(&masters, ANY),
             LongCutNode => self.strike(number).cut(&node, &all, PAST_THE_CALL_LIMIT),

@@ -2,6 +2,7 @@
 //!
 //! A round is one fault, or several that overlap. After each, every node must work again.
 
+mod bridges;
 mod disks;
 mod hang;
 pub mod hostile;
@@ -111,6 +112,9 @@ pub enum Kind {
     LoseAnswersOfStore,
     SlightDelayNode,
     SlightDelayMaster,
+    BridgedStoreOutage,
+    KillInStoreOutage,
+    FailOverPath,
 }
 
 impl Kind {
@@ -164,6 +168,9 @@ impl Kind {
                 | HostileOddities
                 | FillStore
                 | KillOnFullStore
+                | BridgedStoreOutage
+                | KillInStoreOutage
+                | FailOverPath
         )
     }
 }
