@@ -62,7 +62,10 @@ fn find_reservations(
         Err("it is a partition, and reservations cover only whole devices")
     } else if let Some(mapping) = attribute(description, "dm/uuid") {
         match mapping.starts_with("mpath-") {
-            true => Ok(Box::new(Scsi::Multipath(description.join("slaves")))),
+            true => Ok(Box::new(Scsi::Multipath {
+                folder: description.join("slaves"),
+                favourite: 0.into(),
+            })),
             false => Err("it is a mapped device, and of those only multipath has reservations"),
         }
     } else if let Some(Ok(namespace)) = attribute(description, "nsid").map(|id| id.parse()) {

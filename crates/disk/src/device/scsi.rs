@@ -6,8 +6,13 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::ptr;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc;
+use std::time::Duration;
+use std::{ptr, thread};
 
 use bytes::Buf;
 
@@ -33,26 +38,36 @@ const WRITE_EXCLUSIVE_ALL_REGISTRANTS: u8 = 7;
 const NO_TYPE: u8 = 0;
 
 const TIMEOUT_MS: u32 = 30_000;
+/// How long one path has to answer before the next is asked as well.
+const HEAD_START: Duration = Duration::from_millis(100);
 /// A device reports each event that a path has missed by failing one of its commands.
 const ATTENTIONS_MAX: usize = 8;
 
 pub enum Scsi {
     Single(File),
-    /// The folder under /sys that lists the paths, which come and go.
-    Multipath(PathBuf),
+    Multipath {
+        /// Under /sys. It lists the paths, which come and go.
+        folder: PathBuf,
+        /// The number of the path that answered last, which is tried first.
+        favourite: AtomicU64,
+    },
 }
 
 impl Scsi {
     fn paths(&self) -> Result<Vec<File>, Fault> {
         match self {
             Self::Single(device) => Ok(vec![device.try_clone()?]),
-            Self::Multipath(folder) => {
+            Self::Multipath { folder, favourite } => {
                 let is_up = |path: &fs::DirEntry| {
                     attribute(&path.path(), "device/state").as_deref() == Some("running")
                 };
                 let open =
                     |path: fs::DirEntry| File::open(Path::new("/dev").join(path.file_name()));
-                Ok(fs::read_dir(folder)?.flatten().filter(is_up).flat_map(open).collect())
+                let mut paths =
+                    Vec::from_iter(fs::read_dir(folder)?.flatten().filter(is_up).flat_map(open));
+                let favourite = favourite.load(Relaxed);
+                paths.sort_by_cached_key(|path| number_of(path) != favourite);
+                Ok(paths)
             }
         }
     }
@@ -63,8 +78,7 @@ impl Scsi {
         for path in self.paths()? {
             match send(&path) {
                 Ok(answer) => return Ok(answer),
-                Err(Fault::Away(_)) if !matches!(fault, Fault::Away(_)) => {}
-                Err(other) => fault = other,
+                Err(other) => fault = more_telling(fault, other),
             }
         }
         Err(fault)
@@ -84,11 +98,58 @@ impl Scsi {
 
     fn ask(&self, action: u8, length: u16) -> Result<Vec<u8>, Fault> {
         let [high, low] = length.to_be_bytes();
-        self.on_any_path(|path| {
+        let ask = move |path: &File| {
             let mut answer = vec![0; length.into()];
             send(path, [RESERVE_IN, action, 0, 0, 0, 0, 0, high, low, 0], &mut answer)?;
             Ok(answer)
-        })
+        };
+        match self {
+            Self::Single(device) => ask(device),
+            Self::Multipath { favourite, .. } => {
+                let (path, answer) = first_answer(self.paths()?, ask)?;
+                favourite.store(number_of(&path), Relaxed);
+                Ok(answer)
+            }
+        }
+    }
+}
+
+fn number_of(path: &File) -> u64 {
+    path.metadata().map_or(0, |found| found.rdev())
+}
+
+/// A path that has just died looks alive, and keeps a command for many seconds. So the next is asked
+/// as well after a moment, and the thread that waits for the silent one is left behind.
+fn first_answer<Way: Send + 'static, T: Send + 'static>(
+    paths: Vec<Way>,
+    ask: impl Fn(&Way) -> Result<T, Fault> + Copy + Send + 'static,
+) -> Result<(Way, T), Fault> {
+    let (report, answers) = mpsc::channel();
+    let (mut unasked, mut open, mut fault) = (paths.into_iter(), 0, no_path());
+    while open + unasked.len() > 0 {
+        if let Some(path) = unasked.next() {
+            let report = report.clone();
+            let work = move || drop(report.send(ask(&path).map(|answer| (path, answer))));
+            thread::Builder::new()
+                .name("scsi-path".into())
+                .spawn(work)
+                .map_err(|error| Fault::Away(format!("no thread can ask it: {error}")))?;
+            open += 1;
+        }
+        match answers.recv_timeout(HEAD_START) {
+            Ok(Ok(answer)) => return Ok(answer),
+            Ok(Err(other)) => (open, fault) = (open - 1, more_telling(fault, other)),
+            Err(_) => {}
+        }
+    }
+    Err(fault)
+}
+
+fn more_telling(earlier: Fault, later: Fault) -> Fault {
+    match (&earlier, &later) {
+        (Fault::Away(_), _) => later,
+        (_, Fault::Away(_)) => earlier,
+        _ => later,
     }
 }
 
@@ -280,4 +341,23 @@ fn exchange(path: &File, command: [u8; 10], data: &mut [u8]) -> io::Result<Answe
         return Err(io::Error::last_os_error());
     }
     Ok(Answer { status: header.status, transport_status: header.transport_status, sense })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_silent_path_holds_up_no_question() {
+        let ask = |&path: &u8| match path {
+            0 => loop {
+                thread::park();
+            },
+            1 => Err(Fault::Conflict),
+            2 => Err(no_path()),
+            _ => Ok("keys"),
+        };
+        assert!(matches!(first_answer(vec![0, 1, 3], ask), Ok((3, "keys"))));
+        assert!(matches!(first_answer(vec![1, 2], ask), Err(Fault::Conflict)));
+    }
 }
