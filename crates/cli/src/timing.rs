@@ -16,6 +16,7 @@ pub struct TimingTable {
     master_silence: Option<f64>,
     node_silence: Option<f64>,
     disk_silence: Option<f64>,
+    boot: Option<f64>,
 }
 
 struct Setting<'a> {
@@ -53,7 +54,7 @@ impl TimingTable {
         text
     }
 
-    fn settings<'a>(&self, timing: &'a mut Timing) -> [Setting<'a>; 5] {
+    fn settings<'a>(&self, timing: &'a mut Timing) -> [Setting<'a>; 6] {
         [
             Setting {
                 key: "lease",
@@ -84,6 +85,12 @@ impl TimingTable {
                 given: self.disk_silence,
                 value: &mut timing.disk_silence,
                 comment: "So is one that alone is without the disk for this long. Allow 3 s more than a path takes to fail over.",
+            },
+            Setting {
+                key: "boot",
+                given: self.boot,
+                value: &mut timing.boot,
+                comment: "After a power cut of the whole farm, a machine that mounts this long after the first is switched off. Its locks wait until then.",
             },
         ]
     }

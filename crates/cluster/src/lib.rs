@@ -34,7 +34,7 @@ pub mod timing;
 mod trace;
 mod view;
 
-pub use agent::{AgentOptions, AgentRefusal, AgentSettings, CommandAgent, FenceAgent};
+pub use agent::{AgentOptions, AgentRefusal, AgentSettings, CommandAgent, FenceAgent, Leash};
 pub use deadline::Deadline;
 pub use glockworks_lock::{
     Deferral, Incarnation, Kind, LockError, LockId, MasterId, Mode, Request, Tenure, Told, Wait,

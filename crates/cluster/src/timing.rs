@@ -74,6 +74,10 @@ pub const CROWD_PATIENCE: u32 = 3;
 /// pages. With the time to notice the death, the farm works again within a minute.
 pub const LONGEST_PURGE: Duration = milliseconds(40_000);
 
+/// After a power cut of the whole farm, how long after the first machine the others may mount before
+/// the fence agent switches them off.
+pub const BOOT: Duration = milliseconds(180_000);
+
 /// How often the oldest member advances the ledger, which dates the disk and shows a live farm.
 pub const LEDGER_REFRESH: Duration = milliseconds(5_000);
 /// How long a member of a large farm waits for the elder to check the ledger, before doing so itself.
@@ -104,6 +108,7 @@ pub struct Timing {
     pub master_silence: Duration,
     pub node_silence: Duration,
     pub disk_silence: Duration,
+    pub boot: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -142,6 +147,7 @@ impl Default for Timing {
             master_silence: MASTER_SILENCE,
             node_silence: NODE_SILENCE,
             disk_silence: DISK_SILENCE,
+            boot: BOOT,
         }
     }
 }

@@ -17,14 +17,18 @@ use self::process::Answer;
 pub use self::trial::AgentRefusal;
 use crate::{MemberEntry, MemberState};
 
+/// Says for how much longer a run may go on, should this process stop now.
+pub type Leash = Box<dyn Fn() -> Duration>;
+
 pub trait FenceAgent {
     /// Succeeds only once nothing that ran on `machine` can reach the disk, and fails if that takes
     /// too long. `member` is what died there, if the view knows. Dropping the future begins to end
-    /// the run.
+    /// the run, and so does the end of the `leash`.
     fn fence(
         &self,
         machine: &str,
         member: Option<(Incarnation, &MemberEntry)>,
+        leash: Option<Leash>,
     ) -> LocalBoxFuture<'static, Result<(), String>>;
 
     /// Ends when the runs so far can do nothing more to `machine`, or else to any machine.
@@ -112,11 +116,12 @@ impl CommandAgent {
         machine: &str,
         command: Command,
         options: &BTreeMap<&str, String>,
+        leash: Option<Leash>,
     ) -> impl Future<Output = std::io::Result<Answer>> + use<> {
         let input = options.iter().map(|(name, value)| format!("{name}={value}\n")).collect();
         let turn = Arc::clone(self.turns.borrow_mut().entry(machine.to_owned()).or_default());
         let time_limit = self.settings.time_limit;
-        async move { process::run(command, input, time_limit, turn.lock_owned().await).await }
+        async move { process::run(command, input, time_limit, leash, turn.lock_owned().await).await }
     }
 }
 
@@ -125,6 +130,7 @@ impl FenceAgent for CommandAgent {
         &self,
         machine: &str,
         member: Option<(Incarnation, &MemberEntry)>,
+        leash: Option<Leash>,
     ) -> LocalBoxFuture<'static, Result<(), String>> {
         // With only the common options, an agent might act on the wrong machine and report success.
         if self.settings.is_alone && !self.settings.machines.contains_key(machine) {
@@ -139,7 +145,7 @@ impl FenceAgent for CommandAgent {
                 command.env("GLOCKWORKS_CAUSE", cause.to_string());
             }
         }
-        let run = self.run(machine, command, &self.settings.options_for(machine));
+        let run = self.run(machine, command, &self.settings.options_for(machine), leash);
         Box::pin(async move {
             match run.await {
                 Ok(answer) if answer.status.success() => Ok(()),

@@ -3,7 +3,7 @@
 //!
 //! The agent leads a process group. A shell in that group kills all of it at the time limit, or as
 //! soon as a pipe from us closes. So the limit holds while this process is frozen, and the agent
-//! ends if this process is killed.
+//! ends if this process is killed. Each line on that pipe says how many seconds to wait for the next.
 
 use std::fmt;
 use std::fs::File;
@@ -12,13 +12,18 @@ use std::os::unix::process::CommandExt;
 use std::process::{Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
+use glockworks_runtime::{BEAT, timeout};
 use nix::sys::memfd::{MFdFlags, memfd_create};
 use nix::sys::signal::{Signal, killpg};
 use nix::sys::wait::{Id, WaitPidFlag, waitid};
 use nix::unistd::Pid;
 use tokio::sync::{OwnedMutexGuard, oneshot};
 
-const GUARD: &str = r#"(sleep "$0"; kill -KILL 0) & read -r _; kill -KILL 0"#;
+use super::Leash;
+
+const GUARD: &str = r#"(sleep "$0"; kill -KILL 0) & slack=$1
+while slack=$(timeout --foreground "$slack" /bin/sh -c 'read -r line && echo "$line"'); do :; done
+kill -KILL 0"#;
 const MOST_BYTES_READ: u64 = 1 << 20;
 
 pub struct Answer {
@@ -47,22 +52,33 @@ pub async fn run(
     command: Command,
     input: String,
     time_limit: Duration,
+    leash: Option<Leash>,
     turn: OwnedMutexGuard<()>,
 ) -> io::Result<Answer> {
-    let ((lifeline, _held_while_wanted), (finished, answer)) = (io::pipe()?, oneshot::channel());
+    let ((lifeline, mut held_while_wanted), (finished, mut answer)) =
+        (io::pipe()?, oneshot::channel());
+    // To `timeout`, zero means no limit.
+    let slack = || leash.as_ref().map_or(time_limit, |left| left()).as_secs_f64().max(0.001);
+    let first_slack = slack();
     std::thread::Builder::new().name("fence-agent".into()).spawn(move || {
-        let answer = run_guarded(command, &input, time_limit, lifeline);
+        let answer = run_guarded(command, &input, time_limit, (lifeline, first_slack));
         drop(turn);
         finished.send(answer)
     })?;
-    answer.await.map_err(io::Error::other)?
+    loop {
+        match timeout(BEAT / 2, &mut answer).await {
+            Ok(answer) => return answer.map_err(io::Error::other)?,
+            // It fails only if the run is over, and then the answer is on its way.
+            Err(_) => _ = held_while_wanted.write_all(format!("{:.3}\n", slack()).as_bytes()),
+        }
+    }
 }
 
 fn run_guarded(
     mut command: Command,
     input: &str,
     time_limit: Duration,
-    lifeline: PipeReader,
+    (lifeline, slack): (PipeReader, f64),
 ) -> io::Result<Answer> {
     // Not pipes, which something that the agent has left behind could keep open.
     let file = || io::Result::Ok(File::from(memfd_create("fence-agent", MFdFlags::MFD_CLOEXEC)?));
@@ -71,7 +87,7 @@ fn run_guarded(
     let mut agent = command.process_group(0).spawn()?;
     let group = Pid::from_raw(agent.id() as i32);
     let guard = Command::new("/bin/sh")
-        .args(["-c", GUARD, &time_limit.as_secs().to_string()])
+        .args(["-c", GUARD, &time_limit.as_secs().to_string(), &format!("{slack:.3}")])
         .stdin(lifeline)
         .process_group(group.as_raw())
         .spawn();

@@ -49,7 +49,7 @@ impl CommandAgent {
         // No machine is named yet: a program that ignores its input would power it off.
         let question = BTreeMap::from([("action", "metadata".to_owned())]);
         let answer =
-            self.run(machine, Command::new(&program), &question).await.map_err(cannot_run)?;
+            self.run(machine, Command::new(&program), &question, None).await.map_err(cannot_run)?;
         let Some(cuts_power) = cuts_power(&answer.output) else {
             return Err(AgentRefusal::NoMetadata { program, answer: answer.to_string() });
         };
@@ -63,7 +63,7 @@ impl CommandAgent {
 
         let mut question = self.settings.options_for(machine);
         question.insert("action", "status".into());
-        let answer = self.run(machine, self.command_about(machine), &question);
+        let answer = self.run(machine, self.command_about(machine), &question, None);
         let (answer, machine) = (answer.await.map_err(cannot_run)?, machine.to_owned());
         match answer.status.code() {
             Some(0) => Ok(()),

@@ -14,6 +14,7 @@ use glockworks_net::{NetError, Network, Service};
 use glockworks_runtime::{Tasks, now, random, sleep, timeout};
 use tokio::sync::Notify;
 
+use super::power::PowerCut;
 use super::{
     Anchor, Calls, Core, Duties, Flushes, Health, Hindsight, Lease, Locks, Masters, Member,
     Notices, Recovery, Register,
@@ -60,6 +61,8 @@ pub struct Environment {
     /// When the last incarnation ended. If so, the next is not admitted until they have proved
     /// themselves, or a bad link would cost the farm one fencing after another.
     pub had_troubled_links: Rc<Cell<bool>>,
+    /// The first incarnation finds this out, and later ones may be given the fencings.
+    pub power_cut: Rc<Cell<Option<PowerCut>>>,
     /// While this is true, the machine's kernel may have pages that nothing can take back. The member
     /// then gives up no lock and answers no call.
     pub has_unreachable_cache: Rc<dyn Fn() -> bool>,
@@ -72,7 +75,7 @@ impl Environment {
         open_disk: OpenDisk,
         recovery: Rc<dyn Recovery>,
     ) -> Self {
-        let (observer, had_troubled_links) = Default::default();
+        let (observer, had_troubled_links, power_cut) = Default::default();
         Self {
             network,
             store,
@@ -83,6 +86,7 @@ impl Environment {
             trace: None,
             observer,
             had_troubled_links,
+            power_cut,
             has_unreachable_cache: Rc::new(|| false),
         }
     }
@@ -256,6 +260,7 @@ impl Member {
         let began = now();
         environment.outwait_agents().await;
         let view = first_view(&*environment.store, &settings.name).await;
+        environment.power_cut.update(|known| known.or_else(|| PowerCut::shown_by(&view, settings)));
         let disk = (environment.open_disk)().await?;
         if settings.slots > ledger::capacity(&*disk) {
             return Err(JoinError::TooManySlots(settings.slots));

@@ -31,6 +31,8 @@ pub struct Lease {
     pub machine: RefCell<lease::Lease>,
     pub pleaded_at: Cell<Instant>,
     pub extended: Notify,
+    /// A lease from the disk's last answer, which a member without a slot has too.
+    pub key_good_until: Rc<Cell<Instant>>,
     revoked: Cell<bool>,
     renewals: Cell<u64>,
     /// A notice has been seen, and is not yet known to be durably down.
@@ -41,8 +43,19 @@ impl Lease {
     pub fn new(disk: Rc<dyn Disk>, timing: Timing) -> Self {
         let machine = lease::Lease::new(timing.lease, timing.disk_outage).into();
         let pace = Pace::new(timing.lease).into();
-        let (pleaded_at, extended, revoked, renewals, on_notice) = Default::default();
-        Self { disk, pace, machine, pleaded_at, extended, revoked, renewals, on_notice }
+        let (pleaded_at, extended, key_good_until, revoked, renewals, on_notice) =
+            Default::default();
+        Self {
+            disk,
+            pace,
+            machine,
+            pleaded_at,
+            extended,
+            key_good_until,
+            revoked,
+            renewals,
+            on_notice,
+        }
     }
 
     pub fn left(&self) -> Duration {
@@ -86,7 +99,12 @@ impl Core {
                 if self.disk.is_broken() { self.disk.flush().await.and(answer) } else { answer };
             match answer {
                 _ if lease.revoked.get() => return,
-                Ok(counts) => self.note_renewal(counts.then_some(began)),
+                Ok(counts) => {
+                    if counts || slot.is_none() {
+                        lease.key_good_until.set(began + length);
+                    }
+                    self.note_renewal(counts.then_some(began));
+                }
                 Err(error) => {
                     tracing::warn!(node, %error, "cannot renew the lease");
                     self.note_disk_error(&error);

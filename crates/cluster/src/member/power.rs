@@ -11,23 +11,45 @@
 //! victim, so those waits make no cycle.
 
 use std::future::pending;
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
 use glockworks_disk::Key;
 use glockworks_lock::Incarnation;
 use glockworks_net::Service;
-use glockworks_runtime::{sleep, timeout};
+use glockworks_runtime::{Instant, now, sleep, timeout, timeout_at};
 
 use super::duties::Failure;
-use super::{Core, Member};
+use super::{Core, Member, MemberSettings};
 use crate::ledger::{Ledger, Use};
 use crate::protocol::is_refusal;
 use crate::timing::{ABANDONED, ATTEMPT, Backoff, PULSE, STORE_POLL};
-use crate::{Cause, FenceAgent, MemberEntry, MemberState};
+use crate::{Cause, FenceAgent, Leash, MemberEntry, MemberState, View};
 
 /// For a machine that may be running to join again, once its kernel's cache is empty.
 const RESTART_PATIENCE: Duration = Duration::from_secs(3);
+
+/// What a member concludes if its own machine's member from before the boot is still in the view: nobody
+/// was left to fence that.
+#[derive(Clone, Copy)]
+pub struct PowerCut {
+    /// Those who had joined by then get until this time to come back with a new boot as their proof.
+    epoch: u64,
+    until: Instant,
+}
+
+impl PowerCut {
+    pub fn shown_by(view: &View, settings: &MemberSettings) -> Option<Self> {
+        let boot = settings.origin?.boot;
+        let is_from_before = |member| view.members[member].origin.is_some_and(|it| it.boot != boot);
+        let until = now() + settings.timing.boot;
+        view.predecessors_of(settings)
+            .iter()
+            .any(is_from_before)
+            .then_some(Self { epoch: view.epoch, until })
+    }
+}
 
 impl Member {
     /// Ends when no fence agent can be on its way to this machine, or this incarnation is over.
@@ -111,6 +133,18 @@ impl Core {
     async fn power_off(&self, agent: &dyn FenceAgent, victim: (Incarnation, &MemberEntry)) {
         let (member, entry) = victim;
         let is_spared = || self.view.borrow().successor_of(member).is_some();
+        // It died with the whole farm, and so is probably booting as this machine was.
+        if let Some(PowerCut { epoch, until }) = self.environment.power_cut.get()
+            && entry.joined_epoch <= epoch
+            && now() < until
+            && !is_spared()
+        {
+            tracing::warn!(
+                node = entry.name,
+                "the farm has had a power cut; waiting for this machine to boot"
+            );
+            let _still_silent = timeout_at(until, self.until(is_spared)).await;
+        }
         let grace = async {
             // By then it has heard of its end, and its sentry knows of the purge.
             sleep(PULSE).await;
@@ -165,6 +199,12 @@ impl Core {
         self.environment.outwait_agents().await;
     }
 
+    /// A command is fenced without losing its power, so its runs must have ended with its lease.
+    fn leash(&self) -> Option<Leash> {
+        let good_until = Rc::clone(&self.lease.key_good_until);
+        (!self.candidate.has_mount).then(|| Box::new(move || good_until.get() - now()) as Leash)
+    }
+
     async fn insist(
         &self,
         agent: &dyn FenceAgent,
@@ -175,7 +215,7 @@ impl Core {
         let attempts = async {
             loop {
                 tracing::warn!(node, "running the fence agent");
-                let Err(error) = agent.fence(node, member).await else { return };
+                let Err(error) = agent.fence(node, member, self.leash()).await else { return };
                 tracing::error!(node, error, "the fence agent failed; trying again");
                 sleep(STORE_POLL).await;
             }

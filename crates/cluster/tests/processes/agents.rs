@@ -67,7 +67,7 @@ fn a_run_is_killed_with_its_children_at_the_time_limit() {
     write_agent(folder.path(), "(sleep 3; touch fired) & wait");
     let settings = AgentSettings { time_limit: Duration::from_secs(1), ..agent_in(folder.path()) };
     block_on(async {
-        let error = CommandAgent::new(settings).fence("b", None).await.unwrap_err();
+        let error = CommandAgent::new(settings).fence("b", None, None).await.unwrap_err();
         assert!(error.contains("time limit"), "{error}");
         sleep(Duration::from_secs(3)).await;
     });

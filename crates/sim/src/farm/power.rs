@@ -109,6 +109,7 @@ impl FenceAgent for Agent {
         &self,
         machine: &str,
         member: Option<(Incarnation, &MemberEntry)>,
+        _: Option<glockworks_cluster::Leash>,
     ) -> LocalBoxFuture<'static, Result<(), String>> {
         let (world, power, victim) = (world(), Rc::clone(&self.0), member.map(|(id, _)| id));
         let host = *power.machines.borrow().keys().find(|it| it.to_string() == machine).unwrap();
