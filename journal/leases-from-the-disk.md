@@ -32,4 +32,6 @@ The lease is nearly all of the stall when a process is killed. It could be skipp
 that the process is gone, but its supervisor and its kernel's page cache may outlive it, and a firewall
 that rejects looks just the same.
 
+Since then, [the masters bridge a lease](a-lease-that-masters-bridge.md) while the disk is away, and [a supervisor's word ends one early](a-killed-nodes-farewell.md).
+
 The lease's clock goes on during suspend to RAM, but the kernel's timeouts do not; docs/failures.md says what follows.

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**A machine that is back at work can lose its power,** if a command such as `grow` or `bench` was fencing it and has been stopped or frozen. That lasts for the agent's two minutes at most. Kill such a command, and do not suspend it."
-scripts = ["frozen-command-fires-late-agent"]
+status = "fixed"
 +++
 
 # A frozen command's fence agent goes on
@@ -15,10 +12,15 @@ A command that has joined is given a dead node to fence, and is stopped while th
 
 A frozen recoverer's runs end because [its own machine loses its power](../no-lock-leaves-a-machine-with-power.md). A command is fenced without that.
 
-## What is left to try
+## The fix
 
-Masters could give fencings only to members that have a mount. A command that is alone in the cluster must still be able to fence, so that would not close it.
+The shell that guards a run now also wants a line from its starter, which says how long to wait for the next. A command gives what is left of its lease from the disk, four times a second.
+So a run has been killed by the time that its command's fencing has waited out that lease, whether the command is frozen or cut off. This needs `timeout` of coreutils.
+
+A command that has no slot yet is fenced without that wait. It has then been silent for 5 s, unless an operator ordered the fencing within 2 s of the freeze.
+
+Giving fencings only to members that have a mount would not have closed it, since a command that is alone in the cluster must be able to fence.
 
 ## The test
 
-[`frozen-command-fires-late-agent`](../../tests/bugs/stuck/frozen-command-fires-late-agent.py), which a second reader wrote, is expected to fail.
+[`frozen-command-fires-late-agent`](../../tests/bugs/stuck/frozen-command-fires-late-agent.py), which a second reader wrote, unchanged.

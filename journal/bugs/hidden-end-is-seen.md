@@ -1,7 +1,7 @@
 +++
 status = "open"
 class = "wrong-data"
-issue = "**`stat` or `SEEK_END` gives 2^62** if its thread stands still as the node's lease ends. Call it again."
+issue = "**`stat` or `SEEK_END` gives 2^62** if its thread stands still as the node's lease ends, because the daemon is paused or cut off, or the disk has been away for 30 s. Call it again."
 races = ["hidden-end-is-seen"]
 +++
 
@@ -33,6 +33,10 @@ A second reader checked that `fuse_file_llseek` holds that lock from its request
 Two partial fixes were not built: the list of threads, and the lock. The first would be a new way of watching other processes, which we have ruled out, and the second leaves `stat`.
 A trial in which a mere lapse hid and purged nothing gave none of 16 programs the false size. That is safe only where a fence agent cuts the power, and we decided that a lapse still purges.
 
+[The bridge](../a-lease-that-masters-bridge.md) took away the commonest cause, a pause of the store: with it, none of the test's 16 programs got the false size. It does not close the bug, since other lapses remain.
+Whatever the supervisor does in one, the kernel has one size for `stat` and for `sendfile`, and neither must ask. A false size can be read by a thread that has stood still, and the true one becomes an old end once another node appends.
+Waiting until the connection's count of requests shows that every reply has been taken would leave the ends unhidden for as long as one thread is starved, and a machine that is cut off cannot make its fencer wait for that.
+
 ## An old size for 50 ms, which is cured
 
 A raise of the kernel's size must wait for the caller of any reply that would take it back, such as a `chmod`'s. After 3.2 s the raise used to *overtake* that reply, so that the writer on another node could go on.
@@ -51,4 +55,4 @@ A second reader checked this. The bound on the wait is looser, as the decision r
 
 ## The test
 
-[`hidden-end-is-seen`](../../tests/bugs/wrong/hidden-end-is-seen.py) is expected to fail. It takes the processor from 16 programs for 0.9 s, and 9 or 10 of them get the false size.
+[`hidden-end-is-seen`](../../tests/bugs/wrong/hidden-end-is-seen.py) is expected to fail. It turns the bridge off, so that a pause of the store still ends the lease. It takes the processor from 16 programs for 0.9 s, and 9 or 10 of them get the false size.

@@ -14,7 +14,7 @@ An append under `RLIMIT_FSIZE` gets `SIGXFSZ` while its node has no lease. Set n
 ## The cause
 
 A node without a lease hides its files' ends behind a size of 2^62. The kernel judges an append by that size before it asks.
-That begins [just before the lease ends](stopped-node-gives-old-end.md), so a store that is away for 2 s is enough.
+That begins [just before the lease ends](stopped-node-gives-old-end.md), so a daemon that is paused for 2 s is enough, or a store that is away for 30 s.
 
 The background is in [Telling readers of growth](../telling-readers-of-growth.md).
 

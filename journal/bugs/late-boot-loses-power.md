@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**After a power cut of the whole farm, the fence agent switches off each machine that mounts over 3.5 s after the first,** and it stays off. Start the masters or the store last, or give the agent `action = \"reboot\"`."
-scripts = ["late-boot-loses-power"]
+status = "fixed"
 +++
 
 # Machines that boot late are switched off
@@ -18,13 +15,19 @@ The first node to join fences all the old members. It cannot tell a machine that
 
 ## The options
 
-Nothing was built.
-
 | Option | Cost |
 |---|---|
-| A longer grace when every member has died together | Boots differ by minutes, and no old member's lock moves until the grace is over |
+| **A longer grace when every member has died together**, chosen | Boots differ by minutes, and the locks of a machine that does not return stay until the grace is over |
 | `reboot` as the default action | One more boot for each late machine. An agent of one's own that knows only `off` would pass its trial and then never fence |
+| `on` after the `off` | One more boot, and a power cut in the middle of the first |
+
+## The fix
+
+A node that has been booted, and finds its own machine's earlier member still in the view, concludes that nobody was left to fence that. For `boot` under `[timing]`, three minutes by default, it runs no agent against the members that were there before it.
+The conclusion can only cost time. It is wrong if one machine reboots while etcd has no quorum, and another then dies within three minutes.
+
+A farm that has also lost etcd's data knows no earlier members, and still gives its machines 15 s.
 
 ## The test
 
-[`late-boot-loses-power`](../../tests/bugs/stuck/late-boot-loses-power.py) is expected to fail.
+[`late-boot-loses-power`](../../tests/bugs/stuck/late-boot-loses-power.py), unchanged.

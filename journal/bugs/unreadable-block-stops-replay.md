@@ -21,6 +21,9 @@ A record gives only the bytes that differ, so the replay must read the rest.
 
 Nothing. The replay could leave that block damaged and go on, but that discards a confirmed change for a read that may work a minute later. [The tools refuse for the same reason](unreadable-block-stops-repair.md).
 
+Two ways of going on were thought through, and neither keeps that change. If the sector is skipped and later reads again, it is a sound but old copy, which is believed. If it is overwritten as damaged, what the disk might still have given is destroyed.
+A cure must keep the change somewhere until the sector can be read, and keep only that block's lock meanwhile. That needs a place in the format.
+
 ## The test
 
 [`unreadable-block-stops-replay`](../../tests/bugs/stuck/unreadable-block-stops-replay.py) is expected to fail.
