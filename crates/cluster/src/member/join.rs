@@ -456,7 +456,8 @@ impl Core {
         let (deadline, mut patience) = (now() + FAREWELL_PATIENCE, NODE_SILENCE / 2);
         while timeout(patience, self.until(is_gone)).await.is_err() {
             if !self.masters.awaits_farewell() || now() >= deadline {
-                return false;
+                // They may have read it only just now, and gather leaves for a moment.
+                return timeout(PULSE, self.until(is_gone)).await.is_ok();
             }
             patience = PULSE;
         }
