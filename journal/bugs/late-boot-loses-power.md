@@ -24,7 +24,8 @@ The first node to join fences all the old members. It cannot tell a machine that
 ## The fix
 
 A node that has been booted, and finds its own machine's earlier member still in the view, concludes that nobody was left to fence that. For `boot` under `[timing]`, three minutes by default, it runs no agent against the members that were there before it.
-The conclusion can only cost time. It is wrong if one machine reboots while etcd has no quorum, and another then dies within three minutes.
+The conclusion can only cost time. It is wrong if one machine reboots before it has been fenced, as while etcd has no quorum, and another then dies within three minutes.
+The simulator found that at once, in 12 of 191 seeds, where the second machine was up but had no proof. So the wait also ends when a node of that name joins, with proof or without.
 
 A farm that has also lost etcd's data knows no earlier members, and still gives its machines 15 s.
 

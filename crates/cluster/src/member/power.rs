@@ -133,17 +133,18 @@ impl Core {
     async fn power_off(&self, agent: &dyn FenceAgent, victim: (Incarnation, &MemberEntry)) {
         let (member, entry) = victim;
         let is_spared = || self.view.borrow().successor_of(member).is_some();
+        let is_up = || self.view.borrow().live().any(|(_, other)| other.name == entry.name);
         // It died with the whole farm, and so is probably booting as this machine was.
         if let Some(PowerCut { epoch, until }) = self.environment.power_cut.get()
             && entry.joined_epoch <= epoch
             && now() < until
-            && !is_spared()
+            && !is_up()
         {
             tracing::warn!(
                 node = entry.name,
                 "the farm has had a power cut; waiting for this machine to boot"
             );
-            let _still_silent = timeout_at(until, self.until(is_spared)).await;
+            let _still_silent = timeout_at(until, self.until(is_up)).await;
         }
         let grace = async {
             // By then it has heard of its end, and its sentry knows of the purge.
