@@ -1,0 +1,46 @@
++++
+topic = "fencing"
+about = "one beat for all timers, and a small etcd"
++++
+
+# What an idle node costs
+
+## The problem
+
+A thousand mounts did not come up on six cores, because idle nodes filled them: 512 took 3.1 cores. Slots, threads, sockets and memory did not run out.
+An idle daemon woke over 50 times a second, for a dozen timers that each had a phase of its own. A wake of a cold process costs about 0.1 ms on these virtual machines, and the work far less.
+The aim is 0.1% of a core for a node, with its share of the servers.
+
+## What changed (2cbbec05)
+
+48 idle nodes on 4 cores of a busy machine, in one run each of a build that is not optimised for timing. The changes were measured together, but the rows mostly tell them apart.
+
+| For each node | Wakes/s before | After | % of a core before | After | Change |
+|---|---|---|---|---|---|
+| The daemon | 52.5 | 6.5 | 0.457 | 0.136 | Regular work falls on multiples of 0.5 s. The lease is published when it changes |
+| The store | 10.7 | 2.3 | 0.157 | 0.050 | A node that has moved no data for 4 s probes its link every 4 s, and not 8 times a second |
+| The undertaker | 4.1 | 0.7 | 0.089 | 0.005 | While all is well it waits on its socket and the lease, and reads nothing in `/proc` |
+| The masters | 7.2 | 6.9 | 0.090 | 0.098 | None |
+| etcd | 5.1 | 5.2 | 0.028 | 0.030 | None. It does not grow with the nodes |
+| All | | | 0.84 | 0.34 | |
+
+**That misses the aim.** What is left is two pulses a second to each of three masters, and two renewals: some 16 wakes, which cost over 0.1% whatever they do.
+
+- One pulse a second was not built. A pause of 4 s must fence nobody and a silent machine may cost 6 s, and a longer pulse comes off one or the other.
+- Pulsing to one master in turn would need the masters to trust each other's word of a node, and they have no connections.
+- A beat that is common to all of a machine's nodes would let the servers take them in one wake. But only a test has many nodes on one machine.
+
+A plea for a bridge was first due 0.2 s after a renewal began. That timer would have woken the node though it was nearly always cancelled, so pleas now begin at the next beat.
+
+It has two prices. A loan of real time can outlast a paused daemon by 1.75 s in place of 0.25. And a fault on a resting node's link to the store may be found up to 4 s later.
+
+## etcd (ba4abae3)
+
+etcd keeps its last 7,000 requests in memory. Each had two views, since a swap compares by value, and the disk's serial changes the view every 5 s. In a trial, 7,900 swaps of 66 kB took it to 1.8 GiB.
+
+Moving the serial out of the view would have changed what is stored, and every argument about a store that goes back. Instead `store::patch` writes such a view as its two changed ends, in a second key, and a swap compares that.
+Nothing above the register knows. A unit test with a thousand members requires under a thirtieth of the bytes. etcd's memory was not measured again.
+
+## Joins and deaths
+
+These were [gathered into few views already](a-thousand-nodes.md). A mount's start takes about 0.19 s of processor with its share of the servers, so a thousand need about 190 s of it.
