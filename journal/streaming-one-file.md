@@ -51,3 +51,27 @@ against 25 before. The ratio to the disk has to be measured again on an idle mac
 A read passes through four threads that each take 0.7 to 1 s for a gibibyte: the store's loop, the connection's thread,
 the node's reply, and the reader itself, which the kernel makes allocate and charge each 4 KiB page. Going much
 beyond 1 GiB/s needs all four to be cheaper.
+
+## A second attempt, aiming at 0.7
+
+These runs wrote and read 1,500 MiB in blocks of 1 MiB. The node, the store and `fio` shared four cores, and other work shared the machine and its disk. The plain disk itself wrote from 480 to 2,070 MiB/s.
+So the ratio is still to be measured on an idle machine. Each build was followed at once by release 0.2.0.
+
+| MiB/s | One writer | 0.2.0 | One reader | 0.2.0 | Four readers | 0.2.0 |
+|---|---|---|---|---|---|---|
+| Whole extents, and huge pages in the store | 871, 424 | 655, 747 | 772, 757 | 692, 1,010 | 770 | 1,023 |
+| And requests pass between long replies | 910, 883 | 662, 746 | 1,043, 1,009 | 986, 975 | 1,093 | 1,146 |
+| And past the store's cache after 64 MiB (1,000 MiB, three clusters) | 1,058, 1,069; 765, 412; 1,097, 1,150 | 744, 811 | | | | |
+| The plain disk, in three calmer minutes | 1,403, 1,659; 2,074, 1,639; 732, 648 | | 410 to 620 | | 4,200 to 5,100 | |
+
+**Writing is about 1.4 times as fast, and reading is no faster.**
+
+- **Whole extents.** The node keeps what it was given, and pieces that follow each other are joined on the wire. That is what the attempt above lacked. A commit is cut where the store's stripes end, so a mebibyte is one write there, and not two.
+- **The window moved as one lump.** A timeline of the samples showed the four threads taking turns, with half of the cores idle. Each end wrote or read all that it had before it looked the other way.
+  Both now yield after each long piece. Idle time fell from 48% to 41% with four readers, but the rate did not clearly rise.
+- **The store's page cache was the writer's limit.** Clearing fresh pages took up to 0.7 of a core here, where the VM's host must first supply them. Forcing the direct route gave 1,225 and 1,436, beside 839 and 424.
+  A new library must [still be cached](the-stores-processor-time.md#caching-what-was-just-written), and the store cannot tell it from a stream. So the node says which commits lie beyond a file's first 64 MiB.
+  The price is that the first reads of the rest come from the disk.
+- **Sending fresh blocks ahead of their commit** (192f4d8, reverted) was to fill the gap while a commit waits for its record. On the direct route it gave 769, 919, 1,165 and 1,379, against 604, 796, 1,225 and 1,436 without.
+- **More connections for reads** were imitated by two nodes that read at once. They got 1,364 together, where four readers on one node got 1,177. A gibibyte costs the reader 0.55 s, the store 0.55 to 0.75, the connection's thread 0.4 and the node's 0.4,
+  so four cores could not show the gain. They were not built.
