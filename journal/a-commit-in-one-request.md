@@ -51,7 +51,7 @@ Random writes could then have filled the log and stopped the leases. It was foun
 | The log's writer | 5.7% | 4.8% | Its batches are in huge pages too |
 | Checkpoints | 6.2% | 5.1% | They free nothing |
 
-That is 18% less. The price is memory: up to 128 MiB is kept for reuse, and an idle store holds some tens of MiB.
+That is 18% less. The first version took no room for the checksums of what lay ahead, so a checkpoint on a full host would have drawn on the reserve. The price is memory: up to 128 MiB is kept for reuse, and an idle store holds some tens of MiB.
 
 What is left is flat. Sending replies has 20% of the store, reading the page cache 9%, the log 12%, checkpoints 13%, and the loops' own code 32%, of which the cipher is 6.
 In 3 s of that load, with its checkpoints, some loop ran in every 4 ms. The generator's p99 of 20 to 70 ms went with its threads sharing one core while others idled.

@@ -224,18 +224,19 @@ impl Sectors {
     /// refused. It takes no more than it needs once the host is nearly full.
     pub fn make_room(&self, range: Range<u64>) -> io::Result<()> {
         self.reserve.cover(Need::of_write(range.end - range.start), || {
-            for page in numbers(&range, sums::BYTES_PER_PAGE) {
+            let granules = (!self.reserve.is_nearly_needed())
+                .then(|| self.with_those_ahead(numbers(&range, GRANULE_BYTES)));
+            let taken = granules
+                .as_ref()
+                .map_or(range.clone(), |it| it.start * GRANULE_BYTES..it.end * GRANULE_BYTES);
+            for page in numbers(&taken, sums::BYTES_PER_PAGE) {
                 if !self.allocated.lock().pages_of_sums.contains(&page) {
                     self.sums.allocate_page(page * sums::BYTES_PER_PAGE)?;
                     remember(&mut self.allocated.lock().pages_of_sums, page..page + 1);
                 }
             }
-            if self.reserve.is_nearly_needed() {
-                return self.stripes.allocate(range.clone());
-            }
-            let granules = self.with_those_ahead(numbers(&range, GRANULE_BYTES));
-            self.stripes.allocate(granules.start * GRANULE_BYTES..granules.end * GRANULE_BYTES)?;
-            remember(&mut self.allocated.lock().granules, granules);
+            self.stripes.allocate(taken)?;
+            remember(&mut self.allocated.lock().granules, granules.unwrap_or_default());
             Ok(())
         })
     }

@@ -2,7 +2,7 @@
 //! outlives it; so these tests run without checkpoints, and take back what no one had synced.
 
 use std::fs::{self, OpenOptions};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
@@ -103,7 +103,8 @@ fn recover(directory: &TempDir) -> Vec<u8> {
 #[test]
 fn a_run_of_short_writes_takes_the_hosts_space_about_once_for_each_stripe() {
     const PIECE: usize = 64 << 10;
-    run(&new_disk(), async |volume| {
+    let directory = new_disk();
+    run(&directory, async |volume| {
         let lacks_room =
             |at: usize| !volume.sectors.is_known_to_have_room(&(at as u64..(at + PIECE) as u64));
         let mut allocations = 0;
@@ -113,6 +114,8 @@ fn a_run_of_short_writes_takes_the_hosts_space_about_once_for_each_stripe() {
             assert!(lacks_room((offset + PIECE) * 3 / 2), "too much was taken at {offset}");
         }
         assert!(allocations <= 16, "{allocations} for 128 writes");
+        let sums = fs::metadata(directory.path().join("sums-000")).unwrap();
+        assert!(sums.blocks() * 512 >= 8 * MIB as u64 / 128, "their checksums have no room");
     });
 }
 
