@@ -56,6 +56,10 @@ That is 18% less. The first version took no room for the checksums of what lay a
 What is left is flat. Sending replies has 20% of the store, reading the page cache 9%, the log 12%, checkpoints 13%, and the loops' own code 32%, of which the cipher is 6.
 In 3 s of that load, with its checkpoints, some loop ran in every 4 ms. The generator's p99 of 20 to 70 ms went with its threads sharing one core while others idled.
 
+On 96 nodes at the peak, the store took 2.2 ms a task with commits in one request, and 1.8 with the rest, though commits had become fewer too.
+In one such run, beside compilers, the farm went half idle after 10 s. The log's writer nearly stopped for two seconds, and checkpoints then ran at a tenth of their rate.
+We take that for a stall of the machine's disk, but its latency was not recorded. Each short write goes there twice, to the log and to its place, which came to about 450 MB/s.
+
 ## Wrong guesses, and what was left alone
 
 - **BBR's pacing.** With Reno the store took 1.61 and 1.82 cores, and with BBR 1.82 and 1.60.
