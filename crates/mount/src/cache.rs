@@ -14,7 +14,7 @@ use glockworks_fs::interface::{
 };
 use glockworks_runtime::{Instant, now};
 use nix::errno::Errno;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
 use crate::attributes::installs::Install;
@@ -22,6 +22,7 @@ use crate::attributes::protections::Protections;
 use crate::barriers::decoy::Decoy;
 use crate::barriers::own_calls::{Detours, OwnCalls};
 use crate::barriers::receipts::Receipts;
+use crate::callers::Callers;
 use crate::durability::at_risk::AtRisk;
 use crate::fuse::abi;
 use crate::fuse::background::BackgroundLimit;
@@ -80,10 +81,7 @@ pub struct KernelCache {
     pub moves: RefCell<Errands>,
     /// Counts the recalls of names and attributes, so that a caller can tell that there was none.
     pub recalls: Cell<u64>,
-    /// The threads that have had a reply lately, for [`crate::linux::starvation`] to take.
-    pub answered: RefCell<FxHashSet<u32>>,
-    /// Those that a watch has lately been waiting for, likewise.
-    pub(crate) late: RefCell<FxHashSet<u32>>,
+    pub callers: Callers,
     /// Woken whenever the file system has refused dirty pages, which the kernel takes to be written.
     pub stores_lost: Notify,
     pub(crate) overtaken: RefCell<Vec<Rc<Overtaken>>>,
@@ -119,6 +117,7 @@ impl KernelCache {
         Rc::new_cyclic(|this| Self {
             this: Weak::clone(this),
             decoy: Decoy::new(Rc::clone(&machine)),
+            callers: Callers::new(Rc::clone(&machine)),
             machine,
             link,
             kernel: Cell::default(),
@@ -145,9 +144,7 @@ impl KernelCache {
             tree: RefCell::default(),
             moves: RefCell::default(),
             recalls: Cell::new(0),
-            answered: RefCell::default(),
             stores_lost: Notify::new(),
-            late: RefCell::default(),
             overtaken: RefCell::default(),
             inodes: RefCell::default(),
             reviews: RefCell::default(),

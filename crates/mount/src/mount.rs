@@ -17,7 +17,6 @@ use nix::errno::Errno;
 use scopeguard::ScopeGuard;
 
 use crate::cache::KernelCache;
-use crate::callers::identify;
 use crate::durability::exposure::Legacy;
 use crate::fuse::device::Device;
 use crate::fuse::doorstep::Doorstep;
@@ -33,6 +32,7 @@ use crate::linux::{
 use crate::machine::Machine;
 use crate::requirements::{self, Fit, Unfit};
 use crate::service::{Ended, Membership, Service};
+use crate::session::identify;
 use crate::supervisor::{self, Board, Link};
 use crate::{MountError, Restrictions};
 

@@ -161,7 +161,7 @@ async fn is_fit_to_mount(
 async fn relieve_the_starved(filesystem: Filesystem, cache: Rc<KernelCache>) {
     let (reliever, mut earlier) = (Reliever::start(), FxHashSet::default());
     loop {
-        let (answered, stall) = (cache.answered.take(), filesystem.longest_stall());
+        let (answered, stall) = (cache.callers.take_answered(), filesystem.longest_stall());
         if stall >= EXCUSED_STALL && reliever.has_found_a_cause() {
             tracing::warn!(
                 "a starved program holds up other nodes; does its cgroup allow real time?"

@@ -1,5 +1,10 @@
 //! Serving the kernel's requests from one incarnation of the file system.
 
+pub(crate) mod identify;
+mod outsiders;
+mod permissions;
+mod room;
+
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::rc::Rc;
@@ -196,7 +201,7 @@ impl<F: Operations> Session<F> {
                     let _until_answered = (room, transfer, changes);
                     let outcome = session.$handler(&mut call $(, $argument)?).await;
                     session.end_step(&mut call);
-                    session.cache.answered.borrow_mut().insert(call.thread());
+                    session.cache.callers.note_answer(call.thread());
                     if let Err(failure) = outcome {
                         return session.fail(&mut call, failure);
                     }
@@ -256,6 +261,7 @@ impl<F: Operations> Session<F> {
         self.review_exposure();
         self.handles.borrow_mut().losses.sweep(|inode| !self.filesystem.is_durable(inode));
         self.shares.sweep();
+        self.cache.callers.sweep();
         self.fit_background_limit();
         self.trails.borrow_mut().sweep();
         self.sweep_sightings();
@@ -283,7 +289,7 @@ impl<F: Operations> Session<F> {
     }
 
     pub async fn keep_deadlines(&self, silences: &dyn Fn() -> Silences) -> Infallible {
-        self.deadlines.keep(&self.cache, silences).await
+        self.deadlines.keep(&self.cache.machine, &self.cache.link, silences).await
     }
 
     /// Once the supervisor has failed the calls in progress, their callers move on. A change that

@@ -24,10 +24,11 @@ use tokio::sync::Notify;
 
 use super::jams::Jams;
 use super::outages::Outages;
-use crate::cache::KernelCache;
 use crate::callers::ages::{Ages, Step};
 use crate::fuse::abi::opcode;
 use crate::fuse::request::Request;
+use crate::machine::Machine;
+use crate::supervisor::Link;
 
 const TICK: Duration = Duration::from_millis(250);
 /// Ages are followed from when a request is found to be this old, or quicker ones have followed
@@ -139,15 +140,20 @@ impl Deadlines {
         if is_jammed { began } else { began.max(self.jams.borrow().earliest_in_a_queue(came)) }
     }
 
-    pub async fn keep(&self, cache: &KernelCache, silences: &dyn Fn() -> Silences) -> Infallible {
+    pub async fn keep(
+        &self,
+        machine: &Rc<dyn Machine>,
+        link: &Link,
+        silences: &dyn Fn() -> Silences,
+    ) -> Infallible {
         tokio::select! {
             biased;
-            never = self.watch(cache, silences) => never,
-            never = self.take_censuses(cache) => never,
+            never = self.watch(link, silences) => never,
+            never = self.take_censuses(machine, link) => never,
         }
     }
 
-    async fn watch(&self, cache: &KernelCache, silences: &dyn Fn() -> Silences) -> Infallible {
+    async fn watch(&self, link: &Link, silences: &dyn Fn() -> Silences) -> Infallible {
         loop {
             self.until_needed().await;
             sleep(TICK).await;
@@ -155,28 +161,27 @@ impl Deadlines {
             let busy = self.jams.borrow().busy_since(now()).filter(|it| it.elapsed() >= CALM);
             if let Some(came) = earliest.filter(|came| came.elapsed() >= SLOW).or(busy) {
                 self.note_slow_request(came);
-            } else if self.last_slow.get().elapsed() >= CALM && !cache.link.is_covering() {
+            } else if self.last_slow.get().elapsed() >= CALM && !link.is_covering() {
                 self.ages.take();
             }
             self.follow(|ages| ages.review_queues(now()));
             self.observe(silences());
             self.expire_for_the_kernels_queues();
-            cache.link.publish_oldest_call(self.oldest_call().map(Instant::elapsed));
+            link.publish_oldest_call(self.oldest_call().map(Instant::elapsed));
         }
     }
 
-    async fn take_censuses(&self, cache: &KernelCache) -> Infallible {
+    async fn take_censuses(&self, machine: &Rc<dyn Machine>, link: &Link) -> Infallible {
         loop {
             self.until_needed().await;
             sleep(TICK).await;
             // The callers that the supervisor holds are not blocked, and yet have not moved on.
-            if cache.link.is_covering() {
+            if link.is_covering() {
                 continue;
             }
             let taken = now();
             if self.follow(|ages| ages.needs_a_census(taken)) == Some(true) {
-                let blocked =
-                    cache.machine.start(async |worker| worker.blocked_threads().await).await;
+                let blocked = machine.start(async |worker| worker.blocked_threads().await).await;
                 self.follow(|ages| ages.count(blocked, taken));
             }
         }

@@ -5,19 +5,16 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::rc::Rc;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use glockworks_fs::interface::{Deadline, InodeId, Operations, PAGE_BYTES};
-use glockworks_runtime::spawn;
+use glockworks_fs::interface::{Deadline, InodeId, PAGE_BYTES};
 use nix::errno::Errno;
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::deadlines::in_time;
 use crate::fuse::call::{Call, Outcome};
-use crate::session::Session;
 
 /// The data of one user's direct reads and writes.
 const TRANSFER_BYTES: usize = 256 << 20;
@@ -25,39 +22,11 @@ const TRANSFER_BYTES: usize = 256 << 20;
 /// there could be no writeback, so no recall would end, and the node would be fenced.
 const MOST_READS_AHEAD: usize = 1024;
 const MOST_AWAITED_FILLS: usize = 8192;
-/// A look into a program's memory takes a thread of ours, which that program can keep waiting.
-const MOST_LOOKS: usize = 8;
-/// One person may have a range of subordinate user numbers, which as a rule is this long. So each
-/// block of so many numbers has a share too, and it takes many people to use up the threads.
-const NUMBERS_IN_A_BLOCK: u32 = 1 << 16;
-const MOST_LOOKS_OF_A_BLOCK: usize = 64;
 
 #[derive(Default)]
 pub struct Shares {
     transfers: RefCell<FxHashMap<u32, Arc<Semaphore>>>,
-    looks: Turns,
     fills: RefCell<Fills>,
-}
-
-/// Turns at a pool of threads that programs can block, by user and by block of user numbers.
-#[derive(Default)]
-pub struct Turns([RefCell<FxHashMap<u32, Arc<Semaphore>>>; 2]);
-
-pub type Turn = [OwnedSemaphorePermit; 2];
-
-impl Turns {
-    pub async fn take_turn(&self, user: u32, of_a_user: usize, of_a_block: usize) -> Turn {
-        let take = async |table: usize, whose, most| {
-            let new = || Arc::new(Semaphore::new(most));
-            let turns = Arc::clone(self.0[table].borrow_mut().entry(whose).or_insert_with(new));
-            turns.acquire_owned().await.expect("it is never closed")
-        };
-        [take(0, user, of_a_user).await, take(1, user / NUMBERS_IN_A_BLOCK, of_a_block).await]
-    }
-
-    pub fn sweep(&self) {
-        self.0.iter().for_each(|it| it.borrow_mut().retain(|_, it| Arc::strong_count(it) > 1));
-    }
 }
 
 /// The unanswered reads into the page cache, oldest first.
@@ -139,54 +108,29 @@ impl Shares {
         }
     }
 
-    pub async fn admit_look(&self, user: u32) -> Result<Turn, Errno> {
-        in_time(self.looks.take_turn(user, MOST_LOOKS, MOST_LOOKS_OF_A_BLOCK)).await
+    /// Runs `fill` until its room is needed, or its thread has moved on and it is `in_the_way`.
+    pub async fn admit_fill(
+        &self,
+        call: &mut Call,
+        in_the_way: impl Fn(InodeId) -> bool,
+        fill: impl AsyncFnOnce(&mut Call) -> Outcome,
+    ) -> Outcome {
+        let (user, thread) = (call.request.header.user, call.thread());
+        let entry = (call.inode, Deadline::current());
+        let number = self.fills.borrow_mut().add((user, thread), entry, in_the_way);
+        let outcome = fill(call).await;
+        let was_kept = self.fills.borrow_mut().remove(user, thread, number);
+        // The log is not for a user to fill either.
+        if was_kept { outcome } else { outcome.or(Err(Errno::EIO.into())) }
     }
 
     pub fn sweep(&self) {
-        self.looks.sweep();
         self.transfers.borrow_mut().retain(|_, room| Arc::strong_count(room) > 1);
     }
 
     fn room_of(&self, user: u32) -> Arc<Semaphore> {
         let new = || Arc::new(Semaphore::new(TRANSFER_BYTES));
         Arc::clone(self.transfers.borrow_mut().entry(user).or_insert_with(new))
-    }
-}
-
-impl<F: Operations> Session<F> {
-    /// Counts a request against the kernel's limit, until the result is dropped.
-    pub(crate) fn take_background_room(&self) -> impl Drop + use<F> {
-        if self.cache.background.count_request() {
-            self.leave_room_for_the_supervisor();
-            if self.cache.background.is_busy() {
-                spawn(Rc::clone(&self.cache).start_held_back_requests());
-            }
-        }
-        scopeguard::guard(Rc::clone(&self.cache), |cache| cache.background.count_answer())
-    }
-
-    pub(crate) fn fit_background_limit(&self) {
-        self.cache.background.fit();
-        self.leave_room_for_the_supervisor();
-    }
-
-    /// It widens the limit when it begins to cover, which we may just have undone.
-    fn leave_room_for_the_supervisor(&self) {
-        if self.cache.link.is_covering() {
-            self.cache.background.widen();
-        }
-    }
-
-    pub(crate) async fn fill_while_there_is_room(self: &Rc<Self>, call: &mut Call) -> Outcome {
-        let (user, thread, fills) = (call.request.header.user, call.thread(), &self.shares.fills);
-        let in_the_way = |inode| self.cache.is_recall_hampered(inode);
-        let fill = (call.inode, Deadline::current());
-        let number = fills.borrow_mut().add((user, thread), fill, in_the_way);
-        let outcome = self.fill(call).await;
-        let was_kept = fills.borrow_mut().remove(user, thread, number);
-        // The log is not for a user to fill either.
-        if was_kept { outcome } else { outcome.or(Err(Errno::EIO.into())) }
     }
 }
 

@@ -76,7 +76,7 @@ impl KernelCache {
 
     /// The threads that must run before something can go on, wherever they are by now.
     pub fn take_late_threads(&self) -> FxHashSet<u32> {
-        let (mut late, awaited) = (self.late.take(), self.receipts.awaited.borrow());
+        let (mut late, awaited) = (self.callers.take_late(), self.receipts.awaited.borrow());
         late.extend(awaited.iter().filter(|(_, it)| it.watch.is_straggler()).map(|(&id, _)| id));
         late
     }

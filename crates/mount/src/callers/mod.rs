@@ -3,9 +3,49 @@
 pub(crate) mod ages;
 mod credentials;
 pub(crate) mod glances;
-pub(crate) mod identify;
 pub(crate) mod intents;
-mod outsiders;
 pub(crate) mod stacks;
 mod system_calls;
+mod turns;
 pub(crate) mod watches;
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use rustc_hash::FxHashSet;
+
+use self::turns::Turns;
+use crate::machine::Machine;
+
+/// The watches of one mount's callers, and the looks into their memory.
+pub struct Callers {
+    machine: Rc<dyn Machine>,
+    answered: RefCell<FxHashSet<u32>>,
+    late: RefCell<FxHashSet<u32>>,
+    looks: Turns,
+}
+
+impl Callers {
+    pub fn new(machine: Rc<dyn Machine>) -> Self {
+        let (answered, late, looks) = Default::default();
+        Self { machine, answered, late, looks }
+    }
+
+    pub fn note_answer(&self, thread: u32) {
+        self.answered.borrow_mut().insert(thread);
+    }
+
+    /// The threads that have had a reply since the last call.
+    pub fn take_answered(&self) -> FxHashSet<u32> {
+        self.answered.take()
+    }
+
+    /// Those that a watch has been waiting long for, likewise.
+    pub fn take_late(&self) -> FxHashSet<u32> {
+        self.late.take()
+    }
+
+    pub fn sweep(&self) {
+        self.looks.sweep();
+    }
+}

@@ -9,8 +9,8 @@ use std::time::Duration;
 use glockworks_fs::interface::InodeId;
 use glockworks_runtime::{Instant, now, sleep};
 
+use super::Callers;
 pub use super::system_calls::SystemCall;
-use crate::cache::KernelCache;
 use crate::fuse::call::Call;
 use crate::linux::procfs::{Unseen, field_of};
 use crate::machine::{Machine, Worker, is_a_wait_for_a_page};
@@ -96,7 +96,7 @@ impl Watch {
     }
 }
 
-impl KernelCache {
+impl Callers {
     /// One of the counts that the kernel keeps of a thread's input and output.
     pub async fn io_count(&self, thread: u32, name: &'static str) -> Option<u64> {
         let look = async move |worker: &dyn Worker| {
@@ -127,7 +127,7 @@ impl KernelCache {
     }
 
     /// Whether the thread has ended, or sleeps in a way that a signal could end.
-    pub(crate) async fn is_at_rest(&self, thread: u32) -> bool {
+    pub fn is_at_rest(&self, thread: u32) -> bool {
         is_at_rest(&*self.machine, thread)
     }
 }

@@ -53,6 +53,11 @@ impl Call {
         self.request.header.thread
     }
 
+    /// Its thread is outside our process namespace.
+    pub fn is_from_outside(&self) -> bool {
+        self.thread() == 0
+    }
+
     /// Whose allowances of locks and open files the call draws on.
     pub fn account(&self) -> u32 {
         self.machine.account_of(self.request.header.user)

@@ -101,7 +101,7 @@ impl<F: Operations> Session<F> {
         if wanted.target.family == Family::Flock {
             return Ok((wanted, true));
         }
-        let intent = match self.lock_intent(call).await {
+        let intent = match self.cache.callers.lock_intent(call).await {
             // Few programs try an unlock again, so it must take effect.
             Err(_) if wanted.mode.is_none() => LockIntent::PLAIN,
             intent => intent?,

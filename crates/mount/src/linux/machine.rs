@@ -51,7 +51,7 @@ impl Linux {
     }
 
     pub fn of_a_daemon(device: Device, doorstep: Doorstep, refusal_leaves_entry: bool) -> Self {
-        let subordinates = Subordinates::follow();
+        let subordinates = Subordinates::at_present();
         Self { doorstep: Some(doorstep), refusal_leaves_entry, subordinates, ..Self::new(device) }
     }
 

@@ -6,7 +6,9 @@
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
+
+use super::blocking;
 
 const READ_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -14,28 +16,19 @@ const READ_INTERVAL: Duration = Duration::from_secs(1);
 type Ranges = BTreeMap<u32, (u32, u32)>;
 
 #[derive(Clone, Default)]
-pub struct Subordinates(Arc<Mutex<Ranges>>);
+pub struct Subordinates(Arc<Mutex<Known>>);
+
+#[derive(Default)]
+struct Known {
+    ranges: Ranges,
+    /// `None` during a read, and if the file is not followed at all.
+    read_at: Option<Instant>,
+}
 
 impl Subordinates {
     pub fn at_present() -> Self {
         let all = Self::default();
         all.read();
-        all
-    }
-
-    /// A thread keeps them up to date, since a read of the file can block.
-    pub fn follow() -> Self {
-        let all = Self::at_present();
-        let shared = Arc::downgrade(&all.0);
-        let follow = move || {
-            while let Some(ranges) = shared.upgrade() {
-                std::thread::sleep(READ_INTERVAL);
-                Self(ranges).read();
-            }
-        };
-        if let Err(error) = std::thread::Builder::new().name("subordinates".into()).spawn(follow) {
-            tracing::error!(%error, "cannot start a thread, so /etc/subuid will not be read again");
-        }
         all
     }
 
@@ -46,9 +39,10 @@ impl Subordinates {
             // We may only lack a descriptor.
             Err(_) => {}
         }
+        self.known().read_at = Some(Instant::now());
     }
 
-    fn ranges(&self) -> MutexGuard<'_, Ranges> {
+    fn known(&self) -> MutexGuard<'_, Known> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
@@ -65,12 +59,17 @@ impl Subordinates {
         });
         // The event loop takes this lock, so they are built and freed outside it.
         let mut ranges = ranges.collect();
-        std::mem::swap(&mut *self.ranges(), &mut ranges);
+        std::mem::swap(&mut self.known().ranges, &mut ranges);
     }
 
+    /// Old ranges are read again for later calls, on another thread, since that can block.
     pub fn account_of(&self, user: u32) -> u32 {
-        let ranges = self.ranges();
-        let mut below = ranges.range(..=user).rev();
+        let mut known = self.known();
+        if known.read_at.take_if(|it| user != 0 && it.elapsed() >= READ_INTERVAL).is_some() {
+            let all = self.clone();
+            drop(blocking::start(move || all.read()));
+        }
+        let mut below = known.ranges.range(..=user).rev();
         below.find(|&(first, &(length, _))| user - first < length).map_or(user, |(_, it)| it.1)
     }
 }

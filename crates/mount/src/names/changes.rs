@@ -94,7 +94,7 @@ impl KernelCache {
     /// Either proof will do. An expiry can queue behind a call that we are holding back, and a
     /// thread that keeps busy takes two clock ticks to show that it has run.
     async fn see_change_in(&self, directory: InodeId, Unseen { mut watch, names }: Unseen) {
-        let has_run = self.await_run(&mut watch, |_| false);
+        let has_run = self.callers.await_run(&mut watch, |_| false);
         select(Box::pin(self.expire_or_outlast(directory, names)), Box::pin(has_run)).await;
     }
 

@@ -126,7 +126,7 @@ impl<F: Operations> Session<F> {
         // This starts only after the reply. Until then the caller is asleep, as if it had run.
         let done = start_guard(None, async move {
             let mut watch = Watch::new(caller, now());
-            select(heard, Box::pin(cache.await_run(&mut watch, |_| false))).await;
+            select(heard, Box::pin(cache.callers.await_run(&mut watch, |_| false))).await;
             drop(falling);
             cache.machine.start(refresh).await;
         });

@@ -216,7 +216,7 @@ impl<F: Operations> Session<F> {
         // This starts only after the reply. Until then the caller is asleep, as if it had run.
         spawn(async move {
             let (own, node) = (cache.own_calls.clone(), cache.node_of(directory));
-            cache.await_run(&mut Watch::new(caller, now()), |_| false).await;
+            cache.callers.await_run(&mut Watch::new(caller, now()), |_| false).await;
             let is_detached = cache.machine.start(async move |worker| {
                 let _own = own.enter(worker, directory, Purpose::Probe);
                 worker.shown_name(node).await.is_ok_and(|name| name.ends_with(DISCARDED))

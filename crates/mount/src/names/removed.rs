@@ -135,7 +135,7 @@ impl KernelCache {
             cache.discard(directory).await;
             let Some((mover, reply)) = rename else { return };
             let _dropped = reply.await;
-            cache.await_run(&mut Watch::new(mover, now()), Watch::is_straggler).await;
+            cache.callers.await_run(&mut Watch::new(mover, now()), Watch::is_straggler).await;
             cache.discard(directory).await;
         }
     }
@@ -162,7 +162,7 @@ impl KernelCache {
                 while places().contains(&place) && timeout(LOOK_AGAIN, &mut walk).await.is_err() {}
             }
             let Some(discarder) = cache.tree.borrow().discarder(directory) else { return };
-            cache.await_run(&mut Watch::new(discarder, now()), Watch::is_straggler).await;
+            cache.callers.await_run(&mut Watch::new(discarder, now()), Watch::is_straggler).await;
         }
     }
 }

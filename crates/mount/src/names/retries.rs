@@ -372,9 +372,9 @@ impl<F: Operations> Session<F> {
             let mut blocked = Watch::new(Caller { may_block: true, ..caller }, answered);
             // A rename may be queueing for the kernel's locks. No other sleep is worth waiting for,
             // since a program can choose to sleep in any call for as long as it likes.
-            cache.await_run(&mut Watch::new(caller, answered), &mut is_heard).await
+            cache.callers.await_run(&mut Watch::new(caller, answered), &mut is_heard).await
                 && (look.await.is_ok_and(|it| it != SystemCall::Rename)
-                    || cache.await_run(&mut blocked, &mut is_heard).await)
+                    || cache.callers.await_run(&mut blocked, &mut is_heard).await)
         };
         let (steps, pass) = (pass.steps_taken.get(), Rc::downgrade(&pass));
         spawn(async move {

@@ -144,7 +144,13 @@ impl<F: Operations> Session<F> {
         let piece = Piece { direction, bytes: offset..end };
         if flags & libc::O_APPEND as u32 != 0
             || may_tear
-                && self.intents_behind(call, piece).await?.iter().any(|it| it.appends(direction))
+                && self
+                    .cache
+                    .callers
+                    .intents_behind(call, piece)
+                    .await?
+                    .iter()
+                    .any(|it| it.appends(direction))
         {
             return Err(Errno::EOPNOTSUPP.into());
         }

@@ -57,7 +57,11 @@ impl<F: Operations> Session<F> {
         let mut may_go_on = length >= SEGMENTS_IN_A_PIECE;
         let direction = Direction::Write { handle_appends: write.handle_appends };
         let look = || {
-            Box::pin(self.intents_behind(call, Piece { direction, bytes: offset..offset + length }))
+            Box::pin(
+                self.cache
+                    .callers
+                    .intents_behind(call, Piece { direction, bytes: offset..offset + length }),
+            )
         };
         let was_refused = write.is_direct
             && self.handles.borrow_mut().refused(inode).is_some_and(|it| it.take(&write.data));
@@ -92,7 +96,7 @@ impl<F: Operations> Session<F> {
                 if !intents.is_empty() && intents.iter().all(is_whole) {
                     (previous, may_go_on) = (None, false);
                 } else if may_go_on || previous.is_some() {
-                    count = in_time(Box::pin(self.cache.io_count(thread, WRITTEN))).await?;
+                    count = in_time(Box::pin(self.cache.callers.io_count(thread, WRITTEN))).await?;
                     previous = previous
                         .filter(|it| it.call.zip(count).is_none_or(|(one, other)| one == other));
                 }

@@ -119,10 +119,10 @@ impl<F: Operations> Session<F> {
     ) -> Outcome {
         let bytes = offset..offset + data.len() as u64;
         let piece = Piece { direction: Direction::Read, bytes };
-        let arguments = self.callers_arguments(call, piece.direction).await?;
+        let arguments = call.arguments(piece.direction).await?;
         let device = self.cache.device.get();
         let find = async move |look: &Look| find_destination(look, device).await;
-        match self.look_into_caller(call, arguments, piece, find).await?.ok_or(Errno::EIO)? {
+        match self.cache.callers.look_into(call, arguments, piece, find).await?.ok_or(Errno::EIO)? {
             Destination::Known(parts) => {
                 for Part { of_the_data, file, offset } in parts {
                     let bytes = offset..offset + of_the_data.len() as u64;

@@ -59,7 +59,7 @@ impl<F: Operations> Session<F> {
         in_time(self.cache.recall_pages(inode, punch.pages.clone(), false)).await?;
         let mut dropped = None;
         if may_be_mapped {
-            dropped = in_time(self.cache.io_count(thread, DROPPED)).await?;
+            dropped = in_time(self.cache.callers.io_count(thread, DROPPED)).await?;
             if self.handles.borrow().has_faulted(inode) {
                 sleep(USUAL_RETURN).await;
             }
@@ -87,7 +87,7 @@ impl<F: Operations> Session<F> {
         spawn(async move {
             cache.see_landed(inode, |it| it.number == wipe).await;
             if punch.may_drop_stores.get()
-                && (dropped.is_none() || cache.io_count(thread, DROPPED).await != dropped)
+                && (dropped.is_none() || cache.callers.io_count(thread, DROPPED).await != dropped)
             {
                 tracing::warn!(inode = inode.0, "a punch has wiped stores that raced with it");
                 handles.borrow_mut().note_loss(inode, Errno::EIO);

@@ -192,7 +192,7 @@ impl<F: Operations> Session<F> {
         let write = Write { offset, data, handle_appends: appends, is_direct, drop_privileges };
         let Placed { offset: placed, may_be_an_append } = self.place_write(call, &write).await?;
         let may_mend = appends && may_be_an_append && self.handles.borrow().is_astray(handle);
-        if placed != offset || may_mend && Box::pin(self.append_moves_position(call)).await {
+        if placed != offset || may_mend && Box::pin(call.append_moves_position()).await {
             self.handles.borrow_mut().set_astray(handle, placed != offset);
         }
         let end = offset + u64::from(length);

@@ -65,7 +65,7 @@ impl KernelCache {
         let thread = self.truncates.answered.borrow().get(&inode).copied();
         if let Some(thread) = thread.filter(|&thread| self.may_be_truncating(inode, thread)) {
             let mut watch = Watch::new(Caller { thread, inode, may_block: false }, now());
-            self.await_run(&mut watch, |_| false).await;
+            self.callers.await_run(&mut watch, |_| false).await;
             self.truncates.answered.borrow_mut().remove(&inode);
         }
         turn
@@ -136,7 +136,7 @@ impl KernelCache {
     async fn see_abandoned(&self, inode: InodeId, thread: u32) {
         sleep(USUAL_NOTICE).await;
         let has_moved_on = async {
-            while !self.is_at_rest(thread).await {
+            while !self.callers.is_at_rest(thread) {
                 sleep(USUAL_NOTICE).await;
             }
             // It also rests while its truncate is on the way to us. Requests come in order.

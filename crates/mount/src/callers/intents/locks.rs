@@ -3,17 +3,13 @@
 //! The kernel turns a range into offsets by its own size and position, which may be old, and does not
 //! say that it has. Nor does it say whether the lock is a process's or an open file description's.
 
-use glockworks_fs::interface::Operations;
 use nix::errno::Errno;
 
-use super::decode::{Arguments, Shape};
+use super::arguments_of;
+use super::decode::Arguments;
 use super::memory::Process;
-use super::{Direction, Intent, arguments_of};
-use crate::admission::deadlines::in_time;
+use crate::callers::Callers;
 use crate::fuse::call::Call;
-use crate::linux::blocking::Lane;
-use crate::machine::Worker;
-use crate::session::Session;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LockIntent {
@@ -57,25 +53,14 @@ impl LockIntent {
     }
 }
 
-impl<F: Operations> Session<F> {
-    /// A `pwrite` appends too if its handle does, but leaves the position as it was.
-    pub(crate) async fn append_moves_position(&self, call: &Call) -> bool {
-        let direction = Direction::Write { handle_appends: true };
-        let shape = self.callers_arguments(call, direction).await.map(|it| it.shape(direction));
-        matches!(shape, Ok(Shape::Transfer(Intent { position: None, .. })))
-    }
-
+impl Callers {
     pub(crate) async fn lock_intent(&self, call: &Call) -> Result<LockIntent, Errno> {
         if call.is_from_outside() {
             return Err(Errno::ENOLCK);
         }
-        let turn = self.shares.admit_look(call.request.header.user).await.or(Err(Errno::ENOLCK))?;
         let (thread, arguments) = (call.thread(), arguments_of(call).await);
-        let look = async move |worker: &dyn Worker| {
-            let _turn = turn;
-            LockIntent::of(Process { worker, thread }, arguments?).await
-        };
-        let intent = in_time(self.cache.machine.start_in(Lane::Memory, look)).await;
+        let read = async move |process: Process| LockIntent::of(process, arguments?).await;
+        let intent = self.read_in_turn(call, read).await;
         intent.ok().flatten().ok_or_else(|| {
             tracing::warn!(thread, "cannot place a lock, since /proc does not show its range");
             Errno::ENOLCK

@@ -22,7 +22,7 @@ mod pins;
 use std::collections::hash_map::Entry;
 use std::ops::Range;
 
-use glockworks_fs::interface::{InodeId, Operations};
+use glockworks_fs::interface::{Deadline, InodeId};
 use nix::errno::Errno;
 use rustc_hash::FxHashMap;
 
@@ -31,18 +31,20 @@ pub use self::locks::LockIntent;
 use self::memory::Process;
 pub use self::memory::Region;
 pub use self::pins::{Pins, may_have_pinned};
-use crate::admission::deadlines::in_time;
+use super::Callers;
 use crate::callers::glances::{Patience, read_once_asleep};
 use crate::callers::stacks::WORKING_FOR_A_RING;
 use crate::fuse::call::Call;
 use crate::linux::blocking::Lane;
 use crate::linux::procfs::Unseen;
 use crate::machine::Worker;
-use crate::session::Session;
 
 /// A program decides how much there is to look through. Beyond these, its intents count as unknown.
 const LONGEST_BATCH: u64 = 4096;
 const MOST_QUEUES: usize = 256;
+/// A look into a program's memory takes a thread of ours, which that program can keep waiting.
+const MOST_LOOKS: usize = 8;
+const MOST_LOOKS_OF_A_BLOCK: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Direction {
@@ -273,50 +275,68 @@ async fn own_arguments_of(call: &Call, direction: Direction) -> Option<Arguments
     Some(if is_on_loan { Arguments::OF_A_WORKER } else { arguments })
 }
 
-impl<F: Operations> Session<F> {
-    pub(crate) async fn intents_behind(
-        &self,
-        call: &Call,
-        piece: Piece,
-    ) -> Result<Vec<Intent>, Errno> {
-        let arguments = self.callers_arguments(call, piece.direction).await?;
-        if let Shape::Transfer(intent) = arguments.shape(piece.direction)
-            && intent.length.is_some()
-        {
-            return Ok(vec![intent]);
-        }
-        self.look_into_caller(call, arguments, piece, async |look: &Look| look.intents().await)
-            .await
-    }
-
+impl Call {
     /// Fails if `/proc` cannot be read, since any guess could lose data.
-    pub(crate) async fn callers_arguments(
-        &self,
-        call: &Call,
-        direction: Direction,
-    ) -> Result<Arguments, Errno> {
-        let thread = call.thread();
-        own_arguments_of(call, direction).await.ok_or_else(|| {
+    pub async fn arguments(&self, direction: Direction) -> Result<Arguments, Errno> {
+        let thread = self.thread();
+        own_arguments_of(self, direction).await.ok_or_else(|| {
             tracing::warn!(thread, "failing a call, since /proc does not show what it asked for");
             Errno::EIO
         })
     }
 
+    /// A `pwrite` appends too if its handle does, but leaves the position as it was.
+    pub async fn append_moves_position(&self) -> bool {
+        let direction = Direction::Write { handle_appends: true };
+        let shape = self.arguments(direction).await.map(|it| it.shape(direction));
+        matches!(shape, Ok(Shape::Transfer(Intent { position: None, .. })))
+    }
+}
+
+impl Callers {
+    pub(crate) async fn intents_behind(
+        &self,
+        call: &Call,
+        piece: Piece,
+    ) -> Result<Vec<Intent>, Errno> {
+        let arguments = call.arguments(piece.direction).await?;
+        if let Shape::Transfer(intent) = arguments.shape(piece.direction)
+            && intent.length.is_some()
+        {
+            return Ok(vec![intent]);
+        }
+        self.look_into(call, arguments, piece, async |look: &Look| look.intents().await).await
+    }
+
     /// Runs `work` on another thread.
-    pub(crate) async fn look_into_caller<T: Send + 'static>(
+    pub(crate) async fn look_into<T: Send + 'static>(
         &self,
         call: &Call,
         arguments: Arguments,
         piece: Piece,
         work: impl AsyncFnOnce(&Look) -> T + Send + 'static,
     ) -> Result<T, Errno> {
-        let turn = self.shares.admit_look(call.request.header.user).await?;
-        let (thread, inode) = (call.thread(), call.inode);
-        let look = async move |worker: &dyn Worker| {
-            let _turn = turn;
-            work(&Look { process: Process { worker, thread }, arguments, inode, piece }).await
+        let inode = call.inode;
+        let look =
+            async move |process: Process| work(&Look { process, arguments, inode, piece }).await;
+        self.read_in_turn(call, look).await
+    }
+
+    async fn read_in_turn<T: Send + 'static>(
+        &self,
+        call: &Call,
+        read: impl AsyncFnOnce(Process) -> T + Send + 'static,
+    ) -> Result<T, Errno> {
+        let (user, thread) = (call.request.header.user, call.thread());
+        let in_turn = async {
+            let turn = self.looks.take_turn(user, MOST_LOOKS, MOST_LOOKS_OF_A_BLOCK).await;
+            let look = async move |worker: &dyn Worker| {
+                let _turn = turn;
+                read(Process { worker, thread }).await
+            };
+            self.machine.start_in(Lane::Memory, look).await
         };
-        in_time(self.cache.machine.start_in(Lane::Memory, look)).await
+        Deadline::current().limit(in_turn).await.or(Err(Errno::EIO))
     }
 }
 

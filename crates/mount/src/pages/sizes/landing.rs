@@ -122,7 +122,7 @@ impl KernelCache {
         let Pending { thread, effect, .. } = entry;
         if matches!(effect, Effect::Cut | Effect::Wipe) {
             // It can be busy or blocked long before it is done, but it will not rest.
-            while !self.is_at_rest(thread).await {
+            while !self.callers.is_at_rest(thread) {
                 sleep(USUAL_SILENCE).await;
             }
             return;
@@ -133,10 +133,10 @@ impl KernelCache {
         }
         let mut watch = Watch::new(caller, now());
         // A write may wait for pages that it must drop before it extends the size.
-        while self.await_run(&mut watch, |_| false).await
+        while self.callers.await_run(&mut watch, |_| false).await
             && effect.extends()
             && (self.is_blocked_on_a_page(thread).await
-                || !self.await_run(&mut watch, |_| true).await)
+                || !self.callers.await_run(&mut watch, |_| true).await)
         {
             sleep(USUAL_SILENCE).await;
         }

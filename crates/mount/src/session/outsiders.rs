@@ -11,18 +11,14 @@ use glockworks_fs::interface::Operations;
 use glockworks_runtime::now;
 use nix::errno::Errno;
 
+use super::Session;
 use crate::fuse::abi::{InHeader, opcode};
 use crate::fuse::call::Call;
 use crate::names::entries::LEAVES_THE_ENTRY;
-use crate::session::Session;
 
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(60);
 
 impl Call {
-    pub fn is_from_outside(&self) -> bool {
-        self.thread() == 0
-    }
-
     /// Whether the answer can be right whoever asks. The kernel sends some of these in nobody's name,
     /// or from a thread of its own, and to refuse others would lose data or keep locks.
     pub fn needs_no_caller(&self) -> bool {
