@@ -8,6 +8,7 @@ def main():
     for _ in range(THREADS): threading.Thread(target=never.wait, daemon=True).start()
     [reliever] = [task for task in glob.glob(f"/proc/{daemon}/task/*") if attempt(lambda: open(task + "/comm").read()) == "reliever\n"]
     reads = lambda: int(re.search(r"syscr: (\d+)", open(reliever + "/io").read())[1])
+    os.statvfs(M[0])                                             # an idle node is not watched
     assert libc.ptrace(0x4206, daemon, None, None) == 0 and libc.ptrace(0x4207, daemon, None, None) == 0   # this stops its first thread alone
     began, before = time.monotonic(), reads(); time.sleep(3)
     rate = (reads() - before) / THREADS / (time.monotonic() - began)

@@ -43,7 +43,9 @@ pub fn is_crowded() -> bool {
 
 /// How long to put off a search of the whole machine that can wait, after one of the same kind.
 pub fn rest() -> Duration {
-    if is_crowded() { nodes() * REST } else { Duration::ZERO }
+    // Nodes that began together must not all search in the same moment.
+    let stagger = REST * (std::process::id() % 61) / 61;
+    if is_crowded() { nodes() * (REST + stagger) } else { Duration::ZERO }
 }
 
 /// It does not wait. The table of mounts has one lock, which a starved program can hold.

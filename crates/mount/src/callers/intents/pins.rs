@@ -14,10 +14,11 @@
 
 use std::cell::RefCell;
 use std::ops::Range;
+use std::pin::pin;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -41,11 +42,22 @@ const LONGEST_LOOK: Duration = Duration::from_millis(500);
 /// Enough to keep the pool busy, and so few that it soon outgrows those that are blocked.
 const MOST_LOOKS_OF_A_USER: usize = 32;
 const MOST_LOOKS_OF_A_BLOCK: usize = 128;
+/// A sifting that clears fewer subjects than this in so long has met a look that blocks.
+const SLOWEST_SIFTING: (usize, Duration) = (32, Duration::from_millis(200));
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Subject {
     Sleeper(u32),
     Process(u32),
+}
+
+impl Subject {
+    async fn sight(self, worker: &dyn Worker, device: u64) -> Option<Sighting> {
+        match self {
+            Self::Sleeper(thread) => direct_read(&Process { worker, thread }, device).await,
+            Self::Process(thread) => queued_reads(&Process { worker, thread }, device).await,
+        }
+    }
 }
 
 struct Sighting {
@@ -74,13 +86,16 @@ pub struct Pins {
     incomplete_since: Option<u64>,
     /// A look that is late finds nothing, so one user's must not keep another's waiting.
     turns: Turns,
+    /// Those that the present sifting has cleared. Its job has a clone, and stops at `None`.
+    cleared: Arc<Mutex<Option<FxHashSet<Subject>>>>,
 }
 
 impl Pins {
     pub async fn search(&mut self, machine: &Rc<dyn Machine>, device: u64, number: u64) {
-        let (subjects, runnable, counts_a_pin) =
+        let (mut subjects, runnable, counts_a_pin) =
             machine.start_in(Lane::Look, async |worker| roll_call(worker).await).await;
         self.counted_since = self.counted_since.or(Some(number)).filter(|_| counts_a_pin);
+        self.sift(&mut subjects, machine, device).await;
         let looks =
             subjects.iter().map(|&(subject, user)| self.look_at(subject, user, machine, device));
         let outcomes = join_all(looks).await;
@@ -137,6 +152,40 @@ impl Pins {
         &self.passed_over
     }
 
+    /// Nearly all subjects have no page of ours, so one job clears as many as it can. Only the rest
+    /// get a job each, which costs more than the look itself.
+    async fn sift(
+        &self,
+        subjects: &mut Vec<(Subject, u32)>,
+        machine: &Rc<dyn Machine>,
+        device: u64,
+    ) {
+        const UNPOISONED: &str = "a panic ends the process";
+        if subjects.is_empty() || Arc::strong_count(&self.cleared) > 1 {
+            return;
+        }
+        let cleared = || self.cleared.lock().expect(UNPOISONED);
+        *cleared() = Some(FxHashSet::default());
+        let (all, shared) = (subjects.clone(), Arc::clone(&self.cleared));
+        let mut sifting = pin!(machine.start_in(Lane::Search, async move |worker| {
+            for (subject, _) in all {
+                let is_clear = subject.sight(worker, device).await.is_none();
+                shared.lock().expect(UNPOISONED).as_mut()?.extend(is_clear.then_some(subject));
+            }
+            Some(())
+        }));
+        let ((fewest, interval), mut count) = (SLOWEST_SIFTING, 0);
+        while timeout(interval, &mut sifting).await.is_err() {
+            let before =
+                std::mem::replace(&mut count, cleared().as_ref().map_or(0, FxHashSet::len));
+            if count < before + fewest {
+                break;
+            }
+        }
+        let cleared = cleared().take().unwrap_or_default();
+        subjects.retain(|(subject, _)| !cleared.contains(subject));
+    }
+
     /// `None` if the look does not end.
     async fn look_at(
         &self,
@@ -156,14 +205,7 @@ impl Pins {
             let look = async move |worker: &dyn Worker| {
                 has_begun.store(true, Relaxed);
                 let _held = (has_begun, turn);
-                match subject {
-                    Subject::Sleeper(thread) => {
-                        direct_read(&Process { worker, thread }, device).await
-                    }
-                    Subject::Process(thread) => {
-                        queued_reads(&Process { worker, thread }, device).await
-                    }
-                }
+                subject.sight(worker, device).await
             };
             machine.start_in(Lane::Search, look).await
         };
