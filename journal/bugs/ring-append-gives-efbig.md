@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**An `RWF_APPEND` write through an `io_uring` can give `EFBIG`** just after its node has stood still or been without its lease. Try it again, or open the file with `O_APPEND`."
-no_test_yet = "The outside recorder met it once, and no script has been written."
+status = "fixed"
 +++
 
 # A ring's append to a short file gives `EFBIG`
@@ -13,9 +10,17 @@ no_test_yet = "The outside recorder met it once, and no script has been written.
 
 ## The cause
 
-By reading, the append met [a hidden end](fencing-hides-end-at-once.md), and so came with an offset of 2^62. [The cure for writes at that offset](far-ring-write-is-appended.md) refuses those for good, and foresaw this.
+The append met [a hidden end](fencing-hides-end-at-once.md), and so came with an offset of 2^62. [The cure for writes at that offset](far-ring-write-is-appended.md) refuses those for good, and foresaw this.
 But a program will not try again after `EFBIG`, as it would after `EAGAIN`.
 
-## What was tried
+## The fix
 
-Nothing. The node could give `EAGAIN` for a file whose end it has lately hidden.
+For 25 s after a node has hidden any end, a write in doubt at such an offset gives `EAGAIN`, like [any other write in doubt](racing-ring-write-is-in-doubt.md). The kernel has the true size by then, so the next try is appended.
+
+## The test
+
+[`ring-append-gives-efbig`](../../tests/bugs/wrong/ring-append-gives-efbig.py) gave `EFBIG` without the fix.
+
+## The cost
+
+By reading, a ring's write that really is at 2^62 gives `EAGAIN` in those 25 s, and `EFBIG` only afterwards.

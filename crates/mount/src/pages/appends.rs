@@ -157,8 +157,9 @@ impl<F: Operations> Session<F> {
         let file = self.filesystem.attributes(inode).await?.value;
         self.admit_shown(&file).await?;
         self.cache.forget_old_ends(inode);
-        // An offset that could be a hidden end would be in doubt at every try.
-        Err(if write.offset >= HIDDEN_END { Errno::EFBIG } else { Errno::EAGAIN }.into())
+        // A program's own offset that looks like a hidden end would be in doubt at every try.
+        let is_far = write.offset >= HIDDEN_END && !self.cache.has_just_hidden_an_end();
+        Err(if is_far { Errno::EFBIG } else { Errno::EAGAIN }.into())
     }
 
     async fn write_at(&self, inode: InodeId, at: WriteAt, write: &Write) -> Result<Placed, Error> {

@@ -27,7 +27,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, ready};
 use glockworks_fs::interface::{Attributes, InodeId};
-use glockworks_runtime::{sleep, spawn};
+use glockworks_runtime::{Instant, sleep, spawn};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot};
 
@@ -58,6 +58,7 @@ pub struct Sizes {
     changed: Notify,
     watched: RefCell<FxHashMap<InodeId, Watched>>,
     reviewer: RefCell<Option<Reviewer>>,
+    last_hidden_end: Cell<Option<Instant>>,
     /// The session has let go of handles that the kernel may still have.
     pub has_lost_count: Cell<bool>,
 }

@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, OptionFuture, ready};
-use glockworks_fs::interface::{InodeId, Interest};
-use glockworks_runtime::timeout;
+use glockworks_fs::interface::{Deadline, InodeId, Interest};
+use glockworks_runtime::{now, timeout};
 use tokio::sync::oneshot;
 
 use super::Sizes;
@@ -140,6 +140,7 @@ impl KernelCache {
         if !self.knows_size(inode) {
             return;
         }
+        self.sizes.last_hidden_end.set(Some(now()));
         self.sizes.ledger.borrow_mut().overtake(inode, size);
         // A raise would wait for the cut, the cut for a page, and that page's fill for the raise.
         if self.is_pending(inode, |it| it.effect.cuts()) {
@@ -148,6 +149,11 @@ impl KernelCache {
         } else {
             drop(self.raise_size(inode, size));
         }
+    }
+
+    /// Whether a call that is under way can have met the hidden end of some file.
+    pub fn has_just_hidden_an_end(&self) -> bool {
+        self.sizes.last_hidden_end.get().is_some_and(|it| it.elapsed() < Deadline::LIMIT)
     }
 
     /// Whether the kernel may have [`HIDDEN_END`] for the size of a file that is shorter.
