@@ -40,7 +40,12 @@ They ended within 22 s of each fault, and there were none in the 65 s that follo
 Errors came in two bursts, about 10 and 50 s after it, and 9,333 calls failed. In the second, writes really had waited for up to 28.9 s. Nothing was lost or stale up to then, and nobody was fenced.
 That has not been traced. At c03de01 the same seed's recoveries took up to 61 s, so one run does not show whether this is better or worse.
 
-One fix is left to try: to leave other mounts' threads out when an outage is given up, too.
+Other mounts' threads are [now left out](../searching-only-our-own-callers.md) on a crowded machine. **The seed has not been run on 96 nodes since.**
+With 12 nodes on four cores and `--seconds 150`, every node worked within 2.3 s of the store's return, no healthy node was fenced, and the full volume broke no promise. That run failed for two other reasons.
+
+- The frozen machine made eight stale loads as it woke, which is [the limit of a farm with no fence agent](no-fence-agent.md). The seed always has that fault.
+- A truncate into a page, and a store that faulted on it, were under way on one node when an outage of the store hid the file's end. For 14 s after the outage the node kept taking the file's lock,
+  and neither call ended until the fault got `SIGBUS` at 25 s. That has not been traced.
 
 ## The test
 

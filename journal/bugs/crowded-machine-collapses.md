@@ -18,6 +18,8 @@ The threads that search had 79% of the processors' time, which made calls slower
 
 ## The fix
 
+These rests have since given way to [searches of a mount's own callers](../searching-only-our-own-callers.md).
+
 Where a machine has more nodes than processors, a daemon rests between searches of one kind (`machine::crowding`). The rest grows with the nodes and the threads.
 It is at most 2 s for starved threads while a recall waits, 10 s for them otherwise, 5 s for queued calls, and 40 s for pins. A search for pins that something waits for is never put off.
 A node that has a processor to itself never rests.

@@ -24,7 +24,7 @@ of 10 or 19 as at 0. With 32 nodes and 800 processes, a render that took 12 s ha
 
 With 20 nodes on two cores, the threads that give loans took 35 of the 50 s that the cores had during the nice render, and the render itself took 3 s.
 A build in which they go into real time only for the loans themselves brought that to 16 s, but the daemons' other threads took most of the rest. The render had still not ended after 35 s in either of two runs, so it was not kept.
-One fix is left to try: a single lender for the whole machine, which a paused daemon must not be able to hold up.
+Each lender now [keeps to its own callers and to a budget](../searching-only-our-own-callers.md). The script then passed, but it has been run only once.
 
 ## The test
 
