@@ -21,8 +21,11 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Record locks only rise at the master](record-locks-only-rise-at-the-master.md)
 
 **Membership and fencing**
+- [A killed node's farewell](a-killed-nodes-farewell.md): why a killed daemon costs 0.3 s
+- [A lease that the masters bridge](a-lease-that-masters-bridge.md): why an outage of the disk empties no cache
 - [A lost lock ends its holder](a-lost-lock-ends-its-holder.md)
 - [A thousand nodes](a-thousand-nodes.md): what was measured, what only simulated, and what gives out first
+- [What an idle node costs](an-idle-node.md): one beat for all timers, and a small etcd
 - [Detecting failures without fencing the healthy](detecting-failures.md)
 - [Errors that outlasted their cause](errors-that-outlasted-their-cause.md)
 - [A link's health is its progress](health-is-progress.md)
@@ -34,6 +37,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Who writes the view, and how it spreads](who-writes-the-view.md)
 
 **The block store and the network**
+- [A commit in one request](a-commit-in-one-request.md)
 - [A store that fills](a-store-that-fills.md)
 - [Checksums in the block store](checksums-in-the-store.md)
 - [Fencing on a real SAN](fencing-on-a-san.md): a SAN has no store
@@ -110,6 +114,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 
 **Speed**
 - [A busy host goes first](a-busy-host-goes-first.md)
+- [A guided build](a-guided-build.md): release builds are optimised for committed counts; huge pages, fixed addresses and spinning gained nothing
 - [An inode's sector comes with its lock](a-value-with-the-lock.md)
 - [An event loop of our own](an-event-loop-of-our-own.md)
 - [The baseline](baseline.md)
@@ -119,6 +124,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Connections in a large farm](connections-in-a-large-farm.md): why nodes of a large farm call through a master until they call often
 - [Earlier measurements](earlier-measurements.md)
 - [Fewer requests for each task](fewer-requests-for-each-task.md)
+- [Looks from the event loop](looks-from-the-event-loop.md)
 - [Moves between directories: one host for both](moves-between-hot-directories.md)
 - [Round trips on separate machines](round-trips-on-separate-machines.md)
 - [Searching only our own callers](searching-only-our-own-callers.md)
@@ -206,9 +212,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Calls give `EIO`](bugs/dead-master-stays-without-etcd.md)
 - [A node can stand still, and be fenced](bugs/event-loop-waits-for-starved-program.md)
 - [One failure has cost other nodes 12.6 s, and 22.5 s on a SAN](bugs/failure-costs-over-ten-seconds.md)
-- [A frozen command's fence agent goes on](bugs/frozen-command-fires-late-agent.md)
 - [Programs cannot be killed](bugs/killed-node-leaves-unkillable-programs.md)
-- [Machines that boot late are switched off](bugs/late-boot-loses-power.md)
 - [A page that stays locked for a minute gets its node fenced](bugs/long-locked-page-fences-node.md)
 - [A call outlasts 30 s](bugs/long-queue-outlasts-deadline.md)
 - [Many nodes that mount on a full store can use up a small reserve](bugs/many-late-nodes-eat-reserve.md)
@@ -221,6 +225,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [One bad sector can make the right disk look old, past 224 slots](bugs/shared-ledger-copy-goes-back.md)
 - [One file that is out of reach holds up a node that rejoins](bugs/slow-reopen-holds-up-node.md)
 - [A starved program holds up other nodes](bugs/starved-caller-holds-up-other-nodes.md)
+- [A thread's first call can outlast 30 s on a crowded machine](bugs/stranger-is-overtaken-in-a-crowd.md)
 - [Others get `EIO` while a node with one stuck recall is excused](bugs/stuck-holder-is-excused.md)
 - [A block that the disk cannot read stops a replay](bugs/unreadable-block-stops-replay.md)
 - [A wait of 10.9 s, 270 broken connections, an abort of the store and a soak that did not end were each seen once](bugs/untraced-failures.md)
@@ -243,7 +248,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A removed inode behind `O_PATH` or a working directory gives `ESTALE`](bugs/removed-inode-gives-estale.md)
 - [A healthy node's rename, create or `stat` gives `ESTALE`](bugs/rename-behind-fencing-gives-estale.md)
 - [A rename is refused for two files that were never there together](bugs/returning-name-gives-eexist.md)
-- [A ring's append to a short file gives `EFBIG`](bugs/ring-append-gives-efbig.md)
 - [A lock gives `ENOLCK` if its `struct flock` is in secret memory](bugs/secret-range-gives-enolck.md)
 - [A program's store to a mapping breaks its own write lease](bugs/store-breaks-own-lease.md)
 - [`msync` gives `EIO` though nothing is lost](bugs/suspect-flood-fails-sync.md)
@@ -338,6 +342,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A starved program freed a large inode, and the node was fenced](bugs/freed-cache-fences-node.md)
 - [`getxattr` gave `ESTALE` and then `ENOENT`, in place of `EIO`](bugs/freed-file-gives-estale-after-fencing.md)
 - [Blocks were freed while a file's leaf in place still claimed them](bugs/freed-leaf-escapes-wait.md)
+- [A frozen command's fence agent goes on](bugs/frozen-command-fires-late-agent.md)
 - [`sendfile` showed an old page if the daemon froze just as it had read its writeback](bugs/frozen-daemon-keeps-page.md)
 - [A machine shows old pages for a second, and believes an old reply](bugs/frozen-machine-stale-mapping.md)
 - [A pause that fenced nobody failed a read](bugs/frozen-read-is-failed.md)
@@ -374,6 +379,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A long recall was taken for a hang](bugs/large-file-recall-fences-node.md)
 - [A cure for one node's fencing stopped the whole farm](bugs/large-probes-stopped-the-farm.md)
 - [A fence agent that was no longer wanted still cut the power](bugs/late-agent-kills-returned-node.md)
+- [Machines that boot late are switched off](bugs/late-boot-loses-power.md)
 - [A power controller that started late failed the mount for good](bugs/late-controller-fails-boot.md)
 - [Nodes that mounted on a full store used up its reserve](bugs/late-journals-eat-reserve.md)
 - [A rename's late reply brought back the path of a removed directory](bugs/late-rename-revives-path.md)
@@ -474,6 +480,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A disk that had been put to another use was still taken for the volume](bugs/reused-disk-is-written-over.md)
 - [An `RWF_APPEND` write overwrote another node's append](bugs/reused-ring-entry-overwrites-append.md): an `RWF_APPEND` write overwrote another node's append if its `io_uring` entry was used again
 - [Any reader could condemn the right disk](bugs/right-disk-condemned.md)
+- [A ring's append to a short file gives `EFBIG`](bugs/ring-append-gives-efbig.md)
 - [An `RWF_APPEND` write landed in a hole at an old end](bugs/ring-append-lands-in-hole.md)
 - [An append of over 256 segments through an `io_uring` was torn](bugs/ring-append-of-segments-is-torn.md)
 - [A write through an `io_uring` gave `EAGAIN` at an old end](bugs/ring-write-gives-eagain.md): a write through an `io_uring` gave `EAGAIN` at an old end, and so did racing appends
