@@ -22,7 +22,7 @@ The figures are from the simulator's `old-sizes`, and from 3 s of `share mixture
 | Always go round the page | 47 seeds of 600 fail. |
 | Hold fills back from the write's notice until its answer, so that no page is cached (c75c6698) | A fill that is held has its page locked, and the writer may need that page. It stood for 200 ms, and 5 seeds of 600 gave `EAGAIN` or `EIO`. 77 changes. |
 | Ask `mincore`, as the trial did | By reading, unmapping waits for writeback with the daemon's memory locked. |
-| Read the page on a thread of ours, and see whether that blocks (555ec60f) | Chosen. None of the first 1,000 seeds failed. 338 changes. |
+| Read the page on a thread of ours, and see whether that blocks (555ec60f) | Chosen. None of 1,000 seeds failed, and later [4 of 2,348](bugs/old-kernels-write-meets-truncate.md). 338 changes. |
 
 Each write gives [a truncate's notice](notice-of-a-truncate.md), which empties the file's cache. So the look is needed only if a fill has come since.
 The simulator found two deadlocks in its first form. A read past the kernel's size never blocks, so a notification takes its place there. And the write waited for an install of attributes, which waited for the write's page.

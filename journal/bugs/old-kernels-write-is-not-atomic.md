@@ -9,9 +9,11 @@ no_test_yet = "It needs a race within one call, on a kernel before Linux 6.6."
 
 ## How it shows
 
-The simulator's `old-sizes` showed it once in some thousands of seeds: another node read a write that had not returned, and changed those bytes, and the write then took effect again.
+The simulator's `old-sizes` shows it in about one seed of 1,000. Once another node read a write that had not returned, and changed those bytes, and the write then took effect again.
 
-By reading, a program on the writer's node can also see the write before other nodes do, or see one that then fails. Two nodes' overlapping writes can each win on a different page. And a store to a page that a write is filling fails the file's next sync.
+Twice a program on the writer's node saw the write before it had taken effect, and one of those then saw the old bytes again.
+
+By reading, such a program can also see a write that then fails. Two nodes' overlapping writes can each win on a different page. And a store to a page that a write is filling fails the file's next sync.
 
 ## The cause
 

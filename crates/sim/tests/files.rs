@@ -34,6 +34,13 @@ fn files_match_the_model_under_faults_through_real_mounts() {
 }
 
 #[test]
+fn old_kernels_give_the_same_answers() {
+    for (subject, seeds) in [(Subject::OldSizes, 0..60), (Subject::OldMounts, 0..4)] {
+        assert!(common::run_seeds(subject, seeds).get("pages written back") > 0);
+    }
+}
+
+#[test]
 fn racing_system_calls_give_the_answers_of_one_machine() {
     for subject in
         [Subject::Sizes, Subject::Growth, Subject::Names, Subject::Moves, Subject::Permissions]
