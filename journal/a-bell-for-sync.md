@@ -34,6 +34,7 @@ A ring's error is one flag on the block device, which the first waiter takes. Th
 
 A failed writeback of the file system itself is recorded in the superblock, and fails one `syncfs` through *each* open handle. So the kernel is given a file that no volume has, and a
 writeback of it is failed before any ring is. That closes the first hole. For the second, one writeback of that file is never answered. The kernel fails it when the connection ends, with no process of ours left.
+Without either one, 7 of 8 overlapping calls gave 0 on 6.12 in [the test](../tests/guest/syncs.sh).
 
 A second `syncfs` through the same handle can then give 0, as on a local disk that has failed. An undertaker that stayed for as long as the dead mount would fail that one too,
 but it would keep its mount namespace, and so the mount, for good.

@@ -9,7 +9,7 @@ topic = "kernel"
 ## The problem
 
 Before Linux 6.16 a page is clean as soon as it has been copied. A notification then drops it at once, and its lock can move while the copy is still in the kernel, where an `fsync` or a `close` can hold it back.
-In a trial on 6.12, 12 of 1,360 additions to shared words were lost. Without the wait, the simulator's `old-sizes` fails 3 seeds of 600.
+In a trial on 6.12, 12 of 1,360 additions to shared words were lost. Without the wait, the simulator's `old-sizes` fails 3 seeds of 600, and `share additions` fails on 6.12.
 
 ## The options
 
