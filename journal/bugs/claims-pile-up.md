@@ -15,7 +15,7 @@ With all masters stopped, 55,000 opens for writing in 12 s left a daemon at 180 
 ## The fix
 
 A file that has never had an execute bit cannot be run elsewhere until this node has shared its lock or given it up. So the claim is sent only then, ahead of that news and through the same master. A close just forgets it.
-A new file's claim is still sent at once. Those cannot pile up, since a create needs a master.
+The same goes for a new file, unless it is made executable. Those claims cannot pile up, since a create needs a master.
 
 ## The test
 

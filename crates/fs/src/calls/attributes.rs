@@ -8,10 +8,10 @@ use glockworks_cluster::{Incarnation, Mode};
 use glockworks_format::{
     BLOCK_BYTES, FileType, Inode, NAME_BYTES_MAX, Time, extended_attributes, inline,
 };
-use glockworks_runtime::wall_clock;
+use glockworks_runtime::{timeout, wall_clock};
 
 use super::data;
-use super::names::require_sure;
+use super::names::{GUESS_PATIENCE, require_sure};
 use crate::access::{Credentials, Rights};
 use crate::coherence::{ALL_PAGES, Held, InodeState};
 use crate::hot::{Work, answer};
@@ -27,6 +27,7 @@ use crate::volume::{Owner, Step, Transaction, View};
 /// The longest list of names that `listxattr` can return.
 const NAME_LIST_BYTES_MAX: usize = 64 << 10;
 /// Nothing keeps a hot directory's size and times up to date here, so they must not get too old.
+/// And its host ends the deferral only if it sees calls.
 const OUTLINE_LIFE: Duration = Duration::from_secs(1);
 
 /// Who must hear of a change of attributes before it returns.
@@ -215,11 +216,20 @@ impl Node {
         Ok(())
     }
 
-    pub(crate) fn outline(&self, directory: InodeId) -> Option<Attributes> {
+    pub(crate) fn outline(self: &Rc<Self>, directory: InodeId) -> Option<Attributes> {
         let deferred = self.inodes.get(directory)?.deferred()?;
-        let is_current = deferred.described_at.get().elapsed() < OUTLINE_LIFE
-            && !self.member.lease_left().is_zero();
-        deferred.last_seen.of_directory().filter(|_| is_current)
+        let seen = deferred.last_seen.of_directory();
+        let seen = seen.filter(|_| !self.member.lease_left().is_zero())?;
+        // The host would first commit, and the caller may have the kernel's lock on the directory.
+        if deferred.described_at.get().elapsed() >= OUTLINE_LIFE {
+            deferred.described_at.set(glockworks_runtime::now());
+            let node = Rc::clone(self);
+            self.tasks.spawn(async move {
+                let renew = node.call(async || node.attributes(directory).await);
+                let _only_for_the_future = timeout(GUESS_PATIENCE, renew).await;
+            });
+        }
+        Some(seen)
     }
 
     pub(crate) fn outline_of_file(&self, file: InodeId) -> Option<Attributes> {

@@ -61,6 +61,8 @@ impl<F: Operations> Session<F> {
     pub(crate) async fn create(self: &Rc<Self>, call: &mut Call) -> Outcome {
         let CreateIn { flags, mode, .. } = call.request.take()?;
         let name = call.request.take_name()?;
+        // The count of recalls, if the lock of a new file was here at that time.
+        let mut locked_at = None;
         let (entry, opened, watch) = loop {
             let make = async |caller: &_| {
                 self.filesystem.create(caller, call.inode, &name, new_inode(call, mode), true).await
@@ -68,6 +70,7 @@ impl<F: Operations> Session<F> {
             let made = self.on_behalf_of(call, &[call.inode], make).await;
             match self.note_change(call, &[(call.inode, &name)], made) {
                 Ok(entry) => {
+                    locked_at = (!entry.value.keep_for.is_zero()).then(|| self.cache.recalls.get());
                     let watch = self.watch_size(entry.value.value.inode, flags);
                     let opened = Opened { contended: false, size: 0 };
                     break (self.new_entry(call, &name, &entry), opened, watch);
@@ -82,8 +85,13 @@ impl<F: Operations> Session<F> {
         let handle =
             self.make_handle(call, InodeId(entry.stat.inode), flags, opened, watch).await?;
         // The entry must not wait, and a file that is still empty cannot be run.
-        self.claim_in_background(handle.handle);
-        if entry.stat.mode & 0o111 != 0 {
+        let is_executable = entry.stat.mode & 0o111 != 0;
+        if !is_executable && locked_at == Some(self.cache.recalls.get()) {
+            self.claim_when_the_lock_moves(InodeId(entry.stat.inode), handle.handle);
+        } else {
+            self.claim_in_background(handle.handle);
+        }
+        if is_executable {
             self.handles.borrow_mut().doubt_claim(handle.handle);
         }
         if !call.deliver(entry.as_bytes(), handle.as_bytes()) {

@@ -73,10 +73,7 @@ impl<F: Operations> Session<F> {
         };
         if claim == Claim::Write {
             // Before the look, at whose very end the lock may leave.
-            let session = Rc::downgrade(self);
-            let send =
-                move || session.upgrade().into_iter().for_each(|it| it.claim_in_background(handle));
-            self.cache.unsent_claims.borrow_mut().insert((inode, handle), Box::new(send));
+            self.claim_when_the_lock_moves(inode, handle);
             if !self.filesystem.may_be_running(inode).await? {
                 return Ok(());
             }
@@ -90,6 +87,13 @@ impl<F: Operations> Session<F> {
             }
         }
         Ok(())
+    }
+
+    pub(super) fn claim_when_the_lock_moves(self: &Rc<Self>, inode: InodeId, handle: u64) {
+        let session = Rc::downgrade(self);
+        let send =
+            move || session.upgrade().into_iter().for_each(|it| it.claim_in_background(handle));
+        self.cache.unsent_claims.borrow_mut().insert((inode, handle), Box::new(send));
     }
 
     /// For a program that is running, and dies if its claim is refused. `touch` opens a file to write.

@@ -20,7 +20,7 @@ use crate::node::Node;
 use crate::setback::Attempt;
 
 /// A mere guess must not keep a directory's lock for long, nor get as far as replacing its host.
-const GUESS_PATIENCE: Duration = Duration::from_millis(90);
+pub(crate) const GUESS_PATIENCE: Duration = Duration::from_millis(90);
 
 #[derive(Default)]
 pub(crate) struct KnownName {

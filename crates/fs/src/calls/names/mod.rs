@@ -19,7 +19,7 @@ use std::rc::Rc;
 use glockworks_format::NAME_BYTES_MAX;
 
 pub(crate) use self::keeping::{LatestTurn, Turn};
-pub(crate) use self::known::KnownName;
+pub(crate) use self::known::{GUESS_PATIENCE, KnownName};
 pub(crate) use self::links::require_sure;
 pub(crate) use self::scout::Scout;
 use crate::coherence::LockSet;
