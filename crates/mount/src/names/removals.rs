@@ -25,7 +25,7 @@ use crate::session::Session;
 impl<F: Operations> Session<F> {
     pub(crate) async fn unlink(&self, call: &mut Call, trail: Option<Trail>) -> Outcome {
         let place = (call.inode, &call.request.take_name()?);
-        let believed = self.beliefs(trail.as_ref(), place);
+        let believed = self.beliefs(call, trail.as_ref(), place);
         let _falling = self.recounts.expect_fall(&believed);
         self.note_locked(&believed);
         self.empty_before_freeing(&believed).await?;
@@ -43,7 +43,7 @@ impl<F: Operations> Session<F> {
 
     pub(crate) async fn remove_directory(&self, call: &mut Call, trail: Option<Trail>) -> Outcome {
         let place = (call.inode, &call.request.take_name()?);
-        let expected = self.directory_among(&self.beliefs(trail.as_ref(), place));
+        let expected = self.directory_among(&self.beliefs(call, trail.as_ref(), place));
         let remove = async |caller: &_| {
             self.filesystem.remove_directory(caller, place.0, place.1, expected.clone()?).await
         };
@@ -77,11 +77,11 @@ impl<F: Operations> Session<F> {
                 .start_over(call.thread(), Race::Change(vec![(to.0, to.1.clone())]))
                 .into());
         }
-        let sources = self.beliefs(trail.as_ref(), from);
+        let sources = self.beliefs(call, trail.as_ref(), from);
         let targets = match mode {
             // With this flag the kernel asks only if it has found nothing there.
             RenameMode::NoReplace => Vec::new(),
-            _ => self.beliefs(trail.as_ref(), to),
+            _ => self.beliefs(call, trail.as_ref(), to),
         };
         self.note_locked(&sources);
         // Otherwise the kernel may take the new name for free, and so have locked nothing there.
@@ -209,8 +209,15 @@ impl<F: Operations> Session<F> {
     }
 
     /// Every inode that the kernel may take the name to stand for in this call.
-    fn beliefs(&self, trail: Option<&Trail>, place: Place) -> Vec<InodeId> {
+    fn beliefs(&self, call: &Call, trail: Option<&Trail>, place: Place) -> Vec<InodeId> {
         let looked_up = trail.and_then(|trail| trail.child_at(place));
+        // Its lookup has replaced whatever the kernel had, and no other node can have changed the
+        // name since. A straggler's old answer would make it start over, which it cannot do again.
+        if let Some(found) = looked_up
+            && call.second_pass.as_ref().is_some_and(|pass| pass.has_frozen(place.0))
+        {
+            return Vec::from_iter(found);
+        }
         let mut beliefs = self.cache.cached_children(place);
         let tree = self.cache.tree.borrow();
         let bearers = tree.bearers_of(place).iter().copied();
