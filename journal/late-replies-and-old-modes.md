@@ -46,6 +46,7 @@ Only the fenced node's catching up has a test on real mounts.
 
 So no lookup gives attributes a timeout. That costs one more request for each inode that is made or looked up: about ten for each task of the main job, which
 [made 64](fewer-requests-for-each-task.md). It needs no cluster lock that the node does not have.
+The third option [has since been built](attributes-with-each-lookup.md), since Linux 6.18 can evict an inode with no directory's lock.
 
 ## Knowing that a reply has been taken in
 

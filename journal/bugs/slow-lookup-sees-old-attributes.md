@@ -22,6 +22,8 @@ recall's wait is deleted, and so is the record of whether the kernel has asked a
 
 By reading, this also closes a gap before Linux 6.13, where the inode could be dropped between the recall and the caller's running.
 
+Lookups have since [got their timeouts back](../attributes-with-each-lookup.md), with a way to end them that needs no wait.
+
 ## The test
 
 `a_late_lookup_of_an_inode_that_was_just_dropped_brings_in_no_old_attributes` in `sim/tests/scripts/late_replies.rs`. It also checks that the other node does not wait.
