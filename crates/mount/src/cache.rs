@@ -1,10 +1,9 @@
 //! What the kernel has been given, and how it is taken back.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
+use std::collections::BTreeMap;
+use std::ops::{Deref, Range};
 use std::rc::{Rc, Weak};
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -14,28 +13,18 @@ use glockworks_fs::interface::{
 };
 use glockworks_runtime::{Instant, now};
 use nix::errno::Errno;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::Notify;
 
 use crate::attributes::installs::Install;
 use crate::attributes::protections::Protections;
-use crate::barriers::decoy::Decoy;
-use crate::barriers::own_calls::{Detours, OwnCalls};
-use crate::barriers::receipts::Receipts;
-use crate::callers::Callers;
+use crate::barriers::gateway::Gateway;
 use crate::durability::at_risk::AtRisk;
-use crate::fuse::abi;
 use crate::fuse::background::BackgroundLimit;
-use crate::fuse::handshake::Kernel;
 use crate::handles::closes::{Markers, Transfers};
 use crate::machine::Machine;
+use crate::names::cache::{Follower, NameCache};
 use crate::names::changes::Name;
-use crate::names::errands::Errands;
-use crate::names::familiarity::Familiarity;
-use crate::names::lapses::Overtaken;
-use crate::names::metadata::Metadata;
-use crate::names::removed::{Holds, LateRenames};
-use crate::names::tree::Tree;
 use crate::pages::backlog::Backlog;
 use crate::pages::punches::Punches;
 use crate::pages::recalls::Pages;
@@ -43,10 +32,8 @@ use crate::pages::retained::Retained;
 use crate::pages::sizes::{Readers, Sizes};
 use crate::pages::streams::Streams;
 use crate::pages::truncates::Truncates;
+use crate::records::{Need, Records};
 use crate::supervisor::{HIDDEN_END, Link};
-
-/// How long the record of an inode outlives its last use.
-const LINGER: Duration = Duration::from_secs(4);
 
 type SendClaim = Box<dyn FnOnce()>;
 
@@ -56,110 +43,75 @@ type SendClaim = Box<dyn FnOnce()>;
 /// which is bounded only by the machine's memory: timeouts and recalls bound this one.
 pub struct KernelCache {
     this: Weak<Self>,
-    pub machine: Rc<dyn Machine>,
-    pub link: Link,
-    pub kernel: Cell<Kernel>,
+    gateway: Rc<Gateway>,
+    pub names: Rc<NameCache>,
+    pub follower: Follower,
     pub background: BackgroundLimit,
-    pub root: Cell<InodeId>,
     /// The number of the mount's device, which is also that of its connection.
     pub device: Cell<u64>,
-    pub own_calls: OwnCalls,
-    pub(crate) decoy: Decoy,
     pub(crate) sizes: Sizes,
     pub(crate) truncates: Truncates,
     pub(crate) punches: Punches,
     pub transfers: Rc<Transfers>,
     pub markers: Markers,
     pub readers: RefCell<Readers>,
-    pub protections: RefCell<Protections>,
+    pub protections: Rc<RefCell<Protections>>,
     pub retained: RefCell<Retained>,
     pub backlog: Rc<Backlog>,
     pub at_risk: Rc<AtRisk>,
-    pub(crate) detours: Detours,
     pub streams: RefCell<Streams>,
-    pub tree: RefCell<Tree>,
-    pub moves: RefCell<Errands>,
-    /// Counts the recalls of names and attributes, so that a caller can tell that there was none.
-    pub recalls: Cell<u64>,
-    pub callers: Callers,
     /// Woken whenever the file system has refused dirty pages, which the kernel takes to be written.
     pub stores_lost: Notify,
-    pub(crate) overtaken: RefCell<Vec<Rc<Overtaken>>>,
-    /// Boxed, because a scan adds 100,000 records, and a table has room for two to four times its own.
-    pub(crate) inodes: RefCell<FxHashMap<InodeId, Box<Cached>>>,
-    /// Every key of `inodes` that has no pages, with the time to see whether it can go.
-    reviews: RefCell<VecDeque<(Instant, InodeId)>>,
+    pub(crate) inodes: Records<Cached>,
     pub(crate) installs: RefCell<FxHashMap<InodeId, Install>>,
-    pub(crate) familiarity: RefCell<Familiarity>,
-    pub(crate) receipts: Receipts,
-    pub(crate) holds: Holds,
-    pub(crate) late_renames: LateRenames,
     /// By file and handle, each to be sent before the file's lock is shared or given up.
     pub unsent_claims: RefCell<BTreeMap<(InodeId, u64), SendClaim>>,
-    next_number: Cell<u64>,
 }
 
 #[derive(Default)]
 pub(crate) struct Cached {
-    pub(crate) metadata: Metadata,
     pub(crate) pages: Option<Box<Pages>>,
     /// The thread and first page of the latest fill, and when it was.
     pub(crate) last_fill: (u32, u64, Instant),
     /// See [`KernelCache::unchanging_time`].
     modified: Option<Timestamp>,
-    last_used: Instant,
-    /// Any other entry for this inode among the reviews was for an earlier record.
-    review_at: Option<Instant>,
+}
+
+impl Deref for KernelCache {
+    type Target = Gateway;
+
+    fn deref(&self) -> &Gateway {
+        &self.gateway
+    }
 }
 
 impl KernelCache {
     pub fn new(machine: Rc<dyn Machine>, link: Link, buffer_bytes: u64) -> Rc<Self> {
+        let (gateway, protections) = (Gateway::new(machine, link), Rc::default());
+        let names = NameCache::new(Rc::clone(&gateway), Rc::clone(&protections));
         Rc::new_cyclic(|this| Self {
             this: Weak::clone(this),
-            decoy: Decoy::new(Rc::clone(&machine)),
-            callers: Callers::new(Rc::clone(&machine)),
-            machine,
-            link,
-            kernel: Cell::default(),
+            gateway,
+            follower: Follower::new(Rc::clone(&names)),
+            names,
             background: BackgroundLimit::default(),
-            root: Cell::new(InodeId(abi::ROOT_NODE)),
             device: Cell::new(0),
-            own_calls: OwnCalls::default(),
             sizes: Sizes::default(),
             truncates: Truncates::default(),
             punches: Punches::default(),
             transfers: Rc::default(),
             markers: Markers::default(),
             readers: RefCell::default(),
-            protections: RefCell::default(),
-            receipts: Receipts::default(),
-            holds: Holds::default(),
-            late_renames: LateRenames::default(),
+            protections,
             unsent_claims: RefCell::default(),
-            detours: Detours::default(),
             retained: Retained::new(buffer_bytes).into(),
             backlog: Backlog::new(buffer_bytes),
             at_risk: Rc::default(),
             streams: Streams::new(buffer_bytes).into(),
-            tree: RefCell::default(),
-            moves: RefCell::default(),
-            recalls: Cell::new(0),
             stores_lost: Notify::new(),
-            overtaken: RefCell::default(),
-            inodes: RefCell::default(),
-            reviews: RefCell::default(),
+            inodes: Records::default(),
             installs: RefCell::default(),
-            familiarity: RefCell::default(),
-            next_number: Cell::new(0),
         })
-    }
-
-    pub fn node_of(&self, inode: InodeId) -> u64 {
-        if inode == self.root.get() { abi::ROOT_NODE } else { inode.0 }
-    }
-
-    pub fn inode_of(&self, node: u64) -> InodeId {
-        if node == abi::ROOT_NODE { self.root.get() } else { InodeId(node) }
     }
 
     /// The kernel has dropped this inode, though it may have looked it up again since.
@@ -167,8 +119,7 @@ impl KernelCache {
         self.protections.borrow_mut().forget(inode, lookups);
         if self.protections.borrow().get(inode).is_none() {
             self.forget_size(inode);
-            self.tree.borrow_mut().forget(inode);
-            self.holds.forget(inode);
+            self.follower.forget(inode);
         }
         if self.has_pages(inode)
             && self.machine.invalidate_attributes(self.node_of(inode)) == Err(Errno::ENOENT)
@@ -190,37 +141,23 @@ impl KernelCache {
     pub fn sweep(&self) {
         self.streams.borrow_mut().drop_idle();
         self.sweep_truncates();
-        let now = now();
-        let (mut inodes, mut reviews) = (self.inodes.borrow_mut(), self.reviews.borrow_mut());
-        while let Some((due, inode)) = reviews.pop_front_if(|(due, _)| *due <= now) {
-            let Some(cached) = inodes.get_mut(&inode).filter(|it| it.review_at == Some(due)) else {
-                continue;
-            };
-            if cached.metadata.prune(now) || now - cached.last_used < LINGER {
-                reviews.push_back((*cached.review_at.insert(now + LINGER), inode));
-            } else if cached.pages.is_some() {
-                cached.review_at = None;
-            } else {
-                inodes.remove(&inode);
-            }
-        }
-        if inodes.capacity() > 8 * inodes.len().max(1024) {
-            inodes.shrink_to_fit();
-            reviews.shrink_to_fit();
-        }
+        self.names.sweep();
+        self.inodes.sweep(|it, _| if it.pages.is_some() { Need::UntilUsed } else { Need::None });
+    }
+
+    /// The threads that must run before something can go on, wherever they are by now.
+    pub fn take_late_threads(&self) -> FxHashSet<u32> {
+        self.callers.take_late().into_iter().chain(self.names.stragglers()).collect()
     }
 
     /// For an inode whose lock is leaving. The budget counts records by the node's locks, so in a scan
     /// they must go as fast as those do.
     fn drop_record_if_empty(&self, inode: InodeId) {
         let is_empty = |cached: &mut Cached| {
-            cached.pages.is_none()
-                && cached.last_fill.0 == 0
-                && cached.modified.is_none()
-                && !cached.metadata.prune(now())
+            cached.pages.is_none() && cached.last_fill.0 == 0 && cached.modified.is_none()
         };
         if self.existing(inode, is_empty) == Some(true) {
-            self.inodes.borrow_mut().remove(&inode);
+            self.inodes.remove(inode);
         }
     }
 
@@ -236,13 +173,7 @@ impl KernelCache {
         now: Instant,
         change: impl FnOnce(&mut Cached) -> T,
     ) -> T {
-        let mut inodes = self.inodes.borrow_mut();
-        let cached = inodes.entry(inode).or_default();
-        cached.last_used = now;
-        if cached.review_at.is_none() {
-            self.reviews.borrow_mut().push_back((*cached.review_at.insert(now + LINGER), inode));
-        }
-        change(cached)
+        self.inodes.change(inode, now, change)
     }
 
     pub(crate) fn existing<T>(
@@ -250,23 +181,18 @@ impl KernelCache {
         inode: InodeId,
         change: impl FnOnce(&mut Cached) -> T,
     ) -> Option<T> {
-        self.inodes.borrow_mut().get_mut(&inode).map(|cached| change(cached))
+        self.inodes.existing(inode, change)
     }
 
     pub(crate) fn shared(&self) -> Rc<Self> {
         self.this.upgrade().expect("the cache is only ever reached through an Rc")
-    }
-
-    /// Greater than all that came before.
-    pub fn number(&self) -> u64 {
-        self.next_number.replace(self.next_number.get() + 1)
     }
 }
 
 impl UpperCache for KernelCache {
     fn recall_metadata(&self, inode: InodeId) -> LocalBoxFuture<'static, ()> {
         self.send_claims(inode);
-        let recalled = self.take_back_metadata(inode);
+        let recalled = self.names.take_back_metadata(inode);
         self.drop_record_if_empty(inode);
         recalled
     }
@@ -280,7 +206,7 @@ impl UpperCache for KernelCache {
 
     fn refresh_attributes(&self, inode: InodeId) {
         self.send_claims(inode);
-        self.attributes_changed(inode);
+        self.names.attributes_changed(inode);
     }
 
     fn renew_protection(&self, inode: InodeId) -> LocalBoxFuture<'static, ()> {
@@ -294,7 +220,7 @@ impl UpperCache for KernelCache {
     }
 
     fn directory_will_move(&self, from: Name, to: MovedDirectory) -> Option<u64> {
-        self.expect_move(&from, to)
+        self.follower.expect_move(&from, to)
     }
 
     fn move_was_heard_in_time(
@@ -302,23 +228,25 @@ impl UpperCache for KernelCache {
         directory: InodeId,
         receipt: u64,
     ) -> LocalBoxFuture<'static, ()> {
-        let mut moves = self.moves.borrow_mut();
+        let mut moves = self.names.moves.borrow_mut();
         moves.note_heard_in_time(directory, receipt);
         join_all(moves.wait_for(directory)).map(drop).boxed_local()
     }
 
     fn directory_may_be_removed(&self, directory: InodeId) {
-        self.expect_removal(directory);
+        self.follower.expect_removal(directory);
     }
 
     fn directory_removed(&self, directory: InodeId) -> LocalBoxFuture<'static, ()> {
-        self.tree.borrow_mut().note_end(directory);
-        let is_known = self.tree.borrow().has(directory);
-        join_all(is_known.then(|| self.discard_for_good(directory))).map(drop).boxed_local()
+        self.names.tree.borrow_mut().note_end(directory);
+        let is_known = self.names.tree.borrow().has(directory);
+        join_all(is_known.then(|| self.follower.discard_for_good(directory)))
+            .map(drop)
+            .boxed_local()
     }
 
     fn is_in_use(&self, inode: InodeId) -> bool {
-        self.is_held(inode)
+        self.follower.is_held(inode)
     }
 
     fn interest(&self, inode: InodeId) -> Interest {

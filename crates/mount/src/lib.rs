@@ -36,6 +36,7 @@ mod names;
 mod node;
 mod old_kernels;
 mod pages;
+mod records;
 mod requirements;
 mod runs;
 mod service;

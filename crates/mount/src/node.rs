@@ -171,7 +171,7 @@ async fn relieve_the_starved(filesystem: Filesystem, cache: Rc<KernelCache>) {
         let report = Report {
             silent: earlier.difference(&answered).copied().collect(),
             late: cache.take_late_threads(),
-            is_held_up: stall >= SUSPICIOUS_STALL || cache.has_stragglers(),
+            is_held_up: stall >= SUSPICIOUS_STALL || cache.names.has_stragglers(),
             is_idle: answered.is_empty() && stall.is_zero(),
         };
         reliever.tell(report).await;

@@ -24,8 +24,9 @@ use crate::handles::table::Handles;
 use crate::linux::bell::Rings;
 use crate::linux::killer::Barred;
 use crate::machine::{Machine, Requests};
+use crate::names::walks::Walks;
 use crate::old_kernels::ringing;
-use crate::session::{Session, Walks};
+use crate::session::Session;
 use crate::supervisor::{self, LEASE_MARGIN, Link};
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
@@ -196,8 +197,8 @@ impl Service {
         if let Ok(Ended::Fenced) = outcome {
             membership.abandon();
             session.collect_losses();
-            self.cache.guard_against_all_awaited();
-            self.cache.let_all_absences_lapse();
+            self.cache.names.guard_against_all_awaited();
+            self.cache.names.let_all_absences_lapse();
             tokio::select! {
                 biased;
                 () = link.purge() => self.cache.all_pages_gone(),

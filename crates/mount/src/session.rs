@@ -2,6 +2,7 @@
 
 pub(crate) mod identify;
 mod outsiders;
+mod own_requests;
 mod permissions;
 mod room;
 
@@ -27,20 +28,9 @@ use crate::fuse::abi::{BatchForgetIn, Forgotten, opcode};
 use crate::fuse::call::{Call, Failure};
 use crate::fuse::request::Request;
 use crate::handles::table::Handles;
-use crate::names::counts::Recounts;
-use crate::names::entries::Departures;
-use crate::names::moves::Attempts;
-use crate::names::pairs::Trails;
-use crate::names::placing::Plans;
-use crate::names::retries::Retries;
-use crate::names::sightings::Sightings;
-use crate::names::stand_ins::StandIns;
+use crate::names::walks::Walks;
 use crate::old_kernels::writes::CachedWrites;
 use crate::pages::late_stores::LateStores;
-
-/// What the system calls that are under way have been told. They go on through a fencing.
-#[derive(Default)]
-pub struct Walks(Retries, Trails);
 
 pub struct Session<F> {
     pub(crate) filesystem: F,
@@ -50,18 +40,9 @@ pub struct Session<F> {
     observer: Rc<Observer>,
     pub(crate) deadlines: Rc<Deadlines>,
     pub(crate) shares: Shares,
-    pub(crate) retries: RefCell<Retries>,
-    pub(crate) trails: RefCell<Trails>,
-    pub(crate) sightings: Rc<Sightings>,
-    pub(crate) attempts: Attempts,
-    pub(crate) plans: Plans,
-    /// This kernel's stacks are known to show a walk as we expect.
-    pub(crate) has_seen_a_walk: Cell<bool>,
-    pub(crate) departures: Departures,
-    pub(crate) recounts: Recounts,
-    pub(crate) stand_ins: StandIns,
+    pub(crate) walks: Walks,
     /// When the log last said that an outsider was refused.
-    pub(crate) last_complaint: Cell<Option<Instant>>,
+    last_complaint: Cell<Option<Instant>>,
     pub(crate) late_stores: LateStores,
     pub(crate) cached_writes: CachedWrites,
     /// By request. Sending tells the wait of a signal, and dropping the sender just ends it.
@@ -83,7 +64,7 @@ impl<F: Operations> Session<F> {
         handles: Rc<RefCell<Handles>>,
         deadlines: Rc<Deadlines>,
         observer: Rc<Observer>,
-        Walks(retries, trails): Walks,
+        walks: Walks,
     ) -> Rc<Self> {
         cache.root.set(filesystem.root());
         Rc::new(Self {
@@ -94,15 +75,7 @@ impl<F: Operations> Session<F> {
             observer,
             deadlines,
             shares: Shares::default(),
-            retries: retries.after_fencing().into(),
-            trails: trails.after_fencing().into(),
-            sightings: Rc::default(),
-            attempts: Attempts::default(),
-            plans: Plans::default(),
-            has_seen_a_walk: Cell::new(false),
-            departures: Departures::default(),
-            recounts: Recounts::default(),
-            stand_ins: StandIns::default(),
+            walks: walks.after_fencing(),
             last_complaint: Cell::new(None),
             late_stores: LateStores::default(),
             cached_writes: CachedWrites::default(),
@@ -119,11 +92,7 @@ impl<F: Operations> Session<F> {
     pub fn dispatch(self: &Rc<Self>, request: Request) {
         let code = request.header.opcode;
         match code {
-            opcode::FORGET => {
-                self.stand_ins.forget(request.header.node);
-                let lookups = request.peek().unwrap_or(0);
-                return self.cache.forgotten(self.cache.inode_of(request.header.node), lookups);
-            }
+            opcode::FORGET => return self.forget(request.header.node, request.peek().unwrap_or(0)),
             opcode::BATCH_FORGET => return self.forget_many(request),
             opcode::INTERRUPT => return request.peek().map_or((), |unique| self.interrupt(unique)),
             _ => {}
@@ -138,7 +107,7 @@ impl<F: Operations> Session<F> {
         // says nothing of how far that thread has got.
         let is_next_step = !call.request.may_be_in_background();
         if is_next_step {
-            self.cache.heard_from(call.thread());
+            self.cache.names.heard_from(call.thread());
         }
         let notice = self.cache.take_notice(&call.request, inode);
         self.cache.note_landings(&call.request, inode);
@@ -178,15 +147,7 @@ impl<F: Operations> Session<F> {
         self.list_before_reply(&mut call, changed);
         let is_transfer = call.request.is_write_back() || call.request.pages_to_fill().is_some();
 
-        let mut trail = None;
-        if is_next_step {
-            self.recounts.heard_from(call.thread());
-            self.begin_step(&mut call);
-            trail = self.trails.borrow_mut().advance(&call);
-            if !call.is_part_of_a_walk() {
-                self.end_attempts(call.thread());
-            }
-        }
+        let trail = is_next_step.then(|| self.advance_walk(&mut call)).flatten();
 
         // One future for each kind, so that a cheap call does not pay for the largest.
         macro_rules! start {
@@ -263,12 +224,8 @@ impl<F: Operations> Session<F> {
         self.shares.sweep();
         self.cache.callers.sweep();
         self.fit_background_limit();
-        self.trails.borrow_mut().sweep();
-        self.sweep_sightings();
-        self.sweep_attempts();
-        self.departures.sweep();
         self.handles.borrow_mut().barred.sweep();
-        self.sweep_retries();
+        self.sweep_walks();
     }
 
     /// Refuses new calls, lets the others end, takes back all pages, hides the ends of the open files
@@ -284,7 +241,7 @@ impl<F: Operations> Session<F> {
         self.cache.link.hide_ends(&self.cache.machine).await;
         self.cache.sizes.has_lost_count.set(true);
         let open = self.handles.borrow_mut().close_all();
-        let pinned = self.retries.take().into_pinned();
+        let pinned = self.walks.take_pinned();
         open.into_iter().chain(pinned).for_each(|inode| self.filesystem.close(inode));
     }
 
@@ -303,7 +260,7 @@ impl<F: Operations> Session<F> {
     /// Fails every request in progress.
     pub fn abandon(&self) -> Walks {
         self.parked.stop();
-        Walks(self.retries.take(), self.trails.take())
+        self.walks.take_lasting()
     }
 
     /// Most calls are answered from the node's caches, and never become a task.
@@ -335,7 +292,7 @@ impl<F: Operations> Session<F> {
             Failure::Filesystem(error) => {
                 // The call may have taken effect, which the kernel never expects of a failure.
                 if let Error::Unavailable(_) = error {
-                    self.cache.attributes_changed(call.inode);
+                    self.cache.names.attributes_changed(call.inode);
                     let opcode = call.request.header.opcode;
                     tracing::warn!(inode = call.inode.0, opcode, %error, "a call has failed");
                 }
@@ -349,11 +306,15 @@ impl<F: Operations> Session<F> {
         call.fail(errno);
     }
 
+    fn forget(&self, node: u64, lookups: u64) {
+        self.walks.forget(node);
+        self.cache.forgotten(self.cache.inode_of(node), lookups);
+    }
+
     fn forget_many(&self, mut request: Request) {
         if request.take::<BatchForgetIn>().is_ok() {
             while let Ok(Forgotten { node, lookups }) = request.take() {
-                self.stand_ins.forget(node);
-                self.cache.forgotten(self.cache.inode_of(node), lookups);
+                self.forget(node, lookups);
             }
         }
     }

@@ -31,7 +31,7 @@ const MOUNT: &Layers = &[
     &["supervisor"],
     &["linux", "machine"],
     &["fuse"],
-    &["runs"],
+    &["records", "runs"],
 ];
 
 const FS: &Layers = &[

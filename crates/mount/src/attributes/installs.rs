@@ -81,7 +81,7 @@ impl KernelCache {
     async fn ask_until_kept(&self, inode: InodeId) -> io::Result<()> {
         let (mut last_ended, mut spent) = (None, Duration::ZERO);
         while self.protections.borrow_mut().begin_install(inode) {
-            self.outwait_descriptions(inode).await;
+            self.names.outwait_descriptions(inode).await;
             let began = last_ended.unwrap_or_else(now);
             let ask = async move |file: &dyn OwnFile| {
                 file.fresh_size().await?;

@@ -3,23 +3,20 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use futures::future::join_all;
 use glockworks_fs::access::{Credentials, Protection};
 use glockworks_fs::interface::{
     AttributeChanges, Attributes, Cacheable, Deadline, Error, InodeId, NewTime, Operations,
     PAGE_BYTES, Result, Timestamp, UpperCache,
 };
-use glockworks_runtime::timeout;
 use nix::errno::Errno;
 
 use super::protections::History;
 use crate::admission::deadlines::in_time;
 use crate::barriers::own_calls::Purpose;
 use crate::callers::watches::SystemCall;
-use crate::fuse::abi::{AttributesOut, GetAttributesIn, SetAttributesIn, Stat, UsageOut, change};
+use crate::fuse::abi::{GetAttributesIn, SetAttributesIn, Stat, UsageOut, change};
 use crate::fuse::call::{Call, Outcome};
-use crate::names::lapses::Lapsed;
+use crate::fuse::inodes::{attributes_out, has_type};
 use crate::pages::backlog::ALL_PAGES;
 use crate::pages::truncates::Notice;
 use crate::session::Session;
@@ -27,18 +24,7 @@ use crate::supervisor::HIDDEN_END;
 
 /// Each write through a direct handle is a request, so programs should make them large.
 const PREFERRED_TRANSFER_BYTES: u32 = 64 << 10;
-/// Names that take longer than this to expire may be queued behind the very call that waits.
-const USUAL_EXPIRY: Duration = Duration::from_millis(2);
 const LONGEST_NAME: u32 = 255;
-
-pub fn has_type(attributes: &Attributes, file_type: u32) -> bool {
-    attributes.mode & libc::S_IFMT == file_type
-}
-
-pub fn attributes_out(stat: Stat, timeout: Duration) -> AttributesOut {
-    let (keep_seconds, keep_nanoseconds) = (timeout.as_secs(), timeout.subsec_nanos());
-    AttributesOut { keep_seconds, keep_nanoseconds, padding: 0, stat }
-}
 
 impl<F: Operations> Session<F> {
     /// Prepares attributes to be shown to the kernel. Their size has been through [`crate::pages::sizes::gate`].
@@ -97,10 +83,10 @@ impl<F: Operations> Session<F> {
         if let Some(pass) = &call.second_pass {
             in_time(Box::pin(self.outwait_cached_names(pass))).await?;
         }
-        if let Some(guard) = self.cache.guard_of(call.inode, call.thread()) {
+        if let Some(guard) = self.cache.names.guard_of(call.inode, call.thread()) {
             in_time(guard).await?;
         }
-        if let Some(lapsed) = self.cache.lapsed_in(call.inode) {
+        if let Some(lapsed) = self.cache.names.lapsed_in(call.inode) {
             Box::pin(self.see_past(call.inode, lapsed)).await?;
         }
         if handle == 0
@@ -141,7 +127,7 @@ impl<F: Operations> Session<F> {
             // The caller sees the reply, but the kernel keeps nothing of it.
             let _is_cached = call.machine.invalidate_attributes(call.request.header.node);
         }
-        let timeout = self.cache.give_attributes(protection, keep_for, call.caller());
+        let timeout = self.cache.names.give_attributes(protection, keep_for, call.caller());
         self.note_visit(call, call.inode);
         self.drop_reply_if_count_is_falling(call.inode);
         call.reply(&attributes_out(self.show(&attributes.value), timeout))
@@ -181,9 +167,10 @@ impl<F: Operations> Session<F> {
         };
         let attributes = read().await?;
         if attributes.value.links == 0 {
-            self.cache.note_end(call.inode);
+            self.cache.follower.note_end(call.inode);
         }
-        if !self.is_misplaced(&attributes.value) && !self.cache.moves.borrow().is_closed(call.inode)
+        if !self.is_misplaced(&attributes.value)
+            && !self.cache.names.moves.borrow().is_closed(call.inode)
         {
             return Ok(attributes);
         }
@@ -197,7 +184,7 @@ impl<F: Operations> Session<F> {
     /// An inode that is in use can still be freed while this node is fenced, or if the kernel is
     /// too old to say that it is. All that is left of it then is what the kernel has.
     async fn show_freed(&self, call: &mut Call) -> Outcome {
-        self.cache.note_end(call.inode);
+        self.cache.follower.note_end(call.inode);
         let (own, node) = (self.cache.own_calls.clone(), call.request.header.node);
         let inode = call.inode;
         let cached = call.machine.start(async move |worker| {
@@ -212,22 +199,6 @@ impl<F: Operations> Session<F> {
         // The caller sees the reply, but the kernel keeps nothing of it.
         let _is_cached = call.machine.invalidate_attributes(node);
         call.reply(&attributes_out(stat, Duration::ZERO))
-    }
-
-    /// Ends when a walk that is under way can find no name in `directory` that is out of date.
-    async fn see_past(&self, directory: InodeId, lapsed: Lapsed) -> Outcome {
-        let Lapsed { names, expiry, expiry_of_unlisted } = lapsed;
-        in_time(expiry_of_unlisted).await?;
-        if timeout(USUAL_EXPIRY, expiry.clone()).await.is_ok() {
-            return Ok(());
-        }
-        let is_right = async |(name, child): &(Bytes, Option<InodeId>)| {
-            self.filesystem.resolve(directory, name).await == Ok(*child)
-        };
-        if join_all(names.iter().map(is_right)).await.contains(&false) {
-            in_time(expiry).await?;
-        }
-        Ok(())
     }
 
     pub(crate) async fn set_attributes(
@@ -283,7 +254,7 @@ impl<F: Operations> Session<F> {
         let mut attributes = self.on_behalf_of(call, &[call.inode], change).await?;
         self.note_changed_here((&attributes).into());
         self.admit_imposed(&mut attributes, call.thread()).await?;
-        self.cache.await_description(call.inode, call.caller());
+        self.cache.names.await_description(call.inode, call.caller());
         if let Some(notice) = notice {
             self.cache.end_notice(call.inode, notice);
         }
@@ -322,7 +293,7 @@ impl<F: Operations> Session<F> {
             if let Err(Error::Unavailable(_) | Error::NoSpace | Error::Damaged(_)) = changed {
                 // A file of many fragments is shortened in steps, so a truncate may fail after some
                 // of them. The kernel takes a failure to mean that nothing has changed.
-                self.cache.attributes_changed(inode);
+                self.cache.names.attributes_changed(inode);
                 self.cache.recall_pages(inode, 0..u64::MAX, false).await;
             }
         }
@@ -336,7 +307,7 @@ impl<F: Operations> Session<F> {
             let file = self.filesystem.protection(call.inode).await?;
             if caller.may_change(&file, changes)?.drop_privileges {
                 self.change_attributes(caller, call.inode, changes).await?;
-                self.cache.attributes_changed(call.inode);
+                self.cache.names.attributes_changed(call.inode);
             }
             Ok(())
         };

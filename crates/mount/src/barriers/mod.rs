@@ -1,7 +1,6 @@
 //! Ways to learn that the kernel has acted on what it was told.
 
 pub(crate) mod decoy;
+pub(crate) mod gateway;
 pub(crate) mod guards;
 pub(crate) mod own_calls;
-mod own_requests;
-pub(crate) mod receipts;

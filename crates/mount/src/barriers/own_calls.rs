@@ -14,7 +14,7 @@ use glockworks_fs::interface::{Attributes, InodeId};
 use glockworks_runtime::{Instant, now, timeout, timeout_at};
 use tokio::sync::{OwnedMutexGuard, oneshot};
 
-use crate::cache::KernelCache;
+use super::gateway::Gateway;
 use crate::linux::blocking::Lane;
 use crate::machine::{OwnFile, Worker};
 
@@ -121,7 +121,7 @@ impl Detours {
     }
 }
 
-impl KernelCache {
+impl Gateway {
     /// Starts `work` on another thread. Fails with `ESTALE` if the kernel does not have the inode.
     pub fn through_own_mount<T, W>(
         &self,

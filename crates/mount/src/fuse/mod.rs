@@ -6,4 +6,5 @@ pub(crate) mod call;
 pub(crate) mod device;
 pub(crate) mod doorstep;
 pub(crate) mod handshake;
+pub mod inodes;
 pub(crate) mod request;

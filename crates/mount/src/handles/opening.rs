@@ -12,11 +12,10 @@ use zerocopy::IntoBytes;
 use super::lockers::Locker;
 use super::table::{Access, Opener};
 use crate::admission::deadlines::in_time;
-use crate::attributes::requests::has_type;
 use crate::fuse::abi::{self, CreateIn, EntryOut, FlushIn, OpenIn, OpenOut, opened};
 use crate::fuse::call::{Call, Outcome};
+use crate::fuse::inodes::{has_type, new_inode};
 use crate::linux::stakes::ticks;
-use crate::names::requests::new_inode;
 use crate::names::retries::Race;
 use crate::pages::backlog::ALL_PAGES;
 use crate::pages::late_stores::WHOLE_FILE;
@@ -70,7 +69,8 @@ impl<F: Operations> Session<F> {
             let made = self.on_behalf_of(call, &[call.inode], make).await;
             match self.note_change(call, &[(call.inode, &name)], made) {
                 Ok(entry) => {
-                    locked_at = (!entry.value.keep_for.is_zero()).then(|| self.cache.recalls.get());
+                    locked_at =
+                        (!entry.value.keep_for.is_zero()).then(|| self.cache.names.recalls.get());
                     let watch = self.watch_size(entry.value.value.inode, flags);
                     let opened = Opened { contended: false, size: 0 };
                     break (self.new_entry(call, &name, &entry), opened, watch);
@@ -86,7 +86,7 @@ impl<F: Operations> Session<F> {
             self.make_handle(call, InodeId(entry.stat.inode), flags, opened, watch).await?;
         // The entry must not wait, and a file that is still empty cannot be run.
         let is_executable = entry.stat.mode & 0o111 != 0;
-        if !is_executable && locked_at == Some(self.cache.recalls.get()) {
+        if !is_executable && locked_at == Some(self.cache.names.recalls.get()) {
             self.claim_when_the_lock_moves(InodeId(entry.stat.inode), handle.handle);
         } else {
             self.claim_in_background(handle.handle);

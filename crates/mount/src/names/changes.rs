@@ -10,8 +10,8 @@ use futures::future::select;
 use glockworks_fs::interface::InodeId;
 use glockworks_runtime::now;
 
+use super::cache::NameCache;
 use super::metadata::{Given, Names};
-use crate::cache::KernelCache;
 use crate::callers::watches::{Caller, Watch};
 
 /// A directory, and a name in it.
@@ -30,7 +30,7 @@ pub struct ChangeUnderWay {
     _ends: Vec<oneshot::Sender<()>>,
 }
 
-impl KernelCache {
+impl NameCache {
     /// Call before a change in two directories. If one is hot, it shows there before the call ends.
     pub fn names_may_change(&self, places: &[Place]) -> ChangeUnderWay {
         let hold = |(directory, _)| {
@@ -54,7 +54,7 @@ impl KernelCache {
         for (directory, names) in self.cached_names(places) {
             let unseen = Unseen { watch: Watch::new(caller, now()), names };
             // A directory's entry needs no timeout, so its parent may have no record yet.
-            self.record(directory, now(), |cached| cached.metadata.unseen = Some(Box::new(unseen)));
+            self.records.change(directory, now(), |cached| cached.unseen = Some(Box::new(unseen)));
         }
         self.directories_changed(places);
     }
@@ -88,13 +88,13 @@ impl KernelCache {
     }
 
     fn take_unseen(&self, directory: InodeId) -> Option<Unseen> {
-        self.existing(directory, |cached| cached.metadata.unseen.take())?.map(|unseen| *unseen)
+        self.records.existing(directory, |cached| cached.unseen.take())?.map(|unseen| *unseen)
     }
 
     /// Either proof will do. An expiry can queue behind a call that we are holding back, and a
     /// thread that keeps busy takes two clock ticks to show that it has run.
     async fn see_change_in(&self, directory: InodeId, Unseen { mut watch, names }: Unseen) {
-        let has_run = self.callers.await_run(&mut watch, |_| false);
+        let has_run = self.gateway.callers.await_run(&mut watch, |_| false);
         select(Box::pin(self.expire_or_outlast(directory, names)), Box::pin(has_run)).await;
     }
 

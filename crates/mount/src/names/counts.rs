@@ -95,7 +95,7 @@ async fn raise_count(worker: &dyn Worker, node: u64, least: u32) {
 impl<F: Operations> Session<F> {
     /// Call in the same poll as a reply with the attributes of `inode`, unless its caller has locked that.
     pub(crate) fn drop_reply_if_count_is_falling(&self, inode: InodeId) {
-        if self.recounts.is_falling(inode) {
+        if self.walks.recounts.is_falling(inode) {
             let _not_cached = self.cache.machine.invalidate_attributes(self.cache.node_of(inode));
         }
     }
@@ -115,7 +115,7 @@ impl<F: Operations> Session<F> {
         let (unheard, heard) = oneshot::channel();
         let (caller, cache) = (call.caller(), self.cache.clone());
         let (own, node) = (cache.own_calls.clone(), cache.node_of(inode));
-        let falling = self.recounts.expect_fall(&[inode]);
+        let falling = self.walks.recounts.expect_fall(&[inode]);
         let refresh = async move |worker: &dyn Worker| {
             let _own = own.enter(worker, inode, Purpose::Refresh);
             let Ok(file) = worker.open(node, libc::O_PATH).await else { return };
@@ -131,6 +131,6 @@ impl<F: Operations> Session<F> {
             cache.machine.start(refresh).await;
         });
         let thread = call.thread();
-        self.recounts.due.borrow_mut().push(Recount { thread, unheard: Some(unheard), done });
+        self.walks.recounts.due.borrow_mut().push(Recount { thread, unheard: Some(unheard), done });
     }
 }

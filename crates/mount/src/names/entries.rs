@@ -93,11 +93,11 @@ impl<F: Operations> Session<F> {
         is_trusted: bool,
     ) {
         let departure = Departure { directory, number: self.cache.number(), at: now(), is_trusted };
-        let mut all = self.departures.0.borrow_mut();
+        let mut all = self.walks.departures.0.borrow_mut();
         let known = all.entry(parent).or_insert_with(|| Parent {
             departures: FxHashMap::default(),
             visits: FxHashMap::default(),
-            _withheld: self.cache.withhold_attributes(parent),
+            _withheld: self.cache.names.withhold_attributes(parent),
         });
         known.departures.insert(Bytes::copy_from_slice(name), departure);
         drop(all);
@@ -106,7 +106,7 @@ impl<F: Operations> Session<F> {
 
     /// Call with each reply that gives a directory's attributes, or a name in it.
     pub(crate) fn note_visit(&self, call: &Call, directory: InodeId) {
-        let mut all = self.departures.0.borrow_mut();
+        let mut all = self.walks.departures.0.borrow_mut();
         if let Some(parent) = all.get_mut(&directory) {
             parent.visits.insert(call.thread(), self.cache.number());
         }
@@ -151,7 +151,7 @@ impl<F: Operations> Session<F> {
         }
         // A hot directory's host can show a rename before the call here that made it has ended.
         if let Some(rename) =
-            self.cache.guard_of(place.0, call.thread()).filter(|_| stack.is_walking)
+            self.cache.names.guard_of(place.0, call.thread()).filter(|_| stack.is_walking)
         {
             let _ended_or_too_long = timeout(Duration::from_secs(1), rename).await;
         }
@@ -160,7 +160,7 @@ impl<F: Operations> Session<F> {
             return Ok(false);
         };
         let Some(entry) = self.bare_entry(directory) else { return Ok(false) };
-        self.trails.borrow_mut().note(call.thread(), place, Some(directory), None);
+        self.walks.trails.borrow_mut().note(call.thread(), place, Some(directory), None);
         if is_renaming {
             // The rename's other name may have come about only after the directory had left this one.
             self.refuse_before_judging(call, place);
@@ -171,12 +171,12 @@ impl<F: Operations> Session<F> {
 
     /// The live directory whose entry the caller most likely has, and whether it may be spared.
     fn entry_being_checked(&self, call: &Call, place: Place) -> Option<(InodeId, bool)> {
-        let tree = self.cache.tree.borrow();
-        let likeliest = match (tree.occupant(place), self.departures.of(call, place)) {
+        let tree = self.cache.names.tree.borrow();
+        let likeliest = match (tree.occupant(place), self.walks.departures.of(call, place)) {
             (occupant, Some(left)) if occupant.is_none() || left.at >= call.request.came => {
                 (left.directory, left.is_trusted)
             }
-            (occupant, _) => (occupant?, self.cache.moves.borrow().is_trusted(occupant?)),
+            (occupant, _) => (occupant?, self.cache.names.moves.borrow().is_trusted(occupant?)),
         };
         Some(likeliest).filter(|&(directory, _)| tree.is_alive(directory))
     }
@@ -195,8 +195,8 @@ impl<F: Operations> Session<F> {
 
     /// Call in the same poll as any reply that tells the kernel that `place` stands for `child`.
     pub(super) fn note_discards(&self, call: &Call, place: Place, child: Option<InodeId>) {
-        let departed = self.departures.of(call, place).map(|it| it.directory);
-        let occupant = self.cache.tree.borrow().occupant(place);
+        let departed = self.walks.departures.of(call, place).map(|it| it.directory);
+        let occupant = self.cache.names.tree.borrow().occupant(place);
         self.note_visit(call, place.0);
         for directory in departed.into_iter().chain(occupant).filter(|&it| Some(it) != child) {
             self.bring_back_if_discarded(call, place, directory);
@@ -204,12 +204,12 @@ impl<F: Operations> Session<F> {
         // A caller that is spared for an entry which has left is not checking the new one.
         let is_for_departed = child.is_some() && child == departed;
         if let Some(directory) = occupant.filter(|&it| Some(it) != child && !is_for_departed) {
-            self.cache.tree.borrow_mut().note_discard(place, directory, call.caller());
+            self.cache.names.tree.borrow_mut().note_discard(place, directory, call.caller());
         }
     }
 
     fn bring_back_if_discarded(&self, call: &Call, (parent, _): Place, directory: InodeId) {
-        if !self.cache.tree.borrow().is_alive(directory) {
+        if !self.cache.names.tree.borrow().is_alive(directory) {
             return;
         }
         let (cache, caller) = (self.cache.clone(), call.caller());
@@ -223,17 +223,21 @@ impl<F: Operations> Session<F> {
             });
             let is_detached = is_detached.await;
             // The record may also have been wrong to say that it was discarded.
-            let is_placed = !cache.tree.borrow().places_of(directory).is_empty();
-            if (is_detached || !is_placed) && cache.tree.borrow().is_alive(directory) {
-                drop(cache.follow(MovedDirectory { directory, parent, name: Bytes::new() }));
+            let is_placed = !cache.names.tree.borrow().places_of(directory).is_empty();
+            if (is_detached || !is_placed) && cache.names.tree.borrow().is_alive(directory) {
+                drop(cache.follower.follow(MovedDirectory {
+                    directory,
+                    parent,
+                    name: Bytes::new(),
+                }));
             }
         });
     }
 
-    /// Answers the lookups of [`crate::cache::KernelCache::discard`].
+    /// Answers the lookups of [`super::cache::Follower::discard`].
     pub(crate) fn let_discard(&self, call: &mut Call, directory: InodeId) -> Errno {
         let Ok(name) = call.request.take_name() else { return LEAVES_THE_ENTRY };
-        let (place, mut tree) = ((call.inode, &name), self.cache.tree.borrow_mut());
+        let (place, mut tree) = ((call.inode, &name), self.cache.names.tree.borrow_mut());
         if tree.occupant(place) != Some(directory) {
             return LEAVES_THE_ENTRY;
         }
@@ -243,7 +247,7 @@ impl<F: Operations> Session<F> {
 
     /// Whether a live directory's entry has this name.
     pub(super) fn is_taken(&self, place: Place) -> bool {
-        let tree = self.cache.tree.borrow();
+        let tree = self.cache.names.tree.borrow();
         tree.occupant(place).is_some_and(|directory| tree.is_alive(directory))
     }
 

@@ -10,8 +10,8 @@ use std::task::{Context, Poll, Waker};
 use futures::channel::oneshot;
 use glockworks_fs::interface::{InodeId, MovedDirectory};
 
+use super::cache::Follower;
 use super::changes::Name;
-use crate::cache::KernelCache;
 
 const MOST_NAMES_LEFT: usize = 8;
 
@@ -171,13 +171,13 @@ impl Errands {
     }
 }
 
-impl KernelCache {
+impl Follower {
     /// Has the session bring the directory's place in the kernel's tree up to date.
     pub fn follow(&self, moved: MovedDirectory) -> End {
         let MovedDirectory { directory, parent, .. } = moved;
-        self.tree.borrow_mut().doubt(directory, parent);
-        let end = self.moves.borrow_mut().add(moved);
-        let places = self.tree.borrow().places_of(directory);
+        self.names.tree.borrow_mut().doubt(directory, parent);
+        let end = self.names.moves.borrow_mut().add(moved);
+        let places = self.names.tree.borrow().places_of(directory);
         for parent in places.iter().map(|(parent, _)| *parent).chain([parent]) {
             self.close(parent, directory);
         }
@@ -186,21 +186,26 @@ impl KernelCache {
 
     /// Call before a thread of ours takes the directory to `parent`.
     pub fn set_course(&self, directory: InodeId, parent: InodeId) {
-        self.moves.borrow_mut().all.entry(directory).and_modify(|it| it.latest.parent = parent);
+        self.names
+            .moves
+            .borrow_mut()
+            .all
+            .entry(directory)
+            .and_modify(|it| it.latest.parent = parent);
         // No announcement has named this parent, so walks have been entering it freely.
         if self.close(parent, directory) {
-            self.moves.borrow_mut().distrust(directory);
+            self.names.moves.borrow_mut().distrust(directory);
         }
     }
 
     pub(crate) fn expect_move(&self, from: &Name, to: MovedDirectory) -> Option<u64> {
-        let directory = Some(to.directory).filter(|&it| self.tree.borrow().has(it))?;
+        let directory = Some(to.directory).filter(|&it| self.names.tree.borrow().has(it))?;
         drop(self.follow(to));
-        let mut moves = self.moves.borrow_mut();
-        let (errand, receipt) = (moves.all.get_mut(&directory)?, self.number());
+        let mut moves = self.names.moves.borrow_mut();
+        let (errand, receipt) = (moves.all.get_mut(&directory)?, self.gateway.number());
         errand.left.push_front(from.clone());
         errand.left.truncate(MOST_NAMES_LEFT);
-        let is_there = self.tree.borrow().occupant((from.0, &from.1)) == Some(directory);
+        let is_there = self.names.tree.borrow().occupant((from.0, &from.1)) == Some(directory);
         if is_there && errand.trust != Trust::Yes {
             errand.trust = Trust::IfHeardInTime(receipt);
         }
@@ -208,9 +213,9 @@ impl KernelCache {
     }
 
     fn close(&self, parent: InodeId, directory: InodeId) -> bool {
-        let is_new = self.moves.borrow_mut().close(parent, directory);
+        let is_new = self.names.moves.borrow_mut().close(parent, directory);
         if is_new {
-            let _not_cached = self.machine.invalidate_attributes(self.node_of(parent));
+            self.gateway.expire_attributes(parent);
         }
         is_new
     }

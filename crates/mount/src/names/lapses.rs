@@ -17,11 +17,11 @@ use futures::future::join_all;
 use glockworks_fs::interface::InodeId;
 use glockworks_runtime::{now, spawn};
 
+use super::cache::NameCache;
 use super::changes::Place;
 use super::metadata::Names;
+use super::receipts::Answer;
 use crate::barriers::guards::Guard;
-use crate::barriers::receipts::Answer;
-use crate::cache::KernelCache;
 
 /// A lapse of more names is too long to check for each walk. No directory has more lasting absences.
 const MOST_TO_CHECK: usize = super::absences::MOST_NAMES;
@@ -54,18 +54,18 @@ pub struct Overtaken {
 
 /// While this lives, every walk through a directory asks us for its attributes, and no more of
 /// its names are cached.
-pub struct Withheld(Rc<KernelCache>, InodeId);
+pub struct Withheld(Rc<NameCache>, InodeId);
 
 impl Drop for Withheld {
     fn drop(&mut self) {
-        self.0.existing(self.1, |cached| cached.metadata.withheld -= 1);
+        self.0.records.existing(self.1, |cached| cached.withheld -= 1);
     }
 }
 
-impl KernelCache {
+impl NameCache {
     pub fn withhold_attributes(&self, directory: InodeId) -> Withheld {
-        self.record(directory, now(), |cached| cached.metadata.withheld += 1);
-        let _not_cached = self.machine.invalidate_attributes(self.node_of(directory));
+        self.records.change(directory, now(), |cached| cached.withheld += 1);
+        self.gateway.expire_attributes(directory);
         Withheld(self.shared(), directory)
     }
 
@@ -105,11 +105,13 @@ impl KernelCache {
         if names.is_empty() {
             return;
         }
-        let (cache, number, node) = (self.shared(), self.number(), self.node_of(directory));
+        let (cache, number, node) =
+            (self.shared(), self.gateway.number(), self.gateway.node_of(directory));
         let end = async move {
             expiry.await;
             // The kernel caches no such name, so this only takes the lock.
             let barrier = cache
+                .gateway
                 .machine
                 .start(async move |worker| worker.invalidate_name(node, b".", 0).await);
             let _not_cached = barrier.await;
@@ -121,8 +123,8 @@ impl KernelCache {
     }
 
     pub fn lapsed_in(&self, directory: InodeId) -> Option<Lapsed> {
-        self.existing(directory, |cached| {
-            let lapses = Some(&cached.metadata.lapses).filter(|lapses| !lapses.is_empty())?;
+        self.records.existing(directory, |cached| {
+            let lapses = Some(&cached.lapses).filter(|lapses| !lapses.is_empty())?;
             let (listed, unlisted): (Vec<_>, Vec<_>) =
                 lapses.iter().partition(|lapse| lapse.names.len() <= MOST_TO_CHECK);
             let expiry_of = |lapses: &[&Lapse]| {
@@ -142,17 +144,17 @@ impl KernelCache {
 
     /// After a fencing. All other names have ended with the lease.
     pub fn let_all_absences_lapse(&self) {
-        let inodes: Vec<_> = self.inodes.borrow().keys().copied().collect();
+        let inodes = self.records.all();
         inodes.into_iter().for_each(|inode| self.let_absences_lapse(inode));
     }
 
     pub(super) fn let_absences_lapse(&self, directory: InodeId) {
-        let has_some = self.existing(directory, |it| !it.metadata.absences.lasting.is_empty());
+        let has_some = self.records.existing(directory, |it| !it.absences.lasting.is_empty());
         let awaited = match has_some {
             Some(true) => self.awaited(|answer| answer.has_name_in(directory)),
             _ => Vec::new(),
         };
-        let absences = self.existing(directory, |it| std::mem::take(&mut it.metadata.absences));
+        let absences = self.records.existing(directory, |it| std::mem::take(&mut it.absences));
         self.lapse(directory, absences.unwrap_or_default().lasting, awaited);
     }
 
@@ -161,25 +163,23 @@ impl KernelCache {
         if names.is_empty() {
             return;
         }
-        let (cache, number, all) = (self.shared(), self.number(), names.clone());
+        let (cache, number, all) = (self.shared(), self.gateway.number(), names.clone());
         let expiry = async move {
             cache.see_in(awaited).await;
             cache.expire_or_outlast(directory, all).await;
-            cache.existing(directory, |it| it.metadata.lapses.retain(|it| it.number != number));
+            cache.records.existing(directory, |it| it.lapses.retain(|it| it.number != number));
         };
         let expiry = expiry.boxed_local().shared();
         spawn(expiry.clone());
-        self.record(directory, now(), |it| {
-            it.metadata.lapses.push(Lapse { number, names, expiry })
-        });
-        let _not_cached = self.machine.invalidate_attributes(self.node_of(directory));
+        self.records.change(directory, now(), |it| it.lapses.push(Lapse { number, names, expiry }));
+        self.gateway.expire_attributes(directory);
     }
 
     /// For a name that this mount has changed. The old record would make it look wrong in a lapse.
     pub(super) fn forget_name(&self, (directory, name): Place) {
-        let was_given = self.existing(directory, |cached| {
-            let lapsed = cached.metadata.lapses.iter_mut().map(|lapse| &mut lapse.names);
-            let records = lapsed.chain([&mut cached.metadata.names]);
+        let was_given = self.records.existing(directory, |cached| {
+            let lapsed = cached.lapses.iter_mut().map(|lapse| &mut lapse.names);
+            let records = lapsed.chain([&mut cached.names]);
             records.filter_map(|names| names.remove(name)).count() > 0
         });
         if was_given == Some(true) {

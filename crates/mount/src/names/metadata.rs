@@ -11,11 +11,11 @@ use glockworks_runtime::{Instant, now, timeout_at};
 use rustc_hash::FxHashMap;
 
 use super::absences::{Absences, LASTING_TIMEOUT};
+use super::cache::NameCache;
 use super::changes::{Place, Unseen};
 use super::lapses::Lapse;
+use super::receipts::Answer;
 use crate::barriers::guards::{Guard, start_guard};
-use crate::barriers::receipts::Answer;
-use crate::cache::KernelCache;
 use crate::callers::watches::{Caller, USUAL_RECEIPT};
 use crate::fuse::abi;
 use crate::supervisor::Listing;
@@ -114,7 +114,7 @@ fn with_margin(keep_for: Duration) -> Duration {
     keep_for / 8 * 7
 }
 
-impl KernelCache {
+impl NameCache {
     /// Notes that `caller` is being given attributes, and returns the timeout to give with them.
     ///
     /// The request must be a lookup or a `GETATTR`. The kernel takes in any other reply however late.
@@ -123,10 +123,10 @@ impl KernelCache {
         if timeout.is_zero()
             || !self.protections.borrow().is_in_place(of)
             || self.guard_of(inode, caller.thread).is_some()
-            || self.existing(inode, |cached| cached.metadata.withholds_attributes()) == Some(true)
+            || self.records.existing(inode, |cached| cached.withholds_attributes()) == Some(true)
             || self.tree.borrow().may_be_elsewhere(inode)
             || self.moves.borrow().is_closed(inode)
-            || caller.inode != inode && !self.decoy.is_ready(&self.own_calls)
+            || caller.inode != inode && !self.decoy.is_ready(&self.gateway.own_calls)
             || !self.list_attributes(inode, caller)
         {
             return Duration::ZERO;
@@ -146,12 +146,12 @@ impl KernelCache {
         caller: Caller,
     ) -> Duration {
         if keep_for.is_zero()
-            || self.existing(directory, |cached| cached.metadata.withheld > 0) == Some(true)
+            || self.records.existing(directory, |cached| cached.withheld > 0) == Some(true)
         {
             return Duration::ZERO;
         }
         let is_lasting = child.is_none()
-            && self.existing(directory, |cached| cached.metadata.absences.has_room()) == Some(true);
+            && self.records.existing(directory, |cached| cached.absences.has_room()) == Some(true);
         let earned = self.familiarity.borrow_mut().earned(directory, name, now());
         let timeout = if is_lasting { LASTING_TIMEOUT } else { with_margin(keep_for).min(earned) };
         if !timeout.is_zero() {
@@ -167,7 +167,7 @@ impl KernelCache {
     pub(crate) fn renew(&self, answer: &Answer) {
         if let Some((directory, name, given)) = &answer.name {
             // A later answer may have said what the name stands for, and the kernel then has that.
-            let latest = self.existing(*directory, |it| it.metadata.names.get(name).copied());
+            let latest = self.records.existing(*directory, |it| it.names.get(name).copied());
             let child = latest.flatten().filter(|_| !given.is_lasting).unwrap_or(*given).child;
             self.note_name(*directory, name, Given { child, ..given.again(now()) });
         }
@@ -177,19 +177,18 @@ impl KernelCache {
     }
 
     fn note_attributes(&self, inode: InodeId, given: Given) {
-        self.record(inode, now(), |cached| {
+        self.records.change(inode, now(), |cached| {
             cached
-                .metadata
                 .listing
-                .get_or_insert_with(|| self.link.list_timed(self.node_of(inode)));
-            let attributes = &mut cached.metadata.attributes;
+                .get_or_insert_with(|| self.gateway.link.list_timed(self.gateway.node_of(inode)));
+            let attributes = &mut cached.attributes;
             *attributes = Some(attributes.unwrap_or(given).renewed(given));
         });
     }
 
     fn note_name(&self, directory: InodeId, name: &Bytes, given: Given) {
-        self.record(directory, now(), |cached| {
-            let Metadata { names, absences, .. } = &mut cached.metadata;
+        self.records.change(directory, now(), |cached| {
+            let Metadata { names, absences, .. } = cached;
             if given.is_lasting {
                 absences.lasting.insert(name.clone(), given);
                 return;
@@ -205,7 +204,7 @@ impl KernelCache {
 
     /// Every inode that a call may have found under this name in the kernel's cache.
     pub fn cached_children(&self, (directory, name): Place) -> Vec<InodeId> {
-        let covered = self.existing(directory, |it| it.metadata.names.get(name)?.child).flatten();
+        let covered = self.records.existing(directory, |it| it.names.get(name)?.child).flatten();
         let mut children = Vec::from_iter(covered);
         for overtaken in self.overtaken() {
             if overtaken.directory == directory {
@@ -216,8 +215,8 @@ impl KernelCache {
     }
 
     pub(super) fn given_name(&self, (directory, name): Place) -> Option<Given> {
-        self.existing(directory, |cached| {
-            let Metadata { names, absences, lapses, .. } = &cached.metadata;
+        self.records.existing(directory, |cached| {
+            let Metadata { names, absences, lapses, .. } = &cached;
             let lapsed = lapses.iter().filter_map(|lapse| lapse.names.get(name));
             let lapsed = lapsed.map(|&given| Given { is_stray: true, ..given });
             let covered = absences.lasting.get(name).into_iter().chain(names.get(name));
@@ -294,9 +293,9 @@ impl KernelCache {
     /// This mount has changed the inode in a way that the kernel does not fully account for.
     pub fn attributes_changed(&self, inode: InodeId) {
         self.void_lookups_of(inode);
-        let given = self.existing(inode, |cached| cached.metadata.attributes).flatten();
+        let given = self.records.existing(inode, |cached| cached.attributes).flatten();
         if given.is_some_and(|given| given.may_be_cached(now())) {
-            let _not_cached = self.machine.invalidate_attributes(self.node_of(inode));
+            self.gateway.expire_attributes(inode);
         }
     }
 
@@ -305,7 +304,7 @@ impl KernelCache {
         if !self.may_arrive_with_attributes(inode) {
             return;
         }
-        let (machine, node) = (self.machine.clone(), self.node_of(inode));
+        let (machine, node) = (self.gateway.machine.clone(), self.gateway.node_of(inode));
         let drop_what_came_first = move |()| _ = machine.invalidate_attributes(node);
         if self.decoy.evict() {
             return drop_what_came_first(());
@@ -318,8 +317,7 @@ impl KernelCache {
         self.recalls.update(|count| count + 1);
         let mut awaited =
             self.awaited(|answer| answer.has_name_in(inode) || answer.has_attributes_of(inode));
-        let outstanding = self.existing(inode, |cached| {
-            let metadata = &mut cached.metadata;
+        let outstanding = self.records.existing(inode, |metadata| {
             metadata.prune(now());
             let names = std::mem::take(&mut metadata.names);
             let lasting = std::mem::take(&mut metadata.absences).lasting;
@@ -329,21 +327,25 @@ impl KernelCache {
         let mut names = in_use.clone();
         names.retain(|_, given| given.may_be_cached(now()));
         if attributes.is_some() {
-            let _not_cached = self.machine.invalidate_attributes(self.node_of(inode));
+            self.gateway.expire_attributes(inode);
         }
         awaited.retain(|answer| answer.has_name_in(inode));
         self.lapse(inode, lasting, awaited.clone());
         self.lapse(inode, names, awaited);
         let lapses = self.lapsed_in(inode).map(|lapsed| lapsed.expiry);
         self.overtake(inode, &in_use, join_all(recall.iter().cloned().chain(lapses)).map(drop));
+        // The budget counts records by the node's locks, so in a scan they must go as fast as those do.
+        if self.records.existing(inode, |it| it.prune(now())) == Some(false) {
+            self.records.remove(inode);
+        }
         join_all(recall).map(drop).boxed_local()
     }
 
     /// Starts `work`, which later recalls of `inode` wait for too. Ends after the earlier ones.
     fn start_recall(&self, inode: InodeId, work: impl Future<Output = ()> + 'static) -> Guard {
-        self.record(inode, now(), |cached| {
-            let recall = start_guard(cached.metadata.recall.take(), work);
-            cached.metadata.recall.insert(recall).clone()
+        self.records.change(inode, now(), |cached| {
+            let recall = start_guard(cached.recall.take(), work);
+            cached.recall.insert(recall).clone()
         })
     }
 
@@ -364,9 +366,10 @@ impl KernelCache {
         directory: InodeId,
         names: Vec<Bytes>,
     ) -> impl Future<Output = ()> + use<> {
-        let directory = self.node_of(directory);
-        let flags = if self.kernel.get().expires_names { abi::ENTRY_EXPIRE_ONLY } else { 0 };
-        self.machine.start(async move |worker| {
+        let directory = self.gateway.node_of(directory);
+        let flags =
+            if self.gateway.kernel.get().expires_names { abi::ENTRY_EXPIRE_ONLY } else { 0 };
+        self.gateway.machine.start(async move |worker| {
             for name in names {
                 let _not_cached = worker.invalidate_name(directory, &name, flags).await;
             }

@@ -1,20 +1,23 @@
 //! Names in the kernel's cache: lookups, changes, and following other nodes' moves.
 
 mod absences;
+pub(crate) mod cache;
 pub(crate) mod changes;
-pub(crate) mod counts;
+mod counts;
 pub(crate) mod entries;
-pub(crate) mod errands;
-pub(crate) mod familiarity;
-pub(crate) mod lapses;
-pub(crate) mod metadata;
-pub(crate) mod moves;
-pub(crate) mod pairs;
-pub(crate) mod placing;
+mod errands;
+mod familiarity;
+mod lapses;
+mod metadata;
+mod moves;
+mod pairs;
+mod placing;
+mod receipts;
 mod removals;
-pub(crate) mod removed;
+mod removed;
 pub(crate) mod requests;
 pub(crate) mod retries;
-pub(crate) mod sightings;
-pub(crate) mod stand_ins;
-pub(crate) mod tree;
+mod sightings;
+mod stand_ins;
+mod tree;
+pub(crate) mod walks;

@@ -57,42 +57,45 @@ impl<F: Operations> Session<F> {
             self.follow_soon(attempt.moved);
         }
         let Some(directory) = directory else { return };
-        for attempt in self.attempts.0.borrow_mut().get_mut(&call.thread()).into_iter().flatten() {
+        for attempt in
+            self.walks.attempts.0.borrow_mut().get_mut(&call.thread()).into_iter().flatten()
+        {
             attempt.is_retraced |= attempt.moved.parent == directory;
         }
         // A lookup that finds it under a new name moves its entry, as a rename does.
-        let (places, is_ours) = (self.cache.tree.borrow().places_of(directory), self.is_own(call));
+        let (places, is_ours) =
+            (self.cache.names.tree.borrow().places_of(directory), self.is_own(call));
         if places.iter().any(|(parent, name)| (*parent, name) == place) && places.len() == 1 {
             return;
         }
-        let is_trusted = self.cache.moves.borrow().is_trusted(directory);
+        let is_trusted = self.cache.names.moves.borrow().is_trusted(directory);
         for (parent, name) in places.iter().filter(|(parent, name)| (*parent, name) != place) {
             self.note_departure(call, (*parent, name), directory, is_trusted);
         }
-        let is_known = self.cache.tree.borrow().has(directory);
-        if is_ours && is_known && self.cache.moves.borrow().is_bound_for(directory, place.0) {
-            return self.cache.tree.borrow_mut().add_name(place, directory);
+        let is_known = self.cache.names.tree.borrow().has(directory);
+        if is_ours && is_known && self.cache.names.moves.borrow().is_bound_for(directory, place.0) {
+            return self.cache.names.tree.borrow_mut().add_name(place, directory);
         }
-        self.cache.tree.borrow_mut().note_name(place, directory);
-        if self.cache.tree.borrow().may_be_elsewhere(directory) {
+        self.cache.names.tree.borrow_mut().note_name(place, directory);
+        if self.cache.names.tree.borrow().may_be_elsewhere(directory) {
             let moved = MovedDirectory { directory, parent: place.0, name: place.1.clone() };
             if is_ours {
                 return self.follow_soon(moved);
             }
-            let _withheld = self.cache.withhold_attributes(place.0);
-            let first = self.trails.borrow().first_of_pair(call.thread(), place);
+            let _withheld = self.cache.names.withhold_attributes(place.0);
+            let first = self.walks.trails.borrow().first_of_pair(call.thread(), place);
             let attempt = Attempt { moved, first, at: now(), is_retraced: false, _withheld };
-            self.attempts.0.borrow_mut().entry(call.thread()).or_default().push(attempt);
+            self.walks.attempts.0.borrow_mut().entry(call.thread()).or_default().push(attempt);
         }
     }
 
     /// Call for a request that ends a walk, and so shows that its lookups have succeeded.
-    pub(crate) fn end_attempts(&self, thread: u32) {
+    pub(super) fn end_attempts(&self, thread: u32) {
         self.take_attempts(thread, |_| true).into_iter().for_each(|it| self.follow_soon(it.moved));
     }
 
-    pub(crate) fn sweep_attempts(&self) {
-        let threads: Vec<_> = self.attempts.0.borrow().keys().copied().collect();
+    pub(super) fn sweep_attempts(&self) {
+        let threads: Vec<_> = self.walks.attempts.0.borrow().keys().copied().collect();
         for thread in threads {
             let old = self.take_attempts(thread, |attempt| attempt.at.elapsed() > SILENCE);
             old.into_iter().for_each(|it| self.follow_soon(it.moved));
@@ -100,7 +103,7 @@ impl<F: Operations> Session<F> {
     }
 
     pub(crate) fn may_be_starting_over(&self, call: &Call) -> bool {
-        call.second_pass.is_some() || self.attempts.0.borrow().contains_key(&call.thread())
+        call.second_pass.is_some() || self.walks.attempts.0.borrow().contains_key(&call.thread())
     }
 
     /// Call before a directory's attributes are read. A second pass holds no lock of the kernel's at
@@ -132,11 +135,12 @@ impl<F: Operations> Session<F> {
         // The kernel judges a rename by its own tree, so that must be right above both names. Nothing
         // is frozen yet, and a walk holds no lock that a move could be waiting for.
         let is_above = |moving| {
-            let tree = self.cache.tree.borrow();
+            let tree = self.cache.names.tree.borrow();
             tree.may_be_elsewhere(moving) && pass.directories().any(|it| tree.encloses(moving, it))
         };
         let moving = self
             .cache
+            .names
             .moves
             .borrow()
             .courses()
@@ -147,13 +151,14 @@ impl<F: Operations> Session<F> {
             && !moving.is_empty()
             && call.stack().await.is_some_and(|it| it.is_walking)
         {
-            let ends = moving.iter().filter_map(|&it| self.cache.moves.borrow_mut().wait_for(it));
+            let ends =
+                moving.iter().filter_map(|&it| self.cache.names.moves.borrow_mut().wait_for(it));
             in_time(join_all(ends)).await?;
         }
         self.freeze_names_of_directories(pass).await?;
-        if pass.relies_on_names() || self.cache.tree.borrow().is_changing() {
+        if pass.relies_on_names() || self.cache.names.tree.borrow().is_changing() {
             pass.keep_tree(self.filesystem.keep_tree().await?);
-            let all = self.cache.moves.borrow_mut().wait_for_all();
+            let all = self.cache.names.moves.borrow_mut().wait_for_all();
             let _moved_or_too_long = in_time(timeout(patience, join_all(all))).await?;
         }
         Ok(())
@@ -167,11 +172,12 @@ impl<F: Operations> Session<F> {
         place: Place,
         found: Option<InodeId>,
     ) -> Option<Name> {
-        let (tree, errands) = (self.cache.tree.borrow(), self.cache.moves.borrow());
+        let (tree, errands) = (self.cache.names.tree.borrow(), self.cache.names.moves.borrow());
         errands.courses().filter(|it| tree.may_be_elsewhere(it.0)).find_map(|(moving, parent)| {
             let is_above = |outer| outer != moving && tree.encloses(outer, moving);
             let is_inside = tree.encloses(moving, place.0);
-            if let Some((first, child)) = self.trails.borrow().first_answer(call.thread(), place)
+            if let Some((first, child)) =
+                self.walks.trails.borrow().first_answer(call.thread(), place)
                 && (is_inside && is_above(child)
                     || found.is_some_and(is_above) && tree.encloses(moving, first.0))
             {
@@ -183,14 +189,15 @@ impl<F: Operations> Session<F> {
             }
             let left =
                 tree.upwards_from(moving).skip(1).take_while(|&it| !tree.encloses(it, parent));
-            let is_cached = |(of, name): &Name| !self.cache.cached_children((*of, name)).is_empty();
+            let is_cached =
+                |(of, name): &Name| !self.cache.names.cached_children((*of, name)).is_empty();
             left.flat_map(|it| tree.places_of(it)).find(is_cached)
         })
     }
 
     /// Whether a walk to the `..` of this inode would go astray.
     pub(crate) fn is_misplaced(&self, attributes: &Attributes) -> bool {
-        let tree = self.cache.tree.borrow();
+        let tree = self.cache.names.tree.borrow();
         let parent = attributes.parent.filter(|_| tree.has(attributes.inode));
         parent.is_some_and(|parent| !tree.is_under(attributes.inode, parent))
     }
@@ -198,32 +205,32 @@ impl<F: Operations> Session<F> {
     /// For a directory that [`Self::is_misplaced`], or that an errand has closed.
     pub(crate) async fn await_moves(&self, call: &Call, attributes: &Attributes) {
         let (inode, is_walking) = (attributes.inode, call.stack().await.map(|it| it.is_walking));
-        self.has_seen_a_walk.update(|has_seen| has_seen || is_walking == Some(true));
+        self.walks.has_seen_a_walk.update(|has_seen| has_seen || is_walking == Some(true));
         let is_needed = attributes.links > 0 || is_walking != Some(false);
         let parent = attributes.parent.filter(|_| is_needed && self.is_misplaced(attributes));
         if let Some(parent) =
-            parent.filter(|&it| !self.cache.moves.borrow().is_bound_for(inode, it))
+            parent.filter(|&it| !self.cache.names.moves.borrow().is_bound_for(inode, it))
         {
             self.follow_soon(MovedDirectory { directory: inode, parent, name: Bytes::new() });
         }
         if is_walking == Some(false) {
-            if !self.has_seen_a_walk.get() {
-                self.cache.moves.borrow_mut().note_early_entry(inode);
+            if !self.walks.has_seen_a_walk.get() {
+                self.cache.names.moves.borrow_mut().note_early_entry(inode);
             }
             return;
         }
-        let mut ends = self.cache.moves.borrow_mut().wait_to_enter(inode);
+        let mut ends = self.cache.names.moves.borrow_mut().wait_to_enter(inode);
         let mut patience = if is_walking.is_some() { PATIENCE } else { PATIENCE_UNDER_LOCKS };
         if parent.is_some() {
-            self.cache.moves.borrow_mut().need_parent(inode);
-            let end = self.cache.moves.borrow_mut().wait_for(inode);
+            self.cache.names.moves.borrow_mut().need_parent(inode);
+            let end = self.cache.names.moves.borrow_mut().wait_for(inode);
             if self.parent_in_kernel(inode).await != parent {
                 ends.extend(end);
                 patience = PATIENCE;
             }
         }
         if timeout(patience, join_all(ends)).await.is_err() {
-            self.cache.moves.borrow_mut().note_early_entry(inode);
+            self.cache.names.moves.borrow_mut().note_early_entry(inode);
         }
     }
 
@@ -235,7 +242,7 @@ impl<F: Operations> Session<F> {
     }
 
     fn take_attempts(&self, thread: u32, which: impl Fn(&Attempt) -> bool) -> Vec<Attempt> {
-        let mut all = self.attempts.0.borrow_mut();
+        let mut all = self.walks.attempts.0.borrow_mut();
         let Some(attempts) = all.get_mut(&thread) else { return Vec::new() };
         let taken = attempts.extract_if(.., |it| which(it)).collect();
         if attempts.is_empty() {
@@ -245,6 +252,6 @@ impl<F: Operations> Session<F> {
     }
 
     fn follow_soon(&self, moved: MovedDirectory) {
-        drop(self.cache.follow(moved));
+        drop(self.cache.follower.follow(moved));
     }
 }

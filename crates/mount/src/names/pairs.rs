@@ -201,8 +201,8 @@ impl<F: Operations> Session<F> {
     /// Whether the kernel may keep `place` as a name for `inode`.
     pub(super) fn may_cache_name(&self, place: Place, inode: InodeId) -> bool {
         // Those threads may have gone long ago. A sighting ends as soon as that is certain.
-        for (parent, name) in self.trails.borrow_mut().take_other_names(place, inode) {
-            self.sightings.note((parent, &name), inode, self.cache.number());
+        for (parent, name) in self.walks.trails.borrow_mut().take_other_names(place, inode) {
+            self.walks.sightings.note((parent, &name), inode, self.cache.number());
         }
         self.other_names_in_use(place, inode).is_empty()
     }
@@ -216,15 +216,15 @@ impl<F: Operations> Session<F> {
         place: Place,
         found: Option<InodeId>,
     ) -> Vec<(Name, InodeId)> {
-        let trails = self.trails.borrow();
+        let trails = self.walks.trails.borrow();
         let trail = trails.by_thread.get(&call.thread());
         let latest = trail.and_then(|trail| trail.answers[0].as_ref());
         let again = latest.filter(|it| it.is_fresh && is_at(&it.name, place));
         let looked_up = (trail.and_then(|trail| trail.before(place)).into_iter().chain(again))
-            .filter(|answer| answer.recalls != Some(self.cache.recalls.get()))
+            .filter(|answer| answer.recalls != Some(self.cache.names.recalls.get()))
             .filter_map(|answer| Some((answer.name.clone(), answer.child?)));
         // The other name took no lookup if the kernel had it cached.
-        let overtaken = self.cache.overtaken();
+        let overtaken = self.cache.names.overtaken();
         let cached = overtaken.iter().flat_map(|overtaken| {
             let likely = overtaken.names.iter().filter(|it| it.2 || Some(it.1) == found);
             likely.map(|it| ((overtaken.directory, it.0.clone()), it.1))
@@ -275,7 +275,8 @@ impl<F: Operations> Session<F> {
         let is_one_inode = found.is_some_and(|found| children.contains(&found));
         let is_one_name = changed.iter().all(|name| is_at(name, place));
         // To fail the lookup would detach the mounts beneath a directory that the kernel has here.
-        let is_familiar = found.is_some_and(|found| self.cache.tree.borrow().is_at(found, place));
+        let is_familiar =
+            found.is_some_and(|found| self.cache.names.tree.borrow().is_at(found, place));
         let mut names = changed;
         names.push((place.0, place.1.clone()));
         if is_one_inode || !(is_one_name || is_familiar) {
@@ -299,14 +300,14 @@ impl<F: Operations> Session<F> {
     /// could not move that while it holds the rename's locks, and would start over without telling us.
     pub(super) fn refuse_moved(&self, call: &Call, place: Place, directory: InodeId) -> Errno {
         let (parent, name) = (place.0, place.1.clone());
-        drop(self.cache.follow(MovedDirectory { directory, parent, name: name.clone() }));
-        let first = self.trails.borrow().first_of_pair(call.thread(), place);
+        drop(self.cache.follower.follow(MovedDirectory { directory, parent, name: name.clone() }));
+        let first = self.walks.trails.borrow().first_of_pair(call.thread(), place);
         self.refuse(call, place, first.into_iter().chain([(parent, name)]).collect())
     }
 
     /// For a rename that is told of a name which no longer stands, so that the kernel keeps its entry.
     pub(super) fn refuse_before_judging(&self, call: &Call, place: Place) {
-        let first = self.trails.borrow().first_of_pair(call.thread(), place);
+        let first = self.walks.trails.borrow().first_of_pair(call.thread(), place);
         let names = first.into_iter().chain([(place.0, place.1.clone())]).collect();
         self.note_refusal(call, Refusal::Due(names));
     }
@@ -319,9 +320,9 @@ impl<F: Operations> Session<F> {
     }
 
     fn note_refusal(&self, call: &Call, refusal: Refusal) {
-        let mut trails = self.trails.borrow_mut();
+        let mut trails = self.walks.trails.borrow_mut();
         let trail = trails.by_thread.entry(call.thread()).or_default();
-        trail.refusal = Some((refusal, self.cache.withhold_attributes(call.inode)));
+        trail.refusal = Some((refusal, self.cache.names.withhold_attributes(call.inode)));
         trail.last_seen = now();
     }
 
@@ -352,7 +353,7 @@ impl<F: Operations> Session<F> {
             if !self.still_stands(&name, child).await? {
                 system_call?;
                 let mut names = vec![name];
-                names.extend(self.trails.borrow().latest_name(call.thread()));
+                names.extend(self.walks.trails.borrow().latest_name(call.thread()));
                 return Err(self.start_over(call.thread(), Race::Change(names)).into());
             }
         }
@@ -361,13 +362,13 @@ impl<F: Operations> Session<F> {
 
     /// Those that may have changed, of the names that the caller has looked up or found cached.
     fn names_to_be_judged(&self, call: &Call) -> Vec<(Name, InodeId)> {
-        let trails = self.trails.borrow();
+        let trails = self.walks.trails.borrow();
         let trail = trails.by_thread.get(&call.thread()).filter(|it| it.concerns(call.inode));
         let looked_up = (trail.into_iter().flat_map(|trail| &trail.answers).flatten())
-            .filter(|answer| answer.recalls != Some(self.cache.recalls.get()))
+            .filter(|answer| answer.recalls != Some(self.cache.names.recalls.get()))
             .filter_map(|answer| Some((answer.name.clone(), answer.child?)));
         // A rename's source can be in another directory, if this is where its target was looked up.
-        let overtaken = self.cache.overtaken();
+        let overtaken = self.cache.names.overtaken();
         let near = overtaken.iter().filter(|it| trail.is_some() || it.directory == call.inode);
         let cached = near.flat_map(|overtaken| {
             let likely = overtaken.names.iter().filter(|it| it.2);
@@ -380,14 +381,14 @@ impl<F: Operations> Session<F> {
     pub(crate) fn may_others_rely_on_names(&self, call: &Call) -> bool {
         let has_found_one =
             |trail: &Trail| trail.answers.iter().flatten().any(|it| it.name.0 == call.inode);
-        self.cache.overtaken().iter().any(|it| it.directory == call.inode)
-            || (self.trails.borrow().by_thread.iter())
+        self.cache.names.overtaken().iter().any(|it| it.directory == call.inode)
+            || (self.walks.trails.borrow().by_thread.iter())
                 .any(|(&thread, trail)| thread != call.thread() && has_found_one(trail))
     }
 
     /// Call for every request for attributes. Fails if that is where a rename must start over.
     pub(crate) async fn check_for_due_refusal(&self, call: &Call) -> Outcome {
-        let refusal = (self.trails.borrow_mut().by_thread.get_mut(&call.thread()))
+        let refusal = (self.walks.trails.borrow_mut().by_thread.get_mut(&call.thread()))
             .and_then(|trail| trail.refusal.take());
         match refusal {
             Some((Refusal::Due(names), _withheld))

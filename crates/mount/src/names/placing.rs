@@ -67,11 +67,11 @@ fn place_of((parent, name): &Name) -> Place<'_> {
 impl<F: Operations> Session<F> {
     /// Does the work, which must go on even when those who wait for it lose patience.
     pub async fn follow_moves(&self) -> Infallible {
-        self.cache.moves.borrow_mut().start_again();
+        self.cache.names.moves.borrow_mut().start_again();
         let mut under_way = FuturesUnordered::new();
         under_way.push(self.catch_up().boxed_local());
         loop {
-            let next = poll_fn(|context| self.cache.moves.borrow_mut().poll_next(context));
+            let next = poll_fn(|context| self.cache.names.moves.borrow_mut().poll_next(context));
             tokio::select! {
                 biased;
                 () = self.last_call_ended.notified() => break,
@@ -87,17 +87,18 @@ impl<F: Operations> Session<F> {
 
     /// After a fencing, looks for the moves and removals that were announced while this node was out.
     async fn catch_up(&self) {
-        let all = self.cache.tree.borrow().all();
+        let all = self.cache.names.tree.borrow().all();
         for directory in all {
             sleep(CATCH_UP_PAUSE).await;
-            let Some(name) = self.cache.tree.borrow().last_name(directory) else { continue };
+            let Some(name) = self.cache.names.tree.borrow().last_name(directory) else { continue };
             let Ok(Step { parent, is_removed: false, .. }) = self.read_step(directory).await else {
                 continue;
             };
-            self.cache.tree.borrow_mut().note_life(directory);
-            let is_there = self.cache.tree.borrow().occupant((parent, &name)) == Some(directory);
+            self.cache.names.tree.borrow_mut().note_life(directory);
+            let is_there =
+                self.cache.names.tree.borrow().occupant((parent, &name)) == Some(directory);
             if !is_there || self.filesystem.resolve(parent, &name).await != Ok(Some(directory)) {
-                drop(self.cache.follow(MovedDirectory { directory, parent, name }));
+                drop(self.cache.follower.follow(MovedDirectory { directory, parent, name }));
             }
         }
     }
@@ -105,11 +106,11 @@ impl<F: Operations> Session<F> {
     /// If it gives up, the directory stays in doubt, and its next use tries again.
     async fn run_errand(&self, directory: InodeId) {
         let (mut failures, mut waiters) = (0, Vec::new());
-        while self.cache.tree.borrow().is_in_doubt(directory)
+        while self.cache.names.tree.borrow().is_in_doubt(directory)
             && failures < MOST_TRIES
             && !self.closing.get()
         {
-            let round = self.cache.moves.borrow_mut().start_round(directory);
+            let round = self.cache.names.moves.borrow_mut().start_round(directory);
             let Some((moved, newcomers)) = round else { break };
             waiters.extend(newcomers);
             match self.place(&moved, &[]).await {
@@ -123,7 +124,7 @@ impl<F: Operations> Session<F> {
                 Err(_) => break,
             }
         }
-        self.cache.moves.borrow_mut().end(directory);
+        self.cache.names.moves.borrow_mut().end(directory);
     }
 
     /// Goes down from the root, since the kernel may lack the new parent, or have it *beneath* the
@@ -142,7 +143,8 @@ impl<F: Operations> Session<F> {
                 }
                 step => step?,
             };
-            if step.is_removed && !self.cache.moves.borrow().is_parent_needed(moved.directory) {
+            if step.is_removed && !self.cache.names.moves.borrow().is_parent_needed(moved.directory)
+            {
                 return if path.is_empty() { Err(Error::Stale) } else { Ok(false) };
             }
             if !seen.insert(directory) {
@@ -153,11 +155,11 @@ impl<F: Operations> Session<F> {
         }
         for step in path.into_iter().rev() {
             let Step { directory, parent, .. } = step;
-            let is_in_doubt = self.cache.tree.borrow().is_in_doubt(directory);
-            if !is_in_doubt && self.cache.tree.borrow().is_under(directory, parent) {
+            let is_in_doubt = self.cache.names.tree.borrow().is_in_doubt(directory);
+            if !is_in_doubt && self.cache.names.tree.borrow().is_under(directory, parent) {
                 continue;
             }
-            self.cache.set_course(directory, parent);
+            self.cache.follower.set_course(directory, parent);
             let has_arrived = match step.is_removed {
                 true => self.place_removed(step).await,
                 false => match self.name_of(directory, parent, &moved.name).await? {
@@ -168,13 +170,13 @@ impl<F: Operations> Session<F> {
             if !has_arrived {
                 return Ok(false);
             }
-            self.cache.tree.borrow_mut().settle(directory, parent, step.version);
+            self.cache.names.tree.borrow_mut().settle(directory, parent, step.version);
         }
         Ok(true)
     }
 
     async fn read_step(&self, directory: InodeId) -> Result<Step> {
-        let version = self.cache.tree.borrow().version(directory);
+        let version = self.cache.names.tree.borrow().version(directory);
         let attributes = match self.filesystem.outline(directory) {
             Some(outline) => Ok(outline),
             None => self.filesystem.attributes(directory).await.map(|it| it.value),
@@ -182,7 +184,7 @@ impl<F: Operations> Session<F> {
         let is_removed =
             attributes.as_ref().map_or_else(|it| *it == Error::Stale, |it| it.links == 0);
         if is_removed {
-            self.cache.note_end(directory);
+            self.cache.follower.note_end(directory);
         }
         Ok(Step { directory, parent: attributes?.parent.ok_or(Error::Stale)?, is_removed, version })
     }
@@ -194,7 +196,7 @@ impl<F: Operations> Session<F> {
         parent: InodeId,
         guess: &Bytes,
     ) -> Result<Option<Bytes>> {
-        let last_name = self.cache.tree.borrow().last_name(child);
+        let last_name = self.cache.names.tree.borrow().last_name(child);
         for guess in [guess.clone()].into_iter().chain(last_name) {
             if !guess.is_empty()
                 && guess != PASSING_NAME
@@ -222,7 +224,7 @@ impl<F: Operations> Session<F> {
         to: Name,
         in_the_way: &[(InodeId, Version)],
     ) -> Result<bool> {
-        let occupant = || self.cache.tree.borrow().occupant(place_of(&to));
+        let occupant = || self.cache.names.tree.borrow().occupant(place_of(&to));
         let has_arrived =
             async || self.find_entry(step.directory).await.is_some_and(|from| from == to);
         let from = self.find_entry(step.directory).await;
@@ -233,7 +235,7 @@ impl<F: Operations> Session<F> {
         if let Some(other) = occupant().filter(|_| self.is_taken(place_of(&to)))
             && self.find_entry(other).await.as_ref() == Some(&to)
         {
-            let exchanged = Some((other, self.cache.tree.borrow().version(other)));
+            let exchanged = Some((other, self.cache.names.tree.borrow().version(other)));
             let holder = match &from {
                 Some((parent, name)) => self.filesystem.resolve(*parent, name).await?,
                 None => None,
@@ -243,7 +245,7 @@ impl<F: Operations> Session<F> {
                 return Ok(true);
             }
             if let Some(from) = from.filter(|_| holder == Some(other)) {
-                self.cache.set_course(other, from.0);
+                self.cache.follower.set_course(other, from.0);
                 sleep(LAST_CHECKS).await;
                 if self.rename_entry(Plan { step, from, to: to.clone(), exchanged }).await {
                     return Ok(true);
@@ -274,10 +276,10 @@ impl<F: Operations> Session<F> {
         earlier: &[(InodeId, Version)],
     ) -> Result<()> {
         let moved = MovedDirectory { directory, parent, name: Bytes::new() };
-        if !self.cache.tree.borrow().is_in_doubt(directory) {
-            drop(self.cache.follow(moved.clone()));
+        if !self.cache.names.tree.borrow().is_in_doubt(directory) {
+            drop(self.cache.follower.follow(moved.clone()));
         }
-        let this = (directory, self.cache.tree.borrow().version(directory));
+        let this = (directory, self.cache.names.tree.borrow().version(directory));
         if earlier.contains(&this) || earlier.len() >= MOST_IN_THE_WAY {
             // They form a ring. Unless one can step aside, one must do without an entry for a moment.
             let ring = || earlier.iter().skip_while(|&&it| it != this);
@@ -287,8 +289,8 @@ impl<F: Operations> Session<F> {
                 }
             }
             // Each member has an errand, and another may have opened the ring meanwhile.
-            if ring().all(|it| self.cache.tree.borrow().has_lain_still(it.0, it.1)) {
-                self.cache.discard(directory).await;
+            if ring().all(|it| self.cache.names.tree.borrow().has_lain_still(it.0, it.1)) {
+                self.cache.follower.discard(directory).await;
             }
             return Ok(());
         }
@@ -302,12 +304,12 @@ impl<F: Operations> Session<F> {
     /// Renames an entry to a name in the same parent through which its mover took it, if one is free.
     async fn step_aside(&self, directory: InodeId) -> Result<bool> {
         let Some(from) = self.find_entry(directory).await else { return Ok(false) };
-        let version = self.cache.tree.borrow().version(directory);
+        let version = self.cache.names.tree.borrow().version(directory);
         let step = Step { directory, parent: from.0, is_removed: false, version };
-        let names = self.cache.moves.borrow().names_since(directory, &from);
+        let names = self.cache.names.moves.borrow().names_since(directory, &from);
         for to in names.into_iter().filter(|to| to.0 == from.0 && !self.is_taken(place_of(to))) {
             if self.filesystem.resolve(to.0, &to.1).await?.is_none() {
-                self.cache.moves.borrow_mut().distrust(directory);
+                self.cache.names.moves.borrow_mut().distrust(directory);
                 return Ok(self.rename_entry(Plan { step, from, to, exchanged: None }).await);
             }
         }
@@ -322,7 +324,7 @@ impl<F: Operations> Session<F> {
         }
         let to = (step.parent, PASSING_NAME);
         let has_moved = self.rename_entry(Plan { step, from, to, exchanged: None }).await;
-        self.cache.discard(step.directory).await;
+        self.cache.follower.discard(step.directory).await;
         has_moved
     }
 
@@ -330,8 +332,8 @@ impl<F: Operations> Session<F> {
     /// `None` if the kernel does not have it, or has moved it meanwhile.
     async fn find_entry(&self, directory: InodeId) -> Option<Name> {
         let (own, node) = (self.cache.own_calls.clone(), self.cache.node_of(directory));
-        let version = self.cache.tree.borrow().version(directory);
-        let parents = self.cache.tree.borrow().recent_parents(directory);
+        let version = self.cache.names.tree.borrow().version(directory);
+        let parents = self.cache.names.tree.borrow().recent_parents(directory);
         let parents: Vec<_> = parents.into_iter().map(|it| self.cache.node_of(it)).collect();
         let seen = self.cache.machine.start_in(Lane::Move, async move |worker| {
             // A lookup that we have answered can still move the entry, until it lets go of its lock.
@@ -343,7 +345,7 @@ impl<F: Operations> Session<F> {
             Some((InodeId(worker.parent_of(node).await.ok()?), worker.shown_name(node).await.ok()))
         });
         let (parent, name) = seen.await?;
-        let mut tree = self.cache.tree.borrow_mut();
+        let mut tree = self.cache.names.tree.borrow_mut();
         if !tree.has_lain_still(directory, version) {
             return None;
         }
@@ -367,21 +369,22 @@ impl<F: Operations> Session<F> {
             .map(|(parent, name)| (self.cache.node_of(*parent), name.clone()));
         let flags = if plan.exchanged.is_some() { libc::RENAME_EXCHANGE } else { 0 };
         let directory = plan.step.directory;
-        self.plans.0.borrow_mut().insert(number, plan);
+        self.walks.plans.0.borrow_mut().insert(number, plan);
         let renamed = self.cache.machine.start_in(Lane::Move, async move |worker| {
             let _own = own.enter(worker, directory, Purpose::Move(number));
             worker.rename((from.0, &from.1), (to.0, &to.1), flags).await
         });
         let _the_plan_says = renamed.await;
         // A plan that has been carried out has gone.
-        self.plans.0.borrow_mut().remove(&number).is_none()
+        self.walks.plans.0.borrow_mut().remove(&number).is_none()
     }
 
     /// Answers the requests of our own thread's rename. It holds the kernel's locks, so this must not wait.
     pub(crate) fn let_move(&self, call: &mut Call, number: u64) -> Outcome {
-        let plan = self.plans.0.borrow().get(&number).cloned().ok_or(Errno::EAGAIN)?;
+        let plan = self.walks.plans.0.borrow().get(&number).cloned().ok_or(Errno::EAGAIN)?;
         let Plan { step: Step { directory, version, .. }, from, to, exchanged } = &plan;
-        let (from, to, mut tree) = (place_of(from), place_of(to), self.cache.tree.borrow_mut());
+        let (from, to, mut tree) =
+            (place_of(from), place_of(to), self.cache.names.tree.borrow_mut());
         // It may have waited for those locks behind a call that has changed either name.
         let is_source_right = match tree.occupant(from) {
             None => *from.1 == PASSING_NAME,
@@ -417,10 +420,10 @@ impl<F: Operations> Session<F> {
                 call,
                 from,
                 directory,
-                self.cache.moves.borrow().is_trusted(directory),
+                self.cache.names.moves.borrow().is_trusted(directory),
             );
         }
-        self.plans.0.borrow_mut().remove(&number);
+        self.walks.plans.0.borrow_mut().remove(&number);
         call.reply(&())
     }
 }

@@ -26,13 +26,13 @@ impl<F: Operations> Session<F> {
     pub(crate) async fn unlink(&self, call: &mut Call, trail: Option<Trail>) -> Outcome {
         let place = (call.inode, &call.request.take_name()?);
         let believed = self.beliefs(call, trail.as_ref(), place);
-        let _falling = self.recounts.expect_fall(&believed);
+        let _falling = self.walks.recounts.expect_fall(&believed);
         self.note_locked(&believed);
         self.empty_before_freeing(&believed).await?;
         let remove = async |caller: &_| self.filesystem.unlink(caller, place.0, place.1).await;
         let removed = self.on_behalf_of(call, &[call.inode], remove).await;
         let survivor = removed.as_ref().ok().filter(|it| it.has_other_names).map(|it| it.inode);
-        let _under_way = survivor.map(|_| self.cache.names_may_change(&[place]));
+        let _under_way = survivor.map(|_| self.cache.names.names_may_change(&[place]));
         if let Some(survivor) = survivor {
             Box::pin(self.keep_count_above_zero(survivor)).await;
         }
@@ -97,10 +97,10 @@ impl<F: Operations> Session<F> {
             .directory_among(&sources)
             .and_then(|from| Ok(Expected { from, to: self.directory_among(&targets)? }));
         let believed = if mode == RenameMode::Replace { &*targets } else { &[] };
-        let _falling = self.recounts.expect_fall(believed);
+        let _falling = self.walks.recounts.expect_fall(believed);
         let moves_an_entry = self.is_taken(from) || self.is_taken(to);
-        let _under_way =
-            (from.0 != to.0 || moves_an_entry).then(|| self.cache.names_may_change(&[from, to]));
+        let _under_way = (from.0 != to.0 || moves_an_entry)
+            .then(|| self.cache.names.names_may_change(&[from, to]));
         if moves_an_entry && mode == RenameMode::Exchange {
             sleep(LAST_CHECKS).await;
         }
@@ -110,14 +110,14 @@ impl<F: Operations> Session<F> {
         };
         let outcome = self.on_behalf_of(call, &[from.0, to.0], rename).await;
         let mut outcome = self.unless_unexpected(call, &[from, to], outcome)?;
-        let recalls = self.cache.recalls.get();
+        let recalls = self.cache.names.recalls.get();
         let survivor =
             outcome.as_ref().ok().and_then(|it| it.replaced).filter(|it| it.has_other_names);
-        let _recounting = survivor.map(|_| self.cache.names_may_change(&[from, to]));
+        let _recounting = survivor.map(|_| self.cache.names.names_may_change(&[from, to]));
         let moved = outcome.iter().flat_map(|it| [Some(it.moved), it.exchanged]).flatten();
         let _unanswered: Vec<_> = moved
-            .filter(|&it| self.cache.tree.borrow().has(it))
-            .map(|it| self.cache.expect_late_rename(it, call.caller()))
+            .filter(|&it| self.cache.names.tree.borrow().has(it))
+            .map(|it| self.cache.follower.expect_late_rename(it, call.caller()))
             .collect();
         if let Ok(Renamed { moved, exchanged, replaced }) = outcome {
             if let Some(survivor) = survivor {
@@ -128,21 +128,21 @@ impl<F: Operations> Session<F> {
                 outcome = self.outwait_other_kernels(call, inode).await.and(outcome);
             }
         }
-        let is_late = self.cache.recalls.get() != recalls;
+        let is_late = self.cache.names.recalls.get() != recalls;
         let renamed = outcome.or_else(|error| self.note_change(call, &[from, to], Err(error)))?;
 
         let mistake =
             |beliefs: &[InodeId], real| beliefs.iter().copied().find(|&it| Some(it) != real);
         let mistakes =
             [mistake(&sources, Some(renamed.moved)), mistake(&targets, renamed.exchanged)];
-        self.cache.renamed(from, to, renamed, mistakes, is_late, call.caller());
+        self.cache.names.renamed(from, to, renamed, mistakes, is_late, call.caller());
         self.note_unlinked(call, to, believed, renamed.replaced);
         for inode in [Some(renamed.moved), renamed.exchanged].into_iter().flatten() {
-            self.cache.attributes_changed(inode);
+            self.cache.names.attributes_changed(inode);
         }
-        self.sightings.forget(from, renamed.moved);
-        renamed.exchanged.inspect(|&other| self.sightings.forget(to, other));
-        let (expected, mut tree) = (expected?, self.cache.tree.borrow_mut());
+        self.walks.sightings.forget(from, renamed.moved);
+        renamed.exchanged.inspect(|&other| self.walks.sightings.forget(to, other));
+        let (expected, mut tree) = (expected?, self.cache.names.tree.borrow_mut());
         tree.note_removal(from);
         let moves = [(from, to, expected.from), (to, from, expected.to.and(renamed.exchanged))];
         for (from, to, directory) in moves {
@@ -154,17 +154,21 @@ impl<F: Operations> Session<F> {
         drop(tree);
         // Another node has removed it meanwhile, and the kernel is about to give it an entry again.
         for directory in moves.iter().filter_map(|it| it.2) {
-            if !self.cache.tree.borrow().is_alive(directory) {
-                spawn(self.cache.discard(directory));
+            if !self.cache.names.tree.borrow().is_alive(directory) {
+                spawn(self.cache.follower.discard(directory));
             }
         }
         // The kernel may have taken a directory's name for a file's, and so be moving the wrong entry.
         for ((parent, name), directory) in [(to, Some(renamed.moved)), (from, renamed.exchanged)] {
-            let tree = || self.cache.tree.borrow();
+            let tree = || self.cache.names.tree.borrow();
             let is_astray =
                 |&it: &InodeId| tree().has(it) && tree().occupant((parent, name)) != Some(it);
             if let Some(directory) = directory.filter(is_astray) {
-                drop(self.cache.follow(MovedDirectory { directory, parent, name: name.clone() }));
+                drop(self.cache.follower.follow(MovedDirectory {
+                    directory,
+                    parent,
+                    name: name.clone(),
+                }));
             }
         }
         call.reply(&())
@@ -218,8 +222,8 @@ impl<F: Operations> Session<F> {
         {
             return Vec::from_iter(found);
         }
-        let mut beliefs = self.cache.cached_children(place);
-        let tree = self.cache.tree.borrow();
+        let mut beliefs = self.cache.names.cached_children(place);
+        let tree = self.cache.names.tree.borrow();
         let bearers = tree.bearers_of(place).iter().copied();
         if let Some(found) = looked_up {
             beliefs.extend(found);
@@ -233,7 +237,7 @@ impl<F: Operations> Session<F> {
 
     /// Fails if there are several.
     fn directory_among(&self, beliefs: &[InodeId]) -> Result<Option<InodeId>> {
-        let tree = self.cache.tree.borrow();
+        let tree = self.cache.names.tree.borrow();
         let mut directories = beliefs.iter().copied().filter(|&inode| tree.has(inode));
         let first = directories.next();
         directories.next().map_or(Ok(first), |_| Err(Error::Unexpected))
@@ -269,10 +273,12 @@ impl<F: Operations> Session<F> {
         believed: &[InodeId],
         unlinked: Option<Unlinked>,
     ) {
-        self.cache.tree.borrow_mut().note_removal(place);
-        unlinked.inspect(|unlinked| self.cache.attributes_changed(unlinked.inode));
-        unlinked.inspect(|unlinked| self.sightings.forget(place, unlinked.inode));
-        unlinked.filter(|it| !it.has_other_names).inspect(|it| self.cache.note_end(it.inode));
+        self.cache.names.tree.borrow_mut().note_removal(place);
+        unlinked.inspect(|unlinked| self.cache.names.attributes_changed(unlinked.inode));
+        unlinked.inspect(|unlinked| self.walks.sightings.forget(place, unlinked.inode));
+        unlinked
+            .filter(|it| !it.has_other_names)
+            .inspect(|it| self.cache.follower.note_end(it.inode));
         let has_gone = |inode| unlinked.is_some_and(|it| it.inode == inode && !it.has_other_names);
         let mut lowered = believed.to_vec();
         lowered.extend(unlinked.map(|it| it.inode).filter(|inode| !believed.contains(inode)));

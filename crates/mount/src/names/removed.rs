@@ -11,8 +11,8 @@ use glockworks_fs::interface::{InodeId, MovedDirectory};
 use glockworks_runtime::{Instant, now, sleep, spawn, timeout};
 use rustc_hash::FxHashMap;
 
+use super::cache::Follower;
 use crate::barriers::own_calls::Purpose;
-use crate::cache::KernelCache;
 use crate::callers::watches::{Caller, Watch};
 
 const LOOK_AGAIN: Duration = Duration::from_millis(1);
@@ -50,16 +50,16 @@ impl Holds {
     }
 }
 
-impl KernelCache {
+impl Follower {
     /// Whether the kernel keeps the inode even when it is asked to drop it. One that is too old to
     /// be asked would keep every inode that it has seen.
     pub(crate) fn is_held(&self, inode: InodeId) -> bool {
-        let node = self.node_of(inode);
-        let Some(lookups) = self.protections.borrow().lookups(inode) else { return false };
+        let node = self.gateway.node_of(inode);
+        let Some(lookups) = self.names.protections.borrow().lookups(inode) else { return false };
         // A live directory is held by each name that is cached in it. Its removal is announced.
-        if self.tree.borrow().is_alive(inode)
-            || self.machine.prune(node).is_err()
-            || self.machine.invalidate_attributes(node).is_err()
+        if self.names.tree.borrow().is_alive(inode)
+            || self.gateway.machine.prune(node).is_err()
+            || self.gateway.machine.invalidate_attributes(node).is_err()
         {
             return false;
         }
@@ -78,9 +78,10 @@ impl KernelCache {
 
     /// A local removal ends the watches on a file, so a watch must not keep its space from coming back.
     fn examine_hold(&self, inode: InodeId, lookups: u32) {
-        let (cache, own, node) = (self.shared(), self.own_calls.clone(), self.node_of(inode));
+        let (follower, own, node) =
+            (self.clone(), self.gateway.own_calls.clone(), self.gateway.node_of(inode));
         self.holds.is_examining.set(true);
-        let has_no_entry = self.machine.start(async move |worker| {
+        let has_no_entry = self.gateway.machine.start(async move |worker| {
             let _own = own.enter(worker, inode, Purpose::Probe);
             // A file with no entry is shown with no name, and such a directory cannot be reached.
             let shown = worker.shown_name(node).await;
@@ -88,33 +89,35 @@ impl KernelCache {
         });
         spawn(async move {
             if has_no_entry.await {
-                let mut holds = cache.holds.all.borrow_mut();
+                let mut holds = follower.holds.all.borrow_mut();
                 holds.entry(inode).and_modify(|hold| *hold = Hold::WatchOnly { lookups });
             }
-            cache.holds.is_examining.set(false);
+            follower.holds.is_examining.set(false);
         });
     }
 
     /// Call on learning that an inode has no name left, other than from another node's message.
     pub fn note_end(&self, inode: InodeId) {
-        let is_news = self.tree.borrow().is_alive(inode);
-        self.tree.borrow_mut().note_end(inode);
-        if is_news && !self.tree.borrow().places_of(inode).is_empty() {
+        let is_news = self.names.tree.borrow().is_alive(inode);
+        self.names.tree.borrow_mut().note_end(inode);
+        if is_news && !self.names.tree.borrow().places_of(inode).is_empty() {
             spawn(self.discard(inode));
         }
     }
 
     /// If no word of the removal follows, an errand finds out whether it took effect.
     pub(crate) fn expect_removal(&self, directory: InodeId) {
-        let cache = self.shared();
+        let follower = self.clone();
         let look = async move {
             sleep(USUAL_REMOVAL).await;
-            let parent = cache.tree.borrow().upwards_from(directory).nth(1);
-            if let Some(parent) = parent.filter(|_| cache.tree.borrow().is_alive(directory)) {
-                drop(cache.follow(MovedDirectory { directory, parent, name: Bytes::new() }));
+            let parent = follower.names.tree.borrow().upwards_from(directory).nth(1);
+            if let Some(parent) =
+                parent.filter(|_| follower.names.tree.borrow().is_alive(directory))
+            {
+                drop(follower.follow(MovedDirectory { directory, parent, name: Bytes::new() }));
             }
         };
-        if self.tree.borrow().is_alive(directory) {
+        if self.names.tree.borrow().is_alive(directory) {
             spawn(look);
         }
     }
@@ -130,13 +133,17 @@ impl KernelCache {
     /// As [`Self::discard`], and again after a rename's reply, which gives it an entry once more.
     pub(crate) fn discard_for_good(&self, directory: InodeId) -> impl Future<Output = ()> + use<> {
         let rename = self.late_renames.borrow().get(&directory).cloned();
-        let (cache, rename) = (self.shared(), rename.filter(|(_, reply)| is_unsent(reply)));
+        let (follower, rename) = (self.clone(), rename.filter(|(_, reply)| is_unsent(reply)));
         async move {
-            cache.discard(directory).await;
+            follower.discard(directory).await;
             let Some((mover, reply)) = rename else { return };
             let _dropped = reply.await;
-            cache.callers.await_run(&mut Watch::new(mover, now()), Watch::is_straggler).await;
-            cache.discard(directory).await;
+            follower
+                .gateway
+                .callers
+                .await_run(&mut Watch::new(mover, now()), Watch::is_straggler)
+                .await;
+            follower.discard(directory).await;
         }
     }
 
@@ -146,14 +153,15 @@ impl KernelCache {
     /// the node that waits for us. But the kernel takes no lock to check a cached name. So a thread of
     /// ours walks through the entry, is made to start over and check it, and is told that it has gone.
     pub fn discard(&self, directory: InodeId) -> impl Future<Output = ()> + use<> {
-        let cache = self.shared();
+        let follower = self.clone();
         async move {
-            let _withheld = cache.withhold_attributes(directory);
-            let places = || cache.tree.borrow().places_of(directory);
+            let _withheld = follower.names.withhold_attributes(directory);
+            let places = || follower.names.tree.borrow().places_of(directory);
             for place in places() {
-                let (own, parent) = (cache.own_calls.clone(), cache.node_of(place.0));
+                let (own, parent) =
+                    (follower.gateway.own_calls.clone(), follower.gateway.node_of(place.0));
                 let path = [&place.1, &b"/."[..]].concat();
-                let walk = cache.machine.start(async move |worker| {
+                let walk = follower.gateway.machine.start(async move |worker| {
                     let _own = own.enter(worker, directory, Purpose::Discard);
                     let _always_fails = worker.look_up((parent, &path)).await;
                 });
@@ -161,8 +169,12 @@ impl KernelCache {
                 let mut walk = walk.boxed_local();
                 while places().contains(&place) && timeout(LOOK_AGAIN, &mut walk).await.is_err() {}
             }
-            let Some(discarder) = cache.tree.borrow().discarder(directory) else { return };
-            cache.callers.await_run(&mut Watch::new(discarder, now()), Watch::is_straggler).await;
+            let Some(discarder) = follower.names.tree.borrow().discarder(directory) else { return };
+            follower
+                .gateway
+                .callers
+                .await_run(&mut Watch::new(discarder, now()), Watch::is_straggler)
+                .await;
         }
     }
 }

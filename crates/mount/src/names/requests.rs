@@ -3,18 +3,22 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use glockworks_fs::interface::{Attributes, Entry, Error, NewInode, Operations, Result};
+use futures::future::join_all;
+use glockworks_fs::interface::{Attributes, Entry, Error, InodeId, NewInode, Operations, Result};
+use glockworks_runtime::timeout;
 use nix::errno::Errno;
 use zerocopy::IntoBytes;
 
 use super::changes::Place;
+use super::lapses::Lapsed;
+use super::pairs::Trail;
 use crate::admission::deadlines::in_time;
-use crate::attributes::requests::has_type;
 use crate::callers::watches::{Caller, SystemCall};
 use crate::fuse::abi::{
     DirectoryEntryOut, EntryOut, MakeDirectoryIn, MakeNodeIn, TransferIn, opcode,
 };
 use crate::fuse::call::{Call, Outcome};
+use crate::fuse::inodes::{has_type, new_inode};
 use crate::pages::sizes::Bounds;
 use crate::session::Session;
 
@@ -22,11 +26,8 @@ use crate::session::Session;
 const SMALLEST_LISTED_BYTES: usize = size_of::<DirectoryEntryOut>() + 8;
 /// A freeze can run out while it is still waiting for a node that has failed.
 const MOST_FREEZES: u32 = 8;
-
-pub fn new_inode(call: &Call, mode: u32) -> NewInode {
-    let header = &call.request.header;
-    NewInode { mode, user: header.user, group: header.group, device: 0, link_target: Bytes::new() }
-}
+/// Names that take longer than this to expire may be queued behind the very call that waits.
+const USUAL_EXPIRY: Duration = Duration::from_millis(2);
 
 fn missing_entry(timeout: Duration) -> EntryOut {
     let (name_seconds, name_nanoseconds) = (timeout.as_secs(), timeout.subsec_nanos());
@@ -34,6 +35,25 @@ fn missing_entry(timeout: Duration) -> EntryOut {
 }
 
 impl<F: Operations> Session<F> {
+    /// Call for each request that is its thread's next step. Returns the trail that led to it, if it ends one.
+    pub(crate) fn advance_walk(&self, call: &mut Call) -> Option<Trail> {
+        self.walks.recounts.heard_from(call.thread());
+        self.begin_step(call);
+        let trail = self.walks.trails.borrow_mut().advance(call);
+        if !call.is_part_of_a_walk() {
+            self.end_attempts(call.thread());
+        }
+        trail
+    }
+
+    pub(crate) fn sweep_walks(&self) {
+        self.walks.trails.borrow_mut().sweep();
+        self.sweep_sightings();
+        self.sweep_attempts();
+        self.walks.departures.sweep();
+        self.sweep_retries();
+    }
+
     /// Its attributes get no timeout. Only a lookup can add one, since only that can be taken back.
     pub(crate) fn entry(
         &self,
@@ -41,7 +61,7 @@ impl<F: Operations> Session<F> {
         attributes: &Attributes,
         name_timeout: Duration,
     ) -> EntryOut {
-        self.cache.await_description(attributes.inode, call.caller());
+        self.cache.names.await_description(attributes.inode, call.caller());
         let (node, stat) = (self.cache.node_of(attributes.inode), self.show(attributes));
         self.cache.protections.borrow_mut().count_lookup(attributes.inode);
         EntryOut { node, stat, ..missing_entry(name_timeout) }
@@ -50,7 +70,7 @@ impl<F: Operations> Session<F> {
     fn new_link(&self, call: &Call, name: &Bytes, entry: &Entry) -> EntryOut {
         let child = Some(entry.value.value.inode);
         let timeout =
-            self.cache.give_name((call.inode, name), child, entry.keep_for, call.caller());
+            self.cache.names.give_name((call.inode, name), child, entry.keep_for, call.caller());
         self.entry(call, &entry.value.value, timeout)
     }
 
@@ -67,8 +87,8 @@ impl<F: Operations> Session<F> {
         outcome: Result<T>,
     ) -> Result<T> {
         match outcome {
-            Ok(_) => self.cache.names_changed(places, call.caller()),
-            Err(Error::Unavailable(_)) => self.cache.names_in_doubt(places),
+            Ok(_) => self.cache.names.names_changed(places, call.caller()),
+            Err(Error::Unavailable(_)) => self.cache.names.names_in_doubt(places),
             Err(_) => {}
         }
         outcome
@@ -77,7 +97,7 @@ impl<F: Operations> Session<F> {
     pub(super) async fn look_up(&self, call: &mut Call) -> Outcome {
         let name = call.request.take_name()?;
         let (thread, place) = (call.thread(), (call.inode, &name));
-        if self.trails.borrow_mut().is_refused(thread, place) {
+        if self.walks.trails.borrow_mut().is_refused(thread, place) {
             return Err(Errno::ESTALE.into());
         }
         let (mut may_spare, mut may_recount, mut checked) = (true, true, None);
@@ -92,7 +112,7 @@ impl<F: Operations> Session<F> {
             let child = found.value.as_ref().map(|child| &child.value);
             let inode = child.map(|child| child.inode);
             // A rename here can overtake a host's answer, which would then seem to move the entry back.
-            if inode.is_some_and(|it| self.departures.has_left_since(place, it, began)) {
+            if inode.is_some_and(|it| self.walks.departures.has_left_since(place, it, began)) {
                 continue;
             }
             if self.threatens_entry(call, place, inode)
@@ -131,7 +151,7 @@ impl<F: Operations> Session<F> {
             }
             if let Some(child) = child.filter(|child| self.may_need_stand_in(call, child)) {
                 // An earlier lookup has found it here, but may have failed to move its entry.
-                let may_be_there = self.cache.tree.borrow().occupant(place) == inode;
+                let may_be_there = self.cache.names.tree.borrow().occupant(place) == inode;
                 match system_call {
                     Some(SystemCall::Make) if !may_be_there || is_checking == Some(false) => {
                         return self.give_stand_in(call, place, child.inode);
@@ -154,22 +174,23 @@ impl<F: Operations> Session<F> {
             // A late reply would move the directory back unknown to us. If the kernel could not do
             // that, its call would start over, and a `mkdir` would then make a second directory.
             if let Some(child) = child.filter(|it| self.is_misplaced(it) && arrived != inode)
-                && self.cache.may_arrive_elsewhere(child.inode, place.0)
+                && self.cache.names.may_arrive_elsewhere(child.inode, place.0)
             {
-                let arrivals = self.cache.outwait_arrivals_elsewhere(child.inode, place.0);
+                let arrivals = self.cache.names.outwait_arrivals_elsewhere(child.inode, place.0);
                 Box::pin(in_time(arrivals)).await?;
                 arrived = inode;
                 continue;
             }
-            if child.is_none() && self.recounts.are_due() && std::mem::take(&mut may_recount) {
-                Box::pin(self.recounts.wait()).await;
+            if child.is_none() && self.walks.recounts.are_due() && std::mem::take(&mut may_recount)
+            {
+                Box::pin(self.walks.recounts.wait()).await;
                 continue;
             }
             self.note_answer(call, place, child, found.keep_for);
             let mut attributes = match found.value {
                 Some(attributes) => attributes,
                 None => {
-                    let timeout = self.cache.give_name(
+                    let timeout = self.cache.names.give_name(
                         (call.inode, &name),
                         None,
                         found.keep_for,
@@ -179,7 +200,8 @@ impl<F: Operations> Session<F> {
                 }
             };
             let inode = attributes.value.inode;
-            if self.retries.borrow().expects(thread) && !has_type(&attributes.value, libc::S_IFDIR)
+            if self.walks.retries.borrow().expects(thread)
+                && !has_type(&attributes.value, libc::S_IFDIR)
             {
                 if !self.pin(thread, inode).await? {
                     continue;
@@ -192,7 +214,7 @@ impl<F: Operations> Session<F> {
             let caller = Caller { may_block: self.cache.has_pages(inode), ..call.caller() };
             let may_keep = !found.keep_for.is_zero() && self.may_cache_name(place, inode);
             let keep_for = if may_keep { found.keep_for } else { Duration::ZERO };
-            let name_timeout = self.cache.give_name(place, Some(inode), keep_for, caller);
+            let name_timeout = self.cache.names.give_name(place, Some(inode), keep_for, caller);
             let size = attributes.value.size;
             self.admit_unseen(&mut attributes.value);
             if self.would_drop_pages(&attributes) {
@@ -201,7 +223,8 @@ impl<F: Operations> Session<F> {
             let mut entry = self.entry(call, &attributes.value, name_timeout);
             if self.may_spare_stat(call, &Attributes { size, ..attributes.value }) {
                 let protection = (&attributes.value).into();
-                let timeout = self.cache.give_attributes(protection, attributes.keep_for, caller);
+                let timeout =
+                    self.cache.names.give_attributes(protection, attributes.keep_for, caller);
                 entry.attributes_seconds = timeout.as_secs();
                 entry.attributes_nanoseconds = timeout.subsec_nanos();
             }
@@ -233,10 +256,26 @@ impl<F: Operations> Session<F> {
         keep_for: Duration,
     ) {
         let inode = child.map(|child| child.inode);
-        let recalls = (!keep_for.is_zero()).then(|| self.cache.recalls.get());
-        self.trails.borrow_mut().note(call.thread(), place, inode, recalls);
+        let recalls = (!keep_for.is_zero()).then(|| self.cache.names.recalls.get());
+        self.walks.trails.borrow_mut().note(call.thread(), place, inode, recalls);
         call.second_pass.as_ref().inspect(|pass| pass.note_answer(place, inode));
         self.note_place(call, place, child);
+    }
+
+    /// Ends when a walk that is under way can find no name in `directory` that is out of date.
+    pub(crate) async fn see_past(&self, directory: InodeId, lapsed: Lapsed) -> Outcome {
+        let Lapsed { names, expiry, expiry_of_unlisted } = lapsed;
+        in_time(expiry_of_unlisted).await?;
+        if timeout(USUAL_EXPIRY, expiry.clone()).await.is_ok() {
+            return Ok(());
+        }
+        let is_right = async |(name, child): &(Bytes, Option<InodeId>)| {
+            self.filesystem.resolve(directory, name).await == Ok(*child)
+        };
+        if join_all(names.iter().map(is_right)).await.contains(&false) {
+            in_time(expiry).await?;
+        }
+        Ok(())
     }
 
     pub(crate) async fn make_node(&self, call: &mut Call) -> Outcome {
@@ -270,7 +309,7 @@ impl<F: Operations> Session<F> {
             // The error does not say which of the two has gone.
             for suspect in [inode, call.inode] {
                 if let Err(Error::Stale) = Box::pin(self.filesystem.attributes(suspect)).await {
-                    self.cache.attributes_changed(inode);
+                    self.cache.names.attributes_changed(inode);
                     return Err(self.explain_freed(call, suspect).into());
                 }
             }
@@ -282,7 +321,7 @@ impl<F: Operations> Session<F> {
                 linked = Err(Error::Unavailable("the kernel does not take the file's size".into()));
             }
         }
-        self.cache.attributes_changed(inode);
+        self.cache.names.attributes_changed(inode);
         let entry = self.note_change(call, &[(call.inode, &name)], linked)?;
         let entry = self.new_link(call, &name, &entry);
         call.reply(&entry)

@@ -208,8 +208,8 @@ impl Retries {
 
 impl<F: Operations> Session<F> {
     /// A pass that was forgotten would be taken for a first, and told to start over once more.
-    pub(crate) fn sweep_retries(&self) {
-        let mut retries = self.retries.borrow_mut();
+    pub(super) fn sweep_retries(&self) {
+        let mut retries = self.walks.retries.borrow_mut();
         retries.sweep().into_iter().for_each(|inode| self.filesystem.close(inode));
         let silent = retries.0.iter().filter(|(_, it)| it.last_seen.elapsed() > LONG_SILENCE);
         for (&thread, pass) in silent.filter_map(|(thread, it)| Some((thread, it.pass.as_ref()?))) {
@@ -235,7 +235,8 @@ impl<F: Operations> Session<F> {
         if self.handles.borrow().is_open(inode) {
             return Errno::EIO;
         }
-        let earlier = self.retries.borrow().0.get(&call.thread()).and_then(|retry| retry.stale);
+        let earlier =
+            self.walks.retries.borrow().0.get(&call.thread()).and_then(|retry| retry.stale);
         // No path leads to the same dead inode twice, so the caller is inside it.
         if earlier == Some(inode) {
             return Errno::ENOENT;
@@ -247,25 +248,29 @@ impl<F: Operations> Session<F> {
             opcode::OPEN => Reliance::OnAbsence,
             _ => Reliance::None,
         };
-        self.retries.borrow().pass_of(call.thread()).inspect(|pass| pass.reliance.set(reliance));
+        self.walks
+            .retries
+            .borrow()
+            .pass_of(call.thread())
+            .inspect(|pass| pass.reliance.set(reliance));
         errno
     }
 
     pub(crate) fn start_over(&self, thread: u32, race: Race) -> Errno {
         self.deadlines.will_start_over(thread);
         self.end_attempts(thread);
-        self.trails.borrow_mut().start_afresh(thread);
+        self.walks.trails.borrow_mut().start_afresh(thread);
         let (stale, names, reliance) = match race {
             Race::Inode(inode) => (Some(inode), Vec::new(), Reliance::None),
             Race::Change(names) => (None, names, Reliance::OnNames),
             Race::Creation(name) => (None, vec![name], Reliance::OnAbsence),
         };
-        let _withheld = names.iter().map(|it| self.cache.withhold_attributes(it.0)).collect();
+        let _withheld = names.iter().map(|it| self.cache.names.withhold_attributes(it.0)).collect();
         let pass = SecondPass { names, reliance: reliance.into(), _withheld, ..Default::default() };
         let pass = Some(Rc::new(pass));
         let retry =
             Retry { stale, last_seen: now(), pins_left: MOST_PINS, pinned: Vec::new(), pass };
-        let earlier = self.retries.borrow_mut().0.insert(thread, retry);
+        let earlier = self.walks.retries.borrow_mut().0.insert(thread, retry);
         for inode in earlier.into_iter().flat_map(|retry| retry.pinned) {
             self.filesystem.close(inode);
         }
@@ -273,8 +278,8 @@ impl<F: Operations> Session<F> {
     }
 
     /// Call for every request. One that is not part of a walk is the last of its pass.
-    pub(crate) fn begin_step(&self, call: &mut Call) {
-        let mut retries = self.retries.borrow_mut();
+    pub(super) fn begin_step(&self, call: &mut Call) {
+        let mut retries = self.walks.retries.borrow_mut();
         let Some(retry) = retries.0.get_mut(&call.thread()) else { return };
         let Some(pass) = retry.pass.take().filter(|pass| pass.advance(call)) else { return };
         pass.steps_taken.update(|steps| steps + 1);
@@ -293,7 +298,7 @@ impl<F: Operations> Session<F> {
         if pass.relies_on_names() && !pass.has_outwaited_old_names.replace(true) {
             let directories: Vec<_> = pass.directories().collect();
             directories.iter().for_each(|&it| drop(self.cache.recall_metadata(it)));
-            let out_of_use = self.cache.outwait_overtaken(&directories);
+            let out_of_use = self.cache.names.outwait_overtaken(&directories);
             let _out_of_use_or_too_long = timeout(RETRY_WINDOW, out_of_use).await;
         }
     }
@@ -307,7 +312,7 @@ impl<F: Operations> Session<F> {
         child: Option<InodeId>,
     ) -> Outcome<bool> {
         let is_on_the_way = |child| {
-            let tree = self.cache.tree.borrow();
+            let tree = self.cache.names.tree.borrow();
             pass.directories().any(|parent| tree.encloses(child, parent))
                 && !has(&pass.names, place)
         };
@@ -333,7 +338,8 @@ impl<F: Operations> Session<F> {
     /// that name would make the kernel discard the directory's entry.
     pub(super) async fn freeze_names_of_directories(&self, pass: &SecondPass) -> Outcome {
         for (parent, name) in pass.names.iter().filter(|_| pass.relies_on_names()) {
-            let has_borne_one = !self.cache.tree.borrow().bearers_of((*parent, name)).is_empty();
+            let has_borne_one =
+                !self.cache.names.tree.borrow().bearers_of((*parent, name)).is_empty();
             if has_borne_one && !pass.has_frozen(*parent) {
                 self.freeze(pass, *parent).await?;
             }
@@ -355,7 +361,7 @@ impl<F: Operations> Session<F> {
     pub(crate) fn end_step(&self, call: &mut Call) {
         let Some(pass) = call.second_pass.take() else { return };
         pass.steps_ended.update(|steps| steps + 1);
-        let mut retries = self.retries.borrow_mut();
+        let mut retries = self.walks.retries.borrow_mut();
         let is_current = |it: &&mut Retry| it.pass.as_ref().is_some_and(|it| Rc::ptr_eq(it, &pass));
         let Some(retry) = retries.0.get_mut(&call.thread()).filter(is_current) else { return };
         retry.last_seen = now();
@@ -395,7 +401,7 @@ impl<F: Operations> Session<F> {
             Err(Error::Stale) => return Ok(false),
             opened => opened?,
         };
-        let mut retries = self.retries.borrow_mut();
+        let mut retries = self.walks.retries.borrow_mut();
         let retry = retries.0.entry(thread).or_default();
         retry.last_seen = now();
         retry.pins_left = retry.pins_left.saturating_sub(1);

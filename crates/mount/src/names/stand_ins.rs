@@ -42,9 +42,9 @@ impl<F: Operations> Session<F> {
     ) -> Outcome {
         self.note_discards(call, place, None);
         let (parent, name) = (place.0, place.1.clone());
-        drop(self.cache.follow(MovedDirectory { directory, parent, name: name.clone() }));
+        drop(self.cache.follower.follow(MovedDirectory { directory, parent, name: name.clone() }));
         let node = (self.cache.number() << 1 | 1) << ADDRESS_BITS;
-        self.stand_ins.0.borrow_mut().insert(node, (parent, name));
+        self.walks.stand_ins.0.borrow_mut().insert(node, (parent, name));
         let stat = Stat { inode: directory.0, mode: libc::S_IFDIR, links: 2, ..Stat::default() };
         call.reply(&EntryOut { node, stat, ..EntryOut::default() })
     }
@@ -55,7 +55,7 @@ impl<F: Operations> Session<F> {
         if node.trailing_zeros() != ADDRESS_BITS {
             return false;
         }
-        let names = Vec::from_iter(self.stand_ins.0.borrow().get(&node).cloned());
+        let names = Vec::from_iter(self.walks.stand_ins.0.borrow().get(&node).cloned());
         let errno = self.start_over(call.thread(), Race::Change(names));
         call.fail(errno);
         true

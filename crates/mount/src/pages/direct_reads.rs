@@ -129,7 +129,7 @@ impl<F: Operations> Session<F> {
                     let (at, data) = (WriteAt::Within(offset), data.slice(of_the_data));
                     self.filesystem.write(file, at, data, false).await?;
                     self.cache.retained.borrow_mut().excuse(file, &bytes);
-                    self.cache.attributes_changed(file);
+                    self.cache.names.attributes_changed(file);
                     self.handles.borrow_mut().losses.note_author(file, call.thread());
                 }
             }

@@ -322,9 +322,11 @@ impl KernelCache {
 
     /// Has the recalls that are under way count as having made progress.
     pub fn excuse_recalls(&self) {
-        for pages in self.inodes.borrow().values().filter_map(|cached| cached.pages.as_ref()) {
-            pages.slices_done.fetch_add(u64::from(!pages.pieces.is_empty()), Relaxed);
-        }
+        self.inodes.for_each(|cached| {
+            if let Some(pages) = &cached.pages {
+                pages.slices_done.fetch_add(u64::from(!pages.pieces.is_empty()), Relaxed);
+            }
+        });
     }
 
     pub(crate) fn has_unanswered_reads(&self, inode: InodeId) -> bool {
@@ -372,7 +374,7 @@ impl KernelCache {
     /// For a backlog that is full and does not move. Stores then fault, and so can be failed.
     pub fn stop_stores(&self) {
         if self.backlog.overflow() {
-            let inodes: Vec<_> = self.inodes.borrow().keys().copied().collect();
+            let inodes = self.inodes.all();
             for inode in inodes {
                 drop(self.take_back_pages(inode, 0..u64::MAX, Which::Writable));
             }
@@ -415,7 +417,7 @@ impl KernelCache {
     }
 
     async fn for_every_file<Work: Future>(&self, work: impl Fn(InodeId) -> Work) {
-        let inodes: Vec<_> = self.inodes.borrow().keys().copied().collect();
+        let inodes = self.inodes.all();
         for some in inodes.chunks(16) {
             join_all(some.iter().copied().map(&work)).await;
         }
@@ -425,7 +427,7 @@ impl KernelCache {
     pub fn all_pages_gone(&self) {
         self.streams.borrow_mut().drop_all();
         self.retained.borrow_mut().note_fencing();
-        let inodes: Vec<_> = self.inodes.borrow().keys().copied().collect();
+        let inodes = self.inodes.all();
         for inode in inodes {
             self.change_pages(inode, Pages::clear);
         }

@@ -210,7 +210,7 @@ impl<F: Operations> Session<F> {
         }
         // The kernel takes `end` for the size a moment before it stops trusting its attributes.
         if drop_privileges || placed != offset {
-            self.cache.attributes_changed(call.inode);
+            self.cache.names.attributes_changed(call.inode);
         }
         if syncs {
             self.make_durable(call.inode, F::sync_own).await?;

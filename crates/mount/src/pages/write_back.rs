@@ -99,7 +99,7 @@ impl<F: Operations> Session<F> {
         let (cache, listed) = (Rc::clone(&self.cache), self.cache.backlog.add(inode, pages));
         self.start(None, async move {
             let _shows_at_the_next_sync = store.await;
-            cache.attributes_changed(inode);
+            cache.names.attributes_changed(inode);
             drop((listed, change));
         });
         if overflows {

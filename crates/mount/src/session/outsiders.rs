@@ -31,7 +31,7 @@ impl Call {
 
 impl<F: Operations> Session<F> {
     /// Call before anything is learnt from the request.
-    pub(crate) fn refuse_outsider(self: &Rc<Self>, mut call: Call) {
+    pub(super) fn refuse_outsider(self: &Rc<Self>, mut call: Call) {
         let InHeader { opcode, node, user, .. } = call.request.header;
         if self.last_complaint.get().is_none_or(|it| it.elapsed() >= COMPLAINT_INTERVAL) {
             self.last_complaint.set(Some(now()));

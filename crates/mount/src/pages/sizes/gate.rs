@@ -26,9 +26,9 @@ use nix::errno::Errno;
 
 use super::{Bounds, Effect, Pending};
 use crate::admission::deadlines::in_time;
-use crate::attributes::requests::has_type;
 use crate::barriers::own_calls::Purpose;
 use crate::fuse::call::Outcome;
+use crate::fuse::inodes::has_type;
 use crate::handles::table::Access;
 use crate::machine::OwnFile;
 use crate::session::Session;

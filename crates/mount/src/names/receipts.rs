@@ -12,12 +12,12 @@ use bytes::Bytes;
 use futures::channel::oneshot;
 use glockworks_fs::interface::InodeId;
 use glockworks_runtime::{next_turn, now, sleep, spawn, timeout};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
-use super::guards::{Guard, start_guard};
-use crate::cache::KernelCache;
+use super::cache::NameCache;
+use super::metadata::Given;
+use crate::barriers::guards::{Guard, start_guard};
 use crate::callers::watches::{Caller, FIRST_PAUSE, USUAL_RECEIPT, Watch};
-use crate::names::metadata::Given;
 use crate::supervisor::Listing;
 
 /// Three of these, which a busy thread needs, are less than a straggler's delay.
@@ -69,16 +69,14 @@ impl Answer {
     }
 }
 
-impl KernelCache {
+impl NameCache {
     pub fn has_stragglers(&self) -> bool {
         self.receipts.awaited.borrow().values().any(|answer| answer.watch.is_straggler())
     }
 
-    /// The threads that must run before something can go on, wherever they are by now.
-    pub fn take_late_threads(&self) -> FxHashSet<u32> {
-        let (mut late, awaited) = (self.callers.take_late(), self.receipts.awaited.borrow());
-        late.extend(awaited.iter().filter(|(_, it)| it.watch.is_straggler()).map(|(&id, _)| id));
-        late
+    pub fn stragglers(&self) -> Vec<u32> {
+        let awaited = self.receipts.awaited.borrow();
+        awaited.iter().filter(|(_, it)| it.watch.is_straggler()).map(|(&id, _)| id).collect()
     }
 
     /// Call for every request.
@@ -87,7 +85,7 @@ impl KernelCache {
         let is_guarded = self.receipts.guarded.borrow_mut().remove(&thread).is_some();
         if let Some(late) = answer.filter(|answer| is_guarded || answer.watch.is_straggler()) {
             if let Some((inode, _)) = late.attributes {
-                let _not_cached = self.machine.invalidate_attributes(self.node_of(inode));
+                self.gateway.expire_attributes(inode);
             }
             self.renew(&late);
         }
@@ -96,8 +94,8 @@ impl KernelCache {
 
     /// Call before giving attributes a timeout. Returns false if the supervisor may have missed them.
     pub(crate) fn list_attributes(&self, inode: InodeId, caller: Caller) -> bool {
-        let listing = self.link.list_attributes(self.node_of(inode));
-        let is_in_time = !self.link.is_covering();
+        let listing = self.gateway.link.list_attributes(self.gateway.node_of(inode));
+        let is_in_time = !self.gateway.link.is_covering();
         if is_in_time {
             self.receipts.listings.borrow_mut().insert(caller.thread, listing);
         }
@@ -216,7 +214,7 @@ impl KernelCache {
         self.hold_walks(directory, async move {
             let _dropped = taken_in.await;
             if let Some((inode, _)) = attributes {
-                let _not_cached = cache.machine.invalidate_attributes(cache.node_of(inode));
+                cache.gateway.expire_attributes(inode);
             }
             if let Some((_, name, given)) = name {
                 let names = FxHashMap::from_iter([(name, given.again(now()))]);
@@ -231,7 +229,7 @@ impl KernelCache {
         let mut guards = self.receipts.guards.borrow_mut();
         guards.retain(|_, guard| guard.peek().is_none());
         guards.insert(directory, guard);
-        let _not_cached = self.machine.invalidate_attributes(self.node_of(directory));
+        self.gateway.expire_attributes(directory);
     }
 
     async fn review_quiet_callers(&self) {
@@ -252,7 +250,7 @@ impl KernelCache {
             if index % LOOKS_AT_A_TIME == LOOKS_AT_A_TIME - 1 {
                 next_turn().await;
             }
-            let has_run = watch.has_run(&*self.machine);
+            let has_run = watch.has_run(&*self.gateway.machine);
             let is_current = awaited
                 .borrow_mut()
                 .get_mut(&watch.caller.thread)

@@ -6,18 +6,18 @@ use glockworks_fs::interface::Operations;
 use nix::errno::Errno;
 use zerocopy::IntoBytes;
 
-use super::decoy::Decoy;
-use super::own_calls::Purpose;
-use crate::attributes::requests::attributes_out;
+use crate::barriers::decoy::Decoy;
+use crate::barriers::own_calls::Purpose;
 use crate::fuse::abi::{self, InHeader, OpenOut, Stat, opcode, opened};
 use crate::fuse::call::{Call, Outcome};
+use crate::fuse::inodes::attributes_out;
 use crate::names::entries::LEAVES_THE_ENTRY;
 use crate::pages::sizes::Bounds;
 use crate::session::Session;
 
 impl<F: Operations> Session<F> {
     /// For the requests that must wait for no lock. Returns whether it has answered.
-    pub(crate) fn answer_at_once(&self, call: &mut Call, purpose: Purpose) -> bool {
+    pub(super) fn answer_at_once(&self, call: &mut Call, purpose: Purpose) -> bool {
         let InHeader { opcode, node, .. } = call.request.header;
         let aim = self.cache.own_calls.aim_of(call.thread());
         match (opcode, purpose) {
@@ -48,7 +48,7 @@ impl<F: Operations> Session<F> {
                 // This makes the kernel disregard the reply, except for the file's type.
                 let _not_cached = self.cache.machine.invalidate_attributes(node);
                 let is_directory =
-                    node == abi::ROOT_NODE || self.cache.tree.borrow().has(call.inode);
+                    node == abi::ROOT_NODE || self.cache.names.tree.borrow().has(call.inode);
                 let mode = if is_directory { libc::S_IFDIR } else { libc::S_IFREG };
                 let stat = Stat { mode, ..Stat::default() };
                 call.deliver(attributes_out(stat, Duration::ZERO).as_bytes(), &[]);
@@ -74,11 +74,11 @@ impl<F: Operations> Session<F> {
     }
 
     /// Changes nothing, and answers with attributes that the kernel can take.
-    pub(crate) async fn refresh(&self, call: &mut Call) -> Outcome {
+    pub(super) async fn refresh(&self, call: &mut Call) -> Outcome {
         let mut attributes = self.filesystem.attributes(call.inode).await?.value;
         if call.request.header.opcode == opcode::SETATTR {
             self.admit_imposed(&mut attributes, call.thread()).await?;
-            self.cache.await_description(call.inode, call.caller());
+            self.cache.names.await_description(call.inode, call.caller());
         } else {
             // Raising the size would get this very reply dropped, so that is done only if it must be.
             let Bounds { floor, ceiling } = self.cache.size_bounds(call.inode);
