@@ -88,6 +88,10 @@ impl<F: Operations> Session<F> {
         }
         if let Some(lapsed) = self.cache.names.lapsed_in(call.inode) {
             Box::pin(self.see_past(call.inode, lapsed)).await?;
+            // A lapse leaves a straggler's name to a guard.
+            if let Some(guard) = self.cache.names.guard_of(call.inode, call.thread()) {
+                in_time(guard).await?;
+            }
         }
         if handle == 0
             && let Some(file) = self.filesystem.outline_of_file(call.inode)

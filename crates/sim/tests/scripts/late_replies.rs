@@ -121,6 +121,34 @@ fn a_late_first_lookup_brings_in_no_old_attributes_even_from_a_daemon_that_has_s
     }
 }
 
+/// The walk is already waiting for the name to lapse when its directory comes to be guarded.
+#[test]
+fn a_walk_that_has_waited_for_a_name_to_lapse_does_not_find_it_brought_in_by_a_straggler() {
+    play(async |_, stage, [root, user]| {
+        let [walker, locker] = [(); 2].map(|()| stage.cast(0, USER, Temper::PROMPT));
+        let old_name = || Call::Stat("file".into());
+        stage.call(&root, Call::OpenAndClose("/d/file".into(), O_CREAT, 0o644)).await.unwrap();
+        stage.call(&walker, Call::ChangeDirectory("/d".into())).await.unwrap();
+        stage.call(&walker, old_name()).await.unwrap();
+        user.drop_inodes_unannounced(Duration::from_secs(11)).await;
+        stage.keep_names(0);
+        // The second keeps the directory locked, and so the first's name from being expired.
+        let make_late = async |maker: &Actor, name: &str, after| {
+            world().sleep(after).await;
+            maker.starve_after(opcode::LOOKUP, Duration::from_secs(4));
+            let _is_refused = stage.call(maker, Call::MakeDirectory(name.into(), 0o755)).await;
+        };
+        let rename_and_look = async {
+            world().sleep(MOMENT).await;
+            stage.call(&root, Call::Rename("/d/file".into(), "/moved".into(), 0)).await.unwrap();
+            walker.starve_after(opcode::GETATTR, Duration::from_secs(2));
+            assert_eq!(stage.call(&walker, old_name()).await, Err(Errno::ENOENT));
+        };
+        let first = make_late(&user, "file", Duration::ZERO);
+        join!(first, make_late(&locker, "other", MOMENT / 2), rename_and_look);
+    });
+}
+
 /// Nothing would show when its reply had been taken in.
 #[test]
 fn a_program_outside_the_process_namespace_of_the_daemon_can_change_nothing() {
