@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::join;
-use glockworks_cluster::Timing;
 use glockworks_cluster::timing::{DEVICE_SILENCE, DISK_OUTAGE};
+use glockworks_cluster::{Order, Timing, give_order};
 use glockworks_sim::devices::Host;
 use glockworks_sim::farm::{Farm, Fault};
 use glockworks_sim::files::call::Call;
@@ -86,6 +86,22 @@ fn a_bridge_ends_at_its_limit() {
         };
         let outage = Fault::StallDisk.inflict(farm, DISK_OUTAGE + Duration::from_secs(2));
         farm.episode(Vec::new(), true, async { join!(outage, look) }).await;
+    });
+}
+
+/// A notice shows that its lease from the disk is over, so only the masters' answer holds the replay back.
+#[test]
+fn a_node_that_is_fenced_during_its_bridge_keeps_what_has_been_vouched_for() {
+    tell(ROOMY, async |simulation, [a, _, _]| {
+        let (farm, life) = (&simulation.farm, &a.mount.life);
+        let master = life.member().unwrap().view().masters.values().next().unwrap().address;
+        let fence = async {
+            world().sleep(Duration::from_millis(3_400)).await;
+            let network = farm.switch.plug_in(Host::ViewStore, world().current_process());
+            give_order(&*network, master, Order::Fence(life.incarnation)).await.unwrap();
+            assert!(life.has_lease(), "the bridge was not in the way");
+        };
+        join!(farm.suffer(Fault::CutLink(a.host, Host::Disk), Duration::from_secs(12)), fence);
     });
 }
 
