@@ -46,8 +46,9 @@ Once a second, all of a node's I/O also waited for the keys to be listed, on the
 ## How it was checked
 
 - `lease::model` goes through every run of one member, two masters and a fencer on the real machines, with answers and the record's write in flight, a restart, a change of vouchers and a notice.
-  It found no stale read in 12,012,490 states, which took 349 s, and found one for each of nine planted flaws. The test that is kept has one tick and one answer fewer.
+  It found no stale read in 12,012,490 states, which took 349 s, and found one for each of nine planted flaws. The test that is kept has one tick and one answer fewer, and 565,737 states.
 - The simulator has always checked that no journal is replayed while its owner has a lease. Two stories in `bridges.rs` strand a node with its only voucher, and require that it still has its lease after the preempt.
+  A third fences a node during its bridge. At first that one passed with the fencer's wait taken out, since the node heard of its death and gave its lease up. It is now deafened first.
 - On 12 nodes and 4 cores, at 80 tasks a second, in one run of a build that is not optimised for timing:
 
 | The store is paused for | Longest call | Longest task | Errors, emptied caches, fencings |

@@ -39,7 +39,7 @@ It has two prices. A loan of real time can outlast a paused daemon by 1.75 s in 
 etcd keeps its last 7,000 requests in memory. Each had two views, since a swap compares by value, and the disk's serial changes the view every 5 s. In a trial, 7,900 swaps of 66 kB took it to 1.8 GiB.
 
 Moving the serial out of the view would have changed what is stored, and every argument about a store that goes back. Instead `store::patch` writes such a view as its two changed ends, in a second key, and a swap compares that.
-Nothing above the register knows. A unit test with a thousand members requires under a thirtieth of the bytes. etcd's memory was not measured again.
+Nothing above the register knows. A unit test with a thousand members and 7,000 views requires under a thirtieth of the bytes. Over the first 500 it is only a 24th, since the eight views after a large join go whole. etcd's memory was not measured again.
 
 ## Joins and deaths
 

@@ -80,7 +80,8 @@ mod tests {
         };
         let mut view = after(&dawn(0), (0..1000).map(admit));
         let (mut base, mut written, mut whole) = (encode(&view), 0, 0);
-        for serial in 1..500 {
+        // As many as etcd keeps. The first eight go whole, while the joins pass through the history.
+        for serial in 1..=7000 {
             view = after(&view, [Change::DiskSerial(serial)]);
             let value = encode(&view);
             whole += value.len();

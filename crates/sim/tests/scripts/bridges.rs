@@ -97,9 +97,14 @@ fn a_node_that_is_fenced_during_its_bridge_keeps_what_has_been_vouched_for() {
         let master = life.member().unwrap().view().masters.values().next().unwrap().address;
         let fence = async {
             world().sleep(Duration::from_millis(3_400)).await;
+            // It would give its lease up if it heard of its death.
+            let news = || farm.masters().map(|master| (master.address(), a.host.address()));
+            news().for_each(|route| farm.links.cut(route));
             let network = farm.switch.plug_in(Host::ViewStore, world().current_process());
             give_order(&*network, master, Order::Fence(life.incarnation)).await.unwrap();
             assert!(life.has_lease(), "the bridge was not in the way");
+            seconds(5).await;
+            news().for_each(|route| farm.links.mend(route));
         };
         join!(farm.suffer(Fault::CutLink(a.host, Host::Disk), Duration::from_secs(12)), fence);
     });
