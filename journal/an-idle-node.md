@@ -24,7 +24,7 @@ The aim is 0.1% of a core for a node, with its share of the servers.
 | etcd | 5.1 | 5.2 | 0.028 | 0.030 | None. It does not grow with the nodes |
 | All | | | 0.84 | 0.34 | |
 
-**That misses the aim.** What is left is two pulses a second to each of three masters, and two renewals: some 16 wakes, which cost over 0.1% whatever they do.
+With 128 nodes it was 0.25%, since the servers stay warmer. **That misses the aim.** What is left is two pulses a second to each of three masters, and two renewals: some 16 wakes, which cost over 0.1% whatever they do.
 
 - One pulse a second was not built. A pause of 4 s must fence nobody and a silent machine may cost 6 s, and a longer pulse comes off one or the other.
 - Pulsing to one master in turn would need the masters to trust each other's word of a node, and they have no connections.
@@ -43,4 +43,5 @@ Nothing above the register knows. A unit test with a thousand members and 7,000 
 
 ## Joins and deaths
 
-These were [gathered into few views already](a-thousand-nodes.md). A mount's start takes about 0.19 s of processor with its share of the servers, so a thousand need about 190 s of it.
+These were [gathered into few views already](a-thousand-nodes.md). In one run on 4 cores, 128 mounts came up in 9.8 s. When 32 were killed at once, another node had read a file of each after 1.7 s, and nobody else was fenced.
+A thousand were not tried. A daemon's start took 0.10 s of processor among 48 nodes, and 0.18 s among 128. Our guess is its greetings to the others.
