@@ -120,7 +120,9 @@ impl Core {
 
     pub(super) fn notify(self: &Rc<Self>, to: Incarnation, body: Bytes) {
         let (number, roster_epoch) = (NOT_TO_BE_ANSWERED, self.view.borrow().roster_epoch);
-        if let Some(peer) = self.calls.peers.borrow_mut().get_mut(&to) {
+        if !self.is_over() && self.view.borrow().is_live(to) {
+            let mut peers = self.calls.peers.borrow_mut();
+            let peer = peers.entry(to).or_insert_with(|| self.meet(to, None));
             peer.send(self, to, CallFrame::Request { number, roster_epoch, body });
         }
     }

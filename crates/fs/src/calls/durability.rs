@@ -1,15 +1,15 @@
 //! Making changes durable, and saying which ones never will be.
 //!
-//! A change that has been answered waits in one of two places: in a commit of this node's journal,
-//! or, for pages of a hot file, in the outbox to its host. Everything else that a host answers is
-//! durable already. So those two places are all that a fencing can take away, and all that a sync
-//! must wait for once no other node has the inode to itself.
+//! A change that has been answered waits in a commit of this node's journal, or, for a hot file, in
+//! the outbox to its host or in a kept tail. Everything else that a host answers is durable already.
+//! So those places are all that a fencing can take away.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use bytes::Bytes;
+use futures::future::join;
 use glockworks_cluster::Mode;
 use glockworks_format::Inode;
 
@@ -35,8 +35,11 @@ impl Node {
             return false;
         }
         match self.inodes.get(inode).and_then(|state| state.deferred()) {
-            // If this node is the host, its journal holds only work that it has not answered.
-            Some(deferred) => deferred.outbox.is_empty(),
+            // If this node is the host, its journal holds nothing else that it has answered.
+            Some(deferred) => {
+                deferred.outbox.is_empty()
+                    && !deferred.tails.kept.borrow().has_any_of(self.member.incarnation())
+            }
             None => self.storage.is_committed(Owner::Inode(inode)),
         }
     }
@@ -49,7 +52,7 @@ impl Node {
 
     /// Another node can have uncommitted changes only under the inode's exclusive lock, and commits
     /// them before it shares that. If the lock is here in any mode, even on its way out, no master
-    /// is needed. The exception is a directory's names, for which other nodes may hold intents.
+    /// is needed. The exceptions are other nodes' intents for a directory's names, and a log's tail.
     pub(crate) async fn sync(self: &Rc<Self>, inode: InodeId) -> Attempt<()> {
         if self.inodes.get(inode).is_some_and(|state| state.mode() != Mode::Unlocked) {
             self.confirm_lease().await;
@@ -60,6 +63,16 @@ impl Node {
             let held = self.lock(inode, Mode::Shared).await?;
             if Box::pin(self.seen_under_lock(&held)).await?.parent.is_some() {
                 Box::pin(self.perform(&held, Work::Collect)).await?;
+            }
+        }
+        let deferred = self.inodes.get(inode).and_then(|state| state.deferred());
+        if deferred.is_some_and(|it| {
+            !it.standing.is_told_of_everything() && it.last_seen.of_directory().is_none()
+        }) {
+            let held = self.lock(inode, Mode::Shared).await?;
+            if let Some(deferred) = held.deferred() {
+                // Beside this node's own tail, the host may have later ones of other nodes.
+                Box::pin(join(deferred.tails.flush(), self.perform(&held, Work::Commit))).await.1?;
             }
         }
         self.sync_own(inode).await
@@ -79,7 +92,7 @@ impl Node {
     /// Needs no lock: what came from other nodes was durable before it came.
     pub(crate) async fn sync_own(self: &Rc<Self>, inode: InodeId) -> Attempt<()> {
         match self.inodes.get(inode).and_then(|state| state.deferred()) {
-            Some(deferred) => deferred.outbox.drain().await,
+            Some(deferred) => _ = join(deferred.outbox.drain(), deferred.tails.flush()).await,
             None => self.storage.commit(Owner::Inode(inode)).await?,
         }
         self.storage.commit_through(self.claims.senders.commit_of(inode)).await?;
@@ -89,7 +102,7 @@ impl Node {
 
     pub(crate) async fn sync_all(self: &Rc<Self>) -> Attempt<()> {
         for deferred in self.inodes.all().iter().filter_map(|state| state.deferred()) {
-            deferred.outbox.drain().await;
+            join(deferred.outbox.drain(), deferred.tails.flush()).await;
         }
         Ok(self.storage.commit_all().await?)
     }

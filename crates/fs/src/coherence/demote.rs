@@ -208,6 +208,7 @@ impl Node {
         if let Some(deferred) = state.deferred() {
             // In this order, because sending the last pages may make this node the host.
             deferred.outbox.drain().await;
+            deferred.tails.flush().await;
             deferred.pages.release(&self.member, inode);
             self.member.release(lock_of(Kind::Host, inode)).await;
         }

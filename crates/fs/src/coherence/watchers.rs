@@ -82,13 +82,19 @@ pub(crate) struct Standing {
     known: Cell<Interest>,
     /// The number of this node's latest word that may have lowered it.
     lowered: Cell<u64>,
-    /// Its last append followed some that it had not been told of.
-    is_racing: Cell<bool>,
+    /// What it is to be once the file is closed, if this node appends to it.
+    when_closed: Cell<Option<Interest>>,
 }
 
 impl Standing {
+    /// If so, no append is answered before it is durable.
+    pub(crate) fn is_told_of_everything(&self) -> bool {
+        self.known.get() == Interest::Everything
+    }
+
+    /// An append has raced if it follows some that this node had not been told of.
     pub(crate) fn note_append(&self, has_raced: bool) {
-        self.is_racing.set(has_raced);
+        self.when_closed.set(Some(if has_raced { Interest::Appends } else { Interest::Nothing }));
     }
 
     fn lower(&self, word: Word) {
@@ -134,11 +140,15 @@ impl<'a> Racer<'a> {
             || !self.watchers.are_behind(self.size, Whom::Responsive)
     }
 
-    pub(crate) async fn finish(mut self, is_followed: bool) {
+    pub(crate) async fn finish(mut self, is_followed: bool) -> Attempt<()> {
         let may_go = || self.watchers.moved_on.until(|| self.may_go());
         // Appends that take turns never overlap, and would each wait in vain.
         if (self.has_raced || is_followed) && !self.may_go() {
             let _relieved = timeout(self.watchers.patience(), may_go()).await;
+        }
+        // Those who are told get no tail with it.
+        if !self.may_go() {
+            self.node.storage.commit(Owner::Inode(self.inode)).await?;
         }
         if !self.may_go() {
             self.node.start_telling(self.inode, self.watchers, self.size, Whom::Responsive);
@@ -147,6 +157,7 @@ impl<'a> Racer<'a> {
             }
         }
         self.has_finished = true;
+        Ok(())
     }
 }
 
@@ -191,7 +202,7 @@ impl Node {
         if deferred.standing.known.get() < interest {
             let word = Word { interest, number: self.next_number() };
             let answer = self.perform(state, Work::Watch(word)).await?;
-            deferred.last_seen.note(answer!(Description, answer));
+            deferred.last_seen.note(answer!(Met, answer).0);
             if !self.upper.hides_end(state.id) {
                 deferred.standing.confirm(word);
             }
@@ -219,24 +230,24 @@ impl Node {
     pub(crate) fn stop_watching(self: &Rc<Self>, state: &InodeState) {
         let (inode, own) = (state.id, self.member.incarnation());
         if let Some(deferred) = state.deferred()
-            && deferred.standing.known.get() == Interest::Appends
-            && !deferred.standing.is_racing.take()
+            && let Some(interest) = deferred.standing.when_closed.get()
+            && interest < deferred.standing.known.get()
             && !self.upper.is_watching(inode)
             && let Some((host, tenure)) = deferred.last_host(own)
         {
-            let number = self.next_number();
-            deferred.standing.lower(Word { interest: Interest::Nothing, number });
+            let word = Word { interest, number: self.next_number() };
+            deferred.standing.lower(word);
             if host == own {
-                return self.hear_of_close((own, number), inode, tenure);
+                return self.hear_of_close((own, word), inode, tenure);
             }
-            let message = Message::<()>::Unwatched { inode, tenure, number }.encode();
+            let message = Message::<()>::Unwatched { inode, tenure, word }.encode();
             self.member.notify(host, message);
         }
     }
 
     pub(crate) fn hear_of_close(
         &self,
-        (from, number): (Incarnation, u64),
+        (from, word): (Incarnation, Word),
         inode: InodeId,
         tenure: Tenure,
     ) {
@@ -244,7 +255,7 @@ impl Node {
             && let Some((known, watchers)) = &*state.watching.watchers.borrow()
             && *known == Some(tenure)
         {
-            watchers.leave(from, number);
+            watchers.leave(from, word);
         }
     }
 

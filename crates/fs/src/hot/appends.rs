@@ -3,14 +3,14 @@
 //! The first to come *leads*: it waits for the commit before it, takes all that have come meanwhile,
 //! and writes their bytes ahead of its own. If anything is unusual, each is sent back to go alone.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 
 use bytes::Bytes;
 use glockworks_cluster::Incarnation;
 use glockworks_runtime::Instant;
 use tokio::sync::oneshot;
 
-use super::{Serial, Work};
+use super::{Answer, Serial, Work};
 
 /// A longer append gains little, and would be copied once more.
 const LONGEST_JOINED: usize = 4096;
@@ -24,20 +24,24 @@ pub(crate) struct Follower {
     pub(crate) serial: Serial,
     pub(crate) data: Bytes,
     pub(crate) drop_privileges: bool,
-    placed: oneshot::Sender<u64>,
+    pub(super) placed: oneshot::Sender<Answer>,
 }
 
 pub(super) enum Part {
     Alone,
     /// It must call [`Gathering::take`].
     Leader,
-    /// Gives the offset, once that may be answered. Fails if the append must go alone after all.
-    Follower(oneshot::Receiver<u64>),
+    /// Fails if the append must go alone after all.
+    Follower(oneshot::Receiver<Answer>),
 }
 
-/// The leader's slot and its followers, while there is a leader.
 #[derive(Default)]
-pub(super) struct Gathering(RefCell<Option<(u32, Vec<Follower>)>>);
+pub(super) struct Gathering {
+    /// The leader's slot and its followers, while there is a leader.
+    group: RefCell<Option<(u32, Vec<Follower>)>>,
+    /// The number of the last commit that an append has waited for.
+    pub(super) awaited_commit: Cell<u64>,
+}
 
 impl Gathering {
     pub(super) fn join(&self, caller: Incarnation, until: Instant, work: &Work) -> Part {
@@ -45,7 +49,7 @@ impl Gathering {
         else {
             return Part::Alone;
         };
-        match &mut *self.0.borrow_mut() {
+        match &mut *self.group.borrow_mut() {
             _ if data.len() > LONGEST_JOINED => Part::Alone,
             // A slot has only one receipt. Its node sends a second append if it has given one up.
             Some((leader, followers))
@@ -68,11 +72,11 @@ impl Gathering {
     }
 
     pub(super) fn has_leader(&self) -> bool {
-        self.0.borrow().is_some()
+        self.group.borrow().is_some()
     }
 
     pub(super) fn take(&self) -> Vec<Follower> {
-        self.0.take().unwrap_or_default().1
+        self.group.take().unwrap_or_default().1
     }
 }
 
@@ -82,11 +86,4 @@ pub(crate) fn offsets_before(offset: u64, followers: &[Follower]) -> impl Iterat
         *offset -= follower.data.len() as u64;
         Some(*offset)
     })
-}
-
-pub(super) fn release(followers: Vec<Follower>, leaders_offset: u64) {
-    let offsets = Vec::from_iter(offsets_before(leaders_offset, &followers));
-    for (follower, offset) in followers.into_iter().zip(offsets.into_iter().rev()) {
-        let _node_has_ended = follower.placed.send(offset);
-    }
 }

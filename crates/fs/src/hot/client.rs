@@ -8,13 +8,14 @@ use futures::future::LocalBoxFuture;
 use glockworks_cluster::{
     CallError, Incarnation, Kind, LockError, Member, Mode, Request, Tenure, Wait,
 };
-use glockworks_runtime::{Instant, now, random, sleep, timeout_at};
+use glockworks_runtime::{Instant, now, random, sleep, timeout, timeout_at};
 
 use super::claims::{Claims, Seat};
+use super::tails::Tails;
 use super::work::{Call, Message, Reply};
 use super::{Answer, Deferred, Serial, Site, Work};
 use crate::coherence::{InodeState, lock_of, patient};
-use crate::interface::{Error, InodeId, Result};
+use crate::interface::{Error, InodeId, Interest, Result};
 use crate::node::Node;
 use crate::setback::{Attempt, Setback};
 use crate::signal::Pass;
@@ -31,6 +32,8 @@ const SILENCE_PATIENCE: Duration = Duration::from_secs(2);
 const REFUSAL_PATIENCE: Duration = Duration::from_millis(100);
 /// A caller that has waited out this many slow handovers may never catch a host at work.
 const MOST_SLOW_REFUSALS: u32 = 8;
+/// Well beyond the time that a host takes to commit a tail and say so, unless it has died.
+const TAIL_PATIENCE: Duration = Duration::from_secs(2);
 const SHORT_PAUSE: Duration = Duration::from_millis(1);
 const LONG_PAUSE: Duration = Duration::from_millis(20);
 const DEAD_HOST_PAUSE: Duration = Duration::from_millis(500);
@@ -117,7 +120,73 @@ impl Node {
     ) -> Attempt<Answer> {
         match state.deferred() {
             None => Site::local(self, state).execute(&work).await,
-            Some(deferred) => Box::pin(self.perform_at_host(state, &deferred, &work)).await,
+            Some(deferred) => Box::pin(self.perform_and_keep(state, &deferred, &work)).await,
+        }
+    }
+
+    async fn perform_and_keep(
+        self: &Rc<Self>,
+        state: &InodeState,
+        deferred: &Rc<Deferred>,
+        work: &Work,
+    ) -> Attempt<Answer> {
+        let tails = &deferred.tails;
+        loop {
+            let ticket = tails.kept.borrow().ticket();
+            let (answer, shown, tail) = match self.perform_at_host(state, deferred, work).await? {
+                Answer::EarlyOffset(offset, tail) => (Answer::Offset(offset), None, tail),
+                Answer::EarlyMet(file, tail) => {
+                    (Answer::Met((file, Interest::Appends)), tail.end(), tail)
+                }
+                answer => return Ok(answer),
+            };
+            if tails.kept.borrow_mut().keep(tail, ticket) {
+                deferred.last_seen.note_data_up_to(shown.unwrap_or(0));
+                if !tails.is_keeping.replace(true) {
+                    let state = self.inodes.get_or_insert(state.id);
+                    self.tasks.spawn(Rc::clone(self).keep_tail(state, Rc::clone(deferred)));
+                }
+                return Ok(answer);
+            }
+        }
+    }
+
+    /// Asks for the commit of a kept tail, if that is wanted or its host says nothing. Never gives up.
+    async fn keep_tail(self: Rc<Self>, state: Rc<InodeState>, deferred: Rc<Deferred>) {
+        let Tails { kept, wanted, changed, is_keeping, .. } = &deferred.tails;
+        let (end, has_any_below) = (|| kept.borrow().end(), |end| kept.borrow().has_any_below(end));
+        while let Some(due) = end() {
+            let is_over = || !has_any_below(due) || has_any_below(wanted.get());
+            let _or_it_is_time = timeout(TAIL_PATIENCE, changed.until(is_over)).await;
+            let Some(end) = end().filter(|_| has_any_below(due)) else { continue };
+            let outcome = tokio::select! {
+                biased;
+                () = changed.until(|| !has_any_below(end)) => continue,
+                outcome = Box::pin(self.perform_at_host(&state, &deferred, &Work::Commit)) => outcome,
+            };
+            match outcome {
+                Ok(_) => {}
+                Err(Setback::Failed(Error::Fenced)) => return,
+                Err(Setback::Failed(error)) if !matches!(error, Error::Unavailable(_)) => {
+                    self.refusals.note(state.id, error);
+                }
+                Err(_) => {
+                    sleep(LONG_PAUSE).await;
+                    continue;
+                }
+            }
+            kept.borrow_mut().forget_up_to(end);
+            changed.raise();
+            self.tell_if_durable(state.id);
+        }
+        is_keeping.set(false);
+    }
+
+    pub(super) fn hear_of_commit(&self, inode: InodeId, series: u64, size: u64) {
+        if let Some(deferred) = self.inodes.get(inode).and_then(|state| state.deferred()) {
+            deferred.tails.kept.borrow_mut().hear(series, size);
+            deferred.tails.changed.raise();
+            self.tell_if_durable(inode);
         }
     }
 

@@ -27,7 +27,7 @@ pub(crate) struct Site<'a> {
     pub(crate) node: &'a Rc<Node>,
     pub(crate) state: &'a InodeState,
     hosting: Option<(&'a Deferred, Tenure)>,
-    caller: Incarnation,
+    pub(super) caller: Incarnation,
     /// When another node gives up waiting. This node's own work is dropped with its call.
     until: Option<Instant>,
     /// Keeps the host lock here between the steps of this node's own work. Nodes that each took
@@ -35,6 +35,8 @@ pub(crate) struct Site<'a> {
     stay: RefCell<Option<Pass>>,
     /// The size at which hosted work last saw a file, and those who must know of it first.
     pub(super) size_shown: Cell<Option<(Rc<Watchers>, u64)>>,
+    /// The answer must wait until all that the host has done is durable.
+    pub(super) needs_a_commit: Cell<bool>,
     /// The appends that this one is to write too, and afterwards those that it has written.
     pub(crate) followers: Cell<Vec<Follower>>,
 }
@@ -67,8 +69,18 @@ impl Serial {
 impl<'a> Site<'a> {
     pub(super) fn local(node: &'a Rc<Node>, state: &'a InodeState) -> Self {
         let caller = node.member.incarnation();
-        let (stay, size_shown, followers) = Default::default();
-        Self { node, state, hosting: None, caller, until: None, stay, size_shown, followers }
+        let (stay, size_shown, needs_a_commit, followers) = Default::default();
+        Self {
+            node,
+            state,
+            hosting: None,
+            caller,
+            until: None,
+            stay,
+            size_shown,
+            needs_a_commit,
+            followers,
+        }
     }
 
     pub(super) fn hosted(
@@ -79,17 +91,8 @@ impl<'a> Site<'a> {
         (caller, until): (Incarnation, Option<Instant>),
         stay: Option<Pass>,
     ) -> Self {
-        let (stay, size_shown) = (RefCell::new(stay), Cell::default());
-        Self {
-            node,
-            state,
-            hosting: Some((deferred, tenure)),
-            caller,
-            until,
-            stay,
-            size_shown,
-            followers: Cell::default(),
-        }
+        let (hosting, stay) = (Some((deferred, tenure)), RefCell::new(stay));
+        Self { hosting, caller, until, stay, ..Self::local(node, state) }
     }
 
     /// Waits for something that may itself need a host. Work that was keeping the host lock lets
@@ -113,8 +116,17 @@ impl<'a> Site<'a> {
     }
 
     pub(super) async fn execute(&self, work: &Work) -> Attempt<Answer> {
-        let view = if self.hosting.is_some() { View::Durable } else { View::Current };
         self.catch_up_for(work).await?;
+        // The durable view lacks the appends that have been answered early.
+        let shows_tail = self.end_of_tail().is_some()
+            && match work {
+                Work::Describe | Work::AwaitWatchers(_) => true,
+                Work::Watch(word) => word.interest == Interest::Everything,
+                _ => false,
+            };
+        let is_current = self.hosting.is_none() || shows_tail;
+        let view = if is_current { View::Current } else { View::Durable };
+        self.needs_a_commit.set(shows_tail || work.is_answered_after_a_commit());
         match work {
             Work::Claim(claim) => self.grant(claim).await,
             Work::Deliver(delivery) => Box::pin(self.receive(delivery)).await,
@@ -132,6 +144,7 @@ impl<'a> Site<'a> {
             }
             Work::Move(work) => Box::pin(self.move_name(work)).await,
             Work::Attract(directory) => Box::pin(self.attract(*directory)).await,
+            Work::Commit => Ok(Answer::Done),
             Work::Gather => {
                 let watchers = self.enter().map(|_pass| self.node.watchers(self.state))?;
                 self.stay.take();
@@ -176,19 +189,11 @@ impl<'a> Site<'a> {
                 Answer::Description(attributes::describe(at, inode)?)
             }
             Work::Meet(number) => {
-                let attributes = attributes::describe(at, inode)?;
-                let watchers = self.node.watchers(self.state);
-                let interest =
-                    if watchers.is_of_a_log() { Interest::Appends } else { Interest::Everything };
-                self.state.has_unseen_version.set(false);
-                watchers.join(self.caller, Word { interest, number: *number }, attributes.size);
-                Answer::Met((attributes, interest))
+                let is_a_log = self.node.watchers(self.state).is_of_a_log();
+                let interest = if is_a_log { Interest::Appends } else { Interest::Everything };
+                self.watch(at, Word { interest, number: *number })?
             }
-            Work::Watch(word) => {
-                let attributes = attributes::describe(at, inode)?;
-                self.node.watchers(self.state).join(self.caller, *word, attributes.size);
-                Answer::Description(attributes)
-            }
+            Work::Watch(word) => self.watch(at, *word)?,
             Work::SetAttributes { changes, last_page, serial } => {
                 self.once(at, *serial, |at| {
                     attributes::change_hosted(at, inode, changes, *last_page).map(|()| 0)
@@ -223,11 +228,33 @@ impl<'a> Site<'a> {
             | Work::Deliver(_)
             | Work::Collect
             | Work::Gather
+            | Work::Commit
             | Work::AwaitWatchers(_)
             | Work::Attract(_) => {
                 unreachable!("this is not one transaction")
             }
         })
+    }
+
+    fn watch(&self, reading: &mut Transaction, word: Word) -> Step<Answer> {
+        let file = attributes::describe(reading, self.inode())?;
+        let deferred = self.deferred().ok_or(Setback::Changed)?;
+        let mut uncommitted = deferred.tails.uncommitted.borrow_mut();
+        let tail = match word.interest {
+            Interest::Appends => uncommitted.lend(self.caller, u64::MAX, file.size),
+            // An append has been answered early since the view was chosen.
+            _ if uncommitted.end() > Some(file.size) => return Err(Setback::Changed.into()),
+            _ => None,
+        };
+        let size = tail.as_ref().and_then(|it| it.end()).unwrap_or(file.size);
+        self.state.has_unseen_version.set(false);
+        self.node.watchers(self.state).join(self.caller, word, size);
+        Ok(tail.map_or(Answer::Met((file, word.interest)), |it| Answer::EarlyMet(file, it)))
+    }
+
+    /// Lets the host lock go, for work that has only its answer left to give.
+    pub(super) fn leave(&self) {
+        self.stay.take();
     }
 
     /// Keeps the host lock here, if this work depends on it.

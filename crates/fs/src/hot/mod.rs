@@ -12,6 +12,7 @@
 //! again: work on names can see that it is done, and appends leave a receipt. It also has a deadline,
 //! so that it changes nothing once its call has failed.
 //!
+//! Short appends are answered before their commit, by way of [`tails`].
 //! Most changes of names are not done by the host at all, which only grants [`claims`] for them.
 
 pub(crate) mod appends;
@@ -24,6 +25,7 @@ mod last_seen;
 mod moves;
 mod outbox;
 mod server;
+mod tails;
 mod vetting;
 mod work;
 
@@ -42,6 +44,7 @@ use self::cooling::Activity;
 pub(crate) use self::execute::Site;
 use self::last_seen::LastSeen;
 use self::outbox::Outbox;
+use self::tails::Tails;
 pub(crate) use self::work::{Answer, Message, Move, Segment, Serial, Work, answer};
 use crate::calls::data::Guesses;
 use crate::coherence::PageLocks;
@@ -65,6 +68,7 @@ pub(crate) struct Deferred {
     /// Keeps the end of the file still while the host locks the pages there.
     pub(crate) appending: Mutex<()>,
     gathering: Gathering,
+    pub(crate) tails: Tails,
     pub(crate) outbox: Outbox,
     pub(crate) pages: PageLocks,
     pub(crate) guesses: Guesses,
@@ -95,6 +99,7 @@ impl Deferred {
             awaiting_receipt: Mutex::default(),
             appending: Mutex::default(),
             gathering: Gathering::default(),
+            tails: Tails::default(),
             outbox: Outbox::default(),
             pages: PageLocks::default(),
             guesses: Guesses::default(),
@@ -126,6 +131,7 @@ impl Deferred {
     /// Takes no more work, and waits for what has begun.
     pub(crate) async fn resign(&self) {
         self.tenure.set(None);
+        self.tails.changed.raise();
         self.at_work.emptied().await;
     }
 }

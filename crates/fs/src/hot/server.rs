@@ -1,5 +1,6 @@
-//! The host's side: doing other nodes' work, and answering only with what no crash can undo.
+//! The host's side: doing other nodes' work, and answering only with what its crash cannot undo.
 
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use glockworks_cluster::{Deferral, Incarnation, Kind, Mode, Request, Tenure, Wai
 use glockworks_runtime::{Instant, now, sleep, yield_now};
 use serde::Serialize;
 
-use super::appends::{Follower, Part, offsets_before, release};
+use super::appends::{Follower, Part, offsets_before};
 use super::work::{Call, Message, Reply};
 use super::{Answer, Site, Work};
 use crate::coherence::watchers::Racer;
@@ -63,8 +64,17 @@ impl Node {
                     (Some(node), Ok(Message::Grown(growth))) => {
                         return encode(&node.follow_growth(caller, growth).await);
                     }
-                    (Some(node), Ok(Message::Unwatched { inode, tenure, number })) => {
-                        node.hear_of_close((caller, number), inode, tenure);
+                    (Some(node), Ok(Message::Unwatched { inode, tenure, word })) => {
+                        node.hear_of_close((caller, word), inode, tenure);
+                        return Bytes::new();
+                    }
+                    (Some(node), Ok(Message::ReportTail(inode))) => {
+                        let deferred = node.inodes.get(inode).and_then(|it| it.deferred());
+                        let tail = deferred.map(|it| it.tails.kept.borrow_mut().report());
+                        return encode(&tail.unwrap_or_default());
+                    }
+                    (Some(node), Ok(Message::Durable { inode, series, size })) => {
+                        node.hear_of_commit(inode, series, size);
                         return Bytes::new();
                     }
                     (Some(node), Ok(Message::Shrunk(inode))) => {
@@ -110,13 +120,14 @@ impl Node {
         match deferred.gathering.join(caller, until, work) {
             Part::Alone => {}
             Part::Leader => {
-                let _fenced = self.storage.commit(Owner::Inode(inode)).await;
+                let _fenced =
+                    self.storage.commit_through(deferred.gathering.awaited_commit.get()).await;
                 yield_now().await;
                 followers = deferred.gathering.take();
             }
             Part::Follower(placed) => {
-                if let Ok(offset) = placed.await {
-                    return Ok(Answer::Offset(offset));
+                if let Ok(answer) = placed.await {
+                    return Ok(answer);
                 }
             }
         }
@@ -126,7 +137,7 @@ impl Node {
             true => Some(self.acquire_inode(inode, request).await.map_err(|_| Setback::NotHost)?),
             false => None,
         };
-        self.host(&state, tenure, (caller, Some(until)), (None, followers), work).await
+        Box::pin(self.host(&state, tenure, (caller, Some(until)), (None, followers), work)).await
     }
 
     /// A caller that is refused for long queues for the host lock itself. If all did so during one
@@ -150,6 +161,7 @@ impl Node {
         work: &Work,
     ) -> Attempt<Answer> {
         let deferred = state.deferred().ok_or(Setback::NotHost)?;
+        let owner = Owner::Inode(state.id);
         if !followers.is_empty() {
             deferred.activity.note_shared_use();
         }
@@ -160,40 +172,53 @@ impl Node {
             self.end_deferral(state.id);
         }
         let site = Site::hosted(self, state, &deferred, tenure, (caller, until), stay);
+        site.collect_tails(&deferred, tenure).await?;
         site.followers.set(followers);
         let outcome = site.execute(work).await;
         let (shown, followers) = (site.size_shown.take(), site.followers.take());
-        drop(site);
-        if let (Some((watchers, _)), Work::Append { data, .. }, Ok(Answer::Offset(offset))) =
-            (&shown, work, &outcome)
-        {
-            let now = now();
-            watchers.note_append(caller, offset + data.len() as u64, now);
-            for (it, offset) in followers.iter().rev().zip(offsets_before(*offset, &followers)) {
-                watchers.note_append(it.caller, offset + it.data.len() as u64, now);
-            }
-        }
+        site.leave();
         let grown = shown.as_ref().filter(|_| work.may_grow_file());
         let racer = grown.map(|(watchers, size)| Racer::new(self, state.id, watchers, *size));
         let untold = || shown.as_ref().filter(|(all, size)| all.are_behind(*size, Whom::Readers));
+        let (mut appended, mut is_early) = (Vec::new(), false);
+        if let (Some((watchers, size)), Work::Append { data, .. }, &Ok(Answer::Offset(offset))) =
+            (&shown, work, &outcome)
+        {
+            let others = followers.iter().rev().zip(offsets_before(offset, &followers));
+            appended.push((caller, offset..offset + data.len() as u64));
+            appended.extend(others.map(|(it, at)| (it.caller, at..at + it.data.len() as u64)));
+            let now = now();
+            appended.iter().for_each(|(by, bytes)| watchers.note_append(*by, bytes.end, now));
+            is_early = appended[0].1.end == *size
+                && untold().is_none()
+                && site.admit_to_tail(&deferred, (work, offset), &followers);
+            if !is_early {
+                deferred.gathering.awaited_commit.set(self.storage.last_commit(owner));
+            }
+        }
         // A layout is of the present size, but is otherwise committed only as far as its pages go.
-        if work.is_answered_after_a_commit()
+        if site.needs_a_commit.get() && !is_early
             || matches!(work, Work::Locate(_) | Work::MayStore(_)) && untold().is_some()
         {
-            self.storage.commit(Owner::Inode(state.id)).await?;
+            self.storage.commit(owner).await?;
         }
         if let Some((watchers, size)) = untold() {
             self.tell_watchers(state.id, watchers, *size, Whom::Readers).await;
         }
-        if let Ok(Answer::Offset(offset)) = outcome {
-            self.confirm_lease().await;
-            release(followers, offset);
-        }
-        if let Some(racer) = racer {
-            racer.finish(deferred.gathering.has_leader()).await;
-        }
+        let answer = |(to, bytes): &(Incarnation, Range<u64>)| match site.lend_tail(*to, bytes.end)
+        {
+            Some(tail) => Answer::EarlyOffset(bytes.start, tail),
+            None => Answer::Offset(bytes.start),
+        };
         // A host that was fenced unawares would answer from a cache that others have moved past.
         self.confirm_lease().await;
-        outcome
+        for (follower, placed) in followers.into_iter().zip(appended.iter().rev()) {
+            let _node_has_ended = follower.placed.send(answer(placed));
+        }
+        if let Some(racer) = racer {
+            racer.finish(deferred.gathering.has_leader()).await?;
+            self.confirm_lease().await;
+        }
+        appended.first().map_or(outcome, |own| Ok(answer(own)))
     }
 }

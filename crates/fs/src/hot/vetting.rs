@@ -82,6 +82,8 @@ impl Message<Work> {
             Self::ProtectionChanged(inode)
             | Self::HeardInTime { directory: inode, .. }
             | Self::Unwatched { inode, .. }
+            | Self::ReportTail(inode)
+            | Self::Durable { inode, .. }
             | Self::Shrunk(inode)
             | Self::SendStores(inode)
             | Self::Removing(inode)
@@ -113,11 +115,16 @@ impl Work {
             Err(setback) => return is_setback_of_a_host(setback, geometry),
         };
         match (self, answer) {
-            (
-                Self::Describe | Self::Watch(_) | Self::SetAttributes { .. },
-                Answer::Description(it),
-            ) => describes(it, inode, geometry),
-            (Self::Meet(_), Answer::Met((it, _))) => describes(it, inode, geometry),
+            (Self::Describe | Self::SetAttributes { .. }, Answer::Description(it)) => {
+                describes(it, inode, geometry)
+            }
+            (Self::Meet(_) | Self::Watch(_), Answer::Met((it, _))) => {
+                describes(it, inode, geometry)
+            }
+            (Self::Meet(_) | Self::Watch(_), Answer::EarlyMet(it, tail)) => {
+                describes(it, inode, geometry) && tail.end() <= Some(SIZE_MAX)
+            }
+            (Self::Commit, Answer::Done) => true,
             (Self::ExtendedAttribute(_), Answer::Bytes(value)) => {
                 value.len() <= extended_attributes::VALUE_BYTES_MAX
             }
@@ -146,9 +153,10 @@ impl Work {
                 layout.fits(pages, geometry)
             }
             (Self::Read { length, .. }, Answer::Bytes(data)) => data.len() <= *length as usize,
-            (Self::Append { data, .. }, Answer::Offset(offset)) => {
-                *offset <= SIZE_MAX - data.len() as u64
-            }
+            (
+                Self::Append { data, .. },
+                Answer::Offset(offset) | Answer::EarlyOffset(offset, _),
+            ) => *offset <= SIZE_MAX - data.len() as u64,
             (Self::Write(segments), Answer::Written(outcomes, _)) => {
                 let mut setbacks = outcomes.iter().filter_map(|it| it.as_ref().err());
                 outcomes.len() == segments.len()

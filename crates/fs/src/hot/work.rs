@@ -9,6 +9,7 @@ use glockworks_cluster::rivalry::Use;
 use serde::{Deserialize, Serialize};
 
 use super::claims::{Claim, Delivery, Grant, Recall};
+use super::tails::Tail;
 use crate::calls::data::Layout;
 use crate::calls::names::Child;
 use crate::coherence::watchers::Growth;
@@ -30,7 +31,15 @@ pub(crate) enum Message<W> {
     Unwatched {
         inode: InodeId,
         tenure: Tenure,
-        number: u64,
+        word: Word,
+    },
+    /// From a new host, for each holder of the deferred lock. The answer is its [`Tail`].
+    ReportTail(InodeId),
+    /// For a node that keeps a [`Tail`]. It has no answer.
+    Durable {
+        inode: InodeId,
+        series: u64,
+        size: u64,
     },
     /// For a watcher, once the file has been made shorter and its lock is free.
     Shrunk(InodeId),
@@ -73,7 +82,7 @@ pub(crate) struct Call<W> {
 pub(super) type Reply = Attempt<Answer>;
 
 /// Numbers work that must not be done twice. The host's receipt commits with the work itself.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Serial {
     pub(crate) slot: u32,
     pub(crate) sequence: u64,
@@ -169,6 +178,8 @@ pub(crate) enum Work {
     MayStore(Range<u64>),
     /// Is answered once all stores that any node has made to mappings are durable.
     Gather,
+    /// Is answered once every append that has been answered is durable.
+    Commit,
     /// Is answered once every watcher has at least this size, or the file's if that is less.
     AwaitWatchers(u64),
     Claim(Box<Claim>),
@@ -196,7 +207,8 @@ impl Work {
     /// Other work sees to it by itself that its answer is durable, and seldom waits for a commit.
     /// Data has no durable view, because it is changed in place.
     pub(super) fn is_answered_after_a_commit(&self) -> bool {
-        self.changes_inode() && !matches!(self, Self::Claim(_)) || matches!(self, Self::Read { .. })
+        self.changes_inode() && !matches!(self, Self::Claim(_))
+            || matches!(self, Self::Read { .. } | Self::Commit)
     }
 
     pub(super) fn kind_of_use(&self) -> Use {
@@ -229,6 +241,9 @@ pub(crate) enum Answer {
     Done,
     Description(Attributes),
     Met((Attributes, Interest)),
+    /// These stand for `Offset` and `Met`, once their tails have been kept.
+    EarlyOffset(u64, Tail),
+    EarlyMet(Attributes, Tail),
     Bytes(Bytes),
     /// Some names, and where the next stretch starts.
     Names((Vec<Bytes>, Option<u64>)),

@@ -113,9 +113,9 @@ impl Watchers {
     }
 
     /// For a node that has closed the file. If it is being told a size, its answer will say so.
-    pub(crate) fn leave(&self, member: Incarnation, number: u64) {
+    pub(crate) fn leave(&self, member: Incarnation, word: Word) {
         if self.members.borrow().get(&member).is_some_and(|it| !it.is_being_told) {
-            self.hear(member, Word { interest: Interest::Nothing, number });
+            self.hear(member, word);
         }
     }
 
@@ -244,10 +244,10 @@ mod tests {
         assert_eq!(watchers.want(10, Whom::Readers), [NODE]);
         watchers.join(NODE, word(Interest::Everything, 7), 10);
         assert!(!watchers.note_answer(NODE, 10, word(Interest::Appends, 5)));
-        watchers.leave(NODE, 6);
+        watchers.leave(NODE, word(Interest::Nothing, 6));
         watchers.join(NODE, word(Interest::Appends, 4), 10);
         assert!(watchers.are_behind(20, Whom::Readers));
-        watchers.leave(NODE, 8);
+        watchers.leave(NODE, word(Interest::Nothing, 8));
         assert!(!watchers.are_behind(20, Whom::All));
     }
 

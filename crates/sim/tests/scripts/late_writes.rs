@@ -25,9 +25,18 @@ async fn hot_file(name: impl ToString, nodes: &[Node; 3]) -> InodeId {
 /// Writes a one, and returns whether that succeeded. `None` if it failed on the host itself, which
 /// may have done it in time, and been waiting for the disk.
 async fn write_impatiently(node: &Node, file: InodeId, at: WriteAt) -> Option<bool> {
+    write_ones_impatiently(node, file, at, 1).await
+}
+
+async fn write_ones_impatiently(
+    node: &Node,
+    file: InodeId,
+    at: WriteAt,
+    count: usize,
+) -> Option<bool> {
     let write = async move |files: &Filesystem| {
         let deadline = Deadline::new(Duration::ZERO, now() + PATIENCE);
-        deadline.governs(Box::pin(files.write(file, at, bytes(1, 1), false))).await.is_ok()
+        deadline.governs(Box::pin(files.write(file, at, bytes(1, count), false))).await.is_ok()
     };
     let has_succeeded = node.mount.beneath_kernel(write).await;
     let tenure = node.mount.life.member().unwrap().tenure(LockId::new(Kind::Host, file.0, 0));
@@ -93,7 +102,8 @@ fn an_append_that_fails_during_its_commit_is_seen_at_once_or_never() {
         let size = async || writer.does(Call::Stat(file)).await.status().size;
         size().await;
         simulation.farm.disk.stall();
-        assert_ne!(write_impatiently(writer, file, WriteAt::End).await, Some(true));
+        // A shorter one would wait for no commit.
+        assert_ne!(write_ones_impatiently(writer, file, WriteAt::End, 8192).await, Some(true));
         let resume = async {
             seconds(1).await;
             simulation.farm.disk.resume();

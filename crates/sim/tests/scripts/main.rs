@@ -35,6 +35,7 @@ mod slow_disks;
 mod stage;
 mod stalls;
 mod stores;
+mod tails;
 mod working_directories;
 mod young_files;
 mod zeros;

@@ -1,0 +1,154 @@
+//! The host's work on a log's tail: collecting it, lending it, and confirming its commit.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use glockworks_cluster::{Incarnation, Kind, Tenure};
+use glockworks_format::{FileType, Inode};
+use glockworks_runtime::{random, timeout};
+
+use super::{Piece, Tail};
+use crate::coherence::lock_of;
+use crate::hot::appends::{Follower, offsets_before};
+use crate::hot::{Deferred, Message, Segment, Site, Work};
+use crate::setback::Attempt;
+use crate::volume::contents::write_segment;
+use crate::volume::{Owner, Transaction, View};
+
+/// Most hosts commit for some other reason within this time.
+const LONGEST_DELAY: Duration = Duration::from_millis(500);
+/// A greater group's one commit costs less than a tail for each.
+const MOST_FOLLOWERS: usize = 3;
+
+impl Site<'_> {
+    /// Call before any other work.
+    pub(crate) async fn collect_tails(&self, deferred: &Deferred, tenure: Tenure) -> Attempt<()> {
+        if deferred.tails.collected.get() != Some(tenure) {
+            let _alone = deferred.tails.collecting.lock().await;
+            if deferred.tails.collected.get() != Some(tenure) {
+                Box::pin(self.put_back_tails(deferred)).await?;
+                deferred.tails.collected.set(Some(tenure));
+                self.size_shown.take();
+            }
+        }
+        Ok(())
+    }
+
+    async fn put_back_tails(&self, deferred: &Deferred) -> Attempt<()> {
+        let (node, inode) = (self.node, self.inode());
+        let holders = node.member.watchers(lock_of(Kind::Host, inode));
+        let stored = self.inspect(View::Current, |at| at.inode(inode)).await?;
+        if stored.file_type() != Some(FileType::Regular) {
+            return Ok(());
+        }
+        // Nobody must blame this node for the time that it takes to fence a holder.
+        let _waiting = node.member.begin_long_job();
+        let ask = |&to| node.tell(to, inode, Message::ReportTail(inode));
+        let others = join_all(holders.iter().map(ask)).await.into_iter().flatten();
+        let reports = Vec::from_iter(others.chain([deferred.tails.kept.borrow_mut().report()]));
+        let missing = Tail::missing(&reports, stored.size.get());
+        if missing.is_empty() {
+            return self.enter().map(drop);
+        }
+        // These pages need no locks, whose holders may be waiting for this very host. They were
+        // recalled for the appends, and a fill since then would have had those committed.
+        let put_back = |change: &mut Transaction| {
+            change.may_use_reserve = true;
+            for &&Piece { offset, ref data, caller, serial } in &missing {
+                let (data, last_page) = (data.clone(), None);
+                let segment =
+                    Segment { offset, data, may_grow: true, last_page, drop_privileges: false };
+                write_segment(change, inode, &segment)?;
+                serial.leave_receipt(change, inode, caller, offset)?;
+            }
+            Ok(())
+        };
+        self.transact(put_back).await?;
+        tracing::info!(inode = inode.0, appends = missing.len(), "put back a dead host's appends");
+        Ok(node.storage.commit(Owner::Inode(inode)).await?)
+    }
+
+    /// For an append that has just been made at `offset`. Returns whether it needs no commit.
+    pub(crate) fn admit_to_tail(
+        &self,
+        deferred: &Rc<Deferred>,
+        (work, offset): (&Work, u64),
+        followers: &[Follower],
+    ) -> bool {
+        let (&Work::Append { ref data, serial: Some(serial), .. }, Some(sector)) =
+            (work, self.node.storage.durable_inode(self.inode()))
+        else {
+            return false;
+        };
+        // A tail does not say whether an append has cleared these bits.
+        let durable = Inode::view(&sector);
+        if durable.mode.get() & (libc::S_ISUID | libc::S_ISGID) != 0
+            || followers.len() > MOST_FOLLOWERS
+        {
+            return false;
+        }
+        let piece = |(it, offset): (&Follower, _)| Piece {
+            offset,
+            data: it.data.clone(),
+            caller: it.caller,
+            serial: it.serial,
+        };
+        let mut pieces = vec![Piece { offset, data: data.clone(), caller: self.caller, serial }];
+        pieces.extend(followers.iter().rev().zip(offsets_before(offset, followers)).map(piece));
+        pieces.reverse();
+        let is_admitted = deferred.tails.uncommitted.borrow_mut().admit(pieces, durable.size.get());
+        if is_admitted && !deferred.tails.is_confirming.replace(true) {
+            self.start_confirming(deferred);
+        }
+        is_admitted
+    }
+
+    /// An inode leaves the cache only when all of it is durable.
+    fn durable_size(&self) -> u64 {
+        let sector = self.node.storage.durable_inode(self.inode());
+        sector.map_or(u64::MAX, |it| Inode::view(&it).size.get())
+    }
+
+    /// The size that the appends which have been answered early give the file, if there are any.
+    pub(crate) fn end_of_tail(&self) -> Option<u64> {
+        let end = self.deferred()?.tails.uncommitted.borrow().end();
+        end.filter(|&end| end > self.durable_size())
+    }
+
+    /// For an answer that shows `size`. `None` if that is durable by now.
+    pub(crate) fn lend_tail(&self, to: Incarnation, size: u64) -> Option<Tail> {
+        let mut uncommitted = self.deferred()?.tails.uncommitted.borrow_mut();
+        uncommitted.end()?;
+        uncommitted.lend(to, size, self.durable_size())
+    }
+
+    fn start_confirming(&self, deferred: &Rc<Deferred>) {
+        let (node, deferred, inode) = (Rc::clone(self.node), Rc::clone(deferred), self.inode());
+        let series = {
+            let series = &mut deferred.tails.uncommitted.borrow_mut().tail.series;
+            *series = if *series == 0 { random() | 1 } else { *series };
+            *series
+        };
+        self.node.tasks.spawn(async move {
+            let (tails, own) = (&deferred.tails, node.member.incarnation());
+            loop {
+                let has_resigned = tails.changed.until(|| !deferred.is_host());
+                let _or_it_is_time = timeout(LONGEST_DELAY, has_resigned).await;
+                let keepers = std::mem::take(&mut tails.uncommitted.borrow_mut().keepers);
+                let size = tails.uncommitted.borrow().greatest_end;
+                if node.storage.commit(Owner::Inode(inode)).await.is_err() {
+                    return;
+                }
+                let message = Message::<()>::Durable { inode, series, size }.encode();
+                let others = keepers.into_iter().filter(|&keeper| keeper != own);
+                others.for_each(|keeper| node.member.notify(keeper, message.clone()));
+                node.hear_of_commit(inode, series, size);
+                let uncommitted = tails.uncommitted.borrow();
+                if uncommitted.keepers.is_empty() && uncommitted.greatest_end == size {
+                    return tails.is_confirming.set(false);
+                }
+            }
+        });
+    }
+}

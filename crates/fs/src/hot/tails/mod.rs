@@ -1,0 +1,194 @@
+//! Answering a short append before its commit.
+//!
+//! A log's *tail* is the run of appends that its host has not committed. An early answer carries the
+//! whole tail, up to the size that it shows, and its receiver keeps that until it is durable. So any
+//! survivor can put back its own append and all before it, and no line ever moves or leaves a hole.
+//!
+//! 1. **A tail starts at the durable size, and is short.** Any other append waits for its commit.
+//! 2. **Only an appender is shown an uncommitted size**, and with its tail. All else commits first.
+//! 3. **A new host collects first**: it asks every holder of the deferred lock for its tail, and
+//!    commits what the file lacks. A node gives that lock up only once it keeps no tail.
+//! 4. **A report voids the answer in flight**, since the collector has not had that one's tail.
+//!
+//! This file is the protocol's state, with no I/O. `checks` runs it in every order of events.
+
+#[cfg(test)]
+mod checks;
+mod hosting;
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use glockworks_cluster::{Incarnation, Tenure};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Mutex;
+
+use super::Serial;
+use crate::signal::Signal;
+
+/// Each early answer carries up to this much.
+const MOST_PIECES: usize = 16;
+const MOST_BYTES: usize = 4096;
+
+/// One node's part in one hot file's tails.
+#[derive(Default)]
+pub(crate) struct Tails {
+    pub(crate) kept: RefCell<Kept>,
+    pub(super) uncommitted: RefCell<Uncommitted>,
+    /// The last tenure in which this node has collected.
+    collected: Cell<Option<Tenure>>,
+    collecting: Mutex<()>,
+    /// Whether a task is seeing to the commit of `uncommitted`, and of `kept`.
+    is_confirming: Cell<bool>,
+    pub(super) is_keeping: Cell<bool>,
+    /// Somebody is waiting for `kept` to be durable as far as this.
+    pub(super) wanted: Cell<u64>,
+    pub(super) changed: Signal,
+}
+
+impl Tails {
+    /// Ends when all that this node keeps now is durable.
+    pub(crate) async fn flush(&self) {
+        let Some(end) = self.kept.borrow().end() else { return };
+        self.wanted.set(end);
+        self.changed.raise();
+        self.changed.until(|| !self.kept.borrow().has_any_below(end)).await;
+    }
+}
+
+/// One append, with what its receipt needs.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Piece {
+    pub(super) offset: u64,
+    pub(super) data: Bytes,
+    pub(super) caller: Incarnation,
+    pub(super) serial: Serial,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Tail {
+    /// Names one deferral on one host, within which the file never shrinks.
+    series: u64,
+    pieces: Vec<Piece>,
+}
+
+impl Piece {
+    fn end(&self) -> u64 {
+        self.offset.saturating_add(self.data.len() as u64)
+    }
+}
+
+impl Tail {
+    pub(crate) fn end(&self) -> Option<u64> {
+        self.pieces.last().map(Piece::end)
+    }
+
+    fn drop_up_to(&mut self, size: u64) {
+        self.pieces.retain(|piece| piece.end() > size);
+    }
+
+    /// The appends that a file of `size` lacks, in their order.
+    fn missing(reports: &[Self], mut size: u64) -> Vec<&Piece> {
+        let mut pieces = Vec::from_iter(reports.iter().flat_map(|tail| &tail.pieces));
+        pieces.sort_by_key(|piece| piece.offset);
+        pieces.retain(|piece| {
+            let is_next = piece.offset == size;
+            size = if is_next { piece.end() } else { size };
+            is_next
+        });
+        pieces
+    }
+}
+
+/// The host's side.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Uncommitted {
+    tail: Tail,
+    /// Of any append that has ever been in it.
+    greatest_end: u64,
+    /// Those who have been given some of it since they were last told what is durable.
+    keepers: BTreeSet<Incarnation>,
+}
+
+impl Uncommitted {
+    /// For appends that have just been made. Returns whether they may be answered early.
+    fn admit(&mut self, new: Vec<Piece>, durable_size: u64) -> bool {
+        self.tail.drop_up_to(durable_size);
+        let all = || self.tail.pieces.iter().chain(&new);
+        let is_fit = new[0].offset == self.tail.end().unwrap_or(durable_size)
+            && all().count() <= MOST_PIECES
+            && all().map(|piece| piece.data.len()).sum::<usize>() <= MOST_BYTES;
+        if is_fit {
+            self.greatest_end = new[new.len() - 1].end();
+            self.tail.pieces.extend(new);
+        }
+        is_fit
+    }
+
+    pub(super) fn end(&self) -> Option<u64> {
+        self.tail.end()
+    }
+
+    /// What must go with an answer that shows `size`.
+    pub(super) fn lend(&mut self, to: Incarnation, size: u64, durable_size: u64) -> Option<Tail> {
+        self.tail.drop_up_to(durable_size);
+        let mut tail = self.tail.clone();
+        tail.pieces.retain(|piece| piece.offset < size);
+        tail.end()?;
+        self.keepers.insert(to);
+        Some(tail)
+    }
+}
+
+/// The side of a node that has had early answers.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Kept {
+    tail: Tail,
+    reports: u64,
+}
+
+impl Kept {
+    /// Call before work is sent.
+    pub(super) fn ticket(&self) -> u64 {
+        self.reports
+    }
+
+    /// Returns false if the answer is void, and the work must be sent again.
+    pub(super) fn keep(&mut self, tail: Tail, ticket: u64) -> bool {
+        // Whatever a longer tail leaves out is durable.
+        if ticket == self.reports && tail.end() > self.tail.end() {
+            self.tail = tail;
+        }
+        ticket == self.reports
+    }
+
+    /// For a new host.
+    pub(super) fn report(&mut self) -> Tail {
+        self.reports += 1;
+        self.tail.clone()
+    }
+
+    /// For a host's word that the file is durable up to `size`, which may be from long ago.
+    pub(super) fn hear(&mut self, series: u64, size: u64) {
+        if series == self.tail.series {
+            self.forget_up_to(size);
+        }
+    }
+
+    pub(super) fn forget_up_to(&mut self, size: u64) {
+        self.tail.drop_up_to(size);
+    }
+
+    pub(super) fn end(&self) -> Option<u64> {
+        self.tail.end()
+    }
+
+    pub(super) fn has_any_below(&self, size: u64) -> bool {
+        self.tail.pieces.first().is_some_and(|piece| piece.offset < size)
+    }
+
+    pub(crate) fn has_any_of(&self, caller: Incarnation) -> bool {
+        self.tail.pieces.iter().any(|piece| piece.caller == caller)
+    }
+}
