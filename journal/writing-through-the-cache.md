@@ -4,6 +4,8 @@ topic = "kernel"
 
 # Writing through the cache
 
+**This was built, and then [taken out](#why-it-was-taken-out).**
+
 **Where a handle that bypasses the page cache cannot be mapped, one that is opened with `O_RDWR` uses the cache.** A read of our own shows whether a write has its last page locked, and appends through such a handle are refused.
 
 ## The problem
@@ -39,3 +41,9 @@ The kernel ends a request at a page that it keeps locked, so an append that cros
 So `O_APPEND` at the open gives a handle that bypasses the cache and cannot be mapped shared. Once `F_SETFL` has set it on a cached handle, writes get `EOPNOTSUPP`, and so does an `RWF_APPEND` that reaches a page's end.
 
 Other writes are cut there too, and show on their own node before they are done. That is [an open bug](bugs/old-kernels-write-is-not-atomic.md).
+
+## Why it was taken out
+
+It ran the main job rightly on Linux 6.1, and b9f54ef7 has all of it. But it made every `O_RDWR` write there weaker than in the last release, for programs that map nothing too:
+such a write could undo another node's change, and give `EIO` beside a truncate. A clear `ENODEV` is better than that.
+To bring it back, first take the pages' locks before the kernel's copy, and see `old-sizes` pass some thousands of seeds on 6.1.

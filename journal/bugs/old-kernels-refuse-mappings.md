@@ -1,12 +1,15 @@
 +++
-status = "fixed"
+status = "open"
+class = "false-errors"
+issue = "**Shared writable mappings are refused** before Linux 6.6, and so on RHEL 9.5. Use a newer kernel; `status` names such nodes."
+no_test_yet = "A test of the guests cannot be expected to fail. `guest/sharing` checks that Linux 6.1 gives `ENODEV`."
 +++
 
-# Shared writable mappings were refused before Linux 6.18
+# Shared writable mappings are refused before Linux 6.6
 
 ## How it showed
 
-`mmap` gave `ENODEV`, so no render task ended on any kernel that a studio has. `status` said that all was well.
+`mmap` gave `ENODEV` before 6.18, so no render task ended on any kernel that a studio has. `status` said that all was well.
 
 ## The cause
 
@@ -15,7 +18,7 @@ Before 6.6 the kernel cannot map [a handle that bypasses the page cache](../a-lo
 
 ## The fix
 
-One for each cause: [a bell](../a-bell-for-sync.md), [a wait for copies](../waiting-for-copies.md), and [cached handles](../writing-through-the-cache.md).
+[A bell](../a-bell-for-sync.md) and [a wait for copies](../waiting-for-copies.md) cure the first two. [Cached handles](../writing-through-the-cache.md) cured the third, but gave wrong answers, and were taken out.
 
 ## The test
 

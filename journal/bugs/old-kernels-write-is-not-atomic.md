@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "wrong-data"
-issue = "**A write through an `O_RDWR` handle is not atomic** before Linux 6.6, and can undo a change that is made to the same bytes before it returns. Lock those bytes, or open the file with `O_WRONLY`."
-no_test_yet = "It needs a race within one call, on a kernel before Linux 6.6."
+status = "fixed"
 +++
 
 # A write through the cache is not atomic
@@ -22,3 +19,7 @@ The kernel [copies the write into its cache](../writing-through-the-cache.md) be
 ## What is left to try
 
 Take the pages' locks at the write's notice, and keep them until it is done. The notice does not name the bytes, so they would have to be looked up in the caller.
+
+## The fix
+
+Writes through the cache were [taken out](../writing-through-the-cache.md#why-it-was-taken-out) before any release had them.

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**A write through an `O_RDWR` handle that meets another node's truncate can give calls on that file `EIO` after 25 s** before Linux 6.6. Open the file with `O_WRONLY`."
-no_test_yet = "Only random seeds of the simulator's `old-sizes` have met it."
+status = "fixed"
 +++
 
 # A write through the cache meets a truncate
@@ -15,3 +12,7 @@ In 2 of 2,348 seeds of `old-sizes`, a read or a truncate failed after 25 s. Nobo
 
 From the traces, and not proved: the kernel's size must be lowered while [such a write](../writing-through-the-cache.md) is under way. In one seed our cut waited for the page that the writer had locked.
 In the other a fill waited for a cut, which the kernel ignored again and again. It does so during a write that extends the file, and that write may be waiting for the fill's page.
+
+## The fix
+
+Writes through the cache were [taken out](../writing-through-the-cache.md#why-it-was-taken-out) before any release had them.

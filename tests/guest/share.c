@@ -104,9 +104,15 @@ static void privileges(void) {
     CHECK((status.st_mode & 07777) == 0777);
 }
 
+/* Before Linux 6.6. */
+static void refusal(void) {
+    CHECK(mmap(NULL, PAGE, PROT_WRITE, MAP_SHARED, open_on(0, name, O_RDWR), 0) == MAP_FAILED && errno == ENODEV);
+}
+
 int main(int count, char **words) {
     static const struct { const char *name; void (*run)(void); } cases[] = {
-        {"additions", additions}, {"mixture", mixture}, {"bypass", bypass}, {"appends", appends}, {"privileges", privileges}};
+        {"additions", additions}, {"mixture", mixture}, {"bypass", bypass}, {"appends", appends}, {"privileges", privileges},
+        {"refusal", refusal}};
     CHECK(count == 3);
     name = words[1], done = map(-1);
     int file = open_on(0, name, O_WRONLY | O_CREAT | O_TRUNC);

@@ -63,10 +63,10 @@ def audit_runs(programs):
 
 
 def guests(programs):
-    """Each runs on both of Debian 12's kernels, in an emulated machine."""
+    """Each runs on both of Debian 12's kernels, in an emulated machine, but 6.1 has no shared writable mappings."""
     folder = PROJECT / "tests/guest"
     for path in sorted(folder.glob("*.sh")):
-        for version in "6.1", "6.12":
+        for version in ["6.12"] if "\n# It maps files" in path.read_text() else ["6.1", "6.12"]:
             yield Test(f"guest/{path.stem}/{version}", [folder / "boot", version, programs / "glockworks", path], Place(path).needs())
 
 

@@ -29,7 +29,6 @@ use crate::fuse::call::{Call, Failure};
 use crate::fuse::request::Request;
 use crate::handles::table::Handles;
 use crate::names::walks::Walks;
-use crate::old_kernels::writes::CachedWrites;
 use crate::pages::late_stores::LateStores;
 
 pub struct Session<F> {
@@ -44,7 +43,6 @@ pub struct Session<F> {
     /// When the log last said that an outsider was refused.
     last_complaint: Cell<Option<Instant>>,
     pub(crate) late_stores: LateStores,
-    pub(crate) cached_writes: CachedWrites,
     /// By request. Sending tells the wait of a signal, and dropping the sender just ends it.
     pub(crate) lock_waiters: RefCell<FxHashMap<u64, oneshot::Sender<()>>>,
     /// The calls that could not be answered at once.
@@ -78,7 +76,6 @@ impl<F: Operations> Session<F> {
             walks: walks.after_fencing(),
             last_complaint: Cell::new(None),
             late_stores: LateStores::default(),
-            cached_writes: CachedWrites::default(),
             lock_waiters: RefCell::default(),
             parked: Tasks::default(),
             parked_count: Cell::new(0),
@@ -111,9 +108,6 @@ impl<F: Operations> Session<F> {
         }
         let notice = self.cache.take_notice(&call.request, inode);
         self.cache.note_landings(&call.request, inode);
-        if !self.cache.kernel.get().maps_direct_handles {
-            self.cached_writes.follow(&self.cache, &call);
-        }
         let purpose = self.cache.own_calls.purpose(call.thread(), inode);
         let is_ours = purpose.is_some();
         if purpose.is_some_and(|purpose| self.answer_at_once(&mut call, purpose)) {
@@ -201,7 +195,6 @@ impl<F: Operations> Session<F> {
             }
             opcode::READ => start!(read),
             opcode::WRITE if call.request.is_write_back() => start!(write_back),
-            opcode::WRITE if call.request.is_cached_write() => start!(write_through_cache),
             opcode::WRITE => start!(write),
             opcode::FSYNC | opcode::FSYNCDIR => start!(sync),
             opcode::SYNCFS => start!(sync_all),

@@ -32,7 +32,7 @@ pub enum Subject {
     Files,
     /// The same, through real mounts and supervisors.
     Mounts,
-    /// The same, on Linux 6.1 and 6.12.
+    /// The same, on Linux 6.12.
     OldMounts,
     /// As `files`, followed by damage to the volume and its repair.
     Repair,
@@ -40,7 +40,7 @@ pub enum Subject {
     Decay,
     /// Races on one file's size and pages, through real mounts.
     Sizes,
-    /// The same, on Linux 6.1 and 6.12.
+    /// The same, on Linux 6.12.
     OldSizes,
     /// As `sizes`, with `sendfile` near the file's end
     Growth,

@@ -65,11 +65,6 @@ impl Request {
             .is_some_and(|write| write.transfer_flags & abi::WRITE_FROM_CACHE != 0)
     }
 
-    /// Whether this carries bytes that the kernel has in its page cache too.
-    pub fn is_cached_write(&self) -> bool {
-        self.transfer(opcode::WRITE).is_some_and(|it| it.transfer_flags & abi::WRITE_HAS_OWNER == 0)
-    }
-
     /// Whether this changes a file's size. The kernel writes none of its pages back meanwhile.
     pub fn is_truncate(&self) -> bool {
         self.header.opcode == opcode::SETATTR

@@ -1,4 +1,3 @@
 //! Serving what only an old kernel sends.
 
 pub(crate) mod ringing;
-pub(crate) mod writes;

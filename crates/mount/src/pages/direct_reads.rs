@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use glockworks_fs::interface::{InodeId, Operations, PAGE_BYTES, UpperCache, WriteAt};
+use glockworks_fs::interface::{InodeId, Operations, PAGE_BYTES, WriteAt};
 use nix::errno::Errno;
 
 use crate::admission::deadlines::in_time;
@@ -80,9 +80,6 @@ impl<F: Operations> Session<F> {
         self.merge_late_stores(call.inode, offset..offset + u64::from(length)).await?;
         let pages = offset / PAGE_BYTES..(offset + u64::from(length)).div_ceil(PAGE_BYTES);
         let kernel = self.cache.kernel.get();
-        if !kernel.maps_direct_handles {
-            in_time(self.cache.recall_pages(call.inode, pages.clone(), true)).await?;
-        }
         in_time(self.cache.backlog.landed(call.inode, &pages)).await?;
         let data = match flags & libc::O_DIRECT as u32 {
             0 => self.filesystem.read_and_keep(call.inode, offset, length).await?,

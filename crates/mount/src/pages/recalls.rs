@@ -259,24 +259,6 @@ impl KernelCache {
         }
     }
 
-    /// The kernel has made these pages valid by itself.
-    pub fn note_unfilled_pages(&self, inode: InodeId, run: Range<u64>) {
-        if !run.is_empty() {
-            self.change_pages(inode, |pages| {
-                pages
-                    .listing
-                    .get_or_insert_with(|| self.link.list_file(inode.0))
-                    .extend_to(run.end);
-                pages.read_only.insert(run);
-            });
-        }
-    }
-
-    pub fn is_being_read(&self, inode: InodeId, page: u64) -> bool {
-        let has_it = |pages: &Pages| pages.unanswered_reads.iter().any(|it| it.contains(&page));
-        self.existing(inode, |cached| cached.pages.as_deref().is_some_and(has_it)) == Some(true)
-    }
-
     /// Whether reads keep getting in the way of a recall of the file's pages.
     pub fn is_recall_hampered(&self, inode: InodeId) -> bool {
         let is_hampered = |pages: &Pages| pages.pieces.iter().any(|it| it.cuts >= PROMPT_CUTS);

@@ -125,7 +125,7 @@ impl<F: Operations> Session<F> {
 
     /// Any page in the kernel can be changed through a mapping, however it was filled.
     pub(crate) fn fills_writable(&self, inode: InodeId) -> bool {
-        self.handles.borrow().is_mappable(inode)
+        self.cache.kernel.get().maps_direct_handles && self.handles.borrow().is_mappable(inode)
     }
 
     /// Also says whether they may be changed. They must be handed out in the same poll.
@@ -175,11 +175,8 @@ impl<F: Operations> Session<F> {
         let length = data.len() as u32;
         self.settle_claim(handle).await?;
         self.merge_late_stores(call.inode, offset..offset + u64::from(length)).await?;
-        // A write through the cache does not say whether its caller may keep them, and holds installs up.
-        let is_cached = transfer_flags & abi::WRITE_HAS_OWNER == 0;
-        let drop_privileges =
-            transfer_flags & abi::WRITE_DROPS_PRIVILEGES != 0 || is_cached && user != 0;
-        if let Some(install) = self.cache.install_under_way(call.inode).filter(|_| !is_cached) {
+        let drop_privileges = transfer_flags & abi::WRITE_DROPS_PRIVILEGES != 0;
+        if let Some(install) = self.cache.install_under_way(call.inode) {
             in_time(install).await?;
         }
         // The write itself clears the bits that give privileges. The other depends on the caller.

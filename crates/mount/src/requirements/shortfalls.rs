@@ -6,8 +6,8 @@ pub const TRIPWIRE: &str = "any way to fail `syncfs` on a dead mount (Linux 6.16
     first call is sure to fail";
 pub const WRITEBACK_IN_PLACE: &str = "writeback without copies (Linux 6.16): mapped pages move more \
     slowly, and a program with an O_DIRECT file can get EIO from `msync`";
-pub const DIRECT_MAPPINGS: &str = "mappings of uncached handles (Linux 6.6): writes through O_RDWR are \
-    slower and not atomic, and such a handle can either append or be mapped shared";
+pub const DIRECT_MAPPINGS: &str = "mappings of uncached handles (Linux 6.6): a shared mapping of a file \
+    that is open for writing gives ENODEV";
 pub const RESEND: &str = "resending of requests (Linux 6.9): a call can wait for a frozen node";
 pub const PRUNE: &str =
     "pruning of inodes (Linux 6.18): a removed directory or O_PATH file in use can give ESTALE";

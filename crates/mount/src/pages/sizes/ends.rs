@@ -92,10 +92,6 @@ impl Ends {
         self.overwritten.contains(&inode) && self.sizes[&inode].iter().any(is_old)
     }
 
-    pub fn all_of(&self, inode: InodeId) -> Vec<RangeInclusive<u64>> {
-        self.sizes.get(&inode).map(|sizes| sizes.to_vec()).unwrap_or_default()
-    }
-
     pub fn contains(&self, inode: InodeId, offset: u64) -> bool {
         self.sizes.get(&inode).is_none_or(|sizes| sizes.iter().any(|it| it.contains(&offset)))
     }

@@ -82,10 +82,6 @@ impl Readers {
         }
     }
 
-    pub fn threads_of(&self, inode: InodeId) -> Vec<u32> {
-        self.files.get(&inode).map(|file| file.threads.clone()).unwrap_or_default()
-    }
-
     /// The kernel is about to have a page with zeros from `end` on.
     pub fn note_last_page(&mut self, inode: InodeId, end: u64) {
         if let Some(file) = self.files.get_mut(&inode) {
