@@ -395,6 +395,13 @@ impl Operations for Filesystem {
         self.node().close(inode);
     }
 
+    fn give_back_pages(&self, inode: InodeId, done: &Range<u64>, in_use: &[Range<u64>]) {
+        if let Some(deferred) = self.node().inodes.get(inode).and_then(|state| state.deferred()) {
+            deferred.guesses.start_afresh(done);
+            deferred.pages.release_around(&self.node().member, inode, done, in_use);
+        }
+    }
+
     async fn may_be_running(&self, inode: InodeId) -> Result<bool> {
         let node = self.node();
         let look = async || node.seen_under_lock(&*node.lock(inode, Mode::Shared).await?).await;

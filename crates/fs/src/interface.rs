@@ -551,6 +551,10 @@ pub trait Operations: 'static {
 
     fn close(&self, inode: InodeId);
 
+    /// A hint for a file that stays open: one program is `done` with some mapped pages, and those
+    /// of the others are `in_use`.
+    fn give_back_pages(&self, _inode: InodeId, _done: &Range<u64>, _in_use: &[Range<u64>]) {}
+
     /// [`Attributes::may_be_running`], which needs no call to a hot file's host.
     async fn may_be_running(&self, inode: InodeId) -> Result<bool>;
 

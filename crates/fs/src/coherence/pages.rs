@@ -130,12 +130,32 @@ impl PageLocks {
     }
 
     pub(super) fn release(&self, member: &Member, inode: InodeId) {
-        self.release_spans(member, inode, |_| true);
+        self.release_spans(member, inode, |_, _| true);
         self.release_single(member, inode, ALL_PAGES);
     }
 
-    fn release_spans(&self, member: &Member, inode: InodeId, goes: impl Fn(Purpose) -> bool) {
-        for (first, _) in self.spans.borrow_mut().extract_if(.., |_, purpose| goes(*purpose)) {
+    /// Gives back the spans that were taken for fills of the pages that are `done` with, and not for
+    /// any that are `in_use`.
+    pub(crate) fn release_around(
+        &self,
+        member: &Member,
+        inode: InodeId,
+        done: &Range<u64>,
+        in_use: &[Range<u64>],
+    ) {
+        self.release_spans(member, inode, |first, purpose| {
+            // A fill takes the next window's spans too.
+            let reaches = |run: &Range<u64>| {
+                (span_of(run.start).start..run.end + SPAN_PAGES).contains(&first)
+            };
+            purpose == Purpose::Fill && reaches(done) && !in_use.iter().any(reaches)
+        });
+    }
+
+    fn release_spans(&self, member: &Member, inode: InodeId, goes: impl Fn(u64, Purpose) -> bool) {
+        for (first, _) in
+            self.spans.borrow_mut().extract_if(.., |&first, purpose| goes(first, *purpose))
+        {
             drop(member.release(LockId::new(Kind::Span, inode.0, first)));
         }
     }
@@ -326,7 +346,7 @@ impl Node {
             self.tasks.spawn(async move {
                 sleep(READ_LINGER).await;
                 deferred.pages.has_lingering_reads.set(false);
-                deferred.pages.release_spans(&node.member, inode, |it| it == Purpose::Read);
+                deferred.pages.release_spans(&node.member, inode, |_, it| it == Purpose::Read);
             });
         }
         Ok(held.holders)
@@ -420,7 +440,7 @@ impl Node {
         else {
             return;
         };
-        deferred.guesses.start_afresh();
+        deferred.guesses.start_afresh(&ALL_PAGES);
         let node = Rc::clone(self);
         self.tasks.spawn(async move {
             node.recall_pages(&state, ALL_PAGES, false).await;

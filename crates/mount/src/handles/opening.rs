@@ -247,9 +247,12 @@ impl<F: Operations> Session<F> {
             self.merge_for_the_last_time(call.inode).await;
             self.cache.backlog.landed(call.inode, &ALL_PAGES).await;
         }
+        let faulted = self.handles.borrow().faulted_pages(handle);
         self.drop_handle(handle);
         if !self.handles.borrow().is_open(call.inode) {
             self.cache.ends().forget(call.inode);
+        } else if let Some((done, in_use)) = faulted {
+            self.filesystem.give_back_pages(call.inode, &done, &in_use);
         }
         unlocked.await;
         self.empty_if_closed_and_unnamed(call.inode).await;

@@ -1,6 +1,7 @@
 //! The files that are open through this mount. They outlive the node's incarnations.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use glockworks_fs::interface::InodeId;
 use glockworks_runtime::Instant;
@@ -22,6 +23,8 @@ use crate::pages::sizes::SizeWatch;
 const MOST_HANDLES: usize = 1 << 17;
 /// For each handle. To forget a thread only makes its next read slower.
 const MOST_READERS: usize = 32;
+/// For each file. To overlook one only costs it a fault, and a close must not take long.
+const MOST_MAPPERS: usize = 256;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Access {
@@ -96,8 +99,8 @@ struct Handle {
     is_astray: bool,
     /// A lock is being waited for through it, or was when the node failed.
     is_waiting: bool,
-    /// It can be mapped writable, and the kernel has asked for a page through it.
-    has_faulted: bool,
+    /// Spans the pages that the kernel has asked for through it, if it can be mapped writable.
+    faulted: Option<Range<u64>>,
     /// The count of write-backs when it was opened, and when each thread last read through it.
     opened_at: u64,
     last_reads: SmallVec<[(u32, u64); 1]>,
@@ -156,7 +159,7 @@ impl Handles {
             broken: false,
             is_astray: false,
             is_waiting: false,
-            has_faulted: false,
+            faulted: None,
             opened_at,
             last_reads,
         };
@@ -243,18 +246,33 @@ impl Handles {
         }
     }
 
-    pub fn note_fill(&mut self, handle: u64) {
-        self.handles.entry(handle).and_modify(|it| it.has_faulted = it.access == Access::Both);
+    pub fn note_fill(&mut self, handle: u64, pages: &Range<u64>) {
+        if let Some(it) = self.handles.get_mut(&handle).filter(|it| it.access == Access::Both) {
+            let so_far = it.faulted.get_or_insert(pages.clone());
+            *so_far = so_far.start.min(pages.start)..so_far.end.max(pages.end);
+        }
+    }
+
+    /// The pages that have been asked for through this handle, and through each of its file's others.
+    pub fn faulted_pages(&self, handle: u64) -> Option<(Range<u64>, Vec<Range<u64>>)> {
+        let Handle { inode, faulted: Some(own), .. } = self.handles.get(&handle)? else {
+            return None;
+        };
+        let others = self.files[inode].handles.iter().filter(|&&other| other != handle);
+        Some((
+            own.clone(),
+            others.take(MOST_MAPPERS).filter_map(|it| self.handles[it].faulted.clone()).collect(),
+        ))
     }
 
     /// Whether a handle that can be mapped writable has ever asked for a page.
     pub fn has_faulted(&self, inode: InodeId) -> bool {
         let mut handles = self.files.get(&inode).into_iter().flat_map(|file| &file.handles);
-        handles.any(|handle| self.handles[handle].has_faulted)
+        handles.any(|handle| self.handles[handle].faulted.is_some())
     }
 
     pub fn is_mapped(&self, handle: u64) -> bool {
-        self.handles.get(&handle).is_some_and(|it| it.has_faulted)
+        self.handles.get(&handle).is_some_and(|it| it.faulted.is_some())
     }
 
     pub fn has_broken_reader(&self, inode: InodeId) -> bool {

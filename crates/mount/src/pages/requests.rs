@@ -34,7 +34,7 @@ impl<F: Operations> Session<F> {
         self.check_handle(handle).await?;
         self.judge_programs(inode).await?;
         self.cache.readers.borrow_mut().note_use(handle, call.thread());
-        self.handles.borrow_mut().note_fill(handle);
+        self.handles.borrow_mut().note_fill(handle, &pages);
         // The kernel is given nothing for our own fills.
         let is_ours = self.cache.own_calls.aim_of(call.thread()).is_some();
         // A file has a backlog only while it can be mapped, since a release waits for it.

@@ -5,7 +5,8 @@
 //! pages one at a time, as they are touched. When two such come in a row, this node *claims* the
 //! next few from whoever has them, and keeps their contents ready.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, RefCell, RefMut};
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -28,6 +29,8 @@ const CLAIMS_PER_WHILE: u32 = 8;
 const CLAIM_WHILE: Duration = Duration::from_millis(100);
 /// The kernel reads a further window as soon as one is touched, and the third is seldom used.
 const WINDOWS_ON_TRUST: u32 = 2;
+const MOST_TRAILS: usize = 8;
+const SPOILINGS_REMEMBERED: usize = 64;
 
 /// A run of pages that were read ahead, whose locks have not left, and that have not been written
 /// since. Only whole ones, which neither an append nor a longer size can change.
@@ -66,54 +69,107 @@ impl Ready {
     }
 }
 
+/// One program's way through a part of the file. Requests do not say whose they are, so one that
+/// touches the last is taken to follow it.
+#[derive(Default)]
+struct Trail {
+    /// The last window, and the single pages since.
+    pages: Range<u64>,
+    /// The page after the last one that was asked for alone, and so was certainly used.
+    after_fault: Option<u64>,
+    /// How many writable windows have followed each other.
+    windows: u32,
+    ready: Ready,
+}
+
 #[derive(Default)]
 pub(crate) struct Guesses {
-    /// The page after the last one that was asked for alone, and so was certainly used.
-    after_fault: Cell<Option<u64>>,
-    /// The end of the last writable window, and how many have followed each other.
-    windows: Cell<(u64, u32)>,
+    /// The latest comes first.
+    trails: RefCell<VecDeque<Trail>>,
+    /// A page has been asked for alone, so other nodes are at work nearby.
+    is_crowded: Cell<bool>,
     claims: Cell<(Instant, u32)>,
-    ready: RefCell<Ready>,
     /// Counts the reasons to doubt a read that was under way.
     spoilings: Cell<u64>,
+    /// The pages of the latest few.
+    spoilt: RefCell<VecDeque<Range<u64>>>,
+}
+
+fn touch(one: &Range<u64>, other: &Range<u64>) -> bool {
+    one.start <= other.end && other.start <= one.end
 }
 
 impl Guesses {
     /// Call before these pages are written through this node, or their locks leave it.
     pub(crate) fn spoil(&self, pages: Range<u64>) {
         self.spoilings.update(|count| count + 1);
-        self.ready.borrow_mut().spoil(pages);
+        self.trails.borrow_mut().iter_mut().for_each(|it| it.ready.spoil(pages.clone()));
+        let mut spoilt = self.spoilt.borrow_mut();
+        spoilt.truncate(SPOILINGS_REMEMBERED - 1);
+        spoilt.push_front(pages);
     }
 
-    /// The file has been closed, so what comes next is other work.
-    pub(crate) fn start_afresh(&self) {
-        self.after_fault.set(None);
-        self.windows.take();
-        self.ready.take();
+    /// A program has done with these pages, so what comes next is other work.
+    pub(crate) fn start_afresh(&self, pages: &Range<u64>) {
+        self.is_crowded.set(false);
+        let mut trails = self.trails.borrow_mut();
+        trails.retain(|trail| !touch(&trail.pages, pages));
+        trails.shrink_to_fit();
+        self.spoilt.take();
+    }
+
+    fn trail(&self, pages: &Range<u64>) -> RefMut<'_, Trail> {
+        let mut trails = self.trails.borrow_mut();
+        let place = trails.iter().position(|trail| touch(&trail.pages, pages));
+        let trail = place.and_then(|place| trails.remove(place));
+        trails.truncate(MOST_TRAILS - 1);
+        trails.push_front(trail.unwrap_or(Trail { pages: pages.clone(), ..Trail::default() }));
+        RefMut::map(trails, |trails| &mut trails[0])
     }
 
     /// Notes a writable window, and says how many pages from its start on are worth trying for.
     fn pages_for_window(&self, pages: &Range<u64>) -> u64 {
-        let (end, earlier) = self.windows.get();
-        let count = if end == pages.start { earlier + 1 } else { 1 };
-        self.windows.set((pages.end, count));
-        let windows = match self.after_fault.get() {
-            Some(_) => 1,
-            None => (WINDOWS_ON_TRUST + 1).saturating_sub(count),
+        let mut trail = self.trail(pages);
+        trail.windows = if trail.pages.end == pages.start { trail.windows + 1 } else { 1 };
+        trail.pages = pages.clone();
+        let windows = match self.is_crowded.get() || trail.after_fault.is_some() {
+            true => 1,
+            false => (WINDOWS_ON_TRUST + 1).saturating_sub(trail.windows),
         };
         u64::from(windows) * (pages.end - pages.start)
     }
 
     /// Notes a fault, and says how many pages from there on are worth having.
     fn pages_for_fault(&self, page: u64) -> u64 {
-        let goes_on = self.after_fault.replace(Some(page + 1)) == Some(page);
-        if !goes_on || self.ready.borrow().pages().contains(&page) {
+        let is_ready = self.is_ready(page);
+        let mut trail = self.trail(&(page..page + 1));
+        trail.pages.end = trail.pages.end.max(page + 1);
+        self.is_crowded.set(true);
+        if trail.after_fault.replace(page + 1) != Some(page) || is_ready {
             return 1;
         }
         let recent = Some(self.claims.get()).filter(|(since, _)| since.elapsed() < CLAIM_WHILE);
         let (since, claims) = recent.unwrap_or((now(), 0));
         self.claims.set((since, claims + 1));
         if claims < CLAIMS_PER_WHILE { CLAIM_PAGES } else { 1 }
+    }
+
+    fn is_ready(&self, page: u64) -> bool {
+        self.trails.borrow().iter().any(|trail| trail.ready.pages().contains(&page))
+    }
+
+    fn take_ready(&self, pages: &Range<u64>) -> Option<Bytes> {
+        self.trails.borrow_mut().iter_mut().find_map(|trail| trail.ready.take(pages))
+    }
+
+    /// `data` follows `pages`, and its read began when there had been so many `spoilings`.
+    fn keep_ready(&self, pages: &Range<u64>, data: Bytes, spoilings: u64) {
+        let (spoilt, since) = (self.spoilt.borrow(), (self.spoilings.get() - spoilings) as usize);
+        if since <= spoilt.len() && !data.is_empty() {
+            let mut ready = Ready { first: pages.end, data };
+            spoilt.iter().take(since).for_each(|pages| ready.spoil(pages.clone()));
+            self.trail(pages).ready = ready;
+        }
     }
 }
 
@@ -167,7 +223,7 @@ impl Node {
         let saves_a_trip = self.is_far()
             && !deferred.is_host()
             && !deferred.pages.has_all(wanted.clone())
-            && !guesses.ready.borrow().pages().contains(&pages.start);
+            && !guesses.is_ready(pages.start);
         let foreseen = async {
             if saves_a_trip { self.layout_of(&held, wanted.clone(), mode).await.ok() } else { None }
         };
@@ -184,7 +240,7 @@ impl Node {
             self.prepare_to_change(&held, pages.clone()).await?;
         }
         if (!writable || deferred.is_storer.get())
-            && let Some(ready) = guesses.ready.borrow_mut().take(&pages)
+            && let Some(ready) = guesses.take_ready(&pages)
         {
             return Ok(ready);
         }
@@ -192,9 +248,7 @@ impl Node {
         let locked = pages.start..pages.start + holders.count();
         let mut rest = self.read_pages(&held, locked, mode, foreseen).await?;
         let wanted = rest.split_to(rest.len().min(count as usize * PAGE));
-        if guesses.spoilings.get() == spoilings && !rest.is_empty() {
-            guesses.ready.replace(Ready { first: pages.end, data: rest });
-        }
+        guesses.keep_ready(&pages, rest, spoilings);
         Ok(wanted)
     }
 
