@@ -1,0 +1,21 @@
++++
+topic = "speed"
++++
+
+# A cache for the short reads of handles that can write
+
+## The problem
+
+A handle that can write bypasses the kernel's cache, for its reads too. SQLite opens its database that way, so each read of 4 KiB went to the disk. A query over 13 MB took 18 times as long as on bindfs.
+
+## The options
+
+**Letting such handles use the kernel's cache** would match bindfs, and was rejected by reading. The kernel has one flag for both directions, chosen at `open`.
+A write through the cache is split at a page that is not cached, so it is not atomic between nodes. It shows its bytes before we have placed them, which is wrong for an append with `RWF_APPEND`. And it makes pages valid under no lock.
+
+**A cache in the node** (c3dc3ff8) keeps whole pages under the inode's lock. A change forgets its pages, and a demote all of the file's. A miss fetches the 64 KiB around it, if the file fits in the cache or is being read in order.
+Reads with `O_DIRECT`, long reads and hot files pass it by. It has a sixteenth of the memory budget, since the rest is shared out already.
+
+Keeping the pages in the mount, beside those of streams, would save a lock holder for each read. But a fill there can run in the middle of a punch, and would take page locks on a hot file.
+
+SQLTABLE
