@@ -275,3 +275,30 @@ impl Node {
         Ok(data)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn programs_that_take_turns_each_get_two_windows_and_no_third() {
+        let guesses = Guesses::default();
+        for (step, pages) in [(0, 64), (32, 32), (64, 0)] {
+            for first in [100 + step, 1000 + step] {
+                assert_eq!(guesses.pages_for_window(&(first..first + 32)), pages);
+            }
+        }
+    }
+
+    #[test]
+    fn a_page_that_is_written_while_it_is_being_read_ahead_is_not_kept() {
+        for others in [0, SPOILINGS_REMEMBERED] {
+            let guesses = Guesses::default();
+            guesses.spoil(3..4);
+            (0..others).for_each(|_| guesses.spoil(100..101));
+            guesses.keep_ready(&(0..2), vec![0; 2 * PAGE].into(), 0);
+            assert_eq!(guesses.take_ready(&(2..3)).is_some(), others == 0);
+            assert_eq!(guesses.take_ready(&(3..4)), None);
+        }
+    }
+}
