@@ -130,7 +130,10 @@ impl Guesses {
     /// Notes a writable window, and says how many pages from its start on are worth trying for.
     fn pages_for_window(&self, pages: &Range<u64>) -> u64 {
         let mut trail = self.trail(pages);
-        trail.windows = if trail.pages.end == pages.start { trail.windows + 1 } else { 1 };
+        // One that comes again was dropped by another program's `mmap`, and is no new beginning.
+        let earlier =
+            if trail.pages.end == pages.start { trail.windows } else { trail.windows.min(1) };
+        trail.windows = earlier + 1;
         trail.pages = pages.clone();
         let windows = match self.is_crowded.get() || trail.after_fault.is_some() {
             true => 1,
