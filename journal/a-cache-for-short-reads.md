@@ -18,4 +18,12 @@ Reads with `O_DIRECT`, long reads and hot files pass it by. It has a sixteenth o
 
 Keeping the pages in the mount, beside those of streams, would save a lock holder for each read. But a fill there can run in the middle of a punch, and would take page locks on a hot file.
 
-SQLTABLE
+## The result
+
+The query on a node that had never read the file, in seconds, on four cores of a busy machine:
+
+| Local disk | bindfs | 6222ede | c3dc3ff8 |
+|---|---|---|---|
+| 0.13, 0.09, 0.11 | 0.20, 0.25, 0.23 | 3.1, 6.3, 6.4 | 0.98, 0.60, and 2.4 while profiled |
+
+**The aim of 1.5 times bindfs was missed**: it takes about three times as long. Each read is still a request, with two wakes, and nearly all of the daemon's time is now in the kernel.

@@ -23,6 +23,8 @@ never taken from another node. If one is refused the read fails, and the kernel 
 page that it needs, which does wait. A node gives its pages back at its last close, so the next node's
 try usually succeeds.
 
+Long runs are now locked as [spans](spans-of-pages.md), which split into these locks where nodes meet.
+
 **When neighbours work at once**, as they do at saturation, the tries fail and every page costs a callback
 and three round trips. The mapping step's p99 was 1.1 to 1.5 s. Saturated `render` on 24 nodes and 96 processes,
 on a busy machine, alternately:

@@ -53,6 +53,27 @@ These are for the step alone, with 38 processes on 24 nodes that all work in one
 The second saves more, but a tile's time includes its program's computing. Programs that compute with the frame mapped would have taken turns beside idle processors. A round trip measures only how busy the farm is.
 Queueing for the whole span was rejected by reasoning: a callback cannot be taken back, so a neighbour that stayed would be flushed.
 
+## Several programs on one node
+
+They shared one set of guesses for the file, so each spoilt the other's count of windows. And spans went back only at the file's last close, which on a busy node never came.
+Now each run of faults has its own guesses, and each close gives back the spans that no other handle has faulted near.
+
+These are single runs of the step alone, with 32 processes on 8 nodes in one frame.
+
+| | Switches | Lock requests | Callbacks | Disk reads | The slowest node's share |
+|---|---|---|---|---|---|
+| Before | 91 | 30 | 1.7 | 2.8 | 0.42 |
+| The first version | 101 | 22 | 0.6 | 5.1 | 0.76 |
+| **Now** | 76 | 17 | 0.65 | 3.7 | 0.71 |
+
+I had forgotten that every `mmap` drops all of the file's pages. The first version took each refault for a new tile, and fetched two windows again. In the whole job on those nodes the switches did not change.
+Such an `mmap` also writes the other programs' dirty pages back one by one, and each is retained by itself. That is the largest cost left in a crowded frame: 2.9 write-backs for a tile, in place of one.
+
+## Old frames' locks
+
+A closed frame leaves no span or page locked. Its inode's deferred lock stays, and so does its log's. By counting, and not measured: at the peak on 96 nodes that is 0.7 locks for each task, or 15 a second on each node.
+A node caches 43,690, so evictions begin within the hour, and no short run shows them. Each is one demote with nothing to write, and one message to a master that has no answer. That should be about 0.1 ms for a task.
+
 ## What did not help
 
 - **Reading 64 KiB around a fault, and not 128.** In the whole job on 8 nodes it read 13% fewer bytes, and sent 1.7 more READs. The time was 12.7 and 13.3 ms, against 17.3 (a disturbed run) and 13.3. An earlier trial had found the same.
@@ -62,3 +83,4 @@ Queueing for the whole span was rejected by reasoning: a callback cannot be take
 ## What the simulator had missed
 
 It passed at once, and proved nothing: its files had three pages and its windows eight, so no span was ever whole. Its counters now lie up to 66 pages apart, and some windows have 32 pages (c6a4c384).
+With the splitting left out, `files` then failed within 150 seeds. So it did without the clearing of zones, and without either way of forgetting short reads' pages that was tried.
