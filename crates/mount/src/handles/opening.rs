@@ -69,8 +69,8 @@ impl<F: Operations> Session<F> {
             let made = self.on_behalf_of(call, &[call.inode], make).await;
             match self.note_change(call, &[(call.inode, &name)], made) {
                 Ok(entry) => {
-                    locked_at =
-                        (!entry.value.keep_for.is_zero()).then(|| self.cache.names.recalls.get());
+                    let recalls = self.cache.names.recalls.of(entry.value.value.inode);
+                    locked_at = (!entry.value.keep_for.is_zero()).then_some(recalls);
                     let watch = self.watch_size(entry.value.value.inode, flags);
                     let opened = Opened { contended: false, size: 0 };
                     break (self.new_entry(call, &name, &entry), opened, watch);
@@ -82,12 +82,12 @@ impl<F: Operations> Session<F> {
                 break found;
             }
         };
-        let handle =
-            self.make_handle(call, InodeId(entry.stat.inode), flags, opened, watch).await?;
+        let inode = InodeId(entry.stat.inode);
+        let handle = self.make_handle(call, inode, flags, opened, watch).await?;
         // The entry must not wait, and a file that is still empty cannot be run.
         let is_executable = entry.stat.mode & 0o111 != 0;
-        if !is_executable && locked_at == Some(self.cache.names.recalls.get()) {
-            self.claim_when_the_lock_moves(InodeId(entry.stat.inode), handle.handle);
+        if !is_executable && locked_at == Some(self.cache.names.recalls.of(inode)) {
+            self.claim_when_the_lock_moves(inode, handle.handle);
         } else {
             self.claim_in_background(handle.handle);
         }

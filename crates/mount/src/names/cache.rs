@@ -1,9 +1,11 @@
 //! The record of the names and attributes that the kernel has been given.
 
 use std::cell::{Cell, RefCell};
+use std::hash::BuildHasher;
 use std::rc::{Rc, Weak};
 
 use glockworks_fs::interface::InodeId;
+use rustc_hash::FxBuildHasher;
 
 use super::errands::Errands;
 use super::familiarity::Familiarity;
@@ -17,6 +19,8 @@ use crate::barriers::decoy::Decoy;
 use crate::barriers::gateway::Gateway;
 use crate::records::{Need, Records};
 
+const GROUPS: usize = 128;
+
 /// Gives out timeouts, and takes them back. It may list more than the kernel has, never less.
 pub struct NameCache {
     this: Weak<Self>,
@@ -29,8 +33,41 @@ pub struct NameCache {
     pub(super) overtaken: RefCell<Vec<Rc<Overtaken>>>,
     pub tree: RefCell<Tree>,
     pub moves: RefCell<Errands>,
-    /// Counts the recalls of names and attributes, so that a caller can tell that there was none.
-    pub recalls: Cell<u64>,
+    pub recalls: Recalls,
+}
+
+/// Counts the recalls of names and attributes, so that a caller can tell that there was none.
+///
+/// A scan evicts a lock for each that it takes, and that must not put every answer in doubt. So inodes
+/// are counted in groups.
+pub struct Recalls {
+    all: Cell<u64>,
+    by_group: [Cell<u64>; GROUPS],
+}
+
+impl Default for Recalls {
+    fn default() -> Self {
+        Self { all: Cell::new(0), by_group: [const { Cell::new(0) }; GROUPS] }
+    }
+}
+
+impl Recalls {
+    pub(super) fn of_all(&self) -> u64 {
+        self.all.get()
+    }
+
+    pub fn of(&self, inode: InodeId) -> u64 {
+        self.group_of(inode).get()
+    }
+
+    pub(super) fn count(&self, inode: InodeId) {
+        self.all.update(|count| count + 1);
+        self.group_of(inode).update(|count| count + 1);
+    }
+
+    fn group_of(&self, inode: InodeId) -> &Cell<u64> {
+        &self.by_group[FxBuildHasher.hash_one(inode) as usize % GROUPS]
+    }
 }
 
 /// Has the kernel follow other nodes' moves and removals, of which no timeout would tell it.

@@ -314,7 +314,7 @@ impl NameCache {
 
     pub(crate) fn take_back_metadata(&self, inode: InodeId) -> LocalBoxFuture<'static, ()> {
         self.void_lookups_of(inode);
-        self.recalls.update(|count| count + 1);
+        self.recalls.count(inode);
         let mut awaited =
             self.awaited(|answer| answer.has_name_in(inode) || answer.has_attributes_of(inode));
         let outstanding = self.records.existing(inode, |metadata| {

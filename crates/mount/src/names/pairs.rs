@@ -65,7 +65,7 @@ enum Refusal {
 struct Answer {
     name: Name,
     child: Option<InodeId>,
-    /// The count of recalls, if the directory's lock was here. It stands while that stays the same.
+    /// The directory's count of recalls, if its lock was here. It stands while that stays the same.
     recalls: Option<u64>,
     /// Only lookups have come since, as between those of a rename.
     is_fresh: bool,
@@ -221,7 +221,7 @@ impl<F: Operations> Session<F> {
         let latest = trail.and_then(|trail| trail.answers[0].as_ref());
         let again = latest.filter(|it| it.is_fresh && is_at(&it.name, place));
         let looked_up = (trail.and_then(|trail| trail.before(place)).into_iter().chain(again))
-            .filter(|answer| answer.recalls != Some(self.cache.names.recalls.get()))
+            .filter(|answer| answer.recalls != Some(self.cache.names.recalls.of(answer.name.0)))
             .filter_map(|answer| Some((answer.name.clone(), answer.child?)));
         // The other name took no lookup if the kernel had it cached.
         let overtaken = self.cache.names.overtaken();
@@ -365,7 +365,7 @@ impl<F: Operations> Session<F> {
         let trails = self.walks.trails.borrow();
         let trail = trails.by_thread.get(&call.thread()).filter(|it| it.concerns(call.inode));
         let looked_up = (trail.into_iter().flat_map(|trail| &trail.answers).flatten())
-            .filter(|answer| answer.recalls != Some(self.cache.names.recalls.get()))
+            .filter(|answer| answer.recalls != Some(self.cache.names.recalls.of(answer.name.0)))
             .filter_map(|answer| Some((answer.name.clone(), answer.child?)));
         // A rename's source can be in another directory, if this is where its target was looked up.
         let overtaken = self.cache.names.overtaken();

@@ -81,13 +81,14 @@ impl NameCache {
 
     /// Call for every request.
     pub fn heard_from(&self, thread: u32) {
-        let answer = self.receipts.awaited.borrow_mut().remove(&thread);
+        // It has no guard or listing either, then.
+        let Some(answer) = self.receipts.awaited.borrow_mut().remove(&thread) else { return };
         let is_guarded = self.receipts.guarded.borrow_mut().remove(&thread).is_some();
-        if let Some(late) = answer.filter(|answer| is_guarded || answer.watch.is_straggler()) {
-            if let Some((inode, _)) = late.attributes {
+        if is_guarded || answer.watch.is_straggler() {
+            if let Some((inode, _)) = answer.attributes {
                 self.gateway.expire_attributes(inode);
             }
-            self.renew(&late);
+            self.renew(&answer);
         }
         self.receipts.listings.borrow_mut().remove(&thread);
     }

@@ -110,7 +110,7 @@ impl<F: Operations> Session<F> {
         };
         let outcome = self.on_behalf_of(call, &[from.0, to.0], rename).await;
         let mut outcome = self.unless_unexpected(call, &[from, to], outcome)?;
-        let recalls = self.cache.names.recalls.get();
+        let recalls = self.cache.names.recalls.of_all();
         let survivor =
             outcome.as_ref().ok().and_then(|it| it.replaced).filter(|it| it.has_other_names);
         let _recounting = survivor.map(|_| self.cache.names.names_may_change(&[from, to]));
@@ -128,7 +128,7 @@ impl<F: Operations> Session<F> {
                 outcome = self.outwait_other_kernels(call, inode).await.and(outcome);
             }
         }
-        let is_late = self.cache.names.recalls.get() != recalls;
+        let is_late = self.cache.names.recalls.of_all() != recalls;
         let renamed = outcome.or_else(|error| self.note_change(call, &[from, to], Err(error)))?;
 
         let mistake =

@@ -256,7 +256,7 @@ impl<F: Operations> Session<F> {
         keep_for: Duration,
     ) {
         let inode = child.map(|child| child.inode);
-        let recalls = (!keep_for.is_zero()).then(|| self.cache.names.recalls.get());
+        let recalls = (!keep_for.is_zero()).then(|| self.cache.names.recalls.of(place.0));
         self.walks.trails.borrow_mut().note(call.thread(), place, inode, recalls);
         call.second_pass.as_ref().inspect(|pass| pass.note_answer(place, inode));
         self.note_place(call, place, child);

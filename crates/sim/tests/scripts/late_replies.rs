@@ -129,8 +129,11 @@ fn a_walk_that_has_waited_for_a_name_to_lapse_does_not_find_it_brought_in_by_a_s
         let old_name = || Call::Stat("file".into());
         stage.call(&root, Call::OpenAndClose("/d/file".into(), O_CREAT, 0o644)).await.unwrap();
         stage.call(&walker, Call::ChangeDirectory("/d".into())).await.unwrap();
-        stage.call(&walker, old_name()).await.unwrap();
-        user.drop_inodes_unannounced(Duration::from_secs(11)).await;
+        // The name must earn a timeout, in a directory that has been left alone.
+        for _ in 0..2 {
+            stage.call(&walker, old_name()).await.unwrap();
+            user.drop_inodes_unannounced(Duration::from_secs(11)).await;
+        }
         stage.keep_names(0);
         // The second keeps the directory locked, and so the first's name from being expired.
         let make_late = async |maker: &Actor, name: &str, after| {
