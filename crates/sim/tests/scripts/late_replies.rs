@@ -128,7 +128,9 @@ fn a_walk_that_has_waited_for_a_name_to_lapse_does_not_find_it_brought_in_by_a_s
         let [walker, locker] = [(); 2].map(|()| stage.cast(0, USER, Temper::PROMPT));
         let old_name = || Call::Stat("file".into());
         stage.call(&root, Call::OpenAndClose("/d/file".into(), O_CREAT, 0o644)).await.unwrap();
-        stage.call(&walker, Call::ChangeDirectory("/d".into())).await.unwrap();
+        for actor in [&walker, &locker] {
+            stage.call(actor, Call::ChangeDirectory("/d".into())).await.unwrap();
+        }
         // The name must earn a timeout, in a directory that has been left alone.
         for _ in 0..2 {
             stage.call(&walker, old_name()).await.unwrap();
