@@ -31,11 +31,9 @@ use crate::machine::Machine;
 use crate::supervisor::Link;
 
 const TICK: Duration = Duration::from_millis(250);
-/// Ages are followed from when a request is found to be this old, or quicker ones have been waiting
-/// at `BUSY_TICKS` of the last eight ticks, until neither has been so for `CALM`.
+/// Ages are followed from when a request is found to be this old, or quicker ones have followed
+/// each other for `CALM`, until neither has been so for `CALM`.
 const SLOW: Duration = Duration::from_millis(100);
-/// The head of a queue is nearly always here. On a healthy node, as a rule no request is.
-const BUSY_TICKS: u32 = 6;
 const CALM: Duration = Duration::from_secs(2);
 /// A call that comes out of a queue too late still gets the time for a healthy answer, as long as
 /// the queue has taken less than `OVERTIME` to empty.
@@ -127,7 +125,7 @@ impl Deadlines {
     }
 
     fn beginning(&self, step: Step, came: Instant) -> Instant {
-        if step.thread == 0 || self.ages.borrow().is_none() {
+        if step.thread == 0 {
             return came;
         }
         if step.operation != opcode::READ {
@@ -156,14 +154,11 @@ impl Deadlines {
     }
 
     async fn watch(&self, link: &Link, silences: &dyn Fn() -> Silences) -> Infallible {
-        let mut busy_ticks = 0_u8;
         loop {
             self.until_needed().await;
             sleep(TICK).await;
             let earliest = self.parked.borrow().iter().map(|(_, it)| it.came).min();
             let busy = self.jams.borrow().busy_since(now()).filter(|it| it.elapsed() >= CALM);
-            busy_ticks = busy_ticks << 1 | u8::from(earliest.is_some());
-            let busy = busy.filter(|_| busy_ticks.count_ones() >= BUSY_TICKS);
             if let Some(came) = earliest.filter(|came| came.elapsed() >= SLOW).or(busy) {
                 self.note_slow_request(came);
             } else if self.last_slow.get().elapsed() >= CALM && !link.is_covering() {
