@@ -30,7 +30,7 @@ So by arithmetic, one census of 5,500 threads by each of 96 daemons takes about 
 | It reads an ordinary caller's state only when a listing is due, and in a crowd not at all | One `status` for each task, by reading |
 | It sleeps until the loop next answers, notifies or starts a job. `/etc/subuid` is read only while it is in use | 11 wakes a second on an idle node, by reading |
 | One job looks at all the subjects of a search for pins, and only those that it cannot clear get a job each | There had been 205,875 jobs in 49 searches, for 12 nodes and 2,640 processes. The count afterwards was not taken |
-| Ages are followed only if a request is slow, or one has been waiting at six of eight ticks | A healthy node keeps no history and takes no census. Not measured |
+| Ages are followed only if a request is slow, or one has been waiting at six of eight ticks | A healthy node keeps no history and takes no census. Taken out again (it is c773e108): a call of `long-queue-outlasts-deadline` then took over 30 s |
 
 The machine was compiling throughout, and the same build varied by half from one run to the next. So no time for a whole task is compared here.
 

@@ -142,7 +142,10 @@ impl Bell {
     ) -> io::Result<Arc<Self>> {
         // The last close of the loop device rings, and would wait for good if the process that made it still
         // had the bell open. One that is killed lets go of its highest descriptor first.
-        let device = rustix::io::fcntl_dupfd_cloexec(device, loop_device.as_raw_fd())?.into();
+        let device = rustix::io::fcntl_dupfd_cloexec(device, loop_device.as_raw_fd())?;
+        // The mount's connection ends before both, so that the alarm has sounded when the rings fail.
+        let main_device = rustix::io::fcntl_dupfd_cloexec(main_device, device.as_raw_fd())?.into();
+        let device = device.into();
         let [loop_device, desk, abort_switch] = [loop_device, desk, abort_switch].map(File::from);
         let mount_point = mount_point.into();
         Ok(Arc::new(Self { device, loop_device, desk, abort_switch, main_device, mount_point }))
