@@ -1,15 +1,21 @@
 //! Appends that a host has answered before their commit.
 
+use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
+use std::time::Duration;
 
+use futures::future::{join, join_all};
 use glockworks_cluster::{Kind, LockId};
 use glockworks_fs::Filesystem;
 use glockworks_fs::interface::{InodeId, Operations};
 use glockworks_sim::files::Simulation;
-use glockworks_sim::files::call::Call;
+use glockworks_sim::files::call::{Answer, Call};
+use glockworks_sim::world::world;
 
-use crate::stage::{Node, ROOMY, bytes, heat, seconds, tell_once};
+use crate::stage::{Node, ROOMY, bytes, heat, seconds, tell, tell_once};
 
+const LONGEST_GAP: Duration = Duration::from_millis(200);
 const WHOLE: [u8; 4] = [0, 1, 2, 3];
 
 /// The host appends first, and then each of the others, in the order in which they are returned.
@@ -70,5 +76,43 @@ fn a_tail_that_is_left_alone_is_known_to_be_durable_within_a_second() {
             assert!(is_durable(node, file).await);
         }
         assert_eq!(crash(simulation, &nodes, file).await, WHOLE);
+    });
+}
+
+/// The random scenarios' logs are read or synced so often that a host seldom dies with a tail.
+#[test]
+fn under_any_faults_each_line_of_a_log_that_nobody_reads_stays_at_its_offset() {
+    tell(ROOMY, async |simulation, nodes| {
+        let file = nodes[0].make_file("log", bytes(0, 8)).await;
+        nodes[0].does(Call::Sync(file)).await;
+        let (is_over, last_line) = (Cell::new(false), Cell::new(0_u64));
+        let append = async |host| {
+            let mut answered = Vec::new();
+            while !is_over.get() {
+                let node = Node::on(simulation, host).await;
+                last_line.update(|line| line + 1);
+                let line = last_line.get().to_le_bytes();
+                if let Ok(Answer::Number(offset)) = node.append(file, line.to_vec().into()).await {
+                    answered.push((Rc::clone(&node.mount.life), offset as usize, line));
+                }
+                world().sleep(world().dice.duration(Duration::ZERO..LONGEST_GAP)).await;
+            }
+            answered
+        };
+        let torment = async {
+            simulation.farm.torment(4).await;
+            is_over.set(true);
+        };
+        let (answered, ()) = join(join_all(simulation.farm.nodes().map(append)), torment).await;
+        let log = Node::on(simulation, nodes[0].host).await.read(file).await;
+        assert_eq!(
+            BTreeSet::from_iter(log.chunks(8)).len() * 8,
+            log.len(),
+            "a hole, or a line twice"
+        );
+        for (life, offset, line) in answered.concat() {
+            let is_there = log.get(offset..offset + 8) == Some(&line);
+            assert!(is_there || life.is_lost(), "the line at {offset} is lost or has moved");
+        }
     });
 }
