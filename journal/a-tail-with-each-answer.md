@@ -64,5 +64,6 @@ No helper thread ran for them.
 
 `hot::tails::checks` runs three nodes through every order of events, with deaths and lost answers at each step: 810,698 states. It fails if a report does not void the answer in flight.
 It leaves out a live host's handover, and appenders' opens. The simulator's stories in `tails`, and `early-append-dies-with-its-host` on real mounts, kill hosts that have tails.
+With the putting back taken out, 80 seeds of the `files` scenario still passed, since its logs are read and synced too often. So one story appends to a log that nobody reads under random faults, and it passed 400 seeds.
 
 `late_writes::an_append_that_fails_during_its_commit_is_seen_at_once_or_never` appended one byte to a stalled disk, which now succeeds. It appends 8 KiB instead, and shows [its bug](bugs/failed-write-is-seen-late.md) as before.

@@ -5,8 +5,8 @@ about = "what an open, an append and a close of a hot log cost"
 
 # Appenders, and the last of a race
 
-**Conclusion.** A node whose handles only append is told of a log's growth only by the last of a race of appends, and is waited for once, for 250 ms.
-So an append to a busy log is one call, however many nodes have the log open. An open costs one more call if the log is quiet, and none if it is busy.
+**Conclusion.** A node whose handles only append is told of a log's growth only by the last of a race of appends.
+So an append to a busy log is one call, however many nodes have the log open, and a slow appender holds up only the very last. An open costs one more call if the log is quiet, and none if it is busy.
 The code is in `fs::coherence::watchers`, `fs::peers::watchers` and `fs::hot::appends`.
 
 ## The problem
@@ -43,25 +43,25 @@ The machine ran builds at a load of 50 to 160, so only the counts are steady. Ea
 | The last of a race, with the next two rows: `append` on 48 nodes, calls for each | 9.6 | Under 1 |
 | The same: appends a second, and ms of processor time for each | 1,100 and 3.4 | 8,700 to 12,800, and 0.49 |
 | Appends that reach the host together are one transaction, cut when the commit before has ended: commits for each, on 12 nodes | 0.88 | 0.35, with a commit that had become one request |
-| The size of a file that nothing can read is raised on the event loop | A job for each racing append | None. An earlier, unsafe trial of it alone took an append from 1.7 to 1.0 ms |
-| `write` is told from `pwritev2` by its stack, on the event loop | Helper threads woke 0.32 times for each append | See [the tail's figures](a-tail-with-each-answer.md) |
+| A racing append leaves its own kernel's size to the last of the race, and a first open raises it on the event loop | A job for each | None. An earlier, unsafe trial without those jobs took an append from 1.7 to 1.0 ms |
+| `write` is told from `pwritev2` by its stack, on the event loop | Helper threads woke 0.32 times for each append | None ran |
 | The kernel's check of a permission asks no host, and a first lookup also makes the node a watcher: calls for a frame's open and `fstat` | 2, and 4 the first time, by reading | 1, and 2 the first time |
 
-The raise is a notification that locks the last page. Only a fill can keep that locked while it waits for the daemon, and only the event loop can give out a handle that fills.
+The raise is a notification that locks the last page. Only a fill can keep that locked while it waits for the daemon, and only the event loop can give out a first handle.
 A stack shows `fuse_permission` only for a check. The system call would not do, since an overlay's `open` takes the size of a file that it copies up.
 
 ## Wrong guesses
 
 - I let a host count an appender's kernel as having the size of that node's own append. If the node then opened the log to read, it missed an append that had returned elsewhere, in 1 of 300 looks. A node that starts to read now counts as having only the size in its answer.
-- An exclusive holder that had given up on an appender never told it of later growth. `paused-appender-holds-up-log` showed that, and I first took it for a slip in that script's sums.
+- **I stopped waiting for an appender after 250 ms** (`44e6fe5d`), so that a paused node would hold up nobody. Its next append then had a wrong position, even under a lock, as `paused-appender-has-wrong-position` showed every time. A pause may cost time but no answer, so that was taken out.
+- **I took a handle that only writes to start no fill**, and raised the size on the event loop while it was open. But `POSIX_FADV_WILLNEED` reads ahead through any handle, and the loop then waited for itself for good (`advice-stops-event-loop`).
 
 ## What is left
 
 - **A quiet log's open is one call, and that is the least.** Without it the position would be wrong, or every node that ever had the log open would have to be told.
 - **One writer beside idle appenders still calls each of them for each append**, for the same reason.
-- An appender that is left behind can get [a wrong position](bugs/racing-append-position-is-wrong.md) until it has caught up.
-- A new host or exclusive holder knows nothing of its watchers, and waits for each one's first answer. A lock that is leaving waits for all, since a late message could follow a shrink. So a dead appender holds up a log whose lock moves before it is fenced.
-- The host's thread spends under a twentieth of its time in `fs`. The rest is its sleeps and wakes, sockets and TLS.
+- A dead or paused appender holds up a quiet log's last append until it answers or is fenced. So it does a new host, and a lock that is leaving, since those call every watcher.
+- `append` on 96 nodes made 26,500 a second before early answers, against an aim of 70,000. In a profile of the host on 48 nodes, no function of `fs` had over 1.2%, and sleeps and wakes had 36%. The limit at full size has not been profiled.
 
 ## The size gate stays
 

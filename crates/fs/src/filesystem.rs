@@ -277,6 +277,11 @@ impl Operations for Filesystem {
         self.node().await_everyones_closes(target).await;
     }
 
+    fn is_in_a_race(&self, file: InodeId) -> bool {
+        let deferred = self.node().inodes.get(file).and_then(|state| state.deferred());
+        deferred.is_some_and(|it| it.standing.is_racing())
+    }
+
     fn outline_of_file(&self, file: InodeId) -> Option<Attributes> {
         self.node().outline_of_file(file)
     }

@@ -476,7 +476,13 @@ pub trait Operations: 'static {
     /// parent are right just now. The rest may be old, and is not fit to be shown.
     fn outline(&self, directory: InodeId) -> Option<Attributes>;
 
-    /// The same for a hot file. Its size is the greatest that this node has seen.
+    /// Whether this node's last append has raced, and its kernel will be told the size by the time
+    /// that no node has one under way.
+    fn is_in_a_race(&self, _file: InodeId) -> bool {
+        false
+    }
+
+    /// As [`Operations::outline`], for a hot file. Its size is the greatest that this node has seen.
     fn outline_of_file(&self, _file: InodeId) -> Option<Attributes> {
         None
     }

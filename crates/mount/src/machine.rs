@@ -67,8 +67,8 @@ pub trait Machine {
     /// replies to lookups and `stat`s of this inode that it has already sent.
     fn invalidate_attributes(&self, node: u64) -> Result<(), Errno>;
 
-    /// As [`Worker::raise_size`], for a file that has no pages, and no handle that could ask for one.
-    fn raise_size_of_unread(&self, node: u64, size: u64) -> Result<(), Errno>;
+    /// As [`Worker::raise_size`], for a file that has no pages, and no handle of any kind.
+    fn raise_size_of_unopened(&self, node: u64, size: u64) -> Result<(), Errno>;
 
     /// Drops the inode's names that nobody is using, and with the last of them the inode. Needs
     /// Linux 6.18. It blocks only on pages that are being read or written, so there must be none.

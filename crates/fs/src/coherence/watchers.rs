@@ -23,7 +23,7 @@
 //!   and then has each watcher ask for the size.
 //!
 //! A watcher needs no lock to follow growth. If it does not answer within seconds, it is being
-//! fenced, or one of its readers gets no processor. Growth goes on without one that only appends.
+//! fenced, or one of its readers gets no processor.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -46,8 +46,6 @@ use crate::volume::{Owner, Step, Transaction, View};
 
 /// Longer than a watcher takes, unless its answer has been lost.
 const ANSWER_PATIENCE: Duration = Duration::from_secs(4);
-/// An appender that takes longer is left behind, and the position after its next append may be wrong.
-const APPENDERS_TIME: Duration = Duration::from_millis(250);
 const REVIEWED_AT_ONCE: usize = 64;
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
@@ -97,6 +95,11 @@ impl Standing {
         self.when_closed.set(Some(if has_raced { Interest::Appends } else { Interest::Nothing }));
     }
 
+    /// Whether its last append has raced, so that the last of the race will tell it the size.
+    pub(crate) fn is_racing(&self) -> bool {
+        self.known.get() == Interest::Appends && self.when_closed.get() == Some(Interest::Appends)
+    }
+
     fn lower(&self, word: Word) {
         if word.interest < Interest::Everything {
             self.known.update(|known| known.min(word.interest));
@@ -136,8 +139,7 @@ impl<'a> Racer<'a> {
     }
 
     fn may_go(&self) -> bool {
-        self.watchers.greatest_size() > self.size
-            || !self.watchers.are_behind(self.size, Whom::Responsive)
+        self.watchers.greatest_size() > self.size || !self.watchers.are_behind(self.size, Whom::All)
     }
 
     pub(crate) async fn finish(mut self, is_followed: bool) -> Attempt<()> {
@@ -151,10 +153,8 @@ impl<'a> Racer<'a> {
             self.node.storage.commit(Owner::Inode(self.inode)).await?;
         }
         if !self.may_go() {
-            self.node.start_telling(self.inode, self.watchers, self.size, Whom::Responsive);
-            if timeout(APPENDERS_TIME, may_go()).await.is_err() {
-                self.watchers.give_up_on_those_behind(self.size);
-            }
+            self.node.start_telling(self.inode, self.watchers, self.size, Whom::All);
+            may_go().await;
         }
         self.has_finished = true;
         Ok(())
@@ -284,31 +284,21 @@ impl Node {
     ) -> Attempt<T> {
         let watchers = self.watchers(state);
         loop {
-            let (mut untold, mut grown) = (None, None);
+            let mut untold = None;
             let checked = |change: &mut Transaction| {
                 let old = change.inode(state.id)?.size.get();
                 let output = body(change)?;
                 let new = change.inode(state.id)?.size.get();
-                if new > old && watchers.are_behind(new, Whom::Responsive) {
+                if new > old && watchers.are_behind(new, Whom::All) {
                     untold = Some(new);
                     return Err(Setback::Changed.into());
                 }
                 state.watching.has_grown.update(|has_grown| has_grown || new > old);
-                grown = (new > old).then_some(new);
                 Ok(output)
             };
             let outcome = self.transact(checked).await;
-            let Some(size) = untold else {
-                // Those that have been left behind must still catch up.
-                if let Some(size) = grown.filter(|_| outcome.is_ok()) {
-                    self.start_telling(state.id, &watchers, size, Whom::All);
-                }
-                return outcome;
-            };
-            let tell = || self.tell_watchers(state.id, &watchers, size, Whom::Responsive);
-            while timeout(APPENDERS_TIME, tell()).await.is_err() {
-                watchers.give_up_on_those_behind(size);
-            }
+            let Some(size) = untold else { return outcome };
+            self.tell_watchers(state.id, &watchers, size, Whom::All).await;
         }
     }
 

@@ -165,10 +165,7 @@ impl Node {
         if !followers.is_empty() {
             deferred.activity.note_shared_use();
         }
-        // Ending the deferral would wait for an appender that has been left behind.
-        if deferred.activity.has_cooled(caller, work.kind_of_use())
-            && !self.watchers(state).has_overdue()
-        {
+        if deferred.activity.has_cooled(caller, work.kind_of_use()) {
             self.end_deferral(state.id);
         }
         let site = Site::hosted(self, state, &deferred, tenure, (caller, until), stay);
@@ -188,7 +185,7 @@ impl Node {
             appended.push((caller, offset..offset + data.len() as u64));
             appended.extend(others.map(|(it, at)| (it.caller, at..at + it.data.len() as u64)));
             let now = now();
-            appended.iter().for_each(|(by, bytes)| watchers.note_append(*by, bytes.end, now));
+            appended.iter().for_each(|(by, bytes)| watchers.note_append(*by, bytes, now));
             is_early = appended[0].1.end == *size
                 && untold().is_none()
                 && site.admit_to_tail(&deferred, (work, offset), &followers);

@@ -4,6 +4,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use glockworks_cluster::Incarnation;
@@ -30,8 +31,6 @@ pub(crate) struct Word {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Whom {
     Readers,
-    /// All but the appenders that have been waited for in vain.
-    Responsive,
     All,
 }
 
@@ -65,7 +64,6 @@ struct Watcher {
     /// The number of its latest word.
     said: u64,
     is_being_told: bool,
-    is_overdue: bool,
     appended_in: Option<u64>,
 }
 
@@ -119,8 +117,8 @@ impl Watchers {
         }
     }
 
-    /// Its kernel takes the size from the answer, before its next append can begin.
-    pub(crate) fn note_append(&self, member: Incarnation, end: u64, now: Instant) {
+    /// Unless the append has raced, its node takes the size from the answer, before the next can begin.
+    pub(crate) fn note_append(&self, member: Incarnation, bytes: &Range<u64>, now: Instant) {
         let period = now.as_nanoseconds() / PERIOD.as_nanos() as u64;
         let mut activity = self.activity.get();
         if let Some(last) = activity.period.replace(period).filter(|&last| last != period) {
@@ -128,8 +126,8 @@ impl Watchers {
         }
         if let Some(watcher) = self.members.borrow_mut().get_mut(&member) {
             activity.appenders[0] += u32::from(watcher.appended_in.replace(period) != Some(period));
-            if !self.readers.borrow().contains(&member) {
-                watcher.size = watcher.size.max(end);
+            if watcher.size >= bytes.start && !self.readers.borrow().contains(&member) {
+                watcher.size = watcher.size.max(bytes.end);
             }
         }
         self.activity.set(activity);
@@ -170,20 +168,7 @@ impl Watchers {
         let (members, readers) = (self.members.borrow(), self.readers.borrow());
         let lacks_it = |it: &Watcher| it.size < size;
         readers.iter().map(|it| &members[it]).any(|it| lacks_it(it) && it.opened_with < size)
-            || match whom {
-                Whom::Readers => false,
-                Whom::Responsive => members.values().any(|it| lacks_it(it) && !it.is_overdue),
-                Whom::All => members.values().any(|it| lacks_it(it) || it.is_being_told),
-            }
-    }
-
-    /// Nothing but [`Whom::All`] waits for these appenders again, until they have caught up.
-    pub(crate) fn give_up_on_those_behind(&self, size: u64) {
-        self.members.borrow_mut().values_mut().for_each(|it| it.is_overdue |= it.size < size);
-    }
-
-    pub(crate) fn has_overdue(&self) -> bool {
-        self.members.borrow().values().any(|it| it.is_overdue)
+            || whom == Whom::All && members.values().any(|it| lacks_it(it) || it.is_being_told)
     }
 
     /// Returns the members that must now be told, until [`Self::note_answer`] says to stop.
@@ -191,7 +176,7 @@ impl Watchers {
         self.wanted.update(|wanted| wanted.max(size));
         let mut chosen = match whom {
             Whom::Readers => Vec::from_iter(self.readers.borrow().iter().copied()),
-            Whom::Responsive | Whom::All => {
+            Whom::All => {
                 self.wanted_by_all.update(|wanted| wanted.max(size));
                 self.members()
             }
@@ -218,7 +203,6 @@ impl Watchers {
         let wanted = if is_a_reader { &self.wanted } else { &self.wanted_by_all };
         watcher.size = watcher.size.max(size);
         watcher.is_being_told = watcher.size < wanted.get();
-        watcher.is_overdue &= watcher.is_being_told;
         watcher.is_being_told
     }
 
@@ -252,19 +236,12 @@ mod tests {
     }
 
     #[test]
-    fn an_overdue_appender_is_waited_for_again_once_it_reads_or_has_caught_up() {
+    fn an_appender_is_spared_a_telling_only_by_an_append_that_follows_its_own_size() {
         let watchers = Watchers::default();
-        watchers.join(NODE, word(Interest::Appends, 1), 0);
-        watchers.want(10, Whom::Responsive);
-        watchers.give_up_on_those_behind(10);
-        watchers.want(20, Whom::Responsive);
-        assert!(watchers.note_answer(NODE, 10, word(Interest::Appends, 2)));
-        assert!(!watchers.are_behind(20, Whom::Responsive) && watchers.are_behind(20, Whom::All));
-        assert!(!watchers.note_answer(NODE, 20, word(Interest::Appends, 3)));
-        assert!(watchers.are_behind(30, Whom::Responsive));
-
-        watchers.give_up_on_those_behind(30);
-        watchers.join(NODE, word(Interest::Everything, 4), 30);
-        assert!(watchers.are_behind(40, Whom::Readers));
+        watchers.join(NODE, word(Interest::Appends, 1), 10);
+        watchers.note_append(NODE, &(10..20), Instant::ORIGIN);
+        assert!(!watchers.are_behind(20, Whom::All));
+        watchers.note_append(NODE, &(30..40), Instant::ORIGIN);
+        assert!(watchers.are_behind(40, Whom::All) && !watchers.are_behind(40, Whom::Readers));
     }
 }

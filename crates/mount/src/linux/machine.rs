@@ -100,7 +100,7 @@ impl Machine for Linux {
         self.device.invalidate_attributes(node)
     }
 
-    fn raise_size_of_unread(&self, node: u64, size: u64) -> Result<(), Errno> {
+    fn raise_size_of_unopened(&self, node: u64, size: u64) -> Result<(), Errno> {
         self.device.raise_size(node, size)
     }
 

@@ -195,7 +195,7 @@ impl<F: Operations> Session<F> {
         let end = offset + u64::from(length);
         let syncs = flags & libc::O_DSYNC as u32 != 0;
         // The kernel counts an append on from the size that it had when the call began.
-        let falls_short = placed > offset;
+        let falls_short = placed > offset && !self.filesystem.is_in_a_race(call.inode);
         let raise =
             falls_short.then(|| self.cache.follow_size(call.inode, placed + u64::from(length)));
         let must_wait =

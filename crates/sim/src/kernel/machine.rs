@@ -89,7 +89,7 @@ impl Machine for Access {
         self.kernel.invalidate_attributes(node).map(drop)
     }
 
-    fn raise_size_of_unread(&self, node: u64, size: u64) -> Result {
+    fn raise_size_of_unopened(&self, node: u64, size: u64) -> Result {
         let inode = self.kernel.notified_inode(node)?;
         if size > inode.size() {
             inode.extend_to(size);

@@ -140,7 +140,7 @@ impl KernelCache {
     pub fn raise_size(&self, inode: InodeId, size: u64) -> LocalBoxFuture<'static, ()> {
         let number = self.send_size(inode, 0, size, Effect::OwnRaise);
         if self.can_raise_at_once(inode, size) {
-            let _not_cached = self.machine.raise_size_of_unread(self.node_of(inode), size);
+            let _not_cached = self.machine.raise_size_of_unopened(self.node_of(inode), size);
             self.land(inode, |it| it.number == number);
             return ready(()).boxed_local();
         }
@@ -156,15 +156,15 @@ impl KernelCache {
         raised.boxed_local()
     }
 
-    /// The notification locks the last page. Nobody else does so, if nothing can read the file or is
-    /// cutting it. Only the event loop could change that.
+    /// The notification locks the last page. So does a fill, which `posix_fadvise` can start through
+    /// any handle, even one that only writes. Only the event loop can give the kernel a first one.
     fn can_raise_at_once(&self, inode: InodeId, size: u64) -> bool {
         let is_in_the_way = |it: &Pending| {
             it.effect.holds_back_raises() && it.size < size
                 || it.effect.cuts()
                 || it.effect == Effect::Wipe
         };
-        !(self.sizes.has_readers(inode)
+        !(self.sizes.has_handles(inode)
             || self.has_pages(inode)
             || self.is_pending(inode, is_in_the_way)
             || self.own_calls.is_using(inode)

@@ -32,8 +32,8 @@ pub struct Watched {
     watches: usize,
     /// How many of them are for handles that only append.
     appenders: usize,
-    /// How many are for handles that can read, and that the kernel may have by now.
-    readers: usize,
+    /// How many are for handles that the kernel may have by now.
+    handed_over: usize,
     /// Has the supervisor hide the file's end. Only handles that can read keep it, since the kernel
     /// would judge an append by the hidden size.
     listing: Weak<Listing>,
@@ -43,16 +43,16 @@ pub struct Watched {
 pub struct SizeWatch {
     cache: Rc<KernelCache>,
     inode: InodeId,
-    listing: Option<Rc<Listing>>,
+    _listing: Option<Rc<Listing>>,
     only_appends: bool,
-    is_reading: bool,
+    is_handed_over: bool,
 }
 
 impl SizeWatch {
     /// Call once, before the kernel is given the handle.
     pub fn hand_over(mut self) -> Self {
-        self.is_reading = self.listing.is_some();
-        let count = |file: &mut Watched| file.readers += usize::from(self.is_reading);
+        self.is_handed_over = true;
+        let count = |file: &mut Watched| file.handed_over += 1;
         self.cache.sizes.watched.borrow_mut().entry(self.inode).and_modify(count);
         self
     }
@@ -67,8 +67,8 @@ impl Sizes {
         }
     }
 
-    pub(super) fn has_readers(&self, inode: InodeId) -> bool {
-        self.watched.borrow().get(&inode).is_some_and(|file| file.readers > 0)
+    pub(super) fn has_handles(&self, inode: InodeId) -> bool {
+        self.watched.borrow().get(&inode).is_some_and(|file| file.handed_over > 0)
     }
 }
 
@@ -77,7 +77,7 @@ impl Drop for SizeWatch {
         if let Entry::Occupied(mut file) = self.cache.sizes.watched.borrow_mut().entry(self.inode) {
             file.get_mut().watches -= 1;
             file.get_mut().appenders -= usize::from(self.only_appends);
-            file.get_mut().readers -= usize::from(self.is_reading);
+            file.get_mut().handed_over -= usize::from(self.is_handed_over);
             if file.get().watches == 0 {
                 file.remove();
             }
@@ -97,7 +97,13 @@ impl KernelCache {
             || Rc::new(self.link.list_watched(inode.0, self.sizes.ledger.borrow().latest(inode)));
         let listing = can_read.then(|| file.listing.upgrade().unwrap_or_else(list));
         listing.iter().for_each(|listing| file.listing = Rc::downgrade(listing));
-        SizeWatch { cache: self.shared(), inode, listing, only_appends, is_reading: false }
+        SizeWatch {
+            cache: self.shared(),
+            inode,
+            _listing: listing,
+            only_appends,
+            is_handed_over: false,
+        }
     }
 
     /// Tells the supervisor, which keeps part of the size when it hides the end.
