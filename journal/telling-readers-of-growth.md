@@ -38,6 +38,7 @@ Only the last was built. The others were reasoned about.
 - **A host commits first, and then tells**, once for a group of appends. A watcher that heard sooner would take the host's answers for a shrink.
   Every answer that shows the size waits, or a third node could see the growth, and signal a program that then faults.
 - **The grower's own kernel** takes a write's size in only when the writer next runs. So we raise it before the lock leaves, and before a direct read shows the bytes.
+- **A watcher that only appends** is told [only by the last of a race](appenders-and-the-last-of-a-race.md).
 - **An idle watcher** is told like any other. It [no longer hides the end](bugs/fionread-of-idle-reader.md).
 - **A watcher that fails** holds growth up until it has been fenced, which took 4.9 s for a paused one. Its supervisor hides the ends just before the lease
   ends, or 125 ms after the daemon has died or has learnt that it is fenced. So `sendfile` waits or fails there, and does not report an old end.

@@ -21,13 +21,14 @@ Otherwise [every appender under a size limit](hidden-end-kills-appender.md) woul
 
 ## The test
 
-`tests/bugs/wrong/append-position-is-wrong.py`.
+`tests/bugs/wrong/append-position-is-wrong.py`, and `appender-is-left-behind`.
 
 ## The cost
 
 Each growth now waits for a round trip to every other node that has the file open. Four nodes' appends fell from 4,800 and 4,700 a second to 1,700 and 3,600.
 That compares a release build with a debug one, on a busy machine.
 By reading, a host sends a message to each appending node for every group of appends, and a node that fails with the file open for writing holds its growth up until it has been fenced.
+Both costs [have since been cut](../appenders-and-the-last-of-a-race.md).
 
 ## What is left
 

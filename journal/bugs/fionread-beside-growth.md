@@ -1,7 +1,7 @@
 +++
 status = "limit"
 class = "wrong-data"
-issue = "**`FIONREAD` on one node misses bytes that it has counted on another**, while the write that adds them is under way. Use `fstat`."
+issue = "**`FIONREAD` on one node misses bytes that it has counted on another**, while the write that adds them is under way, or any append if the node has the file open only to append. Use `fstat`."
 races = ["fionread-beside-growth"]
 +++
 
@@ -16,6 +16,8 @@ In a check of the promises, with the seed 2715292 and no fault, `FIONREAD` on on
 ## The cause
 
 [Each kernel that has the file open is told](../telling-readers-of-growth.md) of its new size, and two cannot be told at one instant. Every other way to see the new bytes sends a request, which [waits until all have been told](stat-shows-untold-growth.md).
+
+A node whose handles only append [is told by the last of a race](../appenders-and-the-last-of-a-race.md), so its `FIONREAD` lags while appends overlap.
 
 By reading, a `SEEK_END` can do as `FIONREAD` does, if the file is not hot and its thread stands still in the kernel between checking the attributes and reading the size, from before the growth begins.
 
