@@ -179,7 +179,9 @@ impl Core {
             CallFrame::Request { number, body, .. } => {
                 let Some(handler) = self.calls.handler.borrow().clone() else { return };
                 let (work, core, path) = (handler(from, body), Rc::clone(self), path.clone());
-                self.environment.observer.count(|totals| &mut totals.calls_hosted);
+                if number != NOT_TO_BE_ANSWERED {
+                    self.environment.observer.count(|totals| &mut totals.calls_hosted);
+                }
                 self.tasks.spawn(async move {
                     let body = Actor::Guest(from, number).awaits(work).await;
                     if number == NOT_TO_BE_ANSWERED {
