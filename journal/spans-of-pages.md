@@ -69,6 +69,11 @@ These are single runs of the step alone, with 32 processes on 8 nodes in one fra
 I had forgotten that every `mmap` drops all of the file's pages. The first version took each refault for a new tile, and fetched two windows again. In the whole job on those nodes the switches did not change.
 Such an `mmap` also writes the other programs' dirty pages back one by one, and each is retained by itself. That is the largest cost left in a crowded frame: 2.9 write-backs for a tile, in place of one.
 
+## One mapped writer still makes a file hot
+
+For a while a file turned hot only with two writers. A reader then took a mapped writer's whole lock, and a late store had no lock left to be written under.
+`overwritten-late-store-gives-eio` and `late-store-mixes-with-write` showed it. So a writable fault and a write-back count any other node as a rival.
+
 ## Old frames' locks
 
 A closed frame leaves no span or page locked. Its inode's deferred lock stays, and so does its log's. By counting, and not measured: at the peak on 96 nodes that is 0.7 locks for each task, or 15 a second on each node.

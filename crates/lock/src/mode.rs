@@ -88,7 +88,8 @@ pub enum Deferral {
     Accept,
     /// As `Refuse`, and the master forgets that the lock was hot.
     Cool,
-    /// As `Accept`, for a [change of names](crate::rivalry::Use::ChangeOfNames).
+    /// As `Accept`, for a [change of names](crate::rivalry::Use::ChangeOfNames), or for stores to a mapping,
+    /// which heat a lock in the same way.
     Invite,
 }
 

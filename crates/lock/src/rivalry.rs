@@ -15,6 +15,7 @@ pub enum Use {
     /// it one handoff.
     Write,
     /// Any other node is its rival, since a directory's handoff waits for cached names to expire.
+    /// Stores to a mapping count as this too, since their handoff drops every page.
     ChangeOfNames,
 }
 

@@ -213,6 +213,7 @@ impl Work {
 
     pub(super) fn kind_of_use(&self) -> Use {
         match self {
+            Self::Write(segments) if segments.iter().any(|it| !it.may_grow) => Use::ChangeOfNames,
             Self::SetAttributes { .. } | Self::Append { .. } | Self::Write(_) => Use::Write,
             _ if self.changes_inode() => Use::ChangeOfNames,
             _ => Use::Read,

@@ -13,11 +13,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join;
-use glockworks_cluster::{Mode, Wait};
+use glockworks_cluster::{Deferral, Mode, Request, Wait};
 use glockworks_runtime::{Instant, now};
 
 use super::{Layout, PAGE};
-use crate::coherence::{InodeState, Purpose};
+use crate::coherence::{InodeState, Purpose, patient};
 use crate::interface::{Error, InodeId, PAGE_BYTES};
 use crate::node::Node;
 use crate::setback::Attempt;
@@ -176,6 +176,13 @@ impl Guesses {
     }
 }
 
+/// Mapped stores make a file hot as soon as another node uses it. Otherwise each reader would have
+/// the whole mapping dropped, and would take away the lock that a late store needs to be written.
+pub(super) fn request_to_fill(mode: Mode) -> Request {
+    let deferral = if mode == Mode::Exclusive { Deferral::Invite } else { Deferral::Accept };
+    patient(mode).with_deferral(deferral)
+}
+
 impl Node {
     pub(crate) async fn fill(
         self: &Rc<Self>,
@@ -203,7 +210,7 @@ impl Node {
         mode: Mode,
     ) -> Attempt<Bytes> {
         let writable = mode == Mode::Exclusive;
-        let held = self.lock(inode, mode).await?;
+        let held = self.acquire_inode(inode, request_to_fill(mode)).await?;
         let Some(deferred) = held.deferred() else {
             return self.read_pages(&held, pages, mode, None).await;
         };

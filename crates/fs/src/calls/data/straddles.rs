@@ -14,6 +14,7 @@ use bytes::Bytes;
 use glockworks_cluster::{Kind, LockId, Mode};
 use glockworks_runtime::{Instant, now, sleep};
 
+use super::fill::request_to_fill;
 use crate::coherence::{Held, HeldPages, Purpose, lock_of};
 use crate::interface::InodeId;
 use crate::node::Node;
@@ -115,7 +116,7 @@ impl Node {
         let upper_locks = [lock_of(Kind::Inode, inode), LockId::new(Kind::Page, inode.0, page + 1)];
         let upper_tenures = || upper_locks.map(|lock| self.member.tenure(lock));
         let tenures_before = upper_tenures();
-        let held = self.lock(inode, mode).await?;
+        let held = self.acquire_inode(inode, request_to_fill(mode)).await?;
         let mut _pages = HeldPages::default();
         if let Some(deferred) = held.deferred() {
             let taker = deferred.pages.taker(&self.member, inode, (mode, Purpose::Fill));
