@@ -2,8 +2,9 @@
 """A node is fenced while it runs a program. Another node overwrites that in place, and crashes after the bytes have reached the disk but before its journal record has.
 The first node joins again, and the program has the new bytes in its memory. Right: it is killed, whether the bytes were written or stored."""
 from holders import *
-SHELL, OTHER = open("/bin/dash", "rb").read() + bytes(1 << 20), b"OVERWROTE"
-AT = SHELL.index(b"not found"); START = AT // 4096 * 4096 - 32768; CHANGED = SHELL[START:AT] + OTHER + SHELL[AT + len(OTHER):]   # too long to go with its record
+SHELL, OTHER = open("/bin/dash", "rb").read() + bytes(2 << 20), b"OVERWROTE"
+AT = SHELL.index(b"not found"); START = AT // 4096 * 4096 - 32768; CHANGED = SHELL[START:AT] + OTHER
+BALLAST = b"b" * (1 << 20)                                       # a later write of the same commit, which makes that too long to go with its record
 ARMED = threading.Event()
 def length_of(thread, header):
     parts, count = struct.unpack("2Q", memory_of(thread, header + 16, 16))
@@ -15,8 +16,8 @@ def judge(thread, arguments, answer):
     store, daemon = pid("store"), pid("node-1")
     os.kill(store, signal.SIGSTOP), time.sleep(0.05), answer()
     threading.Timer(0.15, lambda: (os.kill(daemon, signal.SIGKILL), os.kill(store, signal.SIGCONT))).start()
-def written(file): os.pwrite(file, CHANGED + b"!", START), os.fsync(file)
-def stored(file): view = mmap.mmap(file, 0); view[START:START + len(CHANGED)] = CHANGED; view.flush()
+def written(file): os.pwrite(file, CHANGED, START), os.pwrite(file, BALLAST + b"!", len(SHELL) - len(BALLAST)), os.fsync(file)
+def stored(file): view = mmap.mmap(file, 0); view[START:START + len(CHANGED)] = CHANGED; view[-len(BALLAST):] = BALLAST; view.flush()
 def runs_new_bytes(change):
     name = "/" + change.__name__; save(M[2] + name, SHELL), os.chmod(M[2] + name, 0o755)
     program = subprocess.Popen([M[0] + name, "-c", "echo; read line; type nothing"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
