@@ -1005,7 +1005,7 @@ A second reader found it as strict, once it also asserted that this `fsck` does 
 
 ## Old kernels are run, and no longer imitated
 
-A node no longer reads its kernel's release, so `seem_old` has gone. No second reader has checked these yet.
+A node no longer reads its kernel's release, so `seem_old` has gone. The next section has a second reader's verdict on four of these.
 
 | Change | As strict? |
 |---|---|
@@ -1016,3 +1016,25 @@ A node no longer reads its kernel's release, so `seem_old` has gone. No second r
 | `can_confirm_syncfs` has gone from `real/durability.rs`. | Stricter: its checks hold on any kernel. |
 | `a_chown_that_fails_in_its_commit_is_announced_all_the_same` runs on mounts that do not commit each change. | Its checks are the same. |
 | In `old-sizes`, a punch may also be refused beside a `read`. | That subject is new. Before Linux 6.6 such a read fills pages as a load does. |
+
+## A second reader's verdicts on tests of pages, looks and appends
+
+| Test | Verdict |
+|---|---|
+| `no_call_waits_for_as_long_as_an_outage_holds_up_a_punch` | The old test was wrong: it needs a punch that has been answered, and only assumed that 50 ms gave one. As strict. Its checks, seeds and lengths are the same, and it still fails if the outage holds nothing up. |
+| `resting-reliever-spins` | It could pass on a node that was idle, and so never searched. It now keeps calling, and asserts a search. |
+| `large-file-recall-fences-node` | Weaker. With 240 programs the recall took 5.3 and 6.4 s, barely over the 5 s that it must outlast, where it had taken 9.0 s. It now has 400, which took 9.8 s. |
+| `a_caller_is_listed_until_it_is_forgotten`, for `a_client_is_a_thread_that_has_asked_or_one_of_a_process_that_has` | Right for the new list, but a caller's sibling threads no longer count. That loss is [an open bug](bugs/stranger-is-overtaken-in-a-crowd.md), which now has a script. |
+| `a_thread_that_watches_itself_knows_that_it_has_run` and `only_nodes_that_crowd_a_machine_rest_for_long` | They went with their code. `a_thread_that_always_has_work_gets_only_its_share` tests what replaced the second's. |
+| `a_chown_that_fails_in_its_commit_is_announced_all_the_same` | As strict. It still demands `EIO`, and then the new owner on both nodes. |
+| `moves-reach-every-kind-of-mount` | As strict for the mounts that are left. |
+| `unfit-machine-is-mounted` | As strict. The changelog names the new refusals, and `guest/syncs` checks the kernel that is now accepted. |
+| `syncfs-without-loop-device` | Stricter about mappings, but on Linux 6.18 it no longer takes an old kernel's path. Only `guest/syncs` does, with two kinds of change. |
+| `an_append_that_fails_during_its_commit_is_seen_at_once_or_never` | As strict. It needs an append that waits for a commit. |
+| `a_walk_that_has_waited_for_a_name_to_lapse_does_not_find_it_brought_in_by_a_straggler` | Only its staging changed. |
+| `an_upgrader_gives_up_its_cache_before_it_is_deferred` | As strict. One writer must now invite the deferral. |
+| The simulator's `counters` | Stricter. Half of its runs are as before, and the rest cross spans. |
+| `guest/sharing` and `guest/syncs`, since Linux 6.1 refuses mappings again | As strict on 6.12. On 6.1 they demand `ENODEV`, and confirm writes in place of stores. |
+| `guest/races`, `old-mounts` and `old-sizes` leave out Linux 6.1 | Weaker than the decision needs. Races that map nothing are no longer run on that kernel either, as they were not in 0.2.0. Not mended. |
+
+The same reader added `kept-pages-go-stale`. It fails if a change leaves other nodes' zones alone, or its own node's short reads.

@@ -35,4 +35,4 @@ An overwrite of a large file costs one round trip for each 64 MiB in a tenure, a
 ## Tests
 
 The simulator's zones have one page, so every scenario with an open file keeps some.
-`large-file-recall-fences-node` no longer caused a long recall. Its node now has the file open for writing too, and 240 programs map it in place of 96, since several threads share the work.
+`large-file-recall-fences-node` no longer caused a long recall. Its node now has the file open for writing too, and 400 programs map it in place of 96, since several threads share the work.

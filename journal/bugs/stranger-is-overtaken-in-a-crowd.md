@@ -2,7 +2,7 @@
 status = "open"
 class = "hangs"
 issue = "**A thread's first call can outlast 30 s** if over eight nodes share its machine, and it queues in the kernel behind two slow calls in turn. Run fewer nodes on a machine."
-no_test_yet = "It was found by reading. `new-program-is-overtaken` with nine nodes should show it."
+scripts = ["stranger-is-overtaken-in-a-crowd"]
 +++
 
 # A thread's first call can outlast 30 s on a crowded machine
@@ -14,3 +14,7 @@ On a crowded machine a census covers [only the threads that have sent a request]
 ## What was tried
 
 A census of all threads fed the collapse of such machines, and failed calls for other mounts' threads.
+
+## The test
+
+`stranger-is-overtaken-in-a-crowd`, by a second reader. Its rename takes 40 s.
