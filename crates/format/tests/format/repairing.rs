@@ -590,7 +590,15 @@ fn leave_intents(it: &mut Sample) {
     let target = directory::Target { inode: id(it.frame), file_type: FileType::Regular };
     let mut add = |number, term, from: &str, to: &str| {
         let (from, to) = (Some(from.as_bytes()), Some(to.as_bytes()));
-        let intent = intents::Intent { number, directory, term, grant: number, target, from, to };
+        let intent = intents::Intent {
+            number,
+            directory,
+            term,
+            stamp: intents::Stamp::Granted(number),
+            target,
+            from,
+            to,
+        };
         intents::add(&mut it.volume, slot, intent).unwrap();
     };
     add(5, 7, "frame", "taken in already");
@@ -612,8 +620,15 @@ fn fsck_counts_the_names_of_live_intents_only() {
         let target = directory::Target { inode: id(file), file_type: FileType::Regular };
         let [from, to] = [from, to].map(|name| name.map(str::as_bytes));
         let directory = id(shots);
-        let intent =
-            intents::Intent { number, directory, term: 7, grant: number, target, from, to };
+        let intent = intents::Intent {
+            number,
+            directory,
+            term: 7,
+            stamp: intents::Stamp::Granted(number),
+            target,
+            from,
+            to,
+        };
         intents::add(&mut volume, slot, intent).unwrap();
     }
     for (term, applied, is_clean) in [(7, 0, true), (7, 1, false), (8, 0, false)] {

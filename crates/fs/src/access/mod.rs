@@ -67,7 +67,7 @@ impl Node {
         Ok(match state.deferred().map(|deferred| deferred.last_seen.get()) {
             None => attributes_of(&self.inspect(View::Current, |at| at.inode(state.id)).await?),
             Some(Some(seen)) => seen,
-            Some(None) => Box::pin(self.describe(state)).await?,
+            Some(None) => Box::pin(self.sketch(state)).await?,
         })
     }
 

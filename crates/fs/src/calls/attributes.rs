@@ -191,7 +191,16 @@ pub(crate) fn extended_names(
 
 impl Node {
     pub(crate) async fn describe(self: &Rc<Self>, state: &InodeState) -> Attempt<Attributes> {
-        let mut attributes = answer!(Description, self.perform(state, Work::Describe).await?);
+        self.describe_by(state, Work::Describe).await
+    }
+
+    /// As [`Self::describe`], for a caller that does not need a hot directory's times.
+    pub(crate) async fn sketch(self: &Rc<Self>, state: &InodeState) -> Attempt<Attributes> {
+        self.describe_by(state, Work::Outline).await
+    }
+
+    async fn describe_by(self: &Rc<Self>, state: &InodeState, work: Work) -> Attempt<Attributes> {
+        let mut attributes = answer!(Description, self.perform(state, work).await?);
         if let Some(deferred) = state.deferred() {
             deferred.described_at.set(glockworks_runtime::now());
             let seen = deferred.last_seen.note(attributes);
@@ -220,12 +229,13 @@ impl Node {
         let deferred = self.inodes.get(directory)?.deferred()?;
         let seen = deferred.last_seen.of_directory();
         let seen = seen.filter(|_| !self.member.lease_left().is_zero())?;
-        // The host would first commit, and the caller may have the kernel's lock on the directory.
+        // The caller may have the kernel's lock on the directory, and must not wait.
         if deferred.described_at.get().elapsed() >= OUTLINE_LIFE {
             deferred.described_at.set(glockworks_runtime::now());
             let node = Rc::clone(self);
             self.tasks.spawn(async move {
-                let renew = node.call(async || node.attributes(directory).await);
+                let renew = node
+                    .call(async || node.sketch(&*node.lock(directory, Mode::Shared).await?).await);
                 let _only_for_the_future = timeout(GUESS_PATIENCE, renew).await;
             });
         }

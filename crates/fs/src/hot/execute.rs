@@ -120,7 +120,7 @@ impl<'a> Site<'a> {
         // The durable view lacks the appends that have been answered early.
         let shows_tail = self.end_of_tail().is_some()
             && match work {
-                Work::Describe | Work::AwaitWatchers(_) => true,
+                Work::Describe | Work::Outline | Work::AwaitWatchers(_) => true,
                 Work::Watch(word) => word.interest == Interest::Everything,
                 _ => false,
             };
@@ -129,6 +129,7 @@ impl<'a> Site<'a> {
         self.needs_a_commit.set(shows_tail || work.is_answered_after_a_commit());
         match work {
             Work::Claim(claim) => self.grant(claim).await,
+            Work::Reserve(reservation) => self.reserve(reservation).await,
             Work::Deliver(delivery) => Box::pin(self.receive(delivery)).await,
             Work::Collect => Box::pin(self.collect()).await,
             Work::Read { offset, length } => self.read(*offset, *length).await.map(Answer::Bytes),
@@ -170,21 +171,27 @@ impl<'a> Site<'a> {
     /// The asker may hold the named inode's lock, and then takes the answer to be final. But a
     /// rename outlives that lock's last holder, if that died or ran out of time.
     async fn find_settled(&self, name: &[u8]) -> Attempt<Option<Child>> {
+        let current =
+            self.inspect(View::Current, |at| entries::find(at, self.inode(), name)).await?;
+        self.settle_name(name, current).await.map(|()| current)
+    }
+
+    /// Commits, unless `name` durably stands for `current` already.
+    pub(super) async fn settle_name(&self, name: &[u8], current: Option<Child>) -> Attempt<()> {
         let inode = self.state.id;
-        let current = self.inspect(View::Current, |at| entries::find(at, inode, name)).await?;
         let durable =
             self.inspect(View::Durable, |at| entries::find_stored(at, inode, name)).await?;
         if current != durable {
             self.node.storage.commit(Owner::Inode(inode)).await?;
         }
-        Ok(current)
+        Ok(())
     }
 
     /// The kinds of work that are one transaction.
     fn step(&self, at: &mut Transaction, work: &Work) -> Step<Answer> {
         let inode = self.state.id;
         Ok(match work {
-            Work::Describe => {
+            Work::Describe | Work::Outline => {
                 self.state.has_unseen_version.update(|it| it && self.hosting.is_none());
                 Answer::Description(attributes::describe(at, inode)?)
             }
@@ -225,6 +232,7 @@ impl<'a> Site<'a> {
             | Work::Write(_)
             | Work::Move(_)
             | Work::Claim(_)
+            | Work::Reserve(_)
             | Work::Deliver(_)
             | Work::Collect
             | Work::Gather

@@ -63,6 +63,8 @@ pub(crate) struct Deferred {
     tenure: Cell<Option<Tenure>>,
     at_work: Turnstile,
     activity: Activity,
+    /// When this node, as the host, last showed or set a directory's exact times.
+    times_shown_at: Cell<Option<Instant>>,
     /// A host keeps one receipt for each node, so a node sends such work one piece at a time.
     awaiting_receipt: Mutex<()>,
     /// Keeps the end of the file still while the host locks the pages there.
@@ -96,6 +98,7 @@ impl Deferred {
             tenure: Cell::default(),
             at_work: Turnstile::default(),
             activity: Activity::new(),
+            times_shown_at: Cell::default(),
             awaiting_receipt: Mutex::default(),
             appending: Mutex::default(),
             gathering: Gathering::default(),

@@ -115,9 +115,10 @@ impl Work {
             Err(setback) => return is_setback_of_a_host(setback, geometry),
         };
         match (self, answer) {
-            (Self::Describe | Self::SetAttributes { .. }, Answer::Description(it)) => {
-                describes(it, inode, geometry)
-            }
+            (
+                Self::Describe | Self::Outline | Self::SetAttributes { .. },
+                Answer::Description(it),
+            ) => describes(it, inode, geometry),
             (Self::Meet(_) | Self::Watch(_), Answer::Met((it, _))) => {
                 describes(it, inode, geometry)
             }
@@ -131,7 +132,7 @@ impl Work {
             (Self::ExtendedAttributeNames { position }, Answer::Names((names, next))) => {
                 names.iter().all(|name| is_name(name)) && next.is_none_or(|next| next > *position)
             }
-            (Self::Find(_), Answer::Found(child))
+            (Self::Find(_) | Self::Reserve(_), Answer::Found(child))
             | (Self::Rename { .. } | Self::Move(_) | Self::Claim(_), Answer::Occupied(child)) => {
                 is_child(child, geometry)
             }
@@ -145,6 +146,7 @@ impl Work {
                     })
             }
             (Self::Insert { .. } | Self::Remove { .. } | Self::Rename { .. }, Answer::Done)
+            | (Self::Reserve(_), Answer::Granted(_))
             | (Self::Claim(_), Answer::Granted(_) | Answer::Declined)
             | (Self::Deliver(_) | Self::Collect, Answer::Done)
             | (Self::Move(_), Answer::Done | Answer::Declined)

@@ -8,7 +8,7 @@ use glockworks_cluster::records::Target;
 use glockworks_cluster::rivalry::Use;
 use serde::{Deserialize, Serialize};
 
-use super::claims::{Claim, Delivery, Grant, Recall};
+use super::claims::{Claim, Delivery, Grant, Recall, Reservation};
 use super::tails::Tail;
 use crate::calls::data::Layout;
 use crate::calls::names::Child;
@@ -187,6 +187,10 @@ pub(crate) enum Work {
     Deliver(Delivery),
     /// The same for all intents that any node has for it.
     Collect,
+    /// Is answered as `Find` is, unless it is granted.
+    Reserve(Reservation),
+    /// As `Describe`, but a directory's times may be behind, so it waits for nothing.
+    Outline,
 }
 
 impl Work {
@@ -215,6 +219,7 @@ impl Work {
         match self {
             Self::Write(segments) if segments.iter().any(|it| !it.may_grow) => Use::ChangeOfNames,
             Self::SetAttributes { .. } | Self::Append { .. } | Self::Write(_) => Use::Write,
+            Self::Reserve(_) => Use::ChangeOfNames,
             _ if self.changes_inode() => Use::ChangeOfNames,
             _ => Use::Read,
         }

@@ -7,6 +7,7 @@ use std::hash::BuildHasher;
 
 use bytes::Bytes;
 use glockworks_format::Inode;
+use glockworks_format::intents::Stamp;
 use glockworks_lock::claims::{NameKey, Roll};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::{Deserialize, Serialize};
@@ -21,14 +22,14 @@ pub(crate) struct NameChange {
     pub(crate) child: Child,
     pub(crate) from: Option<Bytes>,
     pub(crate) to: Option<Bytes>,
-    /// [`Inode::claims_granted`] as its claim left it, or 0 until then.
-    pub(crate) grant: u64,
+    /// Means nothing until its claim has been granted.
+    pub(crate) stamp: Stamp,
 }
 
 impl NameChange {
     pub(crate) fn new(child: Child, from: Option<&[u8]>, to: Option<&[u8]>) -> Self {
         let [from, to] = [from, to].map(|name| name.map(Bytes::copy_from_slice));
-        Self { child, from, to, grant: 0 }
+        Self { child, from, to, stamp: Stamp::Granted(0) }
     }
 
     pub(crate) fn names(&self) -> [Option<&[u8]>; 2] {

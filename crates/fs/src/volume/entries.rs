@@ -1,8 +1,12 @@
 //! The directory's half of a change to a name.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use glockworks_format::directory::{self, Target};
-use glockworks_format::{FileType, Inode};
+use glockworks_format::intents::Stamp;
+use glockworks_format::{FileType, Inode, Time};
+use glockworks_runtime::wall_clock;
 use serde::{Deserialize, Serialize};
 
 use super::claimed::NameChange;
@@ -146,12 +150,26 @@ pub(crate) fn stamp_grant(change: &mut Transaction, parent: InodeId, count: u64)
     Ok(())
 }
 
-/// Applies an intent. Its grant changed the times, but that may have died with an earlier host.
+/// Applies an intent. If its grant changed the times, that may have died with an earlier host.
 pub(crate) fn take_in(change: &mut Transaction, parent: InodeId, intent: &NameChange) -> Step<()> {
     for (name, child) in intent.names().into_iter().zip([None, Some(intent.child)]) {
         name.map(|name| store(change, parent, name, child)).transpose()?;
     }
-    stamp_grant(change, parent, intent.grant)
+    match intent.stamp {
+        Stamp::Granted(count) => stamp_grant(change, parent, count),
+        Stamp::Due(made) => {
+            change.inode_mut(parent).map(|stored| stamp_late(stored, Duration::from_nanos(made)))
+        }
+    }
+}
+
+/// The times must change, and not to the future, whatever the sender's clock said.
+fn stamp_late(stored: &mut Inode, made: Duration) {
+    let changed = Duration::from_secs(stored.changed.seconds.get().max(0) as u64)
+        + Duration::from_nanos(stored.changed.nanoseconds.get().into());
+    let time = made.max(changed + Duration::from_nanos(1)).min(wall_clock());
+    stored.modified = Time::new(time.as_secs() as i64, time.subsec_nanos());
+    stored.changed = stored.modified;
 }
 
 // The sender of the next three holds the child's lock, so nobody else can have changed a name of

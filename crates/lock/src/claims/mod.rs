@@ -6,6 +6,8 @@
 //! next commit decides the whole change. Later it hands its intents over in a [`Delivery`], by itself
 //! or because they are *recalled*.
 //!
+//! A *reservation* is a claim on a name that a lookup has found free, in case a create follows.
+//!
 //! Five rules carry the protocol:
 //!
 //! 1. **Enrol first.** A claim is answered only once the directory durably lists its sender's slot,
@@ -24,7 +26,7 @@ mod sender;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::roll::Roll;
+pub use self::roll::{Purpose, Roll};
 pub use self::sender::Sender;
 use crate::Incarnation;
 

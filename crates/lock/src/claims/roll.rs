@@ -8,11 +8,25 @@ use rustc_hash::FxHashMap;
 use super::{Claimant, Delivery, Intent, NameKey};
 
 #[derive(Clone, Debug, Hash)]
+pub enum Purpose<C> {
+    Change,
+    /// A change that needs nothing more of its sender, and is made for it should it die.
+    Bequest(C),
+    /// Only the sender knows whether it has been used.
+    Reservation,
+}
+
+#[derive(Clone, Debug, Hash)]
 struct Claim<C> {
     number: u64,
     names: [Option<NameKey>; 2],
-    /// The change, if all that it needs of its sender was durable already.
-    bequest: Option<C>,
+    purpose: Purpose<C>,
+}
+
+impl<C> Claim<C> {
+    fn is_reservation(&self) -> bool {
+        matches!(self.purpose, Purpose::Reservation)
+    }
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -77,6 +91,10 @@ impl<C: Clone> Roll<C> {
         self.claimants.get(&slot)?.claims.iter().map(|claim| claim.number).max()
     }
 
+    pub fn has_reservations(&self, claimant: Claimant) -> bool {
+        self.claims_of(claimant).iter().any(Claim::is_reservation)
+    }
+
     /// Whether a claim numbered up to `through` has yet to end.
     pub fn owes(&self, claimant: Claimant, through: u64) -> bool {
         self.claims_of(claimant).iter().any(|claim| claim.number <= through)
@@ -88,23 +106,25 @@ impl<C: Clone> Roll<C> {
         claimant: Claimant,
         number: u64,
         names: [Option<NameKey>; 2],
-        bequest: Option<C>,
+        purpose: Purpose<C>,
     ) {
         let new = Enrolled { claimant, claims: Vec::new(), delivered: 0 };
         let enrolled = self.claimants.entry(claimant.slot).or_insert(new);
         assert_eq!(enrolled.claimant, claimant, "a slot has one claimant at a time");
         let earlier = if self.run.0 == claimant.slot { self.run.1 } else { 0 };
         self.run = (claimant.slot, earlier.wrapping_add(1));
-        let bequest = bequest.filter(|_| number > enrolled.delivered);
-        enrolled.claims.push(Claim { number, names, bequest });
+        enrolled.claims.push(Claim { number, names, purpose });
         self.names.extend(names.into_iter().flatten().map(|name| (name, (claimant.slot, number))));
     }
 
     /// Adds to a dead sender's delivery the changes that can be made without its last commit.
     pub fn add_bequests(&self, claimant: Claimant, delivery: &mut Delivery<C>) {
-        for Claim { number, bequest, .. } in self.claims_of(claimant) {
-            let is_later = delivery.intents.last().is_none_or(|last| last.number < *number);
-            if let Some(change) = bequest.as_ref().filter(|_| is_later && delivery.is_last()) {
+        for Claim { number, purpose, .. } in self.claims_of(claimant) {
+            if let Purpose::Bequest(change) = purpose
+                && delivery.is_last()
+                && delivery.intents.last().is_none_or(|last| last.number < *number)
+                && self.claimants[&claimant.slot].delivered < *number
+            {
                 let (number, change) = (*number, change.clone());
                 delivery.intents.push(Intent { number, term: claimant.term, change });
             }
@@ -116,20 +136,21 @@ impl<C: Clone> Roll<C> {
     pub fn expect_release(&mut self, claimant: Claimant, through: u64) {
         let Some(enrolled) = self.enrolled(claimant) else { return };
         enrolled.delivered = enrolled.delivered.max(through);
-        for claim in &mut enrolled.claims {
-            claim.bequest.take_if(|_| claim.number <= through);
-        }
     }
 
     /// Call once the directory has committed a delivery.
     pub fn release(&mut self, claimant: Claimant, through: u64) {
         let Some(Enrolled { claims, .. }) = self.enrolled(claimant) else { return };
         for claim in Vec::from_iter(claims.extract_if(.., |claim| claim.number <= through)) {
-            for name in claim.names.into_iter().flatten() {
-                if self.is_held_by(name, claimant.slot, claim.number) {
-                    self.names.remove(&name);
-                }
-            }
+            self.free(claimant.slot, &claim);
+        }
+    }
+
+    /// Ends a reservation that its sender has given up unused, if that is its latest claim.
+    pub fn cancel(&mut self, claimant: Claimant, number: u64) {
+        let is_it = |it: &mut Claim<C>| it.number == number && it.is_reservation();
+        if let Some(claim) = self.enrolled(claimant).and_then(|it| it.claims.pop_if(is_it)) {
+            self.free(claimant.slot, &claim);
         }
     }
 
@@ -137,6 +158,14 @@ impl<C: Clone> Roll<C> {
     pub fn dismiss(&mut self, claimant: Claimant) {
         self.release(claimant, u64::MAX);
         self.claimants.retain(|_, enrolled| enrolled.claimant != claimant);
+    }
+
+    fn free(&mut self, slot: u32, claim: &Claim<C>) {
+        for name in claim.names.into_iter().flatten() {
+            if self.is_held_by(name, slot, claim.number) {
+                self.names.remove(&name);
+            }
+        }
     }
 
     fn enrolled(&mut self, claimant: Claimant) -> Option<&mut Enrolled<C>> {

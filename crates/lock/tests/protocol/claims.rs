@@ -6,7 +6,7 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use glockworks_lock::Incarnation;
-use glockworks_lock::claims::{Claimant, Delivery, Intent, NameKey, Roll, Sender, Term};
+use glockworks_lock::claims::{Claimant, Delivery, Intent, NameKey, Purpose, Roll, Sender, Term};
 use rustc_hash::FxHashSet;
 
 /// The file that each name stands for.
@@ -73,6 +73,7 @@ struct Claim {
     change: Change,
     after: [Option<u64>; 2],
     stands_alone: bool,
+    unused: Option<u64>,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -212,8 +213,9 @@ impl World {
                     let last = sender.undelivered().find_map(|it| Some((it.number, left(it)?.2)));
                     after[name] = last.filter(|it| it.1 == before).map(|it| it.0);
                 }
+                let unused = sender.is_open().then_some(*latest);
                 *latest += 1;
-                // Any claim that is still in flight has run out of time.
+                // Any claim that is still in flight has run out of time, or was a reservation.
                 sender.close();
                 sender.open(*latest);
                 let is_committed = current
@@ -223,7 +225,7 @@ impl World {
                     && change.from.and(change.to).is_some_and(|to| after[to].is_none());
                 self.network.push((
                     slot,
-                    Message::Claim(Claim { number: *latest, change, after, stands_alone }),
+                    Message::Claim(Claim { number: *latest, change, after, stands_alone, unused }),
                 ));
             }
             Event::Commit(slot) => self.nodes[slot].durable_slot = self.nodes[slot].slot.clone(),
@@ -336,7 +338,10 @@ impl World {
     }
 
     /// A claim that would be refused or have to wait is dropped, since it could as well come later.
-    fn judge(&mut self, slot: usize, Claim { number, change, after, stands_alone }: Claim) {
+    fn judge(&mut self, slot: usize, Claim { number, change, after, stands_alone, unused }: Claim) {
+        if let (Some(roll), Some(unused)) = (&mut self.host.roll, unused) {
+            roll.claimant(slot as u32).into_iter().for_each(|it| roll.cancel(it, unused));
+        }
         let key = |name: usize| NameKey(name as u64);
         let mut is_borne = true;
         for (name, before, _) in change.names() {
@@ -355,8 +360,12 @@ impl World {
             let claimant = Claimant { slot: slot as u32, incarnation, term };
             self.host.directory.listed[slot].insert((claimant, 0)).0
         });
-        let bequest = stands_alone.then_some(change);
-        roll.grant(claimant, number, [change.from.map(key), change.to.map(key)], bequest);
+        let purpose = match change.from {
+            None if after == [None; 2] => Purpose::Reservation,
+            Some(_) if stands_alone => Purpose::Bequest(change),
+            _ => Purpose::Change,
+        };
+        roll.grant(claimant, number, [change.from.map(key), change.to.map(key)], purpose);
         is_borne &= self.durable.listed[slot].is_some_and(|it| it.0 == claimant);
         let grant = (slot, Message::Grant(Intent { number, term: claimant.term, change }));
         match is_borne || self.has(Flaw::AnswersBeforeEnrolling) {

@@ -166,3 +166,46 @@ fn the_only_node_that_changes_a_listed_directory_becomes_its_host() {
         assert!(a.mount.life.member().unwrap().tenure(lock).is_some());
     });
 }
+
+#[test]
+fn a_create_after_its_lookup_needs_no_host_and_still_changes_the_times() {
+    for does_host_die in [false, true] {
+        tell_once(ROOMY, async move |simulation, [a, b, c]| {
+            let (directory, _) = start_a_run(&a, &b, "hot").await;
+            c.does(Call::Sync(directory)).await;
+            assert_eq!(links(&a, directory, "new").await, None);
+            let route = (a.host.address(), b.host.address());
+            simulation.farm.links.cut(route);
+            world().sleep(Duration::from_millis(5)).await;
+            let started = world().now();
+            let new = a.create(directory, "new").await;
+            assert!(world().now() - started < Duration::from_millis(100));
+            simulation.farm.links.mend(route);
+            if does_host_die {
+                crash(simulation, &b);
+            }
+            let made = modified(&a, new).await;
+            world().sleep(Duration::from_millis(5)).await;
+            assert_eq!(modified(&c, directory).await, made);
+            assert_eq!(links(&c, directory, "new").await, Some(1));
+        });
+    }
+}
+
+#[test]
+fn a_reservation_changes_no_times_and_yields_to_another_nodes_create() {
+    tell_once(ROOMY, async |_, [a, b, c]| {
+        let (directory, young) = start_a_run(&a, &b, "hot").await;
+        assert_eq!(links(&a, directory, "new").await, None);
+        let theirs = c.create(directory, "new").await;
+        let second = a.mount.call(Call::create(Name::new(directory, "new"), libc::S_IFREG)).await;
+        assert_eq!(second, Err(Failure::Refused(Error::Exists)));
+        assert_eq!(a.does(Call::Lookup(Name::new(directory, "new"))).await.status().inode, theirs);
+
+        world().sleep(Duration::from_millis(5)).await;
+        a.write(young, 0, bytes(2, 1)).await;
+        assert_eq!(links(&a, directory, "unused").await, None);
+        let [shown, later] = [modified(&c, directory).await, modified(&a, young).await];
+        assert!((shown.seconds, shown.nanoseconds) < (later.seconds, later.nanoseconds));
+    });
+}

@@ -25,7 +25,7 @@ impl Node {
             // An inode is freed only under an exclusive lock, so one answer holds for the deferral.
             Some(deferred) => match deferred.last_seen.get() {
                 Some(seen) => seen.size,
-                None => self.describe(&held).await?.size,
+                None => self.sketch(&held).await?.size,
             },
             None => {
                 let stored = self.inspect(View::Current, |reading| reading.inode(inode)).await?;

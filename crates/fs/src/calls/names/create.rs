@@ -155,7 +155,7 @@ impl Node {
     ) -> Attempt<Attributes> {
         let above = match parent.deferred().and_then(|deferred| deferred.last_seen.get()) {
             Some(seen) => seen,
-            None => self.describe(parent).await?,
+            None => self.sketch(parent).await?,
         };
         let child = Child { inode, file_type: new.mode & libc::S_IFMT };
         let make = |change: &mut Transaction| {

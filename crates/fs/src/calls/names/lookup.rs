@@ -24,13 +24,32 @@ impl Node {
         parent: &InodeState,
         name: &[u8],
     ) -> Attempt<Option<Child>> {
-        if let Some(child) = self.known_child(parent, name) {
-            return Ok(Some(child));
-        }
-        if let Some(found) = self.claims.senders.find(parent.id, name) {
+        if let Some(found) = self.find_here(parent, name) {
             return Ok(found);
         }
         Ok(answer!(Found, self.perform(parent, Work::Find(Bytes::copy_from_slice(name))).await?))
+    }
+
+    /// For a name in a hot directory that nobody else can have changed.
+    fn find_here(&self, parent: &InodeState, name: &[u8]) -> Option<Option<Child>> {
+        self.known_child(parent, name)
+            .map(Some)
+            .or_else(|| self.claims.senders.find(parent.id, name))
+    }
+
+    /// As [`Self::find`], for a name that the kernel may be about to make.
+    async fn find_or_reserve(
+        self: &Rc<Self>,
+        parent: &InodeState,
+        name: &[u8],
+    ) -> Attempt<Option<Child>> {
+        if parent.is_deferred()
+            && self.find_here(parent, name).is_none()
+            && let Some(found) = Box::pin(self.claims.senders.reserve(self, parent, name)).await?
+        {
+            return Ok(found);
+        }
+        self.find(parent, name).await
     }
 
     pub(crate) async fn lookup(
@@ -46,7 +65,7 @@ impl Node {
             self.check(caller, &held, Credentials::may_search).await?;
             let (directory, demotes) = (Rc::clone(&held.state), held.demotes());
             let asked_at = self.next_number();
-            let Some(child) = self.find(&held, name).await? else {
+            let Some(child) = self.find_or_reserve(&held, name).await? else {
                 return Ok(self.cacheable_name(&held, None));
             };
             // The order of locks is by id, so the directory's cannot be kept.
@@ -64,7 +83,7 @@ impl Node {
                 None if held.is_deferred() && child.parts().1 == libc::S_IFREG => {
                     Box::pin(self.meet(&held)).await
                 }
-                None => self.describe(&held).await,
+                None => self.sketch(&held).await,
             };
             let attributes = match described {
                 // The caller would take the directory back to where it has just come from.

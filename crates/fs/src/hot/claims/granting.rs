@@ -1,11 +1,14 @@
 //! The host's side of a claim, and what other work must first do about the claims that are out.
 
-use glockworks_format::directory::FIRST_POSITION;
-use glockworks_format::{BLOCK_BYTES, claimants};
-use glockworks_lock::claims::{Claimant, Term};
-use glockworks_runtime::random;
+use std::time::Duration;
 
-use super::{Claim, Delivery, Grant};
+use glockworks_format::directory::FIRST_POSITION;
+use glockworks_format::intents::Stamp;
+use glockworks_format::{BLOCK_BYTES, claimants};
+use glockworks_lock::claims::{Claimant, NameKey, Purpose, Roll, Term};
+use glockworks_runtime::{now, random};
+
+use super::{Claim, Delivery, Grant, Reservation};
 use crate::hot::{Answer, Site, Work};
 use crate::interface::Error;
 use crate::setback::{Attempt, Setback};
@@ -19,6 +22,8 @@ const CLAIMED_NAMES_MAX: usize = 1 << 16;
 const FREE_BLOCKS_MIN: u32 = 32;
 /// A sender with so many claims in a row is worth a change of host.
 const LONE_RUN: u32 = 128;
+/// Showing a directory's times recalls its reservations. So none are granted for this long afterwards.
+const WATCHED_FOR: Duration = Duration::from_secs(10);
 
 /// What a claim rests on, all of which must be durable before it is answered.
 struct Footing {
@@ -31,21 +36,87 @@ struct Footing {
 impl Site<'_> {
     pub(in crate::hot) async fn grant(&self, claim: &Claim) -> Attempt<Answer> {
         let (directory, rolls, _pass) = (self.inode(), &self.node.space.rolls, self.enter()?);
+        self.cancel(claim.unused);
         let footing = match self.transact(|change| self.judge(change, claim)).await? {
             Ok(footing) => footing,
             Err(refusal) => return Ok(refusal),
         };
         let Footing { claimant, count, .. } = footing;
         let names = claim.change.names().map(|name| name.map(key_of));
-        let bequest =
-            claim.stands_alone.then(|| NameChange { grant: count, ..claim.change.clone() });
+        let purpose = match claim.stands_alone {
+            true => Purpose::Bequest(NameChange {
+                stamp: Stamp::Granted(count),
+                ..claim.change.clone()
+            }),
+            false => Purpose::Change,
+        };
         rolls.begin(directory);
-        rolls.with(directory, |roll| roll.grant(claimant, claim.number, names, bequest));
-        let should_host = rolls.with(directory, |roll| roll.run()) == Some(LONE_RUN);
+        let grant = Grant { count, ..self.note_claim(claimant, claim.number, names, purpose) };
         if !self.inspect(View::Durable, |at| self.bears(at, claim, &footing)).await? {
             self.node.storage.commit(Owner::Inode(directory)).await?;
         }
-        Ok(Answer::Granted(Grant { term: claimant.term, count, should_host }))
+        Ok(Answer::Granted(grant))
+    }
+
+    /// It changes nothing in the directory, so only a sender that is enrolled can have one.
+    pub(in crate::hot) async fn reserve(&self, wanted: &Reservation) -> Attempt<Answer> {
+        let (Reservation { number, name, unused }, _pass) = (wanted, self.enter()?);
+        self.cancel(*unused);
+        let look =
+            |at: &mut Transaction| Ok((entries::find(at, self.inode(), name)?, self.has_room(at)?));
+        let (found, has_room) = self.inspect(View::Current, look).await?;
+        let shown_at = self.deferred().and_then(|deferred| deferred.times_shown_at.get());
+        let is_allowed = has_room && shown_at.is_none_or(|it| it.elapsed() >= WATCHED_FOR);
+        let Some(claimant) = self.claimant().filter(|_| is_allowed && found.is_none()) else {
+            return self.settle_name(name, found).await.map(|()| Answer::Found(found));
+        };
+        let grant =
+            self.note_claim(claimant, *number, [None, Some(key_of(name))], Purpose::Reservation);
+        let bears = |at: &mut Transaction| {
+            Ok(entries::find_stored(at, self.inode(), name)?.is_none()
+                && self.lists(at, claimant)?)
+        };
+        if !self.inspect(View::Durable, bears).await? {
+            self.node.storage.commit(Owner::Inode(self.inode())).await?;
+        }
+        Ok(Answer::Granted(grant))
+    }
+
+    fn note_claim(
+        &self,
+        claimant: Claimant,
+        number: u64,
+        names: [Option<NameKey>; 2],
+        purpose: Purpose<NameChange>,
+    ) -> Grant {
+        let run = self.node.space.rolls.with(self.inode(), |roll| {
+            roll.grant(claimant, number, names, purpose);
+            roll.run()
+        });
+        Grant { term: claimant.term, count: 0, should_host: run == Some(LONE_RUN) }
+    }
+
+    /// The caller, if it is enrolled.
+    fn claimant(&self) -> Option<Claimant> {
+        let slot = self.node.member.view().members.get(&self.caller())?.slot?;
+        let enrolled = self.node.space.rolls.with(self.inode(), |roll| roll.claimant(slot))?;
+        enrolled.filter(|it| it.incarnation == self.caller())
+    }
+
+    fn cancel(&self, unused: Option<u64>) {
+        if let Some(number) = unused
+            && let Some(claimant) = self.claimant()
+        {
+            self.node.space.rolls.with(self.inode(), |roll| roll.cancel(claimant, number));
+        }
+    }
+
+    fn has_room(&self, at: &mut Transaction) -> Step<bool> {
+        let free: u32 = rooms(at, Room::Blocks)?.iter().map(|(_, free)| free).sum();
+        let claimed = at.space.rolls.with(self.inode(), |roll| roll.claimed_names());
+        Ok(free >= FREE_BLOCKS_MIN
+            && at.space.backing.allows(BLOCK_BYTES)
+            && claimed < Some(CLAIMED_NAMES_MAX))
     }
 
     /// Enrols the sender and stamps the directory, unless the claim is refused.
@@ -71,11 +142,7 @@ impl Site<'_> {
                 _ => {}
             }
         }
-        let free: u32 = rooms(change, Room::Blocks)?.iter().map(|(_, free)| free).sum();
-        if free < FREE_BLOCKS_MIN
-            || !change.space.backing.allows(BLOCK_BYTES)
-            || rolls.with(directory, |roll| roll.claimed_names()) >= Some(CLAIMED_NAMES_MAX)
-        {
+        if !self.has_room(change)? {
             return Ok(Err(Answer::Declined));
         }
         let claimant = match enrolled {
@@ -94,13 +161,17 @@ impl Site<'_> {
     }
 
     fn bears(&self, durable: &mut Transaction, claim: &Claim, footing: &Footing) -> Step<bool> {
-        let (directory, Claimant { slot, term, .. }) = (self.inode(), footing.claimant);
+        let directory = self.inode();
         for (_, name, expected) in claim.expectations().filter(|it| footing.was_read[it.0]) {
             if entries::find_stored(durable, directory, name)? != expected {
                 return Ok(false);
             }
         }
-        let listed = claimants::get(durable, durable.tree(directory), slot)?;
+        self.lists(durable, footing.claimant)
+    }
+
+    fn lists(&self, at: &mut Transaction, Claimant { slot, term, .. }: Claimant) -> Step<bool> {
+        let listed = claimants::get(at, at.tree(self.inode()), slot)?;
         Ok(listed.is_some_and(|listed| listed.term == term.0))
     }
 
@@ -108,9 +179,7 @@ impl Site<'_> {
     pub(in crate::hot) async fn receive(&self, delivery: &Delivery) -> Attempt<Answer> {
         let (node, directory, _pass) = (self.node, self.inode(), self.enter()?);
         self.require_known_claims().await?;
-        let slot = node.member.view().members.get(&self.caller()).and_then(|it| it.slot);
-        let enrolled = node.space.rolls.with(directory, |roll| roll.claimant(slot?)).flatten();
-        match enrolled.filter(|it| it.incarnation == self.caller()) {
+        match self.claimant() {
             Some(claimant) => super::recalling::settle(node, directory, claimant, delivery).await?,
             None => node.storage.commit(Owner::Inode(directory)).await?,
         }
@@ -121,7 +190,7 @@ impl Site<'_> {
     pub(in crate::hot) async fn collect(&self) -> Attempt<Answer> {
         let _pass = self.enter()?;
         self.require_known_claims().await?;
-        self.node.claims.recaller.recall_all(self.node, self.inode()).await?;
+        self.node.claims.recaller.recall_all(self.node, self.inode(), |_, _| true).await?;
         self.node.storage.commit(Owner::Inode(self.inode())).await?;
         Ok(Answer::Done)
     }
@@ -134,11 +203,19 @@ impl Site<'_> {
             Work::List { position: ..=FIRST_POSITION, .. } if has_roll() => {
                 Box::pin(self.collect()).await.map(drop)
             }
-            Work::Describe if has_roll() => {
-                Ok(self.node.storage.commit(Owner::Inode(self.inode())).await?)
+            Work::Describe | Work::SetAttributes { .. } if has_roll() => {
+                Box::pin(self.settle_times()).await
             }
             _ => Ok(()),
         }
+    }
+
+    /// Commits the times of every change that has been answered on any node.
+    async fn settle_times(&self) -> Attempt<()> {
+        let (node, directory, _pass) = (self.node, self.inode(), self.enter()?);
+        self.deferred().inspect(|deferred| deferred.times_shown_at.set(Some(now())));
+        node.claims.recaller.recall_all(node, directory, Roll::has_reservations).await?;
+        Ok(node.storage.commit(Owner::Inode(directory)).await?)
     }
 
     async fn require_known_claims(&self) -> Attempt<()> {

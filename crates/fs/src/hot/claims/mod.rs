@@ -4,6 +4,7 @@
 //! a node asks for claims and delivers its intents ([`sending`]), a host grants them ([`granting`]),
 //! and whoever has the directory calls them in ([`recalling`]), if need be from a dead node's slot.
 
+mod account;
 mod granting;
 mod recalling;
 mod sending;
@@ -11,6 +12,7 @@ mod slots;
 
 use std::rc::Rc;
 
+use bytes::Bytes;
 use glockworks_cluster::Member;
 use glockworks_lock::claims::{self, Claimant, Term};
 use serde::{Deserialize, Serialize};
@@ -61,12 +63,23 @@ pub(crate) struct Claim {
     after: [Option<u64>; 2],
     /// A rename that needs nothing more of its sender, so the host makes it should that die.
     stands_alone: bool,
+    /// As in [`Reservation`].
+    unused: Option<u64>,
+}
+
+/// A lookup that also claims its name, if that is free. A create of it then needs no call.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Reservation {
+    number: u64,
+    name: Bytes,
+    /// The sender's last reservation, if it has given that up.
+    unused: Option<u64>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Grant {
     term: Term,
-    /// See [`NameChange::grant`].
+    /// For [`NameChange::stamp`]. A reservation changes no times, and has none.
     count: u64,
     /// Only the sender changes the directory, and would need no calls as its host.
     pub(super) should_host: bool,

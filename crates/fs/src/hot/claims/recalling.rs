@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use glockworks_cluster::{Incarnation, Kind, Mode};
 use glockworks_format::claimants;
-use glockworks_lock::claims::{Claimant, Term};
+use glockworks_lock::claims::{Claimant, Roll, Term};
 use glockworks_runtime::{now, sleep, timeout, timeout_at};
 
 use super::{Delivery, Recall, Seat, batch_size};
@@ -16,6 +16,7 @@ use crate::hot::{Message, Work};
 use crate::interface::InodeId;
 use crate::setback::{Attempt, Setback};
 use crate::signal::Signal;
+use crate::volume::claimed::NameChange;
 use crate::volume::{Owner, Step, Transaction, entries};
 
 /// How long work waits for a dead claimant, or behind another recall, before it starts over. Its
@@ -60,9 +61,16 @@ impl Recaller {
         }
     }
 
-    /// Ends the claims that are out now. Others may be granted meanwhile.
-    pub(super) async fn recall_all(&self, node: &impl Seat, directory: InodeId) -> Attempt<()> {
-        let claimants = node.space().rolls.with(directory, |roll| Vec::from_iter(roll.claimants()));
+    /// Ends the claims that the chosen claimants have now. Others may be granted meanwhile.
+    pub(super) async fn recall_all(
+        &self,
+        node: &impl Seat,
+        directory: InodeId,
+        is_chosen: impl Fn(&Roll<NameChange>, Claimant) -> bool,
+    ) -> Attempt<()> {
+        let claimants = node.space().rolls.with(directory, |roll| {
+            Vec::from_iter(roll.claimants().filter(|it| is_chosen(roll, it.0)))
+        });
         let recalls = claimants.into_iter().flatten().filter_map(|(claimant, through)| {
             Some(self.recall(node, Recall { directory, claimant, through: through? }))
         });

@@ -68,7 +68,7 @@ impl VacantSlots {
         let wanted = left.iter().filter(|it| (it.directory, it.term) == (directory.0, term.0));
         let revive = |it: &intents::Intent| {
             let change = NameChange::new(it.target.into(), it.from.as_deref(), it.to.as_deref());
-            Intent { number: it.number, term, change: NameChange { grant: it.grant, ..change } }
+            Intent { number: it.number, term, change: NameChange { stamp: it.stamp, ..change } }
         };
         Ok(Ok(Delivery::last(wanted.map(revive).collect())))
     }
