@@ -112,6 +112,9 @@ impl Inode {
     pub const WAS_EXECUTABLE: u32 = 8;
     /// A flag: the directory has [`crate::claimants`], so its entries may not be its true names.
     pub const CLAIMED: u32 = 16;
+    /// A flag: no node has ever set out to take a name from the inode, unless it died doing so.
+    /// It is set only on a volume with intents, which no program that would fail to clear it can open.
+    pub const HAS_EVERY_NAME: u32 = 64;
 
     pub fn has_flag(&self, flag: u32) -> bool {
         self.flags.get() & flag != 0

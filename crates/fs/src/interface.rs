@@ -39,6 +39,8 @@ pub struct Attributes {
     pub mode: u32,
     /// It is a file that has an execute bit, or has had one.
     pub may_be_running: bool,
+    /// See [`glockworks_format::Inode::HAS_EVERY_NAME`].
+    pub has_every_name: bool,
     pub links: u32,
     pub user: u32,
     pub group: u32,

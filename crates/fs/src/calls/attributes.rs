@@ -94,6 +94,7 @@ pub(crate) fn attributes_of(inode: &Inode) -> Attributes {
         parent: is_directory(inode).then(|| InodeId(inode.parent.get())),
         mode: inode.mode.get(),
         may_be_running: may_be_running(inode),
+        has_every_name: inode.has_flag(Inode::HAS_EVERY_NAME),
         links: inode.links.get(),
         user: inode.user.get(),
         group: inode.group.get(),

@@ -74,6 +74,7 @@ impl Volume {
             parent: (mode & libc::S_IFMT == libc::S_IFDIR).then_some(ROOT),
             mode,
             may_be_running: false,
+            has_every_name: false,
             links: 1,
             user,
             group,

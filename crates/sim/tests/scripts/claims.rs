@@ -209,3 +209,41 @@ fn a_reservation_changes_no_times_and_yields_to_another_nodes_create() {
         assert!((shown.seconds, shown.nanoseconds) < (later.seconds, later.nanoseconds));
     });
 }
+
+#[test]
+fn a_name_that_changes_while_its_inodes_lock_is_on_the_way_is_not_kept() {
+    for does_sender_die in [false, true] {
+        tell_once(ROOMY, async move |simulation, [a, b, c]| {
+            let (directory, young) = start_a_run(&a, &b, "hot").await;
+            c.does(Call::Sync(directory)).await;
+            let farm = &simulation.farm;
+            let routes = || farm.masters().map(|master| (c.host.address(), master.address()));
+            routes().for_each(|route| farm.links.cut(route));
+            let rename = async {
+                world().sleep(Duration::from_millis(50)).await;
+                let [from, to] = ["young", "moved"].map(|name| Name::new(directory, name));
+                a.rename(from, to).await.unwrap();
+                if does_sender_die {
+                    crash(simulation, &a);
+                }
+                routes().for_each(|route| farm.links.mend(route));
+            };
+            let lookup = c.does(Call::Lookup(Name::new(directory, "young")));
+            assert_eq!(futures::join!(lookup, rename).0.status().inode, young);
+            assert_eq!(links(&c, directory, "young").await, None);
+        });
+    }
+}
+
+#[test]
+fn a_name_that_has_never_changed_is_asked_for_only_once() {
+    tell_once(ROOMY, async |simulation, [a, b, c]| {
+        let (directory, _) = start_a_run(&a, &b, "hot").await;
+        assert_eq!(links(&c, directory, "young").await, Some(1));
+        let (route, started) = ((c.host.address(), b.host.address()), world().now());
+        simulation.farm.links.cut(route);
+        assert_eq!(links(&c, directory, "young").await, Some(1));
+        assert!(world().now() - started < Duration::from_millis(100));
+        simulation.farm.links.mend(route);
+    });
+}

@@ -29,7 +29,12 @@ fn make_inode(
     }
     let geometry = change.geometry;
     let sector = change.create_block(geometry.inode_place(inode.0))?;
-    set_attributes(Inode::initialize(sector, geometry, inode.0, new.mode), new, parent);
+    let stored = Inode::initialize(sector, geometry, inode.0, new.mode);
+    stored.set_flag(
+        Inode::HAS_EVERY_NAME,
+        geometry.features().has_intents() && !is_directory(stored),
+    );
+    set_attributes(stored, new, parent);
     if !new.link_target.is_empty() {
         inline::write(change, change.tree(inode), &new.link_target)?;
     }

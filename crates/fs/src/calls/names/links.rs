@@ -53,6 +53,7 @@ fn count_one_less(change: &mut Transaction, inode: InodeId) -> Step<()> {
     change.may_use_reserve = true;
     let stored = change.inode_mut(inode)?;
     stored.links.set(stored.links.get().saturating_sub(1));
+    stored.set_flag(Inode::HAS_EVERY_NAME, false);
     stored.changed = now();
     Ok(())
 }

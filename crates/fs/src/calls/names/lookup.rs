@@ -64,7 +64,7 @@ impl Node {
             let held = self.lock(parent, Mode::Shared).await?;
             self.check(caller, &held, Credentials::may_search).await?;
             let (directory, demotes) = (Rc::clone(&held.state), held.demotes());
-            let asked_at = self.next_number();
+            let (asked_at, roster) = (self.next_number(), self.member.view().roster_epoch);
             let Some(child) = self.find_or_reserve(&held, name).await? else {
                 return Ok(self.cacheable_name(&held, None));
             };
@@ -107,7 +107,9 @@ impl Node {
                 }
                 Err(setback) => return Err(setback),
             };
-            let is_steady = held.name.is_steady_since(asked_at);
+            // Whoever changed the name before the lock came has cleared that flag, or has died since.
+            let is_steady = held.name.is_steady_since(asked_at)
+                || attributes.has_every_name && self.member.view().roster_epoch == roster;
             if is_steady {
                 self.remember_name(&directory, name, child);
             } else if held.is_deferred() && directory.is_deferred() && self.is_far() {

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use glockworks_format::Inode;
 
 use super::{Rename, note_moved};
 use crate::calls::names::{Child, links, require_sure};
@@ -108,13 +109,16 @@ impl Node {
                 Claimed::Declined => {}
             }
         }
+        let written = self.storage.last_commit(Owner::Inode(child.inode));
         self.transact(|change| {
-            require_sure(change, child.inode)?;
+            if require_sure(change, child.inode)?.has_flag(Inode::HAS_EVERY_NAME) {
+                change.inode_mut(child.inode)?.set_flag(Inode::HAS_EVERY_NAME, false);
+            }
             replaced.map_or(Ok(()), |replaced| links::make_unsure(change, replaced.inode, to))
         })
         .await?;
         // The new name will be durable at once, and must not outlive what was written before it.
-        self.storage.commit(Owner::Inode(child.inode)).await?;
+        self.storage.commit_through(written).await?;
         let [from, to] = [from, to].map(|(parent, name)| (parent, Bytes::copy_from_slice(name)));
         let work = match is_a_move {
             true => Work::Move(Box::new(Move { from, to, child, replaced })),

@@ -9,6 +9,7 @@ mod hosted;
 use std::rc::Rc;
 
 use glockworks_cluster::{Deferral, Mode};
+use glockworks_format::Inode;
 
 use self::ancestry::Ancestry;
 use self::hosted::{SentRename, count_move, whose_host, worth_attracting};
@@ -89,6 +90,7 @@ fn note_moved(change: &mut Transaction, child: Child, parent: InodeId) -> Step<(
     require_sure(change, child.inode)?;
     let stored = change.inode_mut(child.inode)?;
     stored.changed = now();
+    stored.set_flag(Inode::HAS_EVERY_NAME, false);
     if child.is_directory() {
         stored.parent.set(parent.0);
     }
