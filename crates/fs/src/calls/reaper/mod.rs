@@ -21,7 +21,8 @@ use std::time::Duration;
 
 use futures::TryFutureExt;
 use futures::future::join;
-use glockworks_runtime::{Tasks, timeout};
+use glockworks_format::BLOCK_BYTES;
+use glockworks_runtime::{Tasks, now, timeout};
 
 use crate::interface::{Error, InodeId};
 use crate::node::Node;
@@ -33,6 +34,13 @@ use crate::volume::space::{Room, Space};
 /// Litter is left to gather, so that one commit serves much of it. The pause also lets a node that
 /// has just looked a name up still open the file, after another node has deleted it.
 const PAUSE: Duration = Duration::from_millis(500);
+/// A round costs about five commits, so a steady trickle of deletions is left to gather for longer.
+const TRICKLE_PAUSE: Duration = Duration::from_secs(2);
+/// It is one after so many rounds in a row that each freed something, but less than
+/// [`TRICKLE_PARTS`] allows. So little is unlikely to be missed.
+const TRICKLE_ROUNDS: u32 = 4;
+/// One in so many of the volume's blocks.
+const TRICKLE_PARTS: u64 = 4096;
 /// An orphan's lock may be held by a call that is itself waiting for room. So when no orphan has
 /// been dealt with for this long, the round goes on, and leaves the rest to end in their own time.
 const ORPHAN_PATIENCE: Duration = Duration::from_millis(100);
@@ -108,14 +116,24 @@ impl Node {
         let reaper = &self.space.reaper;
         let orphans = Tasks::default();
         self.space.note_litter();
+        let mut small_rounds = 0;
         loop {
+            let (ended, freed) = (now(), reaper.freed());
             reaper.changed.until(|| reaper.littered.get()).await;
-            _ = timeout(PAUSE, reaper.changed.until(|| reaper.hurried.take())).await;
+            if ended.elapsed() >= TRICKLE_PAUSE {
+                small_rounds = 0;
+            }
+            let pause = if small_rounds == TRICKLE_ROUNDS { TRICKLE_PAUSE } else { PAUSE };
+            _ = timeout(pause, reaper.changed.until(|| reaper.hurried.take())).await;
             reaper.littered.set(false);
             reaper.rounds_started.update(|rounds| rounds + 1);
             if !self.reap(self.space.slot_inode, &orphans, None).await {
                 self.space.note_litter();
             }
+            let little =
+                self.storage.latest_geometry().volume_bytes() / BLOCK_BYTES / TRICKLE_PARTS;
+            let is_small = (1..little).contains(&(reaper.freed() - freed));
+            small_rounds = if is_small { TRICKLE_ROUNDS.min(small_rounds + 1) } else { 0 };
             reaper.rounds_ended.update(|rounds| rounds + 1);
             reaper.changed.raise();
         }
