@@ -247,3 +247,27 @@ fn a_name_that_has_never_changed_is_asked_for_only_once() {
         simulation.farm.links.mend(route);
     });
 }
+
+/// The lister would take the host for dead, and as the next host would wait for the sender too.
+#[test]
+fn a_listing_that_waits_for_a_sender_that_cannot_be_fenced_holds_up_nobody_else() {
+    tell_once(ROOMY, async |simulation, [a, b, c]| {
+        let (directory, _) = start_a_run(&a, &b, "hot").await;
+        simulation.farm.alibis.suspect(a.host);
+        simulation.farm.view_store.lose_quorum();
+        world().pause(a.mount.life.process);
+        let others = async {
+            for index in 0..120 {
+                let started = world().now();
+                b.create(directory, format!("other-{index}")).await;
+                assert!(world().now() - started < Duration::from_millis(500), "create {index}");
+                world().sleep(Duration::from_millis(100)).await;
+            }
+            simulation.farm.view_store.regain_quorum();
+        };
+        // The stand-in would hold it to the wait for one failure, and these are two.
+        let listing = c.mount.beneath_kernel(async move |it| it.list(directory, 0, 10).await);
+        assert_eq!(futures::join!(listing, others).0.unwrap().len(), 10);
+        crash(simulation, &a);
+    });
+}

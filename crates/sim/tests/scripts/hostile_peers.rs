@@ -23,7 +23,7 @@ use crate::stage::{Node, ROOMY, bytes, heat};
 const SEEDS: u64 = 300;
 const CALLS: u64 = 300;
 /// More than there are kinds of work.
-const KINDS: u64 = 24;
+const KINDS: u64 = 32;
 
 /// Messages are made of numbers and of strings with their lengths, so these often decode.
 fn invent_arguments(inodes: &[u64]) -> Vec<u8> {

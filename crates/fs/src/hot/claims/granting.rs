@@ -89,11 +89,14 @@ impl Site<'_> {
         names: [Option<NameKey>; 2],
         purpose: Purpose<NameChange>,
     ) -> Grant {
-        let run = self.node.space.rolls.with(self.inode(), |roll| {
+        let is_alone = self.node.space.rolls.with(self.inode(), |roll| {
             roll.grant(claimant, number, names, purpose);
-            roll.run()
+            // A new host would wait for any other claimant, which may have failed.
+            let is_in_the_way =
+                |(other, claim): (_, Option<_>)| other != claimant && claim.is_some();
+            roll.run().is_multiple_of(LONE_RUN) && !roll.claimants().any(is_in_the_way)
         });
-        Grant { term: claimant.term, count: 0, should_host: run == Some(LONE_RUN) }
+        Grant { term: claimant.term, count: 0, should_host: is_alone == Some(true) }
     }
 
     /// The caller, if it is enrolled.

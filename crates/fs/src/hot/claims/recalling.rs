@@ -4,11 +4,12 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use glockworks_cluster::{Incarnation, Kind, Mode};
 use glockworks_format::claimants;
 use glockworks_lock::claims::{Claimant, Roll, Term};
-use glockworks_runtime::{now, sleep, timeout, timeout_at};
+use glockworks_runtime::{now, sleep, spawn, timeout, timeout_at};
 
 use super::{Delivery, Recall, Seat, batch_size};
 use crate::coherence::lock_of;
@@ -22,6 +23,9 @@ use crate::volume::{Owner, Step, Transaction, entries};
 /// How long work waits for a dead claimant, or behind another recall, before it starts over. Its
 /// caller would otherwise take this node for a host that has stopped.
 const PATIENCE: Duration = Duration::from_millis(500);
+/// The same for a claimant that is only silent. One that is slower still delivers by itself.
+const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
+const ROUTE_PATIENCE: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 /// A directory, and one of its claimants' slots or all of them.
@@ -134,7 +138,8 @@ impl Recaller {
         let Some(_turn) = self.turn((directory, Some(claimant.slot)), is_needed).await? else {
             return Ok(());
         };
-        let mut delivery = self.fetch(node, recall).await?;
+        let fetched = timeout(ANSWER_PATIENCE, self.fetch(node, recall));
+        let mut delivery = fetched.await.or(Err(Setback::Busy))??;
         rolls.with(directory, |roll| roll.add_bequests(claimant, &mut delivery));
         settle(node, directory, claimant, &delivery).await
     }
@@ -179,7 +184,10 @@ impl Recaller {
         }
         if let Some(holder) = holder {
             let request = Message::<Work>::Recall(recall).encode();
-            let reply = member.call_about(recall.directory.0, holder, request).await;
+            let reply = member.call_about(recall.directory.0, holder, request).shared();
+            // Only a call that stays open has another route tried.
+            spawn(timeout(ROUTE_PATIENCE, reply.clone()).map(drop));
+            let reply = reply.await;
             let geometry = node.storage().latest_geometry().allowing_growth();
             if let Ok(Ok(Some(delivery))) = reply.map(|reply| postcard::from_bytes(&reply))
                 && crate::hot::vetting::is_delivery(&delivery, &geometry)
