@@ -14,7 +14,7 @@ A render task publishes its output in the directory that all nodes share: create
 
 | Call | Waited for, under the kernel's lock | Waits for now |
 |---|---|---|
-| Create | A lookup at the host, the sender's commit of an [unsure link](names-in-a-hot-directory.md), a call, the host's commit | A lookup, a call |
+| Create | A lookup at the host, the sender's commit of an [unsure link](names-in-a-hot-directory.md), a call, the host's commit | A lookup, which [reserves the name](fewer-calls-for-a-name.md) |
 | Rename | A lookup, a call, the host's commit | A lookup, a call |
 | Unlink | The sender's commit, a call, the host's commit | A call |
 
@@ -65,11 +65,14 @@ A rename of a synced file to a free name needs nothing more from its sender. So 
 
 ## What the checks found
 
-`crates/lock/tests/protocol/claims.rs` runs the real `Sender` and `Roll` with two senders, two names and up to three hosts: 4.2 million states, with any message late or lost, and deaths at every step.
+`crates/lock/tests/protocol/claims.rs` runs the real `Sender` and `Roll` with two senders, two names and up to three hosts: 4.4 million states, with any message late or lost, and deaths at every step.
 Each of seven planted breaches of the rules is found. It also found two real bugs, both in bequests, which 300 seeds of the simulator had passed:
 
 - A sender gave up a rename, delivered, and died. The host took the rename for a bequest while the delivery's commit was releasing its names, so a lookup saw a change that a crash could undo.
 - My first fix annulled the bequests that a delivery covered. The model then had the claim arrive after the delivery. The roll now remembers how far each sender has delivered.
+
+Thinking through a frozen sender while etcd has no quorum, I found that a listing would wait 4 s, take the host for dead, take over, and then stop the whole directory while it waited for the same sender.
+A script showed that. A host now tells its caller to ask again after 2 s.
 
 A script found that a rename over the sender's own new file had the host recall the sender. The sender now looks at its own intents first.
 
@@ -79,5 +82,5 @@ A script found that a rename over the sender's own new file had the host recall 
 - A failed node's names of its last second, and any listing or sync of their directory, wait until it is fenced. A lookup that waits holds its own kernel's lock on the directory, as it did before while it waited for the file's inode.
 - Another node's first look at a name under a second old costs a recall and up to two commits.
 - A `stat` of a busy directory waits for one commit, since times that have been seen must not go back.
-- A change of host calls every sender that has a claim.
+- A change of host calls every sender that has a claim. In the simulator, with a claim on each of 1,000 nodes, all had made and synced another file 0.21 s after the dead host's locks moved. That counts no processor time.
 - On a nearly full volume the host declines, and the change goes the old way. So do directories, hard links and moves between directories.

@@ -34,3 +34,5 @@ without looking them up at the host.
 host of what it needs, for one local transaction. That costs a handoff, but it keeps one code path for
 the cases that are hard to get right, and it is the same path that a node takes when it cannot reach
 the host. Hosts have [since taken on](moves-between-hot-directories.md) links and moves of files.
+
+Most changes to the names of files now [go by claims](claims-on-names.md), and need no unsure link.
