@@ -207,7 +207,8 @@ impl<'a> Upgrade<'a> {
         }
         let (format, volume_id) = (Format::Current, random());
         let smallest = Geometry { format, volume_id, cluster_id, groups: 1, ..self.geometry };
-        let geometry = smallest.grown_to(target.size_bytes());
+        let geometry =
+            smallest.grown_to(target.size_bytes()).with_features(Features::OF_A_NEW_VOLUME);
         geometry.check().map_err(SuperblockError::from)?;
         Ok(geometry)
     }
