@@ -39,6 +39,9 @@ A recall evicts the decoy only if such a reply may be on its way, and waits for 
 Until then, and on older kernels, lookups give no timeout. A shortage of memory can evict the decoy first, so each lookup checks that it is there. That is one notification, about 0.03 ms a task in all.
 If reclaim has the decoy in hand at that very moment, a recall waits until it has gone. The supervisor does not.
 
+At first a lookup started the planting, and did not wait for it. Our thread then kept the mount busy after that call had ended, and an `umount` straight after a read failed.
+Now an open starts it, and waits for up to 250 ms. A lookup could not wait, since its caller may have the root locked. So a node on which nothing is ever opened has no decoy.
+
 The story for it first passed with the cure taken out. The simulator's kernel reclaims inodes at random, and any eviction does the decoy's work. So the story turns that off.
 
 A create's reply still gives no timeout, since the kernel takes it in however late it is.

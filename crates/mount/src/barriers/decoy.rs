@@ -9,14 +9,17 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use glockworks_fs::interface::InodeId;
-use glockworks_runtime::{Instant, now, random, sleep, spawn};
+use glockworks_runtime::{Instant, now, random, sleep, timeout};
 
+use super::guards::start_guard;
 use super::own_calls::{OwnCalls, Purpose};
 use crate::fuse::abi::{DECOY_NODE, EntryOut, ROOT_NODE, Stat};
 use crate::machine::Machine;
 
 /// Planting takes a job and three requests. Meanwhile each lookup costs only one request more.
 const REST: Duration = Duration::from_millis(100);
+/// Another call may have the root locked for long.
+const PATIENCE: Duration = Duration::from_millis(250);
 const LOOK_AGAIN: Duration = Duration::from_millis(1);
 
 #[derive(Clone)]
@@ -49,14 +52,19 @@ impl Decoy {
     }
 
     /// Whether its eviction, for whatever reason, will count against every lookup that has come so far.
-    pub fn is_ready(&self, own_calls: &OwnCalls) -> bool {
-        match self.state.get() {
-            State::Planted if self.is_in_the_kernel() => return true,
-            State::Planted => self.state.set(State::Missing { until: now() + REST }),
-            State::Missing { until } if until <= now() => self.plant(own_calls.clone()),
-            State::Missing { .. } | State::Planting | State::Useless => {}
+    pub fn is_ready(&self) -> bool {
+        if self.state.get() == State::Planted && !self.is_in_the_kernel() {
+            self.state.set(State::Missing { until: now() + REST });
         }
-        false
+        self.state.get() == State::Planted
+    }
+
+    /// Our thread keeps the mount busy, so it must work while a program's call does that anyway.
+    /// Await this in an open, whose caller has no directory locked.
+    pub async fn plant_if_due(&self, own_calls: &OwnCalls) {
+        if matches!(self.state.get(), State::Missing { until } if until <= now()) {
+            Box::pin(self.plant(own_calls.clone())).await;
+        }
     }
 
     /// Returns false if it has not gone yet, because a shortage of memory is dropping it just now.
@@ -76,7 +84,7 @@ impl Decoy {
         self.machine.invalidate_attributes(DECOY_NODE).is_ok()
     }
 
-    fn plant(&self, own_calls: OwnCalls) {
+    async fn plant(&self, own_calls: OwnCalls) {
         if self.machine.prune(DECOY_NODE).is_err() {
             return self.state.set(State::Useless);
         }
@@ -88,9 +96,10 @@ impl Decoy {
             let _the_next_lookup_finds_out = worker.look_up((ROOT_NODE, name.as_bytes())).await;
         });
         let state = Rc::clone(&self.state);
-        spawn(async move {
+        let planted = start_guard(None, async move {
             planted.await;
             state.set(State::Planted);
         });
+        let _it_goes_on = timeout(PATIENCE, planted).await;
     }
 }

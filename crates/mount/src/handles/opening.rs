@@ -38,6 +38,7 @@ fn rights_to_open(flags: u32) -> Rights {
 
 impl<F: Operations> Session<F> {
     pub(crate) async fn open(self: &Rc<Self>, call: &mut Call) -> Outcome {
+        self.cache.names.renew_decoy().await;
         let OpenIn { flags, .. } = call.request.take()?;
         let rights = rights_to_open(flags);
         let watch = self.watch_size(call.inode, flags);
@@ -200,6 +201,7 @@ impl<F: Operations> Session<F> {
     /// Declining this request would save it, but would make the kernel cache listings for as long
     /// as the directory's modification time stays the same, and programs can set that time.
     pub(crate) async fn open_directory(&self, call: &mut Call) -> Outcome {
+        self.cache.names.renew_decoy().await;
         // Root is spared the lock, because threads of our own open the mount point on their way.
         if call.request.header.user != 0 {
             let may_list = async |caller: &Credentials| {

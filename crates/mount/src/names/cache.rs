@@ -102,6 +102,11 @@ impl NameCache {
         self.records.sweep(|it, now| if it.prune(now) { Need::ForAWhile } else { Need::None });
     }
 
+    /// Await at the start of each open.
+    pub async fn renew_decoy(&self) {
+        self.decoy.plant_if_due(&self.gateway.own_calls).await;
+    }
+
     pub(super) fn shared(&self) -> Rc<Self> {
         self.this.upgrade().expect("it is only ever reached through an Rc")
     }

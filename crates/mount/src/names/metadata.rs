@@ -126,7 +126,7 @@ impl NameCache {
             || self.records.existing(inode, |cached| cached.withholds_attributes()) == Some(true)
             || self.tree.borrow().may_be_elsewhere(inode)
             || self.moves.borrow().is_closed(inode)
-            || caller.inode != inode && !self.decoy.is_ready(&self.gateway.own_calls)
+            || caller.inode != inode && !self.decoy.is_ready()
             || !self.list_attributes(inode, caller)
         {
             return Duration::ZERO;

@@ -98,7 +98,7 @@ fn a_late_first_lookup_brings_in_no_old_attributes_even_from_a_daemon_that_has_s
             // Any eviction would make the kernel distrust the reply, and so hide a fault.
             stage.keep_names(0);
             for _ in 0..2 {
-                stage.call(&user, Call::Stat("/d".into())).await.unwrap();
+                stage.call(&user, Call::List("/d".into())).await.unwrap();
                 seconds(20).await;
             }
             let enter_twice = async {
