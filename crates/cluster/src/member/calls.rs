@@ -123,7 +123,6 @@ impl Core {
         if !self.is_over() && self.view.borrow().is_live(to) {
             let mut peers = self.calls.peers.borrow_mut();
             let peer = peers.entry(to).or_insert_with(|| self.meet(to, None));
-            self.environment.observer.count(|totals| &mut totals.calls_to_hosts);
             peer.send(self, to, CallFrame::Request { number, roster_epoch, body });
         }
     }
