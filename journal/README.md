@@ -62,6 +62,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 **The file system**
 - [A lock for each page](a-lock-for-each-page.md)
 - [A shrink and its last block](a-shrink-and-its-last-block.md)
+- [Keeping a large file's pages when its lock leaves](keeping-a-large-files-pages.md)
 - [Names in a hot directory: two journals, exactly once](names-in-a-hot-directory.md)
 - [A rename in doubt](renames-in-doubt.md)
 - [Scans in stretches](scans-in-stretches.md)
@@ -114,21 +115,29 @@ An entry tells how things stood when it was written, and its figures are of the 
 
 **Speed**
 - [A busy host goes first](a-busy-host-goes-first.md)
+- [A cache for the short reads of handles that can write](a-cache-for-short-reads.md)
 - [A guided build](a-guided-build.md): release builds are optimised for committed counts; huge pages, fixed addresses and spinning gained nothing
+- [A tail with each answer](a-tail-with-each-answer.md): appends that are answered before their commit
 - [An inode's sector comes with its lock](a-value-with-the-lock.md)
 - [An event loop of our own](an-event-loop-of-our-own.md)
+- [Appenders, and the last of a race](appenders-and-the-last-of-a-race.md): what an open, an append and a close of a hot log cost
+- [Attributes with each lookup](attributes-with-each-lookup.md)
 - [The baseline](baseline.md)
 - [Bounce against defer](bounce-against-defer.md)
 - [Carrying the peak](carrying-the-peak.md)
 - [Claims on names: a publish is one commit](claims-on-names.md)
 - [Connections in a large farm](connections-in-a-large-farm.md): why nodes of a large farm call through a master until they call often
 - [Earlier measurements](earlier-measurements.md)
+- [Fewer calls for a name in a hot directory](fewer-calls-for-a-name.md)
 - [Fewer requests for each task](fewer-requests-for-each-task.md)
+- [Hot means several writers](hot-means-several-writers.md): one writer that others watch
 - [Looks from the event loop](looks-from-the-event-loop.md)
 - [Moves between directories: one host for both](moves-between-hot-directories.md)
 - [Round trips on separate machines](round-trips-on-separate-machines.md)
 - [Searching only our own callers](searching-only-our-own-callers.md)
+- [Spans of pages, which split where nodes meet](spans-of-pages.md)
 - [Streaming one file](streaming-one-file.md)
+- [What retaining pages costs, and why it stays](what-retaining-pages-costs.md)
 - [What the cures cost](what-the-cures-cost.md)
 - [What the fixes cost](what-the-fixes-cost.md)
 - [Where the main job's time goes](where-the-main-jobs-time-goes.md)
@@ -187,7 +196,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`getcwd` can give an old path just after another node's rename](bugs/getcwd-lags-behind-rename.md)
 - [`stat` or `SEEK_END` gives 2^62](bugs/hidden-end-is-seen.md)
 - [A store to a pinned page reaches the file late](bugs/late-store-is-merged-late.md)
-- [A write through the cache is not atomic](bugs/old-kernels-write-is-not-atomic.md)
 - [The file position is wrong after appends that race](bugs/racing-append-position-is-wrong.md)
 - [A write through an `io_uring` that races a growth is in doubt](bugs/racing-ring-write-is-in-doubt.md)
 - [A tool that reconnects across a whole mount makes a damaged copy](bugs/reconnecting-copy-is-damaged.md)
@@ -212,6 +220,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Calls give `EIO`](bugs/dead-master-stays-without-etcd.md)
 - [A node can stand still, and be fenced](bugs/event-loop-waits-for-starved-program.md)
 - [One failure has cost other nodes 12.6 s, and 22.5 s on a SAN](bugs/failure-costs-over-ten-seconds.md)
+- [A hidden end stalls a truncate and a fault](bugs/hidden-end-stalls-truncate.md)
 - [Programs cannot be killed](bugs/killed-node-leaves-unkillable-programs.md)
 - [A page that stays locked for a minute gets its node fenced](bugs/long-locked-page-fences-node.md)
 - [A call outlasts 30 s](bugs/long-queue-outlasts-deadline.md)
@@ -229,6 +238,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Others get `EIO` while a node with one stuck recall is excused](bugs/stuck-holder-is-excused.md)
 - [A block that the disk cannot read stops a replay](bugs/unreadable-block-stops-replay.md)
 - [A wait of 10.9 s, 270 broken connections, an abort of the store and a soak that did not end were each seen once](bugs/untraced-failures.md)
+- [A writable mapping is dropped whole](bugs/writable-mapping-is-dropped-whole.md)
 
 **False errors**
 - [A rename onto a directory gives `EINVAL` just after another node's move](bugs/cached-source-gives-einval.md)
@@ -240,6 +250,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Filling the volume gave other nodes `EIO` and `SIGBUS`](bugs/full-volume-gives-eio.md)
 - [An append under `RLIMIT_FSIZE` gets `SIGXFSZ`](bugs/hidden-end-kills-appender.md)
 - [After a crash, `fsync` fails for a hot file whose store another node has just synced](bugs/hot-file-fails-fsync.md)
+- [Shared writable mappings are refused before Linux 6.6](bugs/old-kernels-refuse-mappings.md)
 - [A store to a pinned page is refused beside another node's write](bugs/overwritten-late-store-gives-eio.md)
 - [A punch gives `EBUSY` or `EOPNOTSUPP`, and a slow punch or shrink fails a fault or the next sync](bugs/punch-beside-faults-gives-ebusy.md)
 - [A punch is said to have wiped stores that nobody made](bugs/punch-raises-false-alarm.md)
@@ -263,6 +274,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A bad sector in a free slot kept nodes from working](bugs/bad-free-slot-blocks-mounts.md)
 - [A restart uncovered the mount point](bugs/bare-mount-point.md)
 - [Mappings and `sendfile` show old data for seconds](bugs/big-cache-stale-mapping.md)
+- [One byte written to a large mapped file killed its readers](bugs/big-mapping-recall-gives-eio.md)
 - [A blank record in the ledger skipped a replay](bugs/blank-ledger-skips-replay.md)
 - [A blank record in the ledger spared a machine the fence agent](bugs/blank-record-spares-fence-agent.md)
 - [A supervisor that could not read `/proc` missed its daemon's death](bugs/blind-supervisor-misses-death.md)
@@ -427,7 +439,8 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A lock that outlived its close when a node was slow](bugs/ofd-lock-outlives-close.md)
 - [An old copy of an inode showed another file's data](bugs/old-inode-shows-other-file.md)
 - [On old kernels, a recall went on without waiting for writeback](bugs/old-kernel-recall-goes-on.md)
-- [Shared writable mappings were refused before Linux 6.18](bugs/old-kernels-refuse-mappings.md)
+- [A write through the cache is not atomic](bugs/old-kernels-write-is-not-atomic.md)
+- [A write through the cache meets a truncate](bugs/old-kernels-write-meets-truncate.md)
 - [Before Linux 6.16, stores to mappings rested on a workaround that had never run there](bugs/old-kernels-writeback.md)
 - [The daemon reached its own mount by path](bugs/old-node-renames-for-real.md)
 - [Nodes took over a mebibyte more than a full store had room for](bugs/old-share-overfills-store.md)
@@ -523,6 +536,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [The block store served rot](bugs/store-serves-rot.md)
 - [A store under a write lease failed the next sync](bugs/store-under-lease-fails-sync.md)
 - [A healthy node lost unsynced stores to a mapping](bugs/stores-lost-while-masters-away.md)
+- [A rename gave `ESTALE` beside a starved thread's old lookup](bugs/straggler-fails-second-pass.md)
 - [A stranger with many addresses could displace a member's handshake](bugs/stranger-displaces-handshake.md)
 - [A stranger could fill the log](bugs/stranger-fills-log.md)
 - [A stranger could take every descriptor](bugs/stranger-takes-descriptors.md)
@@ -576,6 +590,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A waiter could drop the state of an inode that had been locked since](bugs/waiter-drops-newer-state.md)
 - [Waiting for pinned pages let a user stall a node, and got healthy nodes fenced](bugs/waiting-for-pins-stalls-a-node.md)
 - [A node that woke during a repair stopped that repair](bugs/waking-node-stops-repair.md)
+- [A walk found a name that another node had renamed, beside a starved thread](bugs/walk-passes-late-guard.md)
 - [A fenced node's write could land, and a failed agent was ignored](bugs/weak-reservations-late-write.md)
 - [A call waited for one writeback after another](bugs/writebacks-wait-in-turn.md)
 - [After a crash, a synced young file had times from before it was made](bugs/young-file-has-early-times.md)
