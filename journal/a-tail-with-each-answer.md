@@ -52,7 +52,7 @@ Opening, appending 128 bytes and closing, at random moments on 24 nodes. One run
 | 200 | 2.3 | 0.64 |
 | 1,500 | 0.95 | 0.09 |
 
-No helper thread ran for them.
+A second run, once sizes were no longer raised on the event loop for open files, had 2.3, 2.8 and 0.97 calls, and 2.3, 0.82 and 0.10 write requests.
 
 ## What it costs
 

@@ -43,7 +43,7 @@ The machine ran builds at a load of 50 to 160, so only the counts are steady. Ea
 | The last of a race, with the next two rows: `append` on 48 nodes, calls for each | 9.6 | Under 1 |
 | The same: appends a second, and ms of processor time for each | 1,100 and 3.4 | 8,700 to 12,800, and 0.49 |
 | Appends that reach the host together are one transaction, cut when the commit before has ended: commits for each, on 12 nodes | 0.88 | 0.35, with a commit that had become one request |
-| A racing append leaves its own kernel's size to the last of the race, and a first open raises it on the event loop | A job for each | None. An earlier, unsafe trial without those jobs took an append from 1.7 to 1.0 ms |
+| A racing append leaves its own kernel's size to the last of the race, and a first open raises it on the event loop | A job for each | None for an open, append and close of a busy log. An earlier, unsafe trial without those jobs took an append from 1.7 to 1.0 ms |
 | `write` is told from `pwritev2` by its stack, on the event loop | Helper threads woke 0.32 times for each append | None ran |
 | The kernel's check of a permission asks no host, and a first lookup also makes the node a watcher: calls for a frame's open and `fstat` | 2, and 4 the first time, by reading | 1, and 2 the first time |
 
@@ -61,6 +61,8 @@ A stack shows `fuse_permission` only for a check. The system call would not do, 
 - **A quiet log's open is one call, and that is the least.** Without it the position would be wrong, or every node that ever had the log open would have to be told.
 - **One writer beside idle appenders still calls each of them for each append**, for the same reason.
 - A dead or paused appender holds up a quiet log's last append until it answers or is fenced. So it does a new host, and a lock that is leaving, since those call every watcher.
+- A telling is still a job on the node that is told. And in the `append` load on 24 nodes, helper threads woke 0.67 times for each append. By reading, those are the nodes that opened the log before it turned hot:
+  they have never called `Work::Watch`, so `Standing::is_racing` does not trust the host to tell them, though it would.
 - `append` on 96 nodes made 26,500 a second before early answers, against an aim of 70,000. In a profile of the host on 48 nodes, no function of `fs` had over 1.2%, and sleeps and wakes had 36%. The limit at full size has not been profiled.
 
 ## The size gate stays

@@ -41,4 +41,6 @@ Giving that kernel a greater size would spare it, and [made `FIONREAD` wrong](bu
 ## What it costs
 
 By reading, a new frame and its log each change hands twice more before they turn hot, since their maker's first lock is no handoff. That touches one or two tasks in 256.
-A file with one writer is no longer locked by the page, so each of its turns recalls the readers' pages of the whole file.
+A file that one node changes with `write` is no longer locked by the page, so each of its turns takes the readers' lock.
+
+I applied the rule to stores through mappings too, and that was wrong. A reader then took the mapper's whole lock, and two scripts about late stores failed. I had run only the scripts that speak of hot files.
