@@ -47,3 +47,27 @@ A lone node that deletes from a directory which others list made a call for each
 | A node that makes many files fetches up to 64 inodes' locks at once, not 8 | The masters had 9% of the samples of `hotdir`, since each batch woke all three |
 | A sender keeps the hashes of its undelivered names | Searching its intents for each lookup was 3% of a node's samples |
 | The reaper waits 2 s, not half a second, during a steady trickle of deletions | Its rounds were about 0.3 commits a task, by a count of commits by their contents |
+
+## What was measured
+
+All on 4 cores of a machine at a load of over 100, with release builds, so the counts are better than the times. Each figure is one run. The later builds also have other changes to the store and the mount,
+and I did not time these changes one at a time.
+
+| | 6222ede | With claims (21eccb9c) | And these changes |
+|---|---|---|---|
+| A publish alone, on 6 nodes at 21 a second each: calls that the host took, for each publish of another node | 5.3 | 5.4 | 4.4 |
+| The same: write requests to the disk, leases included | 14.4 | 1.9 | 1.4 |
+| The same: places written | 14.4 | 6.0 | 3.9 |
+| `hotdir` on 12 nodes, creates/s. The first and last columns ran in turn | 1,727; 2,125 | 4,870, when 6222ede did 3,022 | 9,889; 6,804 |
+| The same: calls for each create | 1.87; 1.81 | 1.67 | 0.95; 1.76 |
+| Unlinks/s of 10,000 files, alone | 5,263 | 4,591 | 5,046; 5,522 |
+| Beside two nodes that list without a pause | 331 | 1,883 | 2,496; 2,426 |
+| Beside two that also look each name up | 379 | 1,979 | 2,002; 2,005 |
+
+The saved call is the reservation's. I put the last fall in writes down to the reaper's pause. With the host's daemon killed under that load, no other node's publish took over 0.19 s, and no name was missing.
+
+## What is left
+
+- **Deleting beside listers is 2.0 to 2.8 times slower than alone**, and should be within 1.5. I did not profile it. The deleter's thread now serves the listings, and each listing makes it commit. With lookups, each unlink also takes its inode's lock back from the listers.
+- **The second run of `hotdir` got almost no reservations.** My guess is that some node's first check of the new directory asked for exact times, which withholds them for longer than the run lasted.
+- One thread still takes every create of a directory.
