@@ -22,6 +22,7 @@ def main():
     time.sleep(0.5), os.kill(pid("node-0"), signal.SIGKILL), time.sleep(0.1), resume()
     g = os.open(M[1] + "/log", os.O_RDWR)
     assert os.fstat(g).st_size == 25 * PAGE, "the append was not lost"
+    assert b"X" * PAGE in open(DIR + "/store/log", "rb").read(), "its data never reached the disk"
     os.ftruncate(g, 29 * PAGE), os.pwrite(g, b"\0", 35 * PAGE + 1), os.posix_fallocate(g, 0, 50 * PAGE)      # each skips some of those pages
     added = os.pread(g, 25 * PAGE, 25 * PAGE)
     print(f"of the {len(added)} bytes that were added, {len(added) - added.count(0)} are not zero")
