@@ -90,6 +90,7 @@ mod tests {
                 assert_eq!(apply(&base, &patch), Some(value));
                 written += patch.len();
             } else {
+                assert!(serial <= 8, "view {serial} went whole");
                 written += value.len();
                 base = value;
             }
