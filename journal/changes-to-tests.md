@@ -1038,3 +1038,19 @@ A node no longer reads its kernel's release, so `seem_old` has gone. The next se
 | `guest/races`, `old-mounts` and `old-sizes` leave out Linux 6.1 | Weaker than the decision needs. Races that map nothing are no longer run on that kernel either, as they were not in 0.2.0. Not mended. |
 
 The same reader added `kept-pages-go-stale`. It fails if a change leaves other nodes' zones alone, or its own node's short reads.
+
+## Claims, tails, bridges and commits in one request
+
+A second reader checked these.
+
+| Change | As strict? |
+|---|---|
+| `crashed-writer-changes-program` adds 1 MiB to its commit. | Yes. It still shows its bug at 77438c8. |
+| `lost-append-returns-in-hole` does too. | Yes, now that it also asserts that the data landed. |
+| `an_inode_that_the_caretaker_freed_is_not_used_again_while_its_journal_has_it` closes its files in reverse. | Yes, by reading. It still fails unless the sector is used again. |
+| `the_nbd_server` attaches, and sends steps. | Stricter. |
+| Three stories in `young_files` let a name be lost unless it was synced or seen. | Yes, given [that decision](claims-on-names.md#what-it-costs). |
+| `an_append_that_fails_during_its_commit_is_seen_at_once_or_never` appends 8 KiB. | Yes. A short one no longer waits for a commit. |
+| Ten scripts that pause the store turn the bridge off. | Yes. They would otherwise end no lease. But the simulator's random stalls of the disk are now bridged, so they end fewer. |
+| `an_idle_farm_of_a_thousand_writes_a_thirtieth_of_its_views` has 7,000 views in place of 500. | It was weaker. It now also requires that only the first eight go whole. |
+| The simulator's disk is a SAN in one seed of three. | Not for stories that are told once, since seed 0 has a block store. On a SAN, 56 stories of crashes and full volumes passed once. |
