@@ -78,3 +78,15 @@ could save at most about 0.35 ms, or 3%, and would repeat the logic of lookups a
 - A check of a hot directory's permissions asked the host once a second, and so did every check that came while that waited: 0.65 calls a task on 48 nodes. The host commits first, and the caller often has the kernel's lock
   on the directory. Now one call a second is made beside the checks.
 - A new file's [claim against being run](bugs/claims-pile-up.md) took one round trip to a master at its create, and one at its close. It is now sent only if the file's lock moves.
+
+## Walks of a whole tree
+
+The aim was 1.5 times bindfs, and **only `tar` meets it**. These are seconds for 6,000 small files on two nodes, with release builds, in two turns. The machine's load was over 100, so only large differences mean anything.
+
+| | `tar x` | `ls -lR`, other node | `du`, there | `chmod -R`, there | `du`, first node | `rm -rf`, there |
+|---|---|---|---|---|---|---|
+| bindfs | 3.7, 4.1 | 1.3, 0.3 | 0.4, 0.3 | 0.5, 0.3 | 0.06, 0.07 | 1.1, 1.1 |
+| 0.2.0 | 4.4, 4.5 | 2.2, 2.1 | 0.8, 0.8 | 7.4, 4.9 | 1.5, 0.8 | 4.8, 3.6 |
+| With the decoy | 5.4, 4.4 | 2.4, 1.5 | 0.7, 0.2 | 14.1, 4.9 | 1.3, 1.1 | 4.2, 4.9 |
+
+In a profile of the `chmod`, most of the time went to moving each file's lock from the other node, one after another. `rm` has to do the same. The next thing to try is to fetch exclusive locks ahead along a listing, as is done for shared ones.
