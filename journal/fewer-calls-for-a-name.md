@@ -69,5 +69,6 @@ The saved call is the reservation's. I put the last fall in writes down to the r
 ## What is left
 
 - **Deleting beside listers is 2.0 to 2.8 times slower than alone**, and should be within 1.5. I did not profile it. The deleter's thread now serves the listings, and each listing makes it commit. With lookups, each unlink also takes its inode's lock back from the listers.
-- **The second run of `hotdir` got almost no reservations.** My guess is that some node's first check of the new directory asked for exact times, which withholds them for longer than the run lasted.
+- **The second run of `hotdir` got almost no reservations.** It seems that a node's first check of the new directory, before it has an outline, asks for exact times.
+  With reservations withheld for only 1 s, 4 of 10 traced runs lost about a second of them, and the rest none. But 3 of 6 untraced runs still made two calls for each create, which I did not explain.
 - One thread still takes every create of a directory.
