@@ -27,9 +27,57 @@ Known bugs are not excused. *Kept* means only that these runs did not show other
 | 44210d2 | 43 | 24 | 149 | 3.3 million | 21 | 46 | 81 |
 | 3be1b59d | 126 | 67 | 471 | 9.1 million | 19 | 48 | 81 |
 | 6bec3afe | 68 | 49 | 251 | 7.7 million | 5 | 62 | 81 |
+| 8f928375 to acc94ff6 | 104 | 92 | 462 | 8.5 million | 5 | 58 | 85 |
 
 The rows do not compare directly, since they have different shares of runs that were aimed at one kind of call or fault. They give the recorder's own counts, and nothing else.
 Since 4bf0b25, 30 *extra checks* from outside have tried most of the promises that it cannot judge, each on a cluster of its own. Promises are judged by their first wording, and no later note excuses anything.
+
+## Up to acc94ff6
+
+This check followed the changes of 0.3.0 through six quick builds, with up to four runs at once on eight cores of a busy machine. Of its 104 runs, 37 were on acc94ff6.
+Only those cover reserved names, and 70 cover [early appends](a-tail-with-each-answer.md). All seeds were fresh, and 89 were aimed at what is new, on three or four nodes.
+**Of the 63 promises that these runs exercised, 5 were broken.** They are the same five as at 6bec3afe. No run showed conflicting modes, a synced `write` or name lost, a stale read, a healthy node fenced, a panic or an unclean `fsck`.
+
+No run met P50, P53, P86 or P115. The extra checks were not run, and neither was a SAN, a fence agent or an older kernel.
+The longest call took 0.8 s with no fault, 6.0 s on a bystander of one fault, and 25.0 s in all. None of the 269,118 histories was too tangled to decide. Every violation that had no name was read.
+
+| Bug | Promises that it broke | Runs | A seed |
+|---|---|---|---|
+| **Not traced:** a directory's move gave `ESTALE` after 3.2 s. A second node had moved it away and back meanwhile, and a third was cut off from its peers. It resembles [a known limit](bugs/rename-behind-fencing-gives-estale.md), but that needs 3 s in the second try alone | P37 | 1 | 98254775 |
+| [A sync or a `close` fails after a punch beside its node's stores](bugs/punch-beside-faults-gives-ebusy.md). In one of these the record shows two wiped stores, one of them on the punch's edge | P19, P25, P37 | 5 | 96566919 (a) |
+| `FIONREAD` gives an old size, which is known beside [a truncate](bugs/fionread-beside-truncate.md) or [a growth](bugs/fionread-beside-growth.md) | P19, P37 | 1 | 69982856 |
+| [A lock on a directory](bugs/directory-lock-two-holders.md) | P30 | 5 | 1277206 (a) |
+| [A refused writer refuses an `exec`](bugs/refused-writer-refuses-exec.md) | P34, P37 | 1 | 1277206 (a) |
+
+The seeds marked (a) were aimed. What is allowed by decision was counted, and not judged: 4 clients killed for a lock, 16 for lost stores, 448 punches refused with `EBUSY`, 60 ring writes with `EAGAIN`, and 12 syncs that reported a late store.
+
+Ten more runs are not counted.
+
+- Two tried to repeat the `ESTALE`, with 60 s of moves under cuts between nodes, on acc94ff6 and on 6222ede. Neither showed it. In both, the closing `rm -rf` ran past the recorder's 60 s, with 4,863 and 6,744 directories left and a clean `fsck`. That was not traced.
+- Four were trials of the new workloads. One failed because a workload changed a table that its class shared, so that clients and judge disagreed about a file's layout.
+- Three were stopped to free the machine, and one could not find its program.
+
+### The promises that changed
+
+| Promise | Change | Judged here |
+|---|---|---|
+| P13 | A thread's first call [can take over 30 s on a crowded machine](bugs/stranger-is-overtaken-in-a-crowd.md). That had been written as an exception, and is now a note | By the first wording |
+| P17, P72 | A node on a SAN may lack the disk for 18 s | No |
+| P25, P40 | Mappings and `syncfs` before Linux 6.18 | No |
+| P69, P72 | A killed daemon's locks move before its 2 s are over | Through P1, P3 and P6. The 0.3 s was not judged |
+| P71, P87 | A frozen command's agent is ended, and machines get three minutes to boot | No |
+| P82 | No call fails while the disk is away for up to 20 s, in place of 14, and no cache is emptied | The calls, in three pauses whose lengths were drawn from 3, 6 and 19.5 s |
+| No number | A rename never outlives what was written to its file before it | Yes |
+| No number | In a hot directory, the rename of a synced file to a free name outlives its node | No, since a client cannot tell that a directory is hot |
+| No number | No crash leaves a commit's record without its data | Through P2 and P43 |
+
+### What was added to the recorder
+
+Its old workloads and limits are as they were, and its self-test passes. The new workloads pass on a local folder, and the judge of published files caught 11 of 12 doctored answers.
+
+- **Workloads:** mapped tiles across the edges of spans, a cached file of several zones, short reads through a writing handle, `stat` of a file that the kernel keeps forgetting, appends with hardly a reader,
+  and files published under fresh names in one hot directory. The last two have few readers because a reader forces the commit that they are meant to outrun.
+- **Faults:** a node fenced or killed while its lease is bridged, a node lost just before the disk returns, a daemon killed while its supervisor or undertaker is paused, and two nodes killed within 0.4 s.
 
 ## At 6bec3afe
 
