@@ -19,6 +19,8 @@ use crate::{Cause, Timing, View};
 /// A blame counts only if the member was in touch for this long before it. Otherwise the answer may
 /// be on its way.
 const STEADY: Duration = Duration::from_secs(3);
+/// A member that has lacked the disk for this long may be holding others up, until as long after.
+const HOLDING_UP: Duration = Duration::from_secs(3);
 
 /// Which of a member's links are not good.
 #[derive(Clone, Copy)]
@@ -65,6 +67,8 @@ pub struct Witness {
     silence: Duration,
     /// Likewise, and not at all while the disk answers nobody.
     disk_silence: Duration,
+    /// When that was last [`HOLDING_UP`] or more.
+    lacked_disk_at: Option<Instant>,
     /// Since when its pulses have said that its link to the disk is bad.
     disk_link_bad_since: Option<Instant>,
     /// Since when its pulses have said so of each link to a master that is not good.
@@ -238,7 +242,10 @@ impl Evidence {
     pub fn blame(&mut self, member: Incarnation, cause: Cause, now: Instant) {
         // Whatever is late may be waiting for the silent one, in ways that no excuse covers.
         let all_are_heard = || self.witnesses.values().all(|it| it.is_heard(now) || !it.is_member);
-        if matches!(cause, Cause::IgnoredCallback(_)) && !all_are_heard() {
+        // The same goes for one whose path to the disk is failing over.
+        let lacks_disk = |it: &Witness| it.lacked_disk_at.is_some_and(|at| now - at < HOLDING_UP);
+        let others_have_disk = || self.all().all(|(id, it)| id == member || !lacks_disk(it));
+        if matches!(cause, Cause::IgnoredCallback(_)) && !(all_are_heard() && others_have_disk()) {
             return;
         }
         if let Some(witness) = self.witnesses.get_mut(&member)
@@ -338,6 +345,9 @@ impl Evidence {
             let disk_silence = disk_silence.filter(|_| witness.is_heard(now));
             witness.disk_silence =
                 disk_silence.map_or(Duration::ZERO, |more| witness.disk_silence + more);
+            if witness.disk_silence >= HOLDING_UP {
+                witness.lacked_disk_at = Some(now);
+            }
         }
     }
 

@@ -241,6 +241,18 @@ fn nobody_is_blamed_for_a_late_demote_while_another_member_is_silent() {
 }
 
 #[test]
+fn nor_while_another_member_lacks_the_disk_or_has_only_just_got_it_back() {
+    let mut farm = Farm::of(8);
+    let cause = Cause::IgnoredCallback(LockId::new(Kind::Page, 1, 0));
+    farm.pass(4.0, no_link, |member| member == 3);
+    for dead in [&[][..], &[], &[(1, cause)]] {
+        farm.masters[0].1.blame(Incarnation(1), cause, farm.now);
+        farm.pass(2.0, no_link, nobody);
+        assert_eq!(farm.dead(), dead);
+    }
+}
+
+#[test]
 fn a_drained_master_serves_only_if_no_other_does() {
     let mut farm = Farm::of(8);
     farm.masters[0].0.intent.set(Intent::Drain);
