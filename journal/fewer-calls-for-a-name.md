@@ -23,7 +23,7 @@ The kernel looks a name up before it makes it, and the request does not say that
 | The lookup claims the name, and the create tells nobody | **Chosen.** A wrong guess costs time, and never an answer |
 
 The catch is the directory's times, since the host does not know whether a reservation was used. So a `stat` of the directory, or a change of its dates, recalls the senders that have reservations,
-and the host then grants none for 10 s. A directory that is watched thus goes on as before, and one that is not pays a round of recalls for a rare `stat`. Each such intent carries the time of its create.
+and the host then grants none for a second (at first 10). A directory that is watched thus goes on as before, and one that is not pays a round of recalls for a rare `stat`. Each such intent carries the time of its create.
 
 That works only if checks of permissions never ask for exact times. They did, once a second on each node, and now send `Outline` instead.
 

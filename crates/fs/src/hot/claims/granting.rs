@@ -23,7 +23,8 @@ const FREE_BLOCKS_MIN: u32 = 32;
 /// A sender with so many claims in a row is worth a change of host.
 const LONE_RUN: u32 = 128;
 /// Showing a directory's times recalls its reservations. So none are granted for this long afterwards.
-const WATCHED_FOR: Duration = Duration::from_secs(10);
+/// One round of recalls a second costs no more than the deliveries that it replaces.
+const WATCHED_FOR: Duration = Duration::from_secs(1);
 
 /// What a claim rests on, all of which must be durable before it is answered.
 struct Footing {
