@@ -279,6 +279,8 @@ impl Mount {
         let mut switch = abort_switch::open(mount_table::number_of(&root)?)?;
         let root = scopeguard::guard(root, move |_root| _ = switch.write_all(b"1"));
         self.service.shake_hands(self.writes_from_copies).await?;
+        // Its copy of the alarm's descriptor would keep the file system from becoming read-only.
+        self.service.cache.link.started().await;
         let lay = alarm::lay_tripwire(&self.device, root.try_clone()?);
         let mut requests = self.service.cache.machine.requests();
         tokio::select! {

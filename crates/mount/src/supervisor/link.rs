@@ -66,7 +66,7 @@ pub(super) struct Starter {
     sentry: (Sentry, UdpSocket),
     proof: OwnedFd,
     bell: Option<Arc<Bell>>,
-    latest: Cell<Option<Starting>>,
+    latest: RefCell<Option<Starting>>,
 }
 
 impl Starter {
@@ -99,7 +99,7 @@ impl Link {
         let (opened, sentry) = (Board::open(&board, machine)?, Sentry::bind(ip)?);
         let proof = proof.as_fd().try_clone_to_owned()?;
         let starter =
-            Starter { arguments, device, board, sentry, proof, bell, latest: Cell::new(None) };
+            Starter { arguments, device, board, sentry, proof, bell, latest: RefCell::new(None) };
         let channel = starter.start()?;
         Ok(Self::over(opened, Some(starter), channel))
     }
@@ -194,6 +194,14 @@ impl Link {
 
     pub fn sentry(&self) -> Option<Sentry> {
         self.0.starter.as_ref().map(|it| it.sentry.0)
+    }
+
+    /// Ends when the supervisor's process has been made. It cannot inherit what is opened afterwards.
+    pub async fn started(&self) {
+        let Some(Starter { latest, .. }) = &self.0.starter else { return };
+        while latest.borrow().as_ref().is_some_and(|it| !it.is_finished()) {
+            glockworks_runtime::sleep(Duration::from_millis(1)).await;
+        }
     }
 
     /// Ends when the process of a supervisor that has been dismissed has.
