@@ -137,6 +137,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Searching only our own callers](searching-only-our-own-callers.md)
 - [Spans of pages, which split where nodes meet](spans-of-pages.md)
 - [Streaming one file](streaming-one-file.md)
+- [The peak, as the hot path was redesigned](the-peak-after-the-redesign.md): every run at full size while the hot path was redesigned, and where a task's time then went
 - [What retaining pages costs, and why it stays](what-retaining-pages-costs.md)
 - [What the cures cost](what-the-cures-cost.md)
 - [What the fixes cost](what-the-fixes-cost.md)
@@ -332,6 +333,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A load from a page that was kept from its node never ended](bugs/failed-page-faults-for-ever.md)
 - [An unlock gave `ENOLCK`, and the lock stayed held](bugs/failed-unlock-keeps-lock.md)
 - [A write to a hot file took effect after it had given `EIO`](bugs/failed-write-lands-later.md): a write to a hot file reached its host, and took effect, after it had given `EIO`
+- [One node's failover gets a healthy node fenced](bugs/failover-fences-bystander.md)
 - [A write through an `io_uring` at an offset of 2^62 is appended](bugs/far-ring-write-is-appended.md)
 - [An `fcntl` deadlock over two files was never found](bugs/fcntl-deadlock-of-two-files.md)
 - [A node was fenced for losing the disk after it had the disk again](bugs/fenced-after-disk-returned.md)

@@ -1,0 +1,41 @@
++++
+topic = "speed"
+about = "every run at full size while the hot path was redesigned, and where a task's time then went"
++++
+
+# The peak, as the hot path was redesigned
+
+96 nodes on 32 cores, offered 2,000 tasks a second. Every build is [guided](a-guided-build.md), and every answer was right. Each row had a machine of its own, whose host had other tenants.
+
+| Commit | What it added | ms a task | p99, ms | Missed |
+|---|---|---|---|---|
+| 74c9e93b, for 10 s | Commits in one request, spans, cheap searches, fewer notices of growth | 14.5, 14.1, both counted about 15% low | 549, 963 | 0, 0 |
+| 8b36a903 | Claims on names, attributes with lookups, joined appends | 12.9, 15.7, 13.5 | 352, 8,836, 1,294 | 0, 2,605, 0 |
+| acc94ff6 | Early appends, reserved names, one beat for timers | 15.5, 12.8, 12.9 | 2,268, 474, 363 | 0, 0, 0 |
+| A FUSE server that does nothing | | 4.5, 2.3, 2.2 | 28, 14, 7 | 0, 0, 0 |
+
+My counting script died in the first row's third run. Flat out, c27a177c did 1,936, 2,429 and 2,235 tasks a second, and a local disk 4,427, 4,285 and 4,644.
+
+## Where the time goes
+
+For one task, one run each. The first column is at 700 tasks a second, and unguided.
+
+| | 6222ede | 8b36a903 |
+|---|---|---|
+| FUSE requests | 96 | 74 |
+| Packets with data | 116 | 71 |
+| Lock requests; calls to hosts | 76; 27 | 17; 15 |
+| Write requests to the disk; places written | 18; 18 | 4.0; 12.7 |
+| Wakes of the nodes' main threads | 181 | 103 |
+| Processor ms: those threads | 12.4 | 8.5 |
+| Their other threads | 3.5 | 0.6 |
+| The store; the masters | 2.3; 0.8 | 1.8; 0.4 |
+| The load itself | 3.0 | 2.3 |
+
+**My wrong guess** was that a wake would get cheaper as the machine filled, since more is batched. It went from 68 µs to 83, even with guidance.
+I also expected the last row's changes to show. They cut commits and calls on a small farm, and at full size are lost in the noise.
+
+A profile of 030593cd is still flat, with about 29 µs of our own code for each request or packet. It was taken on a busy machine, where the store's log also nearly stopped for 2 s, and the farm went half idle.
+The store writes each short write twice, about 450 MB a second in all, so its disk may be the next limit. Its latency was not recorded.
+
+`hotdir` and `append` both stop near 27,000 a second with over a third of the processors idle. So their limit is probably the host's one thread, or its courier. That has not been profiled.
