@@ -28,6 +28,8 @@ There is no farewell while the daemon lives, since it may be answering other nod
 A sentry's answers are not encrypted, and a forged one could so far only skip the wait for a purge. A forged farewell would give stale reads. So it carries a secret from the view that no other datagram has.
 
 The supervisor used to end at once, and its port then refused the fencer. It now stays until it has been asked, for 0.75 s at most, and the fencer asks from its first step on.
+At first the fencer read one answer for each question, so one late answer left it behind for good. The refusal of a sentry that had left then came before its farewell,
+and 5 of 36 runs of `killed-daemon-costs-its-lease` on a crowded machine waited out the lease. It now reads all that is waiting.
 
 With a fence agent, the locks still wait for the agent or for a new mount, because the holders of file locks are alive until then.
 

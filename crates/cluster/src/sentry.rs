@@ -23,6 +23,8 @@ const ASKING_INTERVAL: Duration = Duration::from_millis(10);
 /// Each dead machine costs the first count. The second applies once the sentry has been heard.
 const UNANSWERED_AT_FIRST: u32 = 20;
 const UNANSWERED_LATER: u32 = 200;
+/// So that a flood of them cannot stop the event loop.
+const MOST_WAITING_ANSWERS: u32 = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sentry {
@@ -141,13 +143,26 @@ impl Sentry {
     async fn ask(self, socket: &UdpSocket) -> io::Result<Option<Remains>> {
         let _as_if_lost = socket.send(&self.question.to_le_bytes());
         sleep(ASKING_INTERVAL).await;
-        let (answers, mut heard) =
-            ([Remains::Leased, Remains::BeingDropped, Remains::Nothing], [0; 16]);
-        match socket.recv(&mut heard) {
-            Ok(16) => Ok(answers.into_iter().find(|&remains| heard == self.reply(remains))),
-            Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => Err(error),
-            Ok(_) | Err(_) => Ok(None),
+        let (answers, mut heard) = ([Remains::Leased, Remains::BeingDropped], [0; 16]);
+        let mut latest = Ok(None);
+        // A sentry leaves after its farewell, and the kernel reports that ahead of answers that are waiting.
+        for _ in 0..MOST_WAITING_ANSWERS {
+            match socket.recv(&mut heard) {
+                Ok(16) if heard == self.reply(Remains::Nothing) => {
+                    return Ok(Some(Remains::Nothing));
+                }
+                Ok(16) if latest.is_ok() => {
+                    let answer = answers.into_iter().find(|&remains| heard == self.reply(remains));
+                    latest = latest.map(|earlier| answer.or(earlier));
+                }
+                Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => {
+                    latest = Err(error)
+                }
+                Ok(_) => {}
+                Err(_) => break,
+            }
         }
+        latest
     }
 
     fn reply(self, remains: Remains) -> [u8; 16] {
