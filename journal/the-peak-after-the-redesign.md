@@ -38,4 +38,19 @@ I also expected the last row's changes to show. They cut commits and calls on a 
 A profile of 030593cd is still flat, with about 29 µs of our own code for each request or packet. It was taken on a busy machine, where the store's log also nearly stopped for 2 s, and the farm went half idle.
 The store writes each short write twice, about 450 MB a second in all, so its disk may be the next limit. Its latency was not recorded.
 
-`hotdir` and `append` both stop near 27,000 a second with over a third of the processors idle. So their limit is probably the host's one thread, or its courier. That has not been profiled.
+At acc94ff6, `hotdir` and `append` both stop near 27,000 a second with over a third of the processors idle. So their limit is probably the host's one thread, or its courier. That has not been profiled.
+
+## In turn with the last release
+
+1c6918b0 withholds reserved names for 1 s after a `stat`, where acc94ff6 did for 10. On another machine acc94ff6 had done 2,018, 2,117 and 2,139 tasks a second flat out,
+24,526, 26,783 and 24,326 creates, and 27,792, 30,768 and 26,571 appends.
+
+| | 77438c8 | 1c6918b0 |
+|---|---|---|
+| The peak: tasks/s | 737, 1,074, 987 | 1,990, 2,013, 1,992 |
+| The peak: p99, ms | 17,961, 15,493, 15,958 | 618, 255, 295 |
+| The peak: ms a task | 41.8, 29.0, 31.6 | 13.1, 12.4, 12.5 |
+| Flat out: tasks/s | 1,030, 1,241, 1,230 | 2,494, 2,428, 2,316 |
+| `hotdir` | 12,709, 15,425, 15,089 | 40,077, 40,914, 38,281 |
+| `append` | 6,221, 9,297, 9,569 | 29,805, 34,309, 32,529 |
+| `counter`; `texture`, once, on a busy host | 661; 65,957 | 759; 102,403 |
