@@ -17,30 +17,30 @@
 
 enum { PAGE = 4096, WORDS = PAGE / sizeof(long), PAGES = 256 };
 
-static double now(void) {
+static inline double now(void) {
     struct timespec time;
     clock_gettime(CLOCK_MONOTONIC, &time);
     return time.tv_sec + time.tv_nsec / 1e9;
 }
 
 /* Without a file, it is memory that children share. */
-static volatile long *map(int file) {
+static inline volatile long *map(int file) {
     int how = MAP_SHARED | (file < 0 ? MAP_ANONYMOUS : 0);
     return (long *)MUST(mmap(NULL, PAGES * PAGE, PROT_READ | PROT_WRITE, how, file, 0));
 }
 
-static int open_on(int node, const char *name, int flags) {
+static inline int open_on(int node, const char *name, int flags) {
     char path[200];
     snprintf(path, sizeof path, "farm/mnt/%d/%s", node, name);
     return MUST(open(path, flags, 0666));
 }
 
-static long read_word(int file, long index) {
+static inline long read_word(int file, long index) {
     long word = 0;
     MUST(pread(file, &word, sizeof word, index * sizeof word));
     return word;
 }
 
-static void await_children(void) {
+static inline void await_children(void) {
     for (int status; wait(&status) > 0;) CHECK(status == 0);
 }

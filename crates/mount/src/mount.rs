@@ -286,7 +286,7 @@ impl Mount {
         tokio::select! {
             biased;
             laid = lay => if !laid? {
-                self.service.observer.note_shortfall(requirements::shortfalls::TRIPWIRE);
+                return Err(io::Error::other(Unfit::Tripwire));
             },
             _ = requests.next() => return Err(io::Error::other("the kernel has sent a request out of turn")),
         }

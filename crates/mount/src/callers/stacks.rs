@@ -50,13 +50,17 @@ impl Call {
     }
 }
 
+pub async fn is_outside_any_read(worker: &dyn Worker, thread: u32) -> bool {
+    is_outside(worker, thread, &["read", "seek", "splice", "filemap_"]).await
+}
+
 /// For a thread that is waiting for a processor. One that has a processor shows no stack, and one that
 /// gets it during the look shows part of one. So it must be the same twice, and reach the kernel's entry.
-pub async fn is_outside_any_read(worker: &dyn Worker, thread: u32) -> bool {
+pub async fn is_outside(worker: &dyn Worker, thread: u32, functions: &[&str]) -> bool {
     let Ok(stack) = worker.read_about_thread(thread, "stack").await else { return false };
     let text = String::from_utf8_lossy(&stack);
     let is_an_entry = |line: &str| [" entry_", " asm_", " el0"].iter().any(|it| line.contains(it));
     text.lines().next_back().is_some_and(is_an_entry)
-        && !["read", "seek", "splice", "filemap_"].iter().any(|name| text.contains(name))
+        && !functions.iter().any(|name| text.contains(name))
         && worker.read_about_thread(thread, "stack").await.is_ok_and(|again| again == stack)
 }

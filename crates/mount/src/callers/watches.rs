@@ -25,7 +25,7 @@ const USUAL_PAUSE: Duration = Duration::from_millis(4);
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 
 /// The kernel adds to a running thread's time at least this often.
-const TICK: Duration = Duration::from_millis(10);
+pub const TICK: Duration = Duration::from_millis(10);
 
 /// Readahead leaves no thread asleep, so the wait for a [`Sleeper`] can be in vain.
 const LONGEST_WAKING: Duration = Duration::from_millis(100);
@@ -138,8 +138,11 @@ fn state_of(machine: &dyn Machine, thread: u32) -> Result<char, Unseen> {
 }
 
 pub fn processor_time_of(machine: &dyn Machine, thread: u32) -> Result<Duration, Unseen> {
-    let figures = machine.glance(thread, "schedstat")?;
-    let time = || str::from_utf8(&figures).ok()?.split(' ').next()?.parse().ok();
+    processor_time_in(&machine.glance(thread, "schedstat")?)
+}
+
+pub fn processor_time_in(schedstat: &[u8]) -> Result<Duration, Unseen> {
+    let time = || str::from_utf8(schedstat).ok()?.split(' ').next()?.parse().ok();
     time().map(Duration::from_nanos).ok_or(Unseen::Unreadable)
 }
 

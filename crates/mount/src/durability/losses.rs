@@ -33,8 +33,8 @@ pub struct Losses {
     of_inodes: FxHashMap<InodeId, Loss>,
     oldest_first: VecDeque<InodeId>,
     of_the_mount: Option<Loss>,
-    /// How many there have been of those.
-    count: u64,
+    /// How often a kernel that sends no `SYNCFS` has had to be told: of each such loss, and for each caller.
+    alarms: u64,
     untold_processes: FxHashSet<u32>,
 }
 
@@ -88,7 +88,7 @@ impl Losses {
     /// Returns the inode whose loss was forgotten to make room.
     pub fn note(&mut self, inode: InodeId, error: Errno, newest: HandleNumber) -> Option<InodeId> {
         let authors = self.authors.get(&inode).map_or(&[][..], |authors| authors);
-        self.count += 1;
+        self.alarms += 1;
         self.of_the_mount = Some(Loss::new(error, newest, self.of_the_mount.take(), authors));
         self.note_for_inode(inode, error, newest)
     }
@@ -114,7 +114,7 @@ impl Losses {
 
     /// For the daemon before this one, which may have lost more than it listed.
     pub fn note_crash(&mut self) {
-        self.count += 1;
+        self.alarms += 1;
         self.of_the_mount = Some(Loss::new(Errno::EIO, 0, self.of_the_mount.take(), &[]));
     }
 
@@ -136,17 +136,12 @@ impl Losses {
         self.of_the_mount.is_some()
     }
 
-    /// How many losses the mount has had, and the threads that are owed an error for them.
-    pub fn tally(&self) -> (u64, Vec<u32>) {
-        let authors = self.of_the_mount.iter().flat_map(|loss| &loss.untold_authors);
-        (self.count, authors.copied().collect())
+    pub fn alarms(&self) -> u64 {
+        self.alarms
     }
 
-    /// The threads of the [`Self::tally`] that gave this count have all ended.
-    pub fn forget_authors(&mut self, count: u64) {
-        if let Some(loss) = self.of_the_mount.as_mut().filter(|_| self.count == count) {
-            loss.untold_authors.clear();
-        }
+    pub fn note_alarm(&mut self) {
+        self.alarms += 1;
     }
 
     /// Whether there is a loss that no `syncfs` has reported.

@@ -65,9 +65,9 @@ pub struct Bell {
 
 /// A question to the node, which answers once it has committed everything.
 pub struct Ring {
-    /// For the unmount's ring: how many losses the kernel has been told of.
-    pub reported_losses: Option<u64>,
-    /// Takes the number of losses so far, or an error that every sync must get.
+    /// For the unmount's ring: how many alarms have been sounded.
+    pub sounded: Option<u64>,
+    /// Takes the number of alarms that have been due so far, or an error that every sync must get.
     pub verdict: mpsc::Sender<Result<u64, Errno>>,
 }
 
@@ -191,25 +191,25 @@ impl Bell {
 
     /// Ends when the bell has been aborted.
     fn keep(&self, mut buffer: MmapMut, node: &UnboundedSender<Ring>) {
-        let (mut reported_losses, mut fails_until) = (0, Instant::now());
+        let (mut sounded, mut fails_until) = (0, Instant::now());
         while let Ok(ring) = next_ring(&self.device, &mut buffer, LOOK_INTERVAL) {
             if let Some(ring) = ring {
                 self.note_idle();
                 let verdict = match Instant::now() < fails_until {
                     _ if node.is_closed() => Ok(0),
                     true => Err(Errno::EIO),
-                    false => self.follow(&ring).and_then(|()| self.ask(node, reported_losses)),
+                    false => self.follow(&ring).and_then(|()| self.ask(node, sounded)),
                 };
                 self.note_idle();
                 match verdict {
-                    Ok(losses) if losses <= reported_losses => {
+                    Ok(due) if due <= sounded => {
                         let length = ring.peek().map_or(0, |write: TransferIn| write.length);
                         let written = abi::LengthOut { length, padding: 0 };
                         let _too_late =
                             self.device.reply(ring.header.unique, written.as_bytes(), &[]);
                     }
-                    Ok(losses) if self.sound_the_alarm() => {
-                        reported_losses = losses;
+                    Ok(due) if self.sound_the_alarm() => {
+                        sounded = due;
                         self.device.fail(ring.header.unique, Errno::EIO);
                     }
                     _ => self.refuse(&ring),
@@ -223,16 +223,16 @@ impl Bell {
         }
     }
 
-    fn ask(&self, node: &UnboundedSender<Ring>, reported_losses: u64) -> Result<u64, Errno> {
+    fn ask(&self, node: &UnboundedSender<Ring>, sounded: u64) -> Result<u64, Errno> {
         let began = Instant::now();
         loop {
             let (verdict, answer) = mpsc::channel();
-            let reported_losses = (!self.main_device.is_connected()).then_some(reported_losses);
-            if node.send(Ring { reported_losses, verdict }).is_err() {
+            let sounded = (!self.main_device.is_connected()).then_some(sounded);
+            if node.send(Ring { sounded, verdict }).is_err() {
                 return Ok(0);
             }
             match answer.recv_timeout(Deadline::LIMIT.saturating_sub(began.elapsed())) {
-                Ok(Ok(losses)) => return Ok(losses),
+                Ok(Ok(due)) => return Ok(due),
                 _ if began.elapsed() >= Deadline::LIMIT => return Err(Errno::ETIMEDOUT),
                 Ok(failed) => return failed,
                 Err(RecvTimeoutError::Disconnected | RecvTimeoutError::Timeout) => {}

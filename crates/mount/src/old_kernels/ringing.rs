@@ -1,15 +1,17 @@
 //! Answering the [bell](crate::linux::bell), which stands in for `SYNCFS` but names no caller.
 //!
-//! The kernel tells each open handle of a loss once. A thread whose change was lost is owed the error
-//! through any handle, so every sync fails for as long as one of those lives.
+//! The kernel tells each open handle of an alarm once. A process is owed the error through any handle, so
+//! after a loss the callers are [searched for](syncers), and the alarm sounds again for each that is owed it.
 
 use std::convert::Infallible;
 
 use glockworks_fs::interface::{Deadline, Operations};
 use nix::errno::Errno;
 
+use super::syncers;
+use crate::admission::deadlines::in_time;
 use crate::linux::bell::{Ring, Rings};
-use crate::machine::{Unseen, Worker};
+use crate::machine::Worker;
 use crate::session::Session;
 
 pub async fn answer<F: Operations>(session: &Session<F>, rings: Option<&Rings>) -> Infallible {
@@ -25,27 +27,25 @@ pub async fn answer<F: Operations>(session: &Session<F>, rings: Option<&Rings>) 
 
 async fn judge<F: Operations>(session: &Session<F>, ring: &Ring) -> Result<u64, Errno> {
     let Ok(Ok(())) = session.commit_everything().await else { return Err(Errno::EIO) };
-    let (losses, authors) = session.handles.borrow().losses.tally();
+    let alarms = || session.handles.borrow().losses.alarms();
     // Whoever unmounts has had the error, so the next mount need not inherit it.
-    if ring.reported_losses == Some(losses) {
+    if ring.sounded == Some(alarms()) {
         let _was_reported = session.handles.borrow_mut().report_any_loss(0);
-        return Ok(losses);
-    }
-    if authors.is_empty() {
-        return Ok(losses);
-    }
-    let find_a_living_one = async move |worker: &dyn Worker| {
-        for thread in authors {
-            if worker.read_about_thread(thread, "wchan").await != Err(Unseen::Ended) {
-                return Some(thread);
+    } else if session.handles.borrow().losses.has_any() {
+        let device = session.cache.device.get();
+        let search = async move |worker: &dyn Worker| {
+            let running = worker.processes().await.ok()?;
+            Some((syncers::among(worker, &running, device).await.ok()?, running))
+        };
+        let found = in_time(session.cache.machine.start(search)).await;
+        let (syncers, running) = found.ok().flatten().ok_or(Errno::EIO)?;
+        let mut handles = session.handles.borrow_mut();
+        for syncer in syncers {
+            let owed_to_process = handles.losses.tell_process(syncer.process, running.clone());
+            if handles.report_any_loss(syncer.thread).and(owed_to_process).is_err() {
+                handles.losses.note_alarm();
             }
         }
-        None
-    };
-    let Some(thread) = session.cache.machine.start(find_a_living_one).await else {
-        session.handles.borrow_mut().losses.forget_authors(losses);
-        return Ok(losses);
-    };
-    tracing::warn!(thread, "`syncfs` fails until this thread, which has lost a change, has ended");
-    Err(Errno::EIO)
+    }
+    Ok(alarms())
 }

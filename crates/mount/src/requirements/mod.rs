@@ -61,6 +61,11 @@ pub enum Unfit {
          programs would outlive their locks; make /run writable, with some room"
     )]
     Records(io::Error),
+    #[error(
+        "on this kernel, as on Linux 6.16 and 6.17, `syncfs` could confirm changes that a crash had \
+         lost; use Linux 6.18 or later, or 6.15 or earlier"
+    )]
+    Tripwire,
     #[error("cannot try this kernel's FUSE ({0}); run as the machine's own root")]
     Trial(#[from] io::Error),
 }
@@ -93,6 +98,9 @@ pub fn check() -> Result<Fit, Unfit> {
     let Findings { kernel, passes_syncs_on, prunes, refusal_leaves_entry } =
         trial::run(&loop_device)?;
     let writes_from_copies = counts_copies()?;
+    if !passes_syncs_on && !writes_from_copies {
+        return Err(Unfit::Tripwire);
+    }
     let features = [
         (kernel.maps_direct_handles, shortfalls::DIRECT_MAPPINGS),
         (kernel.resends, shortfalls::RESEND),

@@ -1,9 +1,7 @@
 //! What an old kernel can lack without being refused, and what each costs. `glockworks status` shows these.
 
-pub const SYNCFS: &str = "`syncfs` for FUSE (Linux 6.18): a crash fails one `syncfs` through each open \
-    handle, and not one of each process";
-pub const TRIPWIRE: &str = "any way to fail `syncfs` on a dead mount (Linux 6.16 and 6.17): only the \
-    first call is sure to fail";
+pub const SYNCFS: &str = "`syncfs` for FUSE (Linux 6.18): when one process is told of a loss, the next \
+    `syncfs` through every other open handle fails too";
 pub const WRITEBACK_IN_PLACE: &str = "writeback without copies (Linux 6.16): mapped pages move more \
     slowly, and a program with an O_DIRECT file can get EIO from `msync`";
 pub const DIRECT_MAPPINGS: &str = "mappings of uncached handles (Linux 6.6): a shared mapping of a file \

@@ -26,7 +26,8 @@ use glockworks_fs::interface::{Deadline, InodeId};
 use nix::errno::Errno;
 use rustc_hash::FxHashMap;
 
-use self::decode::{Arguments, Shape};
+pub use self::decode::Arguments;
+use self::decode::Shape;
 pub use self::locks::LockIntent;
 use self::memory::Process;
 pub use self::memory::Region;

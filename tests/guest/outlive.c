@@ -1,0 +1,41 @@
+/* Usage: outlive CASE COMMAND. Jobs on node 0 outlive COMMAND, which loses changes there, and then call `syncfs`. */
+#include "checks.h"
+#include <sys/mount.h>
+
+enum { JOBS = 8 };
+
+static int sync_through_a_new_handle(void) {
+    int top = MUST(open(".", O_RDONLY)), result = syncfs(top);
+    return close(top), result;
+}
+
+/* Each is told, whoever has been told before it and whatever else it has synced. */
+static void be_told(int is_alone) {
+    MUST(syncfs(MUST(open("/tmp/farm/mnt/1", O_RDONLY)))), sync();
+    CHECK(sync_through_a_new_handle() == -1);
+    CHECK(!is_alone || sync_through_a_new_handle() == 0);
+}
+
+int main(int count, char **words) {
+    CHECK(count == 3);
+    if (!strcmp(words[1], "twice")) {
+        int top = open_on(0, ".", O_RDONLY);
+        CHECK(system(words[2]) == 0 && syncfs(top) == -1);
+        return syncfs(top) == 0 && puts("BUG SHOWN");
+    }
+    /* Three take turns, and the others then overlap. */
+    volatile long *turn = map(-1);
+    for (int job = 1; job <= JOBS; job++) IN_A_CHILD(
+        while (*turn < (job < 4 ? job : 4)) usleep(10000);
+        char place[40];
+        snprintf(place, sizeof place, "/proc/%d/cwd", getppid()), MUST(chdir(place));
+        be_told(job < 4));
+    CHECK(system(words[2]) == 0);
+    MUST(chdir("farm/mnt/0"));
+    if (!strcmp(words[1], "detached")) MUST(umount2(".", MNT_DETACH));
+    for (int status; ++*turn < 4;) CHECK(wait(&status) > 0 && status == 0);
+    await_children();
+    /* A program that began afterwards is owed nothing. */
+    IN_A_CHILD(CHECK(sync_through_a_new_handle() == 0));
+    await_children();
+}
