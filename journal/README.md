@@ -177,8 +177,8 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A store to a pinned page of a mapping is lost, though `msync` returns 0](bugs/unseen-pin-loses-store.md)
 - [A SAN device that has gone back by a moment is believed](bugs/device-goes-back-unnoticed.md)
 - [A read-only remount that bypasses the helper hides a loss from `syncfs`](bugs/direct-remount-hides-loss.md)
+- [A dead mount fails one `syncfs` for each handle](bugs/old-kernels-dead-handle.md)
 - [A page can go before it is retained](bugs/old-kernels-drop-pinned-page.md)
-- [After a crash, `syncfs` fails only once for each handle](bugs/old-kernels-syncfs-fails-once.md)
 - [An old copy of the disk is believed](bugs/recent-copy-of-disk-believed.md)
 - [The block store misses two kinds of double damage](bugs/store-misses-paired-rot.md)
 
@@ -441,6 +441,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A lock that outlived its close when a node was slow](bugs/ofd-lock-outlives-close.md)
 - [An old copy of an inode showed another file's data](bugs/old-inode-shows-other-file.md)
 - [On old kernels, a recall went on without waiting for writeback](bugs/old-kernel-recall-goes-on.md)
+- [After a crash, `syncfs` failed only once for each handle](bugs/old-kernels-syncfs-fails-once.md)
 - [A write through the cache is not atomic](bugs/old-kernels-write-is-not-atomic.md)
 - [A write through the cache meets a truncate](bugs/old-kernels-write-meets-truncate.md)
 - [Before Linux 6.16, stores to mappings rested on a workaround that had never run there](bugs/old-kernels-writeback.md)

@@ -42,8 +42,17 @@ but it would keep its mount namespace, and so the mount, for good.
 **A wrong guess:** we made the page dirty in the daemon, and took it to stay dirty. One mount in six hung, because the kernel began the writeback at once, and the fault was tried again and waited for
 it with the daemon's memory locked. Now a child makes the store, and only a writeback with a mark in it is held.
 
-A ring names no caller, so the rule that [each process hears of a loss](what-a-sync-answers-for.md) cannot be kept. The trial failed every `syncfs` until the next mount. Now they all fail while a thread lives whose change
-was lost, and otherwise each open handle gets the error once. After a crash nobody knows those threads, which is [an open bug](bugs/old-kernels-syncfs-fails-once.md).
+## Who is told
+
+A ring names no caller, and the rule is that [each process hears of a loss](what-a-sync-answers-for.md).
+
+| Option | Result |
+|---|---|
+| Fail every `syncfs` until the next mount | The trial's. One crash breaks `syncfs` for good. |
+| Fail them all while a thread lives whose change was lost, and otherwise each open handle once (c75c6698) | After a crash nobody knows those threads, so [a job got 0](bugs/old-kernels-syncfs-fails-once.md). |
+| After a loss, search `/proc` for threads in `syncfs` on this mount while each ring waits | Chosen. The alarm sounds for each that is owed the error, so other open handles get it again. |
+
+A thread that is running shows no call, and on one processor the caller often is. So the search waits until it sleeps, shows a stack, or has run for 20 ms. A mount that has lost nothing makes no search.
 
 ## Why it does not serve every kernel
 

@@ -1,23 +1,27 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**After a crash, `syncfs` fails only once for each open handle** before Linux 6.18, and on 6.16 and 6.17 only the first call on a dead mount is sure to. Open the handle before the changes, or use `fsync`."
-no_test_yet = "It needs a kernel before Linux 6.18, and a test of the guests cannot be expected to fail."
+status = "fixed"
 +++
 
-# After a crash, `syncfs` fails only once for each handle
+# After a crash, `syncfs` failed only once for each handle
 
-## How it shows
+## How it showed
 
-By reading. A daemon crashes and is started again, and some program's `syncfs` gets the error. A job that lost changes then opens a new handle, and its `syncfs` gives 0. A second call through a handle of the dead mount gives 0 too.
-A local disk does the same, but from Linux 6.18 on the job is told.
-
-On 6.16 and 6.17 no writeback can be left unanswered, so not every handle of a dead mount gets the error. On any of these kernels, overlapping calls can share one error while a mount has left its mount point.
+Before Linux 6.18, a daemon crashed and was started again, and some program's `syncfs` got the error. A job that had lost changes then opened a new handle, and its `syncfs` gave 0.
+By reading, overlapping calls could also share one error while a mount had left its mount point. And on 6.16 and 6.17 only the first call on a dead mount was sure to fail.
 
 ## The cause
 
-[The bell](../a-bell-for-sync.md) names no caller.
+[The bell](../a-bell-for-sync.md) names no caller, and the alarm was reached only through the mount point. On 6.16 and 6.17 an unanswered writeback holds up every sync, so there can be no tripwire.
 
-## What is left to try
+## The fix
 
-On 6.16 and 6.17, the supervisor could sound the alarm before it ends the connection.
+Once a mount has had a loss, each ring [searches for its callers](../a-bell-for-sync.md#who-is-told), and they are judged by the same rule as on newer kernels.
+Without a mount point, the alarm is reached through a copy of some program's descriptor.
+
+A node refuses a kernel that has neither `SYNCFS` nor a tripwire. The supervisor could have sounded the alarm there, but not if it was killed too, and we have no such kernel to try that on.
+
+[A second call through one handle of the dead mount](old-kernels-dead-handle.md) still gives 0.
+
+## The test
+
+[`losses.sh`](../../tests/guest/losses.sh), on 6.1 and 6.12. Before the fix its second job got 0. The refusal has not been run on 6.16 or 6.17.
