@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ownership;
 use crate::size::Size;
+use crate::snapshot::settings::SnapshotsTable;
 use crate::timing::TimingTable;
 
 pub const FILE_NAME: &str = "cluster.toml";
@@ -63,6 +64,8 @@ pub struct Config {
     pub metrics: Metrics,
     #[serde(default)]
     pub timing: TimingTable,
+    #[serde(default)]
+    pub snapshots: SnapshotsTable,
     pub local: Option<Local>,
 }
 
@@ -243,6 +246,7 @@ impl Config {
             fence_agent: FenceAgent::default(),
             metrics: Metrics::default(),
             timing: TimingTable::default(),
+            snapshots: SnapshotsTable::default(),
             local: None,
         }
     }
@@ -292,6 +296,7 @@ impl Config {
         let most = self.nodes.memory.0.max(self.masters.memory.0);
         ensure!(most <= 1 << 40, "give a process at most 1T of memory");
         self.timing()?;
+        self.snapshots.hold()?;
         self.validate_fence_agent()?;
         self.validate_addresses()
     }
@@ -463,6 +468,7 @@ impl Config {
             master_metrics = self.metrics.master_port,
             node_metrics = self.metrics.node_port,
         );
+        text += &self.snapshots.commented();
         text += &self.timing.commented(self.device.is_some());
         if let Some(Local { nodes, addresses }) = &self.local {
             text += &format!(

@@ -19,6 +19,7 @@ mod progress;
 mod repair;
 mod roles;
 mod size;
+mod snapshot;
 mod system;
 mod timing;
 mod upgrade;
@@ -63,6 +64,9 @@ enum Command {
     Format(volume::FormatArguments),
     /// Make the volume larger, while it is in use
     Grow(grow::Arguments),
+    /// Take, list, mount and delete snapshots of the volume
+    #[command(subcommand)]
+    Snapshot(snapshot::Snapshot),
     /// Make an earlier release's volume, and its records in etcd, fit for this release
     #[command(after_long_help = upgrade::HELP)]
     Upgrade(upgrade::Arguments),
@@ -136,6 +140,7 @@ fn run(command: &Command) -> Result<()> {
         Command::Certify(arguments) => certify::run(arguments),
         Command::Format(arguments) => volume::format(arguments),
         Command::Grow(arguments) => grow::run(arguments),
+        Command::Snapshot(command) => snapshot::run(command),
         Command::Upgrade(arguments) => upgrade::run(arguments),
         Command::Store(arguments) => roles::store::run(arguments),
         Command::Etcd(arguments) => roles::etcd::run(arguments),

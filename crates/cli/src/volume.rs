@@ -20,7 +20,7 @@ use crate::config::{Config, ConfigArgument};
 use crate::progress::Stages;
 use crate::roles::{self, store};
 use crate::wiring::Wiring;
-use crate::{claim, repair};
+use crate::{claim, repair, snapshot};
 
 #[derive(clap::Args)]
 pub struct FormatArguments {
@@ -53,6 +53,9 @@ pub struct FsckArguments {
     /// Print the report as one line of JSON
     #[arg(long)]
     json: bool,
+    /// Check this snapshot instead
+    #[arg(long, value_name = "NAME", value_parser = snapshot::name, conflicts_with = "repair")]
+    snapshot: Option<String>,
     #[command(flatten)]
     repair: repair::Arguments,
 }
@@ -227,6 +230,10 @@ pub fn advise_on_failure(error: anyhow::Error) -> anyhow::Error {
 pub fn fsck(arguments: &FsckArguments) -> Result<()> {
     let config = arguments.config.load()?;
     block_on(async {
+        if let Some(name) = &arguments.snapshot {
+            let snapshot = snapshot::open(&config, name).await?;
+            return check(&SalvagingDisk::new(Rc::clone(&snapshot.disk)), 0, arguments.json).await;
+        }
         let (disk, own_store) = open_offline(&config, None).await?;
         let disk = Rc::new(SalvagingDisk::new(disk));
         check_cluster(&*disk, config.cluster_id).await?;

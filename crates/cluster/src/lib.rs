@@ -19,6 +19,7 @@ mod fencing;
 #[cfg(test)]
 mod fuzz;
 mod gauge;
+mod hold;
 mod lease;
 mod ledger;
 mod master;
@@ -40,6 +41,7 @@ pub use glockworks_lock::{
     Deferral, Incarnation, Kind, LockError, LockId, MasterId, Mode, Request, Tenure, Told, Wait,
     records, rivalry,
 };
+pub use hold::{Hold, HoldError, LONGEST_HOLD};
 pub use ledger::{slots_recorded, slots_taken};
 pub use master::{MasterSettings, run_master, run_master_until};
 pub use member::{

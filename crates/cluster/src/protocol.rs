@@ -187,8 +187,21 @@ pub struct Loss {
 /// The first message to a member.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum CallOpening {
-    Peer { from: Incarnation, to: Incarnation, roster_epoch: u64 },
-    Inspect { to: Incarnation, question: Question },
+    Peer {
+        from: Incarnation,
+        to: Incarnation,
+        roster_epoch: u64,
+    },
+    Inspect {
+        to: Incarnation,
+        question: Question,
+    },
+    /// Two more messages follow, to begin the hold and to end it. Each of the three is answered with
+    /// whether all is well.
+    Hold {
+        to: Incarnation,
+        length: std::time::Duration,
+    },
 }
 
 /// The receiver acts on a request or reply only once its view has reached `roster_epoch`, and so

@@ -29,6 +29,11 @@ pub enum DiskError {
     CannotFence(String),
     #[error("cannot use the shared disk: {0}")]
     Unreachable(String),
+    #[error(
+        "the store's hold ran out before the snapshot was taken; try again, or raise hold_seconds \
+         under [snapshots]"
+    )]
+    HoldRanOut,
     #[error("the disk failed: {0}")]
     Failed(String),
 }

@@ -118,6 +118,11 @@ pub trait Disk {
     /// The keys that are registered and not preempted, in order.
     fn keys(&self) -> DiskFuture<Vec<Key>>;
 
+    /// Returns once no later write of this handle can change a snapshot that exists now.
+    fn learn_of_snapshots(&self) -> DiskFuture<()> {
+        Box::pin(futures::future::ready(Ok(())))
+    }
+
     /// Whether several handles may have the same key, and then do not queue behind each other.
     fn can_share_key(&self) -> bool {
         false

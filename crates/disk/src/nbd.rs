@@ -84,6 +84,9 @@ pub mod command {
     pub const HEADROOM: u16 = 0x4706;
     /// Carries [`Steps`](crate::Steps).
     pub const WRITE_IN_STEPS: u16 = 0x4707;
+    /// Carries the hold's longest time in the offset field, in milliseconds.
+    pub const HOLD: u16 = 0x4710;
+    pub const END_HOLD: u16 = 0x4711;
 }
 
 pub mod command_flag {
@@ -121,6 +124,8 @@ pub mod error {
     pub const FENCED: u32 = 13;
     pub const INVALID: u32 = 22;
     pub const NO_SPACE: u32 = 28;
+    /// Ours.
+    pub const HOLD_RAN_OUT: u32 = 110;
 }
 
 /// A state of the store that a client has seen to be durable. A store that cannot account for it

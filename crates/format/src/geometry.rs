@@ -210,6 +210,10 @@ impl Geometry {
         Self { features, ..self }
     }
 
+    pub fn cluster_id(&self) -> u128 {
+        self.cluster_id
+    }
+
     pub fn volume_id(&self) -> u64 {
         self.volume_id
     }

@@ -7,6 +7,7 @@
 //! An *address* is a byte offset on the disk, and names metadata. A *block* number counts
 //! [`BLOCK_BYTES`] from the start of the disk, and names data.
 
+mod adopt;
 mod bitmap;
 mod block;
 mod features;
@@ -28,6 +29,7 @@ mod upgrade;
 mod volume;
 mod witness;
 
+pub use adopt::adopt;
 pub use block::{BlockKind, Damage, Header, Place, seal};
 pub use features::Features;
 pub use fsck::{Problem, ProblemClass, Progress, Report, fsck};

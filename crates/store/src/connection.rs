@@ -253,6 +253,14 @@ impl Connection {
     async fn answer(self: Rc<Self>, request: Request, payload: Payload, cost: usize) {
         let meter = self.host.export.meters.of_loop(self.host.index);
         meter.begin();
+        let _admitted = match request.command {
+            command::READ
+            | command::PING
+            | command::HEADROOM
+            | command::HOLD
+            | command::END_HOLD => None,
+            _ => Some(self.host.export.holds.admit_change().await),
+        };
         let outcome = match payload {
             Payload::Data(data) => self.perform(request, data).await,
             Payload::Steps(steps) => {
@@ -316,6 +324,10 @@ impl Connection {
                 return Ok(keys.iter().flat_map(|key| key.0.to_be_bytes()).collect());
             }
             command::GROW => export.grow(gate, offset).await?,
+            command::HOLD => {
+                export.holds.begin(gate.id, &export.volume, Duration::from_millis(offset)).await?
+            }
+            command::END_HOLD => export.holds.end(gate.id)?,
             command::HEADROOM => {
                 let fields = export.volume.headroom().into_iter();
                 let fields = fields.flat_map(|it| [it.free_bytes, it.stored_bytes, it.total_bytes]);

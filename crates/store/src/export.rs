@@ -15,6 +15,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 use super::access::{Access, Gate};
 use super::error::{AtPath, StoreError};
+use super::hold::Holds;
 use super::reserve::MayBeLackOfSpace;
 use super::traffic::Meters;
 use super::volatile::VolatileCache;
@@ -37,6 +38,7 @@ pub struct Export {
     pub transport: Transport,
     pub volume: Arc<Volume>,
     pub access: Access,
+    pub holds: Holds,
     pub meters: Meters,
     volatile: Option<VolatileCache>,
     trace: Option<File>,
@@ -59,6 +61,7 @@ impl Export {
         Ok(Self {
             transport: settings.transport,
             access: Access::open(directory, Arc::clone(volume.reserve()))?,
+            holds: Holds::default(),
             meters: Meters::default(),
             volatile: settings
                 .lose_unflushed_writes
@@ -89,6 +92,7 @@ impl Export {
         }
         self.access.supersede(attach).await?;
         if let Some(key) = attach.key {
+            let _admitted = self.holds.admit_change().await;
             self.access.register(&gate, key).await.map_err(|code| match code {
                 nbd::error::FENCED => Refusal::Fenced,
                 _ => Refusal::Failed,

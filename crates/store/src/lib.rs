@@ -10,6 +10,7 @@ mod burst;
 mod connection;
 mod error;
 mod export;
+mod hold;
 mod host;
 mod loops;
 mod negotiation;

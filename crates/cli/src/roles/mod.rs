@@ -30,7 +30,7 @@ pub fn check_free(address: SocketAddr) -> Result<()> {
     Ok(glockworks_net::Transport::bind(address).map(drop)?)
 }
 
-fn is_here(address: SocketAddr) -> bool {
+pub fn is_here(address: SocketAddr) -> bool {
     UdpSocket::bind((address.ip(), 0)).is_ok()
 }
 

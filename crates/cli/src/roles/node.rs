@@ -1,7 +1,7 @@
 //! `mount`, and the supervisor that it starts as its child.
 
 use std::net::IpAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -57,15 +57,8 @@ pub struct Arguments {
 
 pub fn run(arguments: &Arguments) -> Result<()> {
     let config = arguments.config.load()?;
-    ensure!(nix::unistd::geteuid().is_root(), "only root can mount; run this as root");
     let mount_point = arguments.mount_point.clone();
-    // Asks nothing of a mount that is there already, which may be a dead predecessor's.
-    let missing = nix::fcntl::readlink(&mount_point) == Err(Errno::ENOENT);
-    ensure!(!missing, "{} does not exist; create it first", mount_point.display());
-    let resolved = glockworks_mount::resolve(&mount_point)
-        .with_context(|| format!("cannot mount on {}; name a folder", mount_point.display()))?;
-    let is_folder = glockworks_mount::restrictions_at(&resolved)?.is_some() || resolved.is_dir();
-    ensure!(is_folder, "{} is not a folder; name one that is", mount_point.display());
+    check_mount_point(&mount_point)?;
     let name = match &arguments.name {
         Some(name) => name.clone(),
         None => nix::unistd::gethostname()?.to_string_lossy().into_owned(),
@@ -122,6 +115,18 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         };
         Ok(glockworks_mount::run(&environment, settings).await?)
     })
+}
+
+pub fn check_mount_point(mount_point: &Path) -> Result<()> {
+    ensure!(nix::unistd::geteuid().is_root(), "only root can mount; run this as root");
+    // Asks nothing of a mount that is there already, which may be a dead predecessor's.
+    let missing = nix::fcntl::readlink(mount_point) == Err(Errno::ENOENT);
+    ensure!(!missing, "{} does not exist; create it first", mount_point.display());
+    let resolved = glockworks_mount::resolve(mount_point)
+        .with_context(|| format!("cannot mount on {}; name a folder", mount_point.display()))?;
+    let is_folder = glockworks_mount::restrictions_at(&resolved)?.is_some() || resolved.is_dir();
+    ensure!(is_folder, "{} is not a folder; name one that is", mount_point.display());
+    Ok(())
 }
 
 /// It grants them without asking any file system, and FUSE can neither refuse nor break one.

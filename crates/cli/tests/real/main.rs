@@ -1,6 +1,7 @@
 // needs: kind=busy cores=4 seconds=10
 //! Tests of the real program: real processes, sockets, etcd and mounts. They need root.
 
+mod backups;
 mod bad_input;
 mod bystanders;
 mod closes;
@@ -18,10 +19,12 @@ mod monitoring;
 mod names;
 mod orders;
 mod permissions;
+mod publishers;
 mod rejoining;
 mod seeing;
 mod self_checks;
 mod sizes;
+mod snapshots;
 mod starved;
 mod strangers;
 mod transfers;

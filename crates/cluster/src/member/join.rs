@@ -8,7 +8,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use glockworks_disk::{Disk, DiskError, DiskFuture, Key};
+use glockworks_disk::{Disk, DiskError, DiskFuture, HoldableDisk, Key};
 use glockworks_lock::{Client, ClientSettings};
 use glockworks_net::{NetError, Network, Service};
 use glockworks_runtime::{Tasks, now, random, sleep, timeout};
@@ -294,6 +294,7 @@ impl Member {
             },
             timing: settings.timing,
             environment: environment.clone(),
+            owners_disk: Rc::new(HoldableDisk::new(Rc::clone(&disk))),
             disk,
             view: RefCell::new(Rc::new(view)),
             is_anyone_dead: Cell::new(false),

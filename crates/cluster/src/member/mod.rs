@@ -14,6 +14,7 @@ mod duties;
 mod flushes;
 mod health;
 mod hindsight;
+mod holding;
 mod inspect;
 mod join;
 mod lease;
@@ -31,7 +32,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
-use glockworks_disk::{Disk, DiskError};
+use glockworks_disk::{Disk, DiskError, HoldableDisk};
 use glockworks_lock::{
     ClientCounters, Incarnation, LockError, LockId, Mode, Request, Tenure, Told,
 };
@@ -126,7 +127,7 @@ impl Member {
     }
 
     pub fn disk(&self) -> Rc<dyn Disk> {
-        let (core, disk) = (&self.core, Rc::clone(&self.core.disk));
+        let (core, disk) = (&self.core, Rc::clone(&self.core.owners_disk));
         let Some(hindsight) = core.environment.hindsight.clone() else { return disk };
         let (era, slots) = (core.view.borrow().era, core.candidate.volume_slots);
         Rc::new(DoubtedDisk { disk, hindsight, era, slots })
@@ -350,6 +351,8 @@ struct Core {
     timing: Timing,
     environment: Environment,
     disk: Rc<dyn Disk>,
+    /// The same handle, for all but the ledger, leases and fencing, which no snapshot holds up.
+    owners_disk: Rc<HoldableDisk>,
     view: RefCell<Rc<View>>,
     /// These two follow from the view. They are asked often, and take a look at every member.
     is_elder: Cell<bool>,
@@ -458,7 +461,7 @@ impl Core {
             true => self.renewal_open_for(),
             false => self.lease.disk.silent_for(),
         };
-        self.disk.silent_for().max(lease)
+        self.owners_disk.silent_for().max(lease)
     }
 
     /// Ends the incarnation if `error` means that its key or its handle is of no more use.

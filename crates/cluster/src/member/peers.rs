@@ -287,6 +287,9 @@ impl Core {
             Ok(Ok(CallOpening::Inspect { to, question })) if to == self.incarnation => {
                 return self.answer(question, &connection.sender).await;
             }
+            Ok(Ok(CallOpening::Hold { to, length })) if to == self.incarnation => {
+                return self.hold_writes(length, connection).await;
+            }
             _ => return,
         };
         let caught_up = timeout(ABANDONED, self.until(|| self.view.borrow().epoch >= roster_epoch));

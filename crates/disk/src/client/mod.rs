@@ -55,6 +55,13 @@ impl StoreClient {
         self.clone().connect().await?.command(Operation::Grow { size_bytes }).await
     }
 
+    /// Returns once the store's files are still. They stay so for `length` at most.
+    pub async fn hold(&self, length: Duration) -> Result<StoreHold, DiskError> {
+        let disk = self.clone().connect().await?;
+        disk.command(Operation::Hold { milliseconds: length.as_millis() as u64 }).await?;
+        Ok(StoreHold(disk))
+    }
+
     async fn connect(self) -> Result<StoreDisk, DiskError> {
         let session = Rc::new(Session::new(self));
         let (stream, attached) = session.connect().await?;
@@ -69,6 +76,15 @@ impl StoreClient {
         if self.witness.get().is_none_or(|known| age(known) < age(seen)) {
             self.witness.set(Some(seen));
         }
+    }
+}
+
+pub struct StoreHold(StoreDisk);
+
+impl StoreHold {
+    /// Succeeds only if the store's files have been still until now.
+    pub async fn end(self) -> Result<(), DiskError> {
+        self.0.command(Operation::EndHold).await
     }
 }
 

@@ -42,6 +42,8 @@ pub enum Operation {
     ListKeys,
     Headroom,
     Grow { size_bytes: u64 },
+    Hold { milliseconds: u64 },
+    EndHold,
 }
 
 impl Operation {
@@ -57,6 +59,8 @@ impl Operation {
             | Self::Preempt(_)
             | Self::ListKeys
             | Self::Headroom
+            | Self::Hold { .. }
+            | Self::EndHold
             | Self::Grow { .. } => (None, None),
         };
         only.into_iter().chain(steps.into_iter().flatten())
@@ -277,6 +281,8 @@ impl<Caller> Requests<Caller> {
             | Operation::Preempt(_)
             | Operation::ListKeys
             | Operation::Headroom
+            | Operation::Hold { .. }
+            | Operation::EndHold
             | Operation::Grow { .. } => {}
         }
         if self.kept.is_empty() {

@@ -253,6 +253,7 @@ impl Session {
             0 => Ok(payload),
             nbd::error::FENCED => Err(DiskError::Fenced),
             nbd::error::RESERVED => Err(DiskError::Reserved),
+            nbd::error::HOLD_RAN_OUT => Err(DiskError::HoldRanOut),
             nbd::error::NO_SPACE => Err(DiskError::NoSpace),
             nbd::error::INVALID if !range.is_empty() => {
                 Err(DiskError::OutOfRange { offset: range.start, length: range.end - range.start })
@@ -317,6 +318,8 @@ fn send(outbox: &Outbox, cookie: u64, operation: Operation) {
         Operation::Preempt(key) => (command::PREEMPT, key.0, 0),
         Operation::ListKeys => (command::LIST_KEYS, 0, 0),
         Operation::Headroom => (command::HEADROOM, 0, 0),
+        Operation::Hold { milliseconds } => (command::HOLD, *milliseconds, 0),
+        Operation::EndHold => (command::END_HOLD, 0, 0),
         Operation::Grow { size_bytes } => (command::GROW, *size_bytes, 0),
     };
     let flags = match operation {

@@ -10,6 +10,7 @@
 mod attachment;
 mod forced;
 mod guard;
+mod image;
 mod linux;
 mod nvme;
 mod order;
@@ -63,6 +64,15 @@ pub struct DeviceClient {
 impl DeviceClient {
     pub fn new(path: PathBuf, fencing: Fencing) -> Self {
         Self::attached_by(move || Ok(Box::new(BlockDevice::open(&path)?)), fencing)
+    }
+
+    /// Reads a copy of a disk, which may be a plain file.
+    pub fn for_image(path: PathBuf) -> Self {
+        let attach = move || match image::Image::open(&path) {
+            Ok(image) => Ok(Box::new(image) as Box<dyn Attachment>),
+            Err(error) => Err(DiskError::Unreachable(format!("{}: {error}", path.display()))),
+        };
+        Self::attached_by(attach, Fencing::Agent)
     }
 
     /// For something other than a Linux block device, such as a model of one.

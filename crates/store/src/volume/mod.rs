@@ -41,7 +41,7 @@ use glockworks_disk::Headroom;
 use glockworks_disk::extents::{Content, Extent, split};
 use glockworks_disk::nbd::{Refusal, Witness};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{RwLock, RwLockWriteGuard, Semaphore};
 
 pub use self::log::Lane;
 use self::log::{Log, Room};
@@ -97,6 +97,8 @@ pub struct Volume {
     stored_bytes: AtomicU64,
     log: Log,
     regions: Regions,
+    /// Shared by whatever changes the files with no request to do so.
+    upkeep: RwLock<()>,
     direct_transfers: Semaphore,
     unlogged_writes: Semaphore,
     /// Short writes have their own, so that no lease queues behind reads from the disk.
@@ -177,6 +179,7 @@ impl Volume {
             reserve,
             log: Log::new(ring, start),
             regions: Regions::default(),
+            upkeep: RwLock::default(),
             direct_transfers: Semaphore::new(MOST_DIRECT_TRANSFERS),
             unlogged_writes: Semaphore::new(MOST_UNLOGGED_WRITES),
             allocators: Workers::new(),
@@ -190,6 +193,7 @@ impl Volume {
 
     pub fn run_checkpointer(&self) {
         while let Some(hurry) = self.log.await_checkpoint() {
+            let _upkeep = self.upkeep.blocking_read();
             match self.checkpoint(hurry) {
                 Ok(true) => {}
                 Ok(false) => thread::sleep(HELD_BACK_PAUSE),
@@ -199,6 +203,11 @@ impl Volume {
                 }
             }
         }
+    }
+
+    /// While the result lives, only requests change the files.
+    pub async fn pause_upkeep(&self) -> RwLockWriteGuard<'_, ()> {
+        self.upkeep.write().await
     }
 
     /// Returns whether there was anything that it could do.
@@ -242,6 +251,7 @@ impl Volume {
                 thread::sleep(CONVERSION_POLL);
                 continue;
             }
+            let _upkeep = self.upkeep.blocking_read();
             match self.sum_for(SUMMING_SAVED_EVERY) {
                 Ok(true) => return tracing::info!("all of the disk has checksums now"),
                 Ok(false) => {}

@@ -1,0 +1,42 @@
+//! `snapshot adopt`: the step that turns a restored copy of a disk into a new cluster's volume.
+
+use anyhow::{Result, ensure};
+use glockworks_disk::Disk;
+use glockworks_format::{ToolKey, adopt, read_cluster_area, read_geometry};
+use glockworks_runtime::{random, sleep};
+
+use crate::config::Config;
+use crate::volume::{open_offline, users};
+
+pub async fn run(config: &Config) -> Result<()> {
+    let (disk, _own_store) = open_offline(config, None).await?;
+    let theirs = read_geometry(&*disk).await?.cluster_id();
+    ensure!(
+        theirs != config.cluster_id,
+        "the volume is this cluster's already; to restore a copy, make a new cluster for it"
+    );
+    if config.store.is_some() {
+        // The keys came with the folder. Their owners cannot reach a store of this cluster.
+        for key in disk.keys().await? {
+            disk.preempt(key).await?;
+        }
+    }
+    ensure!(
+        !is_in_use(config, &*disk).await?,
+        "nodes of the cluster {theirs:032x} are using this disk, so it is no copy; check that it \
+         is the right one"
+    );
+    ToolKey::new(random()).hold(&*disk, adopt(&*disk, config.cluster_id)).await?;
+    println!("The volume now belongs to this cluster, and can be mounted.");
+    Ok(())
+}
+
+async fn is_in_use(config: &Config, disk: &dyn Disk) -> Result<bool> {
+    if config.disk_has_keys() {
+        return Ok(users(config, disk).await? > 0);
+    }
+    // A copy's ledger lists members too, but nobody renews their leases there.
+    let before = read_cluster_area(disk).await?;
+    sleep(config.timing()?.node_silence).await;
+    Ok(read_cluster_area(disk).await? != before)
+}

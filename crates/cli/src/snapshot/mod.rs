@@ -1,0 +1,138 @@
+//! `snapshot`: copies of the mounted volume, each as a power cut at one instant would leave it.
+
+mod adopt;
+mod folders;
+mod hold;
+mod mount;
+pub mod settings;
+
+use std::any::Any;
+use std::rc::Rc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use glockworks_disk::Disk;
+use glockworks_runtime::block_on;
+
+use crate::config::{Config, ConfigArgument};
+
+const LONGEST_NAME: usize = 64;
+
+#[derive(clap::Subcommand)]
+pub enum Snapshot {
+    /// Take a snapshot of all that has been synced, while the farm runs
+    Create(Named),
+    /// Show each snapshot's name and time, the oldest first
+    List(ListArguments),
+    /// Show a snapshot's files at a folder, read-only, until it is unmounted
+    Mount(mount::Arguments),
+    /// Delete a snapshot
+    Delete(Named),
+    /// Make this new cluster the owner of its disk, which is a restored copy of another's
+    Adopt(ConfigArgument),
+}
+
+#[derive(clap::Args)]
+pub struct Named {
+    #[command(flatten)]
+    config: ConfigArgument,
+    /// The snapshot's name
+    #[arg(value_parser = name)]
+    name: String,
+}
+
+#[derive(clap::Args)]
+pub struct ListArguments {
+    #[command(flatten)]
+    config: ConfigArgument,
+    /// Print the list as one line of JSON
+    #[arg(long)]
+    json: bool,
+}
+
+struct Listed {
+    name: String,
+    time: SystemTime,
+    /// False while it is being taken or deleted, and for good if that was cut short.
+    is_whole: bool,
+}
+
+/// A snapshot that is open for reading.
+pub struct Opened {
+    pub disk: Rc<dyn Disk>,
+    /// What serves it, and keeps it from being deleted.
+    _keepers: Box<dyn Any>,
+}
+
+/// It becomes a folder's name, and a word of the operator's commands.
+pub fn name(text: &str) -> Result<String, String> {
+    let is_plain = text.starts_with(|first: char| first.is_ascii_alphanumeric())
+        && text.chars().all(|it| it.is_ascii_alphanumeric() || "-_.:+".contains(it));
+    match is_plain && text.len() <= LONGEST_NAME {
+        true => Ok(text.to_owned()),
+        false => Err(format!(
+            "use up to {LONGEST_NAME} letters, digits and any of -_.:+, and begin with a letter or a digit"
+        )),
+    }
+}
+
+pub fn run(command: &Snapshot) -> Result<()> {
+    match command {
+        Snapshot::Create(Named { config, name }) => {
+            let held = block_on(create(&config.load()?, name))?;
+            println!("Took the snapshot {name}. Writes were held for {:.2} s.", held.as_secs_f64());
+        }
+        Snapshot::List(ListArguments { config, json }) => {
+            print(block_on(list(&config.load()?))?, *json);
+        }
+        Snapshot::Mount(arguments) => mount::run(arguments)?,
+        Snapshot::Delete(Named { config, name }) => {
+            block_on(delete(&config.load()?, name))?;
+            println!("Deleted the snapshot {name}.");
+        }
+        Snapshot::Adopt(config) => block_on(adopt::run(&config.load()?))?,
+    }
+    Ok(())
+}
+
+async fn create(config: &Config, name: &str) -> Result<Duration> {
+    folders::create(config, name).await
+}
+
+async fn list(config: &Config) -> Result<Vec<Listed>> {
+    folders::list(config)
+}
+
+async fn delete(config: &Config, name: &str) -> Result<()> {
+    folders::delete(config, name).await
+}
+
+pub async fn open(config: &Config, name: &str) -> Result<Opened> {
+    folders::open(config, name).await
+}
+
+fn print(mut snapshots: Vec<Listed>, as_json: bool) {
+    snapshots.sort_by_key(|snapshot| snapshot.time);
+    let time = |snapshot: &Listed| humantime::format_rfc3339_seconds(snapshot.time).to_string();
+    if as_json {
+        let entry = |it: &Listed| serde_json::json!({"name": it.name, "time": time(it), "whole": it.is_whole});
+        return println!("{}", serde_json::Value::from_iter(snapshots.iter().map(entry)));
+    }
+    let width = snapshots.iter().map(|snapshot| snapshot.name.len()).max().unwrap_or_default();
+    for snapshot in &snapshots {
+        let remark = if snapshot.is_whole { "" } else { "  unfinished" };
+        println!("{:width$}  {}{remark}", snapshot.name, time(snapshot));
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+enum Refusal {
+    #[error("there is no snapshot called {0}; `glockworks snapshot list` shows them")]
+    Missing(String),
+    #[error("there is already a snapshot called {0}; delete it, or choose another name")]
+    Taken(String),
+    #[error("the snapshot {0} was never finished, and cannot be trusted; delete it")]
+    Unfinished(String),
+    #[error("the snapshot {0} is in use; unmount it, or wait for the command that has it")]
+    InUse(String),
+}

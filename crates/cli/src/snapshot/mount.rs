@@ -1,0 +1,114 @@
+//! `snapshot mount`: an ordinary node, in a cluster of its own that lives in this one process.
+//!
+//! So a snapshot is read by the same code as the volume. What that writes, in replaying the journals
+//! and renewing its lease, stays in memory.
+
+use std::io::{self, Read, Seek};
+use std::net::{IpAddr, Ipv4Addr};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::rc::Rc;
+
+use anyhow::{Context, Result, bail};
+use futures::future::ready;
+use glockworks_cluster::{Environment, MasterSettings, MemberSettings, MemoryStore, run_master};
+use glockworks_disk::Scratch;
+use glockworks_format::{adopt, read_geometry};
+use glockworks_fs::JournalRecovery;
+use glockworks_mount::{MountSettings, NodeSettings, Restrictions};
+use glockworks_runtime::block_on;
+
+use super::Named;
+use crate::config::Config;
+use crate::roles;
+use crate::wiring::Wiring;
+
+const LOOPBACK: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    snapshot: Named,
+    /// Where its files appear
+    #[arg(value_name = "FOLDER")]
+    mount_point: PathBuf,
+    // This shows the log, and lets a service manager own the process. It is off because a script
+    // wants the command to return once the files are there. See journal/snapshots.md.
+    /// Stay, and log to standard error, until it is unmounted
+    #[arg(long)]
+    foreground: bool,
+}
+
+pub fn run(arguments: &Arguments) -> Result<()> {
+    let Arguments { snapshot: Named { config, name }, mount_point, foreground } = arguments;
+    let config = config.load()?;
+    roles::node::check_mount_point(mount_point)?;
+    if !foreground {
+        return start_server(&config, name, mount_point);
+    }
+    crate::logging::start("warn");
+    block_on(serve(&config, name, mount_point))
+}
+
+fn start_server(config: &Config, name: &str, mount_point: &Path) -> Result<()> {
+    let mut log = tempfile::tempfile()?;
+    let mut command = Command::new(std::env::current_exe()?);
+    command.args(["snapshot", "mount", "--foreground", "--config"]).arg(config.path());
+    command.arg(name).arg(std::path::absolute(mount_point)?).current_dir("/").process_group(0);
+    command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log.try_clone()?);
+    let mut server = command.spawn()?;
+    if server.stdout.take().expect("it is piped").read(&mut [0])? > 0 {
+        let folder = mount_point.display();
+        println!("The snapshot {name} is at {folder}, until `umount {folder}`.");
+        return Ok(());
+    }
+    server.wait()?;
+    log.rewind()?;
+    io::copy(&mut log, &mut io::stderr())?;
+    bail!(crate::AlreadyReported)
+}
+
+async fn serve(config: &Config, name: &str, mount_point: &Path) -> Result<()> {
+    let snapshot = super::open(config, name).await?;
+    let scratch = Scratch::over(Rc::clone(&snapshot.disk));
+    let own = Config { cluster_id: rand::random(), ..config.clone() };
+    let adopted = adopt(&*scratch.open(), own.cluster_id).await;
+    adopted.with_context(|| format!("cannot read the snapshot {name}"))?;
+    let member =
+        MemberSettings::new(name, LOOPBACK, read_geometry(&*scratch.open()).await?.slots());
+
+    let environment = Environment::new(
+        Wiring::new(&own, Some(LOOPBACK))?.network(),
+        Rc::new(MemoryStore::default()),
+        Rc::new(move || Box::pin(ready(Ok(scratch.open())))),
+        Rc::new(JournalRecovery),
+    );
+    let master = MasterSettings {
+        name: name.to_owned(),
+        address: (LOOPBACK, 0).into(),
+        locks: Default::default(),
+        timing: member.timing,
+    };
+    let node = NodeSettings {
+        member,
+        filesystem: glockworks_fs::Settings {
+            memory_bytes: config.nodes.memory.0,
+            ..Default::default()
+        },
+        mount: MountSettings {
+            mount_point: mount_point.to_owned(),
+            source: format!("glockworks@{name}"),
+            restrictions: Restrictions { read_only: true, no_exec: false },
+            on_mounted: || println!(),
+            supervisor_arguments: vec!["supervise".into()],
+        },
+        awaits_controller: false,
+    };
+    let master = run_master(Rc::clone(&environment.network), Rc::clone(&environment.store), master);
+    tokio::select! {
+        biased;
+        Err(error) = master => Err(error.into()),
+        served = glockworks_mount::run(&environment, node) => Ok(served?),
+    }
+}

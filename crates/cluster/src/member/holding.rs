@@ -1,0 +1,31 @@
+//! A member's part in a [`Hold`](crate::Hold).
+
+use std::time::Duration;
+
+use glockworks_net::Connection;
+use glockworks_runtime::timeout;
+
+use super::Core;
+use crate::LONGEST_HOLD;
+
+/// For the tool to reach every other member.
+const PATIENCE: Duration = Duration::from_secs(20);
+
+impl Core {
+    pub(super) async fn hold_writes(&self, length: Duration, connection: Connection) {
+        let Connection { sender, mut receiver, .. } = connection;
+        sender.send(&true);
+        let Ok(Ok(true)) = timeout(PATIENCE, receiver.receive()).await else { return };
+        let holding = async {
+            let _held = self.owners_disk.hold().await.ok()?;
+            sender.send(&true);
+            receiver.receive::<bool>().await.ok()?;
+            self.disk.learn_of_snapshots().await.ok()
+        };
+        let outcome = timeout(length.min(LONGEST_HOLD), holding).await;
+        if outcome.is_err() {
+            tracing::warn!(node = self.candidate.name, "the hold for a snapshot has run out");
+        }
+        sender.send(&outcome.is_ok_and(|ended| ended.is_some()));
+    }
+}
