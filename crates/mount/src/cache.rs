@@ -1,116 +1,49 @@
 //! What the kernel has been given, and how it is taken back.
 
-use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
-use std::ops::{Deref, Range};
-use std::rc::{Rc, Weak};
+use std::ops::Range;
+use std::rc::Rc;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, join_all};
-use glockworks_fs::interface::{
-    Attributes, InodeId, Interest, MovedDirectory, Timestamp, UpperCache,
-};
-use glockworks_runtime::{Instant, now};
+use glockworks_fs::interface::{InodeId, Interest, MovedDirectory, UpperCache};
 use nix::errno::Errno;
-use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::sync::Notify;
+use rustc_hash::FxHashSet;
 
-use crate::attributes::installs::Install;
-use crate::attributes::protections::Protections;
 use crate::barriers::gateway::Gateway;
-use crate::durability::at_risk::AtRisk;
-use crate::fuse::background::BackgroundLimit;
-use crate::handles::closes::{Markers, Transfers};
+use crate::handles::UnsentClaims;
+use crate::handles::closes::Closes;
+use crate::linux::background::BackgroundLimit;
 use crate::machine::Machine;
-use crate::names::cache::{Follower, NameCache};
-use crate::names::changes::Name;
-use crate::pages::backlog::Backlog;
-use crate::pages::punches::Punches;
+use crate::metadata::MetadataCache;
+use crate::metadata::changes::Name;
+use crate::pages::cache::PageCache;
 use crate::pages::recalls::Pages;
-use crate::pages::retained::Retained;
-use crate::pages::sizes::{Readers, Sizes};
-use crate::pages::streams::Streams;
-use crate::pages::truncates::Truncates;
-use crate::records::{Need, Records};
+use crate::pages::sizes::SizeCache;
+use crate::storeys::rests_on;
 use crate::supervisor::{HIDDEN_END, Link};
-
-type SendClaim = Box<dyn FnOnce()>;
 
 /// One mount's record of the kernel's caches. It outlives the node's incarnations.
 ///
 /// It may list more than the kernel has, never less. It does not follow the kernel's inode cache,
 /// which is bounded only by the machine's memory: timeouts and recalls bound this one.
 pub struct KernelCache {
-    this: Weak<Self>,
-    gateway: Rc<Gateway>,
-    pub names: Rc<NameCache>,
-    pub follower: Follower,
+    files: Rc<SizeCache>,
     pub background: BackgroundLimit,
-    /// The number of the mount's device, which is also that of its connection.
-    pub device: Cell<u64>,
-    pub(crate) sizes: Sizes,
-    pub(crate) truncates: Truncates,
-    pub(crate) punches: Punches,
-    pub transfers: Rc<Transfers>,
-    pub markers: Markers,
-    pub readers: RefCell<Readers>,
-    pub protections: Rc<RefCell<Protections>>,
-    pub retained: RefCell<Retained>,
-    pub backlog: Rc<Backlog>,
-    pub at_risk: Rc<AtRisk>,
-    pub streams: RefCell<Streams>,
-    /// Woken whenever the file system has refused dirty pages, which the kernel takes to be written.
-    pub stores_lost: Notify,
-    pub(crate) inodes: Records<Cached>,
-    pub(crate) installs: RefCell<FxHashMap<InodeId, Install>>,
-    /// By file and handle, each to be sent before the file's lock is shared or given up.
-    pub unsent_claims: RefCell<BTreeMap<(InodeId, u64), SendClaim>>,
+    pub closes: Rc<Closes>,
+    pub unsent_claims: UnsentClaims,
 }
 
-#[derive(Default)]
-pub(crate) struct Cached {
-    pub(crate) pages: Option<Box<Pages>>,
-    /// The thread and first page of the latest fill, and when it was.
-    pub(crate) last_fill: (u32, u64, Instant),
-    /// See [`KernelCache::unchanging_time`].
-    modified: Option<Timestamp>,
-}
-
-impl Deref for KernelCache {
-    type Target = Gateway;
-
-    fn deref(&self) -> &Gateway {
-        &self.gateway
-    }
-}
+rests_on!(KernelCache, files: Rc<SizeCache>);
 
 impl KernelCache {
     pub fn new(machine: Rc<dyn Machine>, link: Link, buffer_bytes: u64) -> Rc<Self> {
-        let (gateway, protections) = (Gateway::new(machine, link), Rc::default());
-        let names = NameCache::new(Rc::clone(&gateway), Rc::clone(&protections));
-        Rc::new_cyclic(|this| Self {
-            this: Weak::clone(this),
-            gateway,
-            follower: Follower::new(Rc::clone(&names)),
-            names,
+        let gateway = Gateway::new(machine, link);
+        Rc::new(Self {
+            closes: Closes::new(Rc::clone(&gateway)),
+            files: SizeCache::new(PageCache::new(MetadataCache::new(gateway), buffer_bytes)),
             background: BackgroundLimit::default(),
-            device: Cell::new(0),
-            sizes: Sizes::default(),
-            truncates: Truncates::default(),
-            punches: Punches::default(),
-            transfers: Rc::default(),
-            markers: Markers::default(),
-            readers: RefCell::default(),
-            protections,
-            unsent_claims: RefCell::default(),
-            retained: Retained::new(buffer_bytes).into(),
-            backlog: Backlog::new(buffer_bytes),
-            at_risk: Rc::default(),
-            streams: Streams::new(buffer_bytes).into(),
-            stores_lost: Notify::new(),
-            inodes: Records::default(),
-            installs: RefCell::default(),
+            unsent_claims: Rc::default(),
         })
     }
 
@@ -128,64 +61,15 @@ impl KernelCache {
         }
     }
 
-    pub fn has_pages(&self, inode: InodeId) -> bool {
-        self.existing(inode, |cached| cached.pages.is_some()) == Some(true)
-    }
-
-    /// A modification time that stays the same while the file is in use, for replies that nobody sees.
-    pub fn unchanging_time(&self, file: &Attributes) -> Timestamp {
-        self.record(file.inode, now(), |cached| *cached.modified.get_or_insert(file.modified))
-    }
-
-    /// Drops the records that have run out.
-    pub fn sweep(&self) {
-        self.streams.borrow_mut().drop_idle();
-        self.sweep_truncates();
-        self.names.sweep();
-        self.inodes.sweep(|it, _| if it.pages.is_some() { Need::UntilUsed } else { Need::None });
-    }
-
     /// The threads that must run before something can go on, wherever they are by now.
     pub fn take_late_threads(&self) -> FxHashSet<u32> {
         self.callers.take_late().into_iter().chain(self.names.stragglers()).collect()
-    }
-
-    /// For an inode whose lock is leaving. The budget counts records by the node's locks, so in a scan
-    /// they must go as fast as those do.
-    fn drop_record_if_empty(&self, inode: InodeId) {
-        let is_empty = |cached: &mut Cached| {
-            cached.pages.is_none() && cached.last_fill.0 == 0 && cached.modified.is_none()
-        };
-        if self.existing(inode, is_empty) == Some(true) {
-            self.inodes.remove(inode);
-        }
     }
 
     fn send_claims(&self, inode: InodeId) {
         let handles = (inode, 0)..=(inode, u64::MAX);
         let due = Vec::from_iter(self.unsent_claims.borrow_mut().extract_if(handles, |_, _| true));
         due.into_iter().for_each(|(_, send)| send());
-    }
-
-    pub(crate) fn record<T>(
-        &self,
-        inode: InodeId,
-        now: Instant,
-        change: impl FnOnce(&mut Cached) -> T,
-    ) -> T {
-        self.inodes.change(inode, now, change)
-    }
-
-    pub(crate) fn existing<T>(
-        &self,
-        inode: InodeId,
-        change: impl FnOnce(&mut Cached) -> T,
-    ) -> Option<T> {
-        self.inodes.existing(inode, change)
-    }
-
-    pub(crate) fn shared(&self) -> Rc<Self> {
-        self.this.upgrade().expect("the cache is only ever reached through an Rc")
     }
 }
 
@@ -211,7 +95,7 @@ impl UpperCache for KernelCache {
 
     fn renew_protection(&self, inode: InodeId) -> LocalBoxFuture<'static, ()> {
         self.protections.borrow_mut().doubt(inode);
-        let cache = self.shared();
+        let cache = Rc::clone(&self.files);
         async move { cache.install_announced(inode).await }.boxed_local()
     }
 
@@ -258,7 +142,7 @@ impl UpperCache for KernelCache {
     }
 
     fn follow_growth(&self, inode: InodeId, size: u64) -> LocalBoxFuture<'static, ()> {
-        let (cache, followed) = (self.shared(), self.follow_size(inode, size));
+        let (cache, followed) = (Rc::clone(&self.files), self.follow_size(inode, size));
         Box::pin(async move {
             followed.await;
             cache.retire_old_ends(inode).await;
@@ -270,8 +154,8 @@ impl UpperCache for KernelCache {
     }
 
     fn hear_closes(&self, inode: InodeId) -> LocalBoxFuture<'static, ()> {
-        let cache = self.shared();
-        Box::pin(async move { cache.await_releases(inode).await })
+        let closes = Rc::clone(&self.closes);
+        Box::pin(async move { closes.await_releases(inode).await })
     }
 
     fn may_store(&self, inode: InodeId) -> bool {
@@ -284,7 +168,7 @@ impl UpperCache for KernelCache {
     }
 
     fn retains(&self, inode: InodeId, pages: &Range<u64>) -> bool {
-        self.retained.borrow().frames_among(inode, pages).next().is_some()
+        self.files.retains(inode, pages)
     }
 
     fn take_late_stores(&self, inode: InodeId, pages: &mut Range<u64>) -> Vec<(u64, Bytes)> {
@@ -309,11 +193,6 @@ impl UpperCache for KernelCache {
         pages: Range<u64>,
         writable_only: bool,
     ) -> LocalBoxFuture<'static, ()> {
-        let which = if writable_only {
-            crate::pages::recalls::Which::Writable
-        } else {
-            crate::pages::recalls::Which::All
-        };
-        self.take_back_pages(inode, pages, which)
+        self.files.recall_pages(inode, pages, writable_only)
     }
 }

@@ -6,11 +6,12 @@
 //!   A service has one `cache`, its record of what the kernel was given, and for each incarnation
 //!   of the node a `session`, which dispatches the requests. `requirements` refuses a machine on
 //!   which that could not be right, and `old_kernels` serves what only those send.
-//! - `names`, `attributes` and `pages` hand those things to the kernel, and take them back before
-//!   a glock is demoted.
+//! - `names` serves the calls on paths.
+//! - `pages` hands data and sizes to the kernel, and takes them back before a glock is demoted.
 //! - `handles` has the open files and their locks.
-//! - `durability` syncs, and reports what was lost.
-//! - `admission` gives each request its deadline, and each user a share.
+//! - `durability` records what a crash could lose, and what was lost.
+//! - `admission` gives each request its deadline and its credentials, and each user a share.
+//! - `metadata` hands out timeouts for names and attributes, and takes them back.
 //! - `barriers` learn that the kernel has acted on what it was told.
 //! - `callers` finds out about the thread behind a request.
 //! - `supervisor` is a second process, which covers for a daemon that is frozen, cut off or dead.
@@ -21,7 +22,6 @@
 //! for a kernel lock. Those that can are jobs, which the machine runs on other threads.
 
 mod admission;
-mod attributes;
 mod barriers;
 mod cache;
 mod callers;
@@ -31,6 +31,7 @@ mod handles;
 mod leftovers;
 pub mod linux;
 pub mod machine;
+mod metadata;
 mod mount;
 mod names;
 mod node;
@@ -41,6 +42,7 @@ mod requirements;
 mod runs;
 mod service;
 mod session;
+mod storeys;
 mod supervisor;
 
 use std::io;

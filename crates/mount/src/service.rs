@@ -115,7 +115,9 @@ impl Service {
     pub async fn shake_hands(&self, writes_from_copies: bool) -> Result<(), Errno> {
         let machine = &*self.cache.machine;
         let first = machine.requests().next().await.ok_or(Errno::ENODEV)??;
-        self.cache.kernel.set(handshake::answer(machine, first, writes_from_copies)?);
+        let unique = first.header.unique;
+        let send = |reply: &[u8]| machine.reply(unique, reply, &[]);
+        self.cache.kernel.set(handshake::answer(send, first, writes_from_copies)?);
         Ok(())
     }
 

@@ -1,58 +1,47 @@
 //! Serving the kernel's requests from one incarnation of the file system.
 
+mod attributes;
+mod extended;
 pub(crate) mod identify;
+mod opening;
 mod outsiders;
 mod own_requests;
-mod permissions;
 mod room;
+mod syncing;
 
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::rc::Rc;
-use std::task::{Context, Waker};
-use std::time::Duration;
 
-use futures::FutureExt;
-use glockworks_cluster::observer::{Actor, Errand, Observer};
+use glockworks_cluster::observer::Observer;
 use glockworks_cluster::{RecordLocks, Silences};
-use glockworks_fs::interface::{Deadline, Error, Operations};
-use glockworks_runtime::{Instant, Tasks, sleep};
+use glockworks_fs::interface::{Error, Operations};
+use glockworks_runtime::Instant;
 use nix::errno::Errno;
-use rustc_hash::FxHashMap;
-use tokio::sync::{Notify, oneshot};
 
-use crate::admission::deadlines::{Deadlines, Timing};
-use crate::admission::shares::Shares;
+use crate::admission::deadlines::Deadlines;
+use crate::admission::serving::Serving;
 use crate::cache::KernelCache;
+use crate::callers::call::{Call, Failure};
 use crate::fuse::abi::{BatchForgetIn, Forgotten, opcode};
-use crate::fuse::call::{Call, Failure};
 use crate::fuse::request::Request;
+use crate::handles::OpenFiles;
 use crate::handles::table::Handles;
+use crate::names::Names;
 use crate::names::walks::Walks;
-use crate::pages::late_stores::LateStores;
+use crate::pages::file_data::FileData;
+use crate::pages::sizes::gate::SizeGate;
+use crate::storeys::rests_on;
 
+/// The top storey, which dispatches each request, and serves those that need all the others.
 pub struct Session<F> {
-    pub(crate) filesystem: F,
-    pub(crate) records: RecordLocks,
-    pub(crate) cache: Rc<KernelCache>,
-    pub(crate) handles: Rc<RefCell<Handles>>,
-    observer: Rc<Observer>,
-    pub(crate) deadlines: Rc<Deadlines>,
-    pub(crate) shares: Shares,
-    pub(crate) walks: Walks,
+    names: Names<F>,
+    pub cache: Rc<KernelCache>,
     /// When the log last said that an outsider was refused.
     last_complaint: Cell<Option<Instant>>,
-    pub(crate) late_stores: LateStores,
-    /// By request. Sending tells the wait of a signal, and dropping the sender just ends it.
-    pub(crate) lock_waiters: RefCell<FxHashMap<u64, oneshot::Sender<()>>>,
-    /// The calls that could not be answered at once.
-    pub(crate) parked: Tasks,
-    parked_count: Cell<usize>,
-    pub(crate) write_backs: Cell<usize>,
-    pub(crate) lock_calls: Cell<usize>,
-    pub(crate) closing: Cell<bool>,
-    pub(crate) last_call_ended: Notify,
 }
+
+rests_on!(Session<F>, names: Names<F>);
 
 impl<F: Operations> Session<F> {
     pub fn new(
@@ -64,26 +53,11 @@ impl<F: Operations> Session<F> {
         observer: Rc<Observer>,
         walks: Walks,
     ) -> Rc<Self> {
-        cache.root.set(filesystem.root());
-        Rc::new(Self {
-            filesystem,
-            records,
-            cache,
-            handles,
-            observer,
-            deadlines,
-            shares: Shares::default(),
-            walks: walks.after_fencing(),
-            last_complaint: Cell::new(None),
-            late_stores: LateStores::default(),
-            lock_waiters: RefCell::default(),
-            parked: Tasks::default(),
-            parked_count: Cell::new(0),
-            write_backs: Cell::new(0),
-            lock_calls: Cell::new(0),
-            closing: Cell::new(false),
-            last_call_ended: Notify::new(),
-        })
+        let serving = Serving::new(filesystem, &cache, deadlines, observer);
+        let claims = Rc::clone(&cache.unsent_claims);
+        let files = OpenFiles::new(serving, records, handles, claims, cache.clone());
+        let names = Names::new(FileData::new(SizeGate::new(files, &cache)), walks);
+        Rc::new(Self { names, cache, last_complaint: Cell::new(None) })
     }
 
     pub fn dispatch(self: &Rc<Self>, request: Request) {
@@ -150,7 +124,7 @@ impl<F: Operations> Session<F> {
                 let errand = call.errand();
                 let timing = self.deadlines.start(&call.request, &errand);
                 let room = call.request.may_be_in_background().then(|| self.take_background_room());
-                let transfer = is_transfer.then(|| self.cache.transfers.begin(inode));
+                let transfer = is_transfer.then(|| self.cache.closes.transfers.begin(inode));
                 let changes = changed.map(|node| Some(self.begin_change(self.cache.inode_of(node?))));
                 self.start(Some((errand, timing)), async move {
                     let _until_answered = (room, transfer, changes);
@@ -225,10 +199,8 @@ impl<F: Operations> Session<F> {
     /// and closes them. Requests must still be dispatched meanwhile.
     pub async fn wind_down(&self) {
         self.closing.set(true);
-        self.lock_waiters.take();
-        while self.parked_count.get() > 0 {
-            sleep(Duration::from_millis(2)).await;
-        }
+        self.end_waits_for_locks();
+        self.outwait_calls().await;
         self.last_call_ended.notify_one();
         self.cache.recall_all_pages().await;
         self.cache.link.hide_ends(&self.cache.machine).await;
@@ -254,28 +226,6 @@ impl<F: Operations> Session<F> {
     pub fn abandon(&self) -> Walks {
         self.parked.stop();
         self.walks.take_lasting()
-    }
-
-    /// Most calls are answered from the node's caches, and never become a task.
-    pub(crate) fn start(
-        self: &Rc<Self>,
-        call: Option<(Errand, Timing)>,
-        work: impl Future<Output = ()> + 'static,
-    ) {
-        let (errand, mut timing) = call.unzip();
-        let actor = errand.as_ref().map_or(Actor::Node, |errand| Actor::Call(errand.number));
-        let deadline = timing.as_ref().map_or_else(Deadline::fresh, |it| it.deadline.clone());
-        let mut work = deadline.governs(Box::pin(work));
-        if actor.does(|| work.poll_unpin(&mut Context::from_waker(Waker::noop()))).is_pending() {
-            let (session, listed) = (Rc::clone(self), errand.map(|it| self.observer.park(it)));
-            timing.iter_mut().for_each(Timing::park);
-            self.parked_count.update(|count| count + 1);
-            self.parked.spawn(async move {
-                actor.awaits(work).await;
-                drop((listed, timing));
-                session.parked_count.update(|count| count - 1);
-            });
-        }
     }
 
     fn fail(&self, call: &mut Call, failure: Failure) {

@@ -21,17 +21,17 @@ const MOUNT: &Layers = &[
         "old_kernels",
     ],
     &["names"],
-    &["attributes"],
     &["pages"],
     &["handles"],
     &["durability"],
     &["admission"],
+    &["metadata"],
     &["barriers"],
     &["callers"],
     &["supervisor"],
     &["linux", "machine"],
     &["fuse"],
-    &["records", "runs"],
+    &["records", "runs", "storeys"],
 ];
 
 const FS: &Layers = &[

@@ -3,4 +3,6 @@
 pub(crate) mod deadlines;
 mod jams;
 mod outages;
+mod permissions;
+pub(crate) mod serving;
 pub(crate) mod shares;

@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::deadlines::in_time;
-use crate::fuse::call::{Call, Outcome};
+use crate::callers::call::{Call, Outcome};
 
 /// The data of one user's direct reads and writes.
 const TRANSFER_BYTES: usize = 256 << 20;

@@ -18,6 +18,8 @@ pub struct Gateway {
     pub link: Link,
     pub kernel: Cell<Kernel>,
     pub root: Cell<InodeId>,
+    /// The number of the mount's device, which is also that of its connection.
+    pub device: Cell<u64>,
     pub callers: Callers,
     pub own_calls: OwnCalls,
     pub(super) detours: Detours,
@@ -26,10 +28,20 @@ pub struct Gateway {
 
 impl Gateway {
     pub fn new(machine: Rc<dyn Machine>, link: Link) -> Rc<Self> {
-        let (kernel, own_calls, detours, next_number) = Default::default();
+        let (kernel, device, own_calls, detours, next_number) = Default::default();
         let callers = Callers::new(Rc::clone(&machine));
         let root = Cell::new(InodeId(abi::ROOT_NODE));
-        Rc::new(Self { machine, link, kernel, root, callers, own_calls, detours, next_number })
+        Rc::new(Self {
+            machine,
+            link,
+            kernel,
+            root,
+            device,
+            callers,
+            own_calls,
+            detours,
+            next_number,
+        })
     }
 
     pub fn node_of(&self, inode: InodeId) -> u64 {

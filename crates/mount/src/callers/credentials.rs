@@ -8,8 +8,8 @@ use std::ops::Range;
 use glockworks_fs::access::{Capabilities, Details, Namespace};
 use glockworks_fs::interface::{Error, Result};
 
+use super::call::Call;
 use crate::fuse::abi::InHeader;
-use crate::fuse::call::Call;
 use crate::linux::procfs::Unseen;
 use crate::machine::Worker;
 

@@ -1,6 +1,7 @@
 //! What is known of the thread behind a request.
 
 pub(crate) mod ages;
+pub(crate) mod call;
 mod credentials;
 pub(crate) mod glances;
 pub(crate) mod intents;

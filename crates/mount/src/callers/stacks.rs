@@ -5,8 +5,8 @@
 //! kernel shows these functions. A look that fails all the same loses no data: it makes `getcwd` late,
 //! a call wait a little or give a false error, or a dynamic loader busy.
 
+use super::call::Call;
 use super::glances::{Patience, read_once_asleep};
-use crate::fuse::call::Call;
 use crate::machine::Worker;
 
 pub const LOADING: &str = "load_elf_binary";

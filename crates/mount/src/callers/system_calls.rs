@@ -2,8 +2,8 @@
 
 use glockworks_fs::interface::Error;
 
+use super::call::Call;
 use super::glances::{Patience, read_on_a_worker, read_once_asleep};
-use crate::fuse::call::Call;
 use crate::machine::{Machine, Unseen};
 
 /// What a thread is doing, where its requests would be the same for calls that need different answers.

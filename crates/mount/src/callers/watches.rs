@@ -10,8 +10,8 @@ use glockworks_fs::interface::InodeId;
 use glockworks_runtime::{Instant, now, sleep};
 
 use super::Callers;
+use super::call::Call;
 pub use super::system_calls::SystemCall;
-use crate::fuse::call::Call;
 use crate::linux::procfs::{Unseen, field_of};
 use crate::machine::{Machine, Worker, is_a_wait_for_a_page};
 

@@ -3,4 +3,3 @@
 pub(crate) mod at_risk;
 pub(crate) mod exposure;
 pub(crate) mod losses;
-mod syncing;

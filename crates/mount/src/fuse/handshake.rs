@@ -6,7 +6,6 @@ use zerocopy::IntoBytes;
 
 use super::abi::{self, InitIn, InitOut, capability};
 use super::request::Request;
-use crate::machine::Machine;
 
 /// An open with `O_TRUNC` is left to be an open and a truncate. As one request, it would empty the
 /// file in the kernel twice, and once under no lock.
@@ -39,7 +38,7 @@ pub struct Kernel {
 
 /// Answers the first request of a mount.
 pub fn answer(
-    machine: &dyn Machine,
+    send: impl FnOnce(&[u8]) -> Result<(), Errno>,
     mut request: Request,
     writes_from_copies: bool,
 ) -> Result<Kernel, Errno> {
@@ -58,14 +57,14 @@ pub fn answer(
         readahead_bytes: init.readahead_bytes,
         capabilities: agreed as u32,
         more_capabilities: (agreed >> 32) as u32,
-        background_limit: super::background::WIDEST,
+        background_limit: u16::MAX,
         congestion_threshold: u16::MAX,
         largest_write: abi::LARGEST_WRITE_BYTES as u32,
         most_pages: (abi::LARGEST_WRITE_BYTES as u64 / PAGE_BYTES) as u16,
         time_granularity: 1,
         ..InitOut::default()
     };
-    machine.reply(request.header.unique, reply.as_bytes(), &[])?;
+    send(reply.as_bytes())?;
     Ok(Kernel {
         writes_from_copies,
         maps_direct_handles: offered & capability::MAP_DIRECT_HANDLES != 0,

@@ -1,8 +1,6 @@
 //! The FUSE protocol, with no policy: its messages and its device.
 
 pub mod abi;
-pub(crate) mod background;
-pub(crate) mod call;
 pub(crate) mod device;
 pub(crate) mod doorstep;
 pub(crate) mod handshake;

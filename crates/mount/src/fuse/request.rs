@@ -71,7 +71,7 @@ impl Request {
             && self.peek().is_ok_and(|set: abi::SetAttributesIn| set.valid & abi::change::SIZE != 0)
     }
 
-    /// Whether this may count against the kernel's [`super::background::BackgroundLimit`].
+    /// Whether this may count against the kernel's [`crate::linux::background::BackgroundLimit`].
     pub fn may_be_in_background(&self) -> bool {
         self.is_release() || self.is_write_back() || self.pages_to_fill().is_some()
     }

@@ -14,8 +14,8 @@ use glockworks_fs::interface::InodeId;
 use glockworks_runtime::sleep;
 use tokio::sync::Notify;
 
+use crate::barriers::gateway::Gateway;
 use crate::barriers::own_calls::Purpose;
-use crate::cache::KernelCache;
 use crate::linux::blocking::Lane;
 use crate::machine::OwnFile;
 
@@ -71,7 +71,17 @@ impl Transfers {
     }
 }
 
-impl KernelCache {
+pub struct Closes {
+    gateway: Rc<Gateway>,
+    pub transfers: Rc<Transfers>,
+    pub markers: Markers,
+}
+
+impl Closes {
+    pub fn new(gateway: Rc<Gateway>) -> Rc<Self> {
+        Rc::new(Self { gateway, transfers: Rc::default(), markers: Markers::default() })
+    }
+
     pub(crate) async fn await_releases(&self, inode: InodeId) {
         self.drain_queue().await;
         self.transfers.outwait(inode).await;
@@ -80,8 +90,9 @@ impl KernelCache {
 
     /// A higher limit on requests in the background starts none that was held back, but the next release does.
     pub async fn start_held_back_requests(self: Rc<Self>) {
-        let (root, nothing) = (self.root.get(), async |_: &dyn OwnFile| Ok(()));
-        let _closed = self.through_own_handle(root, (Purpose::Probe, Lane::Call), nothing).await;
+        let (root, nothing) = (self.gateway.root.get(), async |_: &dyn OwnFile| Ok(()));
+        let _closed =
+            self.gateway.through_own_handle(root, (Purpose::Probe, Lane::Call), nothing).await;
     }
 
     async fn drain_queue(&self) {
@@ -89,7 +100,7 @@ impl KernelCache {
         let nothing = async |_: &dyn OwnFile| Ok(());
         // A call that fails, as for want of descriptors, proves nothing. Whoever asks has a deadline.
         while let Err(error) =
-            self.through_own_mount(self.root.get(), Purpose::Probe, nothing).await
+            self.gateway.through_own_mount(self.gateway.root.get(), Purpose::Probe, nothing).await
         {
             if error.kind() == ErrorKind::NotConnected {
                 return;

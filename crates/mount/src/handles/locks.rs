@@ -20,13 +20,13 @@ use glockworks_runtime::sleep;
 use nix::errno::Errno;
 use tokio::sync::oneshot;
 
+use super::OpenFiles;
 use super::lockers::Locker;
 use super::table::Taker;
 use crate::admission::deadlines::in_time;
+use crate::callers::call::{Call, Outcome};
 use crate::callers::intents::LockIntent;
 use crate::fuse::abi::{self, FileLock, InHeader, LockIn, opcode};
-use crate::fuse::call::{Call, Outcome};
-use crate::session::Session;
 
 /// The last offset that a file can have, where a range that has no end ends.
 const LAST_BYTE: u64 = i64::MAX as u64;
@@ -75,7 +75,7 @@ fn errno(error: RecordError) -> Errno {
     }
 }
 
-impl<F: Operations> Session<F> {
+impl<F: Operations> OpenFiles<F> {
     pub(crate) async fn test_lock(&self, call: &mut Call) -> Outcome {
         let request = call.request.take()?;
         let (wanted, _) = self.place_lock(call, request).await?;
@@ -312,7 +312,7 @@ impl<F: Operations> Session<F> {
     }
 
     /// Starts at once, and ends when the other nodes can have the locks.
-    pub(super) fn drop_locks<L: IntoIterator<Item = Locker>>(
+    pub(crate) fn drop_locks<L: IntoIterator<Item = Locker>>(
         &self,
         inode: InodeId,
         lockers: L,

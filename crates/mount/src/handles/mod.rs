@@ -2,9 +2,62 @@
 
 pub(crate) mod closes;
 pub(crate) mod locked_files;
-mod lockers;
+pub(crate) mod lockers;
 mod locks;
-mod opening;
+pub(crate) mod long_appends;
 mod programs;
 mod reopening;
 pub(crate) mod table;
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use glockworks_cluster::RecordLocks;
+use glockworks_fs::interface::{InodeId, Operations, UpperCache};
+use rustc_hash::FxHashMap;
+use tokio::sync::oneshot;
+
+use self::table::Handles;
+use crate::admission::serving::Serving;
+use crate::durability::exposure::Change;
+use crate::storeys::rests_on;
+
+/// By file and handle, each to be sent before the file's lock is shared or given up.
+pub type UnsentClaims = Rc<RefCell<BTreeMap<(InodeId, u64), Box<dyn FnOnce()>>>>;
+
+/// The storey of a session that keeps handles, their locks and their claims.
+pub struct OpenFiles<F> {
+    serving: Rc<Serving<F>>,
+    pub handles: Rc<RefCell<Handles>>,
+    pub unsent_claims: UnsentClaims,
+    /// Takes things back from the kernel, as the file system would.
+    pub upper: Rc<dyn UpperCache>,
+    records: RecordLocks,
+    /// By request. Sending tells the wait of a signal, and dropping the sender just ends it.
+    lock_waiters: RefCell<FxHashMap<u64, oneshot::Sender<()>>>,
+    lock_calls: Cell<usize>,
+}
+
+rests_on!(OpenFiles<F>, serving: Rc<Serving<F>>);
+
+impl<F: Operations> OpenFiles<F> {
+    pub fn new(
+        serving: Rc<Serving<F>>,
+        records: RecordLocks,
+        handles: Rc<RefCell<Handles>>,
+        unsent_claims: UnsentClaims,
+        upper: Rc<dyn UpperCache>,
+    ) -> Rc<Self> {
+        let (lock_waiters, lock_calls) = Default::default();
+        Rc::new(Self { serving, handles, unsent_claims, upper, records, lock_waiters, lock_calls })
+    }
+
+    pub fn end_waits_for_locks(&self) {
+        self.lock_waiters.take();
+    }
+
+    pub(crate) fn begin_change(&self, inode: InodeId) -> Change {
+        self.handles.borrow_mut().exposure.begin_change(inode)
+    }
+}

@@ -11,17 +11,17 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use glockworks_cluster::records::{Family, Owner, Range, RecordError, RecordMode, Target};
-use glockworks_fs::interface::{Deadline, InodeId, Operations, UpperCache};
+use glockworks_fs::interface::{Deadline, InodeId, Operations};
 use glockworks_runtime::{now, random, sleep};
 use nix::errno::Errno;
 
+use super::OpenFiles;
 use super::locks::Wanted;
 use super::table::Access;
 use crate::admission::deadlines::in_time;
 use crate::barriers::own_calls::Purpose;
+use crate::callers::call::{Call, Outcome};
 use crate::fuse::abi;
-use crate::fuse::call::{Call, Outcome};
-use crate::session::Session;
 
 /// The byte of a `-shm` file that each of SQLite's connections keeps locked.
 const WAL_IN_USE: u64 = 128;
@@ -65,9 +65,9 @@ fn target(inode: InodeId) -> Target {
     Target { file: inode.0, family: Family::Execution }
 }
 
-impl<F: Operations> Session<F> {
+impl<F: Operations> OpenFiles<F> {
     /// Call once the handle has been counted, so that no close gives the claim up meanwhile.
-    pub(super) async fn claim_for(self: &Rc<Self>, handle: u64) -> Outcome {
+    pub(crate) async fn claim_for(self: &Rc<Self>, handle: u64) -> Outcome {
         let Some((inode, claim, user)) = self.handles.borrow().claim_of(handle) else {
             return Ok(());
         };
@@ -89,11 +89,11 @@ impl<F: Operations> Session<F> {
         Ok(())
     }
 
-    pub(super) fn claim_when_the_lock_moves(self: &Rc<Self>, inode: InodeId, handle: u64) {
+    pub(crate) fn claim_when_the_lock_moves(self: &Rc<Self>, inode: InodeId, handle: u64) {
         let session = Rc::downgrade(self);
         let send =
             move || session.upgrade().into_iter().for_each(|it| it.claim_in_background(handle));
-        self.cache.unsent_claims.borrow_mut().insert((inode, handle), Box::new(send));
+        self.unsent_claims.borrow_mut().insert((inode, handle), Box::new(send));
     }
 
     /// For a program that is running, and dies if its claim is refused. `touch` opens a file to write.
@@ -110,7 +110,7 @@ impl<F: Operations> Session<F> {
     }
 
     /// Linux keeps writers from a dynamic loader only until it is mapped, but its handle stays open.
-    pub(super) async fn end_claim_of_a_loader(&self, call: &Call, handle: u64) {
+    pub(crate) async fn end_claim_of_a_loader(&self, call: &Call, handle: u64) {
         let Some((inode, Claim::Run, _)) = self.handles.borrow().claim_of(handle) else { return };
         if in_time(call.stack()).await.ok().flatten().is_some_and(|stack| stack.is_loading) {
             self.handles.borrow_mut().end_claim(handle);
@@ -119,7 +119,7 @@ impl<F: Operations> Session<F> {
     }
 
     /// For a handle that can no longer be refused. It keeps asking while the masters are away.
-    pub(super) fn claim_in_background(self: &Rc<Self>, handle: u64) {
+    pub(crate) fn claim_in_background(self: &Rc<Self>, handle: u64) {
         let claim = self.handles.borrow().claim_of(handle);
         if let Some((inode, claim, user)) = claim {
             let session = Rc::clone(self);
@@ -131,7 +131,7 @@ impl<F: Operations> Session<F> {
                     session.handles.borrow_mut().doubt_claim(handle);
                     // Its stores must fault, and so ask again.
                     if session.handles.borrow().can_map(handle) {
-                        drop(session.cache.recall_pages(inode, 0..u64::MAX, true));
+                        drop(session.upper.recall_pages(inode, 0..u64::MAX, true));
                     }
                 }
             });
@@ -219,7 +219,7 @@ impl<F: Operations> Session<F> {
         }
     }
 
-    pub(super) fn drop_unused_claim(&self, inode: InodeId, claim: Claim) {
+    pub(crate) fn drop_unused_claim(&self, inode: InodeId, claim: Claim) {
         if self.holds_claim(inode, claim) && !self.handles.borrow().has_claim(inode, claim) {
             // An unlock takes effect without being waited for.
             drop(self.records.unlock(target(inode), claim.owner(), Range::WHOLE));

@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use glockworks_fs::access::{Credentials, Rights};
-use glockworks_fs::interface::{Error, InodeId, Operations, UpperCache};
+use glockworks_fs::interface::{Error, InodeId, Operations};
 use glockworks_runtime::sleep;
 use nix::errno::Errno;
 
+use super::OpenFiles;
 use crate::admission::deadlines::in_time;
-use crate::fuse::call::{Failure, Outcome};
-use crate::session::Session;
+use crate::callers::call::{Failure, Outcome};
 
 const REOPENED_AT_ONCE: usize = 256;
 /// A lock that has been waited for in vain times out at once, until it moves.
@@ -30,7 +30,7 @@ fn may_pass(failure: &Failure) -> bool {
     )
 }
 
-impl<F: Operations> Session<F> {
+impl<F: Operations> OpenFiles<F> {
     /// Tries each handle once before it returns.
     pub async fn reopen_files(self: &Rc<Self>) {
         let survivors = self.handles.borrow_mut().survivors();
@@ -117,7 +117,7 @@ impl<F: Operations> Session<F> {
     async fn open_and_claim(self: &Rc<Self>, handle: u64, inode: InodeId) -> Outcome {
         let file = self.filesystem.open(Credentials::ROOT, inode, Rights::NONE).await?;
         // This needs requests to be served, which they may not be yet, so it must not be waited for.
-        drop(self.cache.follow_size(inode, file.size));
+        drop(self.upper.follow_growth(inode, file.size));
         // Another node may have begun to run or to write the file meanwhile.
         let claimed = async {
             self.outwait_brief_writers(handle).await;
@@ -132,7 +132,7 @@ impl<F: Operations> Session<F> {
         let catch_up = async |&inode| {
             let shown = self.cache.protections.borrow().get(inode).map(|(shown, _)| shown);
             if self.filesystem.protection(inode).await.is_ok_and(|now| Some(now) != shown) {
-                self.cache.renew_protection(inode).await;
+                self.upper.renew_protection(inode).await;
             }
         };
         for some in open.chunks(REOPENED_AT_ONCE) {

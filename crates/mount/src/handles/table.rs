@@ -1,5 +1,6 @@
 //! The files that are open through this mount. They outlive the node's incarnations.
 
+use std::any::Any;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -11,13 +12,12 @@ use smallvec::SmallVec;
 
 use super::locked_files::{Entry, LockedFiles};
 use super::lockers::{Locker, Lockers};
+use super::long_appends::{Refused, Unfinished};
 use super::programs::Claim;
 use crate::durability::exposure::{Exposure, Legacy};
 use crate::durability::losses::Losses;
 use crate::linux::killer::Barred;
 use crate::linux::stakes::{Kind, Stake};
-use crate::pages::long_appends::{Refused, Unfinished};
-use crate::pages::sizes::SizeWatch;
 
 /// For each user but root. An open file keeps about 2 KiB of the daemon's memory in use.
 const MOST_HANDLES: usize = 1 << 17;
@@ -92,7 +92,8 @@ struct Handle {
     opener: Opener,
     /// That of its file's contents, if it is being run.
     version: Option<i64>,
-    _watch: SizeWatch,
+    /// Keeps the kernel's size of the file up with its growth.
+    _watch: Box<dyn Any>,
     /// Not open in this incarnation, and never will be.
     broken: bool,
     /// Its last append landed elsewhere than the kernel believes, which has moved the position wrongly.
@@ -139,7 +140,7 @@ impl Handles {
         user == 0 || self.count_by_user.get(&user).is_none_or(|&count| count < MOST_HANDLES)
     }
 
-    pub fn add(&mut self, inode: InodeId, flags: u32, opener: Opener, watch: SizeWatch) -> u64 {
+    pub fn add(&mut self, inode: InodeId, flags: u32, opener: Opener, watch: Box<dyn Any>) -> u64 {
         let (access, claim) = (Access::of(flags), Claim::of(flags));
         *self.count_by_user.entry(opener.account).or_default() += 1;
         let number = self.next_number();

@@ -3,6 +3,7 @@
 pub(crate) mod abort_switch;
 pub(crate) mod alarm;
 mod anchors;
+pub(crate) mod background;
 pub(crate) mod bell;
 pub mod blocking;
 mod crowding;

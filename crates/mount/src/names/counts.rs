@@ -20,12 +20,12 @@ use futures::future::{join_all, select};
 use glockworks_fs::interface::{InodeId, Operations};
 use glockworks_runtime::{now, timeout};
 
+use super::Paths;
 use crate::barriers::guards::{Guard, start_guard};
 use crate::barriers::own_calls::Purpose;
+use crate::callers::call::Call;
 use crate::callers::watches::Watch;
-use crate::fuse::call::Call;
 use crate::machine::Worker;
-use crate::session::Session;
 
 /// The file's lock may be out of reach, and most lookups have nothing to do with that file.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -92,7 +92,7 @@ async fn raise_count(worker: &dyn Worker, node: u64, least: u32) {
     }
 }
 
-impl<F: Operations> Session<F> {
+impl<F: Operations> Paths<F> {
     /// Call in the same poll as a reply with the attributes of `inode`, unless its caller has locked that.
     pub(crate) fn drop_reply_if_count_is_falling(&self, inode: InodeId) {
         if self.walks.recounts.is_falling(inode) {

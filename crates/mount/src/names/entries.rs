@@ -15,18 +15,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use glockworks_fs::interface::{InodeId, MovedDirectory, Operations};
-use glockworks_runtime::{Instant, now, spawn, timeout};
+use glockworks_runtime::{Instant, now, spawn};
 use nix::errno::Errno;
 use rustc_hash::FxHashMap;
 
-use super::changes::Place;
-use super::lapses::Withheld;
-use super::tree::DISCARDED;
+use super::Paths;
 use crate::barriers::own_calls::Purpose;
-use crate::callers::watches::{SystemCall, Watch};
+use crate::callers::call::Call;
+use crate::callers::watches::Watch;
 use crate::fuse::abi::{EntryOut, Stat};
-use crate::fuse::call::{Call, Outcome};
-use crate::session::Session;
+use crate::metadata::changes::Place;
+use crate::metadata::lapses::Withheld;
+use crate::metadata::tree::DISCARDED;
 
 /// On every kernel, this fails the check of an entry without discarding it. It is passed on to the
 /// caller, so only our own threads are given it, and outsiders, who are refused anyway.
@@ -83,7 +83,7 @@ impl Departures {
     }
 }
 
-impl<F: Operations> Session<F> {
+impl<F: Operations> Paths<F> {
     /// Call with the reply that makes the kernel move the entry of `directory` away from a name.
     pub(super) fn note_departure(
         &self,
@@ -112,19 +112,6 @@ impl<F: Operations> Session<F> {
         }
     }
 
-    /// A lookup that fails can discard an entry too. Which errors do that depends on the kernel.
-    pub(crate) async fn look_up_with_care(&self, call: &mut Call) -> Outcome {
-        let name = call.request.clone().take_name()?;
-        let outcome = self.look_up(call).await;
-        if outcome.is_err() {
-            if self.is_own(call) {
-                return Err(LEAVES_THE_ENTRY.into());
-            }
-            self.note_discards(call, (call.inode, &name), None);
-        }
-        outcome
-    }
-
     /// Whether to answer `child` may make the caller discard the entry of a live directory.
     pub(crate) fn threatens_entry(
         &self,
@@ -135,42 +122,8 @@ impl<F: Operations> Session<F> {
         self.entry_being_checked(call, place).is_some_and(|(it, _)| Some(it) != child)
     }
 
-    /// For a lookup that [`Self::threatens_entry`]. Returns whether it has answered.
-    pub(super) async fn spare_entry(&self, call: &mut Call, place: Place<'_>) -> Outcome<bool> {
-        if self.is_own(call) {
-            return if self.is_taken(place) { Err(LEAVES_THE_ENTRY.into()) } else { Ok(false) };
-        }
-        let Some(stack) = call.stack().await else { return Ok(false) };
-        if !stack.is_checking_an_entry {
-            self.note_visit(call, place.0);
-            return Ok(false);
-        }
-        if !stack.is_walking && call.second_pass.is_some() {
-            // It is about to act on the name, and cannot start over again.
-            return Ok(false);
-        }
-        // A hot directory's host can show a rename before the call here that made it has ended.
-        if let Some(rename) =
-            self.cache.names.guard_of(place.0, call.thread()).filter(|_| stack.is_walking)
-        {
-            let _ended_or_too_long = timeout(Duration::from_secs(1), rename).await;
-        }
-        let is_renaming = !stack.is_walking && call.system_call().await? == SystemCall::Rename;
-        let Some((directory, true)) = self.entry_being_checked(call, place) else {
-            return Ok(false);
-        };
-        let Some(entry) = self.bare_entry(directory) else { return Ok(false) };
-        self.walks.trails.borrow_mut().note(call.thread(), place, Some(directory), None);
-        if is_renaming {
-            // The rename's other name may have come about only after the directory had left this one.
-            self.refuse_before_judging(call, place);
-        }
-        self.note_discards(call, place, Some(directory));
-        call.reply(&entry).map(|()| true)
-    }
-
     /// The live directory whose entry the caller most likely has, and whether it may be spared.
-    fn entry_being_checked(&self, call: &Call, place: Place) -> Option<(InodeId, bool)> {
+    pub(super) fn entry_being_checked(&self, call: &Call, place: Place) -> Option<(InodeId, bool)> {
         let tree = self.cache.names.tree.borrow();
         let likeliest = match (tree.occupant(place), self.walks.departures.of(call, place)) {
             (occupant, Some(left)) if occupant.is_none() || left.at >= call.request.came => {
@@ -234,7 +187,7 @@ impl<F: Operations> Session<F> {
         });
     }
 
-    /// Answers the lookups of [`super::cache::Follower::discard`].
+    /// Answers the lookups of [`crate::metadata::names::Follower::discard`].
     pub(crate) fn let_discard(&self, call: &mut Call, directory: InodeId) -> Errno {
         let Ok(name) = call.request.take_name() else { return LEAVES_THE_ENTRY };
         let (place, mut tree) = ((call.inode, &name), self.cache.names.tree.borrow_mut());

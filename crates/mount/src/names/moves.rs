@@ -16,13 +16,13 @@ use glockworks_fs::interface::{Attributes, InodeId, MovedDirectory, Operations};
 use glockworks_runtime::{Instant, now, timeout};
 use rustc_hash::FxHashMap;
 
-use super::changes::{Name, Place};
-use super::lapses::Withheld;
+use super::Paths;
 use super::retries::Race;
 use crate::admission::deadlines::in_time;
+use crate::callers::call::{Call, Outcome};
 use crate::callers::watches::SystemCall;
-use crate::fuse::call::{Call, Outcome};
-use crate::session::Session;
+use crate::metadata::changes::{Name, Place};
+use crate::metadata::lapses::Withheld;
 
 /// A move can be held up by a kernel lock whose holder is waiting for something slow.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -46,7 +46,7 @@ struct Attempt {
     _withheld: Withheld,
 }
 
-impl<F: Operations> Session<F> {
+impl<F: Operations> Paths<F> {
     /// Call for every reply that gives a name, or its absence.
     pub(super) fn note_place(&self, call: &Call, place: Place, child: Option<&Attributes>) {
         self.note_discards(call, place, child.map(|child| child.inode));
@@ -103,7 +103,7 @@ impl<F: Operations> Session<F> {
     }
 
     pub(crate) fn may_be_starting_over(&self, call: &Call) -> bool {
-        call.second_pass.is_some() || self.walks.attempts.0.borrow().contains_key(&call.thread())
+        call.second_pass().is_some() || self.walks.attempts.0.borrow().contains_key(&call.thread())
     }
 
     /// Call before a directory's attributes are read. A second pass holds no lock of the kernel's at
@@ -122,14 +122,14 @@ impl<F: Operations> Session<F> {
                 self.start_over(call.thread(), Race::Change(names));
                 self.begin_step(call);
                 let system_call = call.system_call().await?;
-                call.second_pass.as_ref().inspect(|pass| pass.note_system_call(system_call));
+                call.second_pass().inspect(|pass| pass.note_system_call(system_call));
                 // Unless this is `O_CREAT`, which asks between its two lookups of one name.
                 if !is_retraced && system_call.may_be(SystemCall::Open) {
                     patience = PATIENCE_UNDER_LOCKS;
                 }
             }
         }
-        let Some(pass) = call.second_pass.as_ref().filter(|it| it.is_at_first_stop()) else {
+        let Some(pass) = call.second_pass().filter(|it| it.is_at_first_stop()) else {
             return Ok(());
         };
         // The kernel judges a rename by its own tree, so that must be right above both names. Nothing
@@ -155,7 +155,7 @@ impl<F: Operations> Session<F> {
                 moving.iter().filter_map(|&it| self.cache.names.moves.borrow_mut().wait_for(it));
             in_time(join_all(ends)).await?;
         }
-        self.freeze_names_of_directories(pass).await?;
+        self.freeze_names_of_directories(&pass).await?;
         if pass.relies_on_names() || self.cache.names.tree.borrow().is_changing() {
             pass.keep_tree(self.filesystem.keep_tree().await?);
             let all = self.cache.names.moves.borrow_mut().wait_for_all();

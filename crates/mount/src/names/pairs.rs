@@ -22,13 +22,13 @@ use glockworks_runtime::{Instant, now};
 use nix::errno::Errno;
 use rustc_hash::FxHashMap;
 
-use super::changes::{Name, Place};
-use super::lapses::Withheld;
+use super::Names;
 use super::retries::Race;
+use crate::callers::call::{Call, Outcome};
 use crate::callers::watches::SystemCall;
 use crate::fuse::abi::opcode;
-use crate::fuse::call::{Call, Outcome};
-use crate::session::Session;
+use crate::metadata::changes::{Name, Place};
+use crate::metadata::lapses::Withheld;
 
 /// Longer than any call lasts.
 const TRAIL_LIFE: Duration = Duration::from_secs(60);
@@ -197,7 +197,7 @@ impl Trails {
     }
 }
 
-impl<F: Operations> Session<F> {
+impl<F: Operations> Names<F> {
     /// Whether the kernel may keep `place` as a name for `inode`.
     pub(super) fn may_cache_name(&self, place: Place, inode: InodeId) -> bool {
         // Those threads may have gone long ago. A sighting ends as soon as that is certain.
@@ -248,7 +248,7 @@ impl<F: Operations> Session<F> {
         found: Option<InodeId>,
         names: Vec<(Name, InodeId)>,
     ) -> Outcome<bool> {
-        let is_frozen = || call.second_pass.as_ref().is_some_and(|pass| pass.has_frozen(place.0));
+        let is_frozen = || call.second_pass().is_some_and(|pass| pass.has_frozen(place.0));
         let was_frozen = is_frozen();
         // A failed lookup would discard an entry. So it is the refusal's own look that fails the call.
         let system_call = call.system_call_past_walks().await.unwrap_or(SystemCall::Rename);
@@ -337,7 +337,7 @@ impl<F: Operations> Session<F> {
         let caller = Credentials::new(call.request.header.user, call.request.header.group);
         let may_refuse = mode.mode & libc::S_ISVTX != 0 || caller.may_change_names(&mode).is_err();
         let names = if may_refuse { self.names_to_be_judged(call) } else { Vec::new() };
-        if names.is_empty() || call.second_pass.is_some() {
+        if names.is_empty() || call.second_pass().is_some() {
             return Ok(false);
         }
         let system_call = call.system_call_past_walks().await;

@@ -17,14 +17,14 @@ use glockworks_runtime::sleep;
 use nix::errno::Errno;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::changes::{Name, Place};
+use super::Paths;
 use super::entries::LAST_CHECKS;
-use super::tree::Version;
 use crate::barriers::own_calls::Purpose;
+use crate::callers::call::{Call, Outcome};
 use crate::fuse::abi::{EntryOut, opcode};
-use crate::fuse::call::{Call, Outcome};
 use crate::linux::blocking::Lane;
-use crate::session::Session;
+use crate::metadata::changes::{Name, Place};
+use crate::metadata::tree::Version;
 
 /// A directory that is a mount point cannot be renamed, so only a lucky lookup moves it.
 const MOST_TRIES: u32 = 200;
@@ -64,7 +64,7 @@ fn place_of((parent, name): &Name) -> Place<'_> {
     (*parent, name)
 }
 
-impl<F: Operations> Session<F> {
+impl<F: Operations> Paths<F> {
     /// Does the work, which must go on even when those who wait for it lose patience.
     pub async fn follow_moves(&self) -> Infallible {
         self.cache.names.moves.borrow_mut().start_again();

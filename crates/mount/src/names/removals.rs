@@ -8,21 +8,20 @@
 
 use glockworks_fs::interface::{
     Error, Expected, InodeId, MovedDirectory, Operations, RenameMode, Renamed, Result, Unlinked,
-    UpperCache,
 };
 use glockworks_runtime::{sleep, spawn};
 use nix::errno::Errno;
 
-use super::changes::Place;
+use super::Names;
 use super::entries::LAST_CHECKS;
 use super::pairs::Trail;
 use super::retries::Race;
 use crate::admission::deadlines::in_time;
+use crate::callers::call::{Call, Outcome};
 use crate::fuse::abi::{RenameFlagsIn, opcode};
-use crate::fuse::call::{Call, Outcome};
-use crate::session::Session;
+use crate::metadata::changes::Place;
 
-impl<F: Operations> Session<F> {
+impl<F: Operations> Names<F> {
     pub(crate) async fn unlink(&self, call: &mut Call, trail: Option<Trail>) -> Outcome {
         let place = (call.inode, &call.request.take_name()?);
         let believed = self.beliefs(call, trail.as_ref(), place);
@@ -218,7 +217,7 @@ impl<F: Operations> Session<F> {
         // Its lookup has replaced whatever the kernel had, and no other node can have changed the
         // name since. A straggler's old answer would make it start over, which it cannot do again.
         if let Some(found) = looked_up
-            && call.second_pass.as_ref().is_some_and(|pass| pass.has_frozen(place.0))
+            && call.second_pass().is_some_and(|pass| pass.has_frozen(place.0))
         {
             return Vec::from_iter(found);
         }
@@ -250,7 +249,7 @@ impl<F: Operations> Session<F> {
         outcome: Result<T>,
     ) -> Outcome<Result<T>> {
         // At `ENOENT` the kernel would discard the entries of both names.
-        let may_start_over = call.second_pass.is_none();
+        let may_start_over = call.second_pass().is_none();
         match outcome {
             Err(Error::Unexpected) => {}
             Err(Error::NotFound)

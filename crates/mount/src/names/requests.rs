@@ -9,18 +9,19 @@ use glockworks_runtime::timeout;
 use nix::errno::Errno;
 use zerocopy::IntoBytes;
 
-use super::changes::Place;
-use super::lapses::Lapsed;
+use super::Names;
+use super::entries::LEAVES_THE_ENTRY;
 use super::pairs::Trail;
 use crate::admission::deadlines::in_time;
+use crate::callers::call::{Call, Outcome};
 use crate::callers::watches::{Caller, SystemCall};
 use crate::fuse::abi::{
     DirectoryEntryOut, EntryOut, MakeDirectoryIn, MakeNodeIn, TransferIn, opcode,
 };
-use crate::fuse::call::{Call, Outcome};
-use crate::fuse::inodes::{has_type, new_inode};
+use crate::fuse::inodes::has_type;
+use crate::metadata::changes::Place;
+use crate::metadata::lapses::Lapsed;
 use crate::pages::sizes::Bounds;
-use crate::session::Session;
 
 /// A listed entry with a short name.
 const SMALLEST_LISTED_BYTES: usize = size_of::<DirectoryEntryOut>() + 8;
@@ -34,7 +35,54 @@ fn missing_entry(timeout: Duration) -> EntryOut {
     EntryOut { name_seconds, name_nanoseconds, ..EntryOut::default() }
 }
 
-impl<F: Operations> Session<F> {
+impl<F: Operations> Names<F> {
+    /// A lookup that fails can discard an entry too. Which errors do that depends on the kernel.
+    pub(crate) async fn look_up_with_care(&self, call: &mut Call) -> Outcome {
+        let name = call.request.clone().take_name()?;
+        let outcome = self.look_up(call).await;
+        if outcome.is_err() {
+            if self.is_own(call) {
+                return Err(LEAVES_THE_ENTRY.into());
+            }
+            self.note_discards(call, (call.inode, &name), None);
+        }
+        outcome
+    }
+
+    /// For a lookup that [`Self::threatens_entry`]. Returns whether it has answered.
+    async fn spare_entry(&self, call: &mut Call, place: Place<'_>) -> Outcome<bool> {
+        if self.is_own(call) {
+            return if self.is_taken(place) { Err(LEAVES_THE_ENTRY.into()) } else { Ok(false) };
+        }
+        let Some(stack) = call.stack().await else { return Ok(false) };
+        if !stack.is_checking_an_entry {
+            self.note_visit(call, place.0);
+            return Ok(false);
+        }
+        if !stack.is_walking && call.second_pass().is_some() {
+            // It is about to act on the name, and cannot start over again.
+            return Ok(false);
+        }
+        // A hot directory's host can show a rename before the call here that made it has ended.
+        if let Some(rename) =
+            self.cache.names.guard_of(place.0, call.thread()).filter(|_| stack.is_walking)
+        {
+            let _ended_or_too_long = timeout(Duration::from_secs(1), rename).await;
+        }
+        let is_renaming = !stack.is_walking && call.system_call().await? == SystemCall::Rename;
+        let Some((directory, true)) = self.entry_being_checked(call, place) else {
+            return Ok(false);
+        };
+        let Some(entry) = self.bare_entry(directory) else { return Ok(false) };
+        self.walks.trails.borrow_mut().note(call.thread(), place, Some(directory), None);
+        if is_renaming {
+            // The rename's other name may have come about only after the directory had left this one.
+            self.refuse_before_judging(call, place);
+        }
+        self.note_discards(call, place, Some(directory));
+        call.reply(&entry).map(|()| true)
+    }
+
     /// Call for each request that is its thread's next step. Returns the trail that led to it, if it ends one.
     pub(crate) fn advance_walk(&self, call: &mut Call) -> Option<Trail> {
         self.walks.recounts.heard_from(call.thread());
@@ -123,8 +171,8 @@ impl<F: Operations> Session<F> {
                 }
                 continue;
             }
-            if let Some(pass) = call.second_pass.as_ref().filter(|_| freezes_left > 0)
-                && Box::pin(self.keep_answer(call, pass, place, inode)).await?
+            if let Some(pass) = call.second_pass().filter(|_| freezes_left > 0)
+                && Box::pin(self.keep_answer(call, &pass, place, inode)).await?
             {
                 freezes_left -= 1;
                 continue;
@@ -240,7 +288,7 @@ impl<F: Operations> Session<F> {
             self.cache.size_bounds(inode) == Bounds::exactly(size)
                 && !self.cache.may_hide_end(inode, size)
         };
-        call.second_pass.is_none()
+        call.second_pass().is_none()
             && mode & libc::S_ISVTX == 0
             && (!has_type(found, libc::S_IFREG) || has_its_size())
             && !self.is_misplaced(found)
@@ -258,7 +306,7 @@ impl<F: Operations> Session<F> {
         let inode = child.map(|child| child.inode);
         let recalls = (!keep_for.is_zero()).then(|| self.cache.names.recalls.of(place.0));
         self.walks.trails.borrow_mut().note(call.thread(), place, inode, recalls);
-        call.second_pass.as_ref().inspect(|pass| pass.note_answer(place, inode));
+        call.second_pass().inspect(|pass| pass.note_answer(place, inode));
         self.note_place(call, place, child);
     }
 
@@ -285,7 +333,7 @@ impl<F: Operations> Session<F> {
             _ => (libc::S_IFLNK | 0o777, 0),
         };
         let name = call.request.take_name()?;
-        let mut new = NewInode { device, ..new_inode(call, mode) };
+        let mut new = NewInode { device, ..call.new_inode(mode) };
         if call.request.header.opcode == opcode::SYMLINK {
             new.link_target = call.request.take_name()?;
         }

@@ -15,17 +15,17 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use glockworks_fs::access::{Credentials, Rights};
-use glockworks_fs::interface::{Deadline, Error, InodeId, Kept, Operations, UpperCache};
+use glockworks_fs::interface::{Deadline, Error, InodeId, Kept, Operations};
 use glockworks_runtime::{Instant, next_turn, now, sleep, spawn, timeout};
 use nix::errno::Errno;
 use rustc_hash::FxHashMap;
 
-use super::changes::{Name, Place};
-use super::lapses::Withheld;
+use super::Paths;
+use crate::callers::call::{Call, Outcome};
 use crate::callers::watches::{Caller, SystemCall, Watch};
 use crate::fuse::abi::opcode;
-use crate::fuse::call::{Call, Outcome};
-use crate::session::Session;
+use crate::metadata::changes::{Name, Place};
+use crate::metadata::lapses::Withheld;
 
 const RETRY_WINDOW: Duration = Duration::from_secs(3);
 /// After a silence this long, we begin to look whether a thread has left its call.
@@ -103,6 +103,17 @@ pub struct SecondPass {
 
 fn has(names: &[Name], place: Place) -> bool {
     names.iter().any(|(parent, name)| (*parent, name) == place)
+}
+
+impl Call {
+    pub fn second_pass(&self) -> Option<Rc<SecondPass>> {
+        self.pass.clone()?.downcast().ok()
+    }
+
+    /// Whether this seems to be from the second pass of a call that removes or renames.
+    pub fn has_names_frozen(&self) -> bool {
+        self.second_pass().is_some_and(|pass| pass.relies_on_names())
+    }
 }
 
 impl SecondPass {
@@ -206,7 +217,7 @@ impl Retries {
     }
 }
 
-impl<F: Operations> Session<F> {
+impl<F: Operations> Paths<F> {
     /// A pass that was forgotten would be taken for a first, and told to start over once more.
     pub(super) fn sweep_retries(&self) {
         let mut retries = self.walks.retries.borrow_mut();
@@ -288,7 +299,7 @@ impl<F: Operations> Session<F> {
         pass.watch.take();
         retry.last_seen = now();
         retry.pass = call.is_part_of_a_walk().then(|| Rc::clone(&pass));
-        call.second_pass = Some(pass);
+        call.pass = Some(pass);
     }
 
     /// Call before a directory's attributes are read. We never know for certain that a request is
@@ -297,7 +308,7 @@ impl<F: Operations> Session<F> {
     pub(crate) async fn outwait_cached_names(&self, pass: &SecondPass) {
         if pass.relies_on_names() && !pass.has_outwaited_old_names.replace(true) {
             let directories: Vec<_> = pass.directories().collect();
-            directories.iter().for_each(|&it| drop(self.cache.recall_metadata(it)));
+            directories.iter().for_each(|&it| drop(self.upper.recall_metadata(it)));
             let out_of_use = self.cache.names.outwait_overtaken(&directories);
             let _out_of_use_or_too_long = timeout(RETRY_WINDOW, out_of_use).await;
         }
@@ -359,7 +370,9 @@ impl<F: Operations> Session<F> {
 
     /// Call when a request has been answered. Stops the keeping unless the thread sends another.
     pub(crate) fn end_step(&self, call: &mut Call) {
-        let Some(pass) = call.second_pass.take() else { return };
+        let Some(pass) = call.pass.take().and_then(|it| it.downcast::<SecondPass>().ok()) else {
+            return;
+        };
         pass.steps_ended.update(|steps| steps + 1);
         let mut retries = self.walks.retries.borrow_mut();
         let is_current = |it: &&mut Retry| it.pass.as_ref().is_some_and(|it| Rc::ptr_eq(it, &pass));

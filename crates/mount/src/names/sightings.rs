@@ -13,8 +13,8 @@ use glockworks_fs::interface::{InodeId, Operations};
 use glockworks_runtime::spawn;
 use rustc_hash::FxHashMap;
 
-use super::changes::{Name, Place};
-use crate::session::Session;
+use super::Names;
+use crate::metadata::changes::{Name, Place};
 
 #[derive(Default)]
 pub struct Sightings {
@@ -38,7 +38,7 @@ impl Sightings {
     }
 }
 
-impl<F: Operations> Session<F> {
+impl<F: Operations> Names<F> {
     /// The names, other than `place`, that a rename may have found `inode` under.
     pub(super) fn other_names_in_use(&self, place: Place, inode: InodeId) -> Vec<Name> {
         let sightings = self.walks.sightings.names.borrow();

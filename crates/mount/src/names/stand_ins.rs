@@ -10,11 +10,11 @@ use std::cell::RefCell;
 use glockworks_fs::interface::{Attributes, InodeId, MovedDirectory, Operations};
 use rustc_hash::FxHashMap;
 
-use super::changes::{Name, Place};
+use super::Names;
 use super::retries::Race;
+use crate::callers::call::{Call, Outcome};
 use crate::fuse::abi::{EntryOut, Stat};
-use crate::fuse::call::{Call, Outcome};
-use crate::session::Session;
+use crate::metadata::changes::{Name, Place};
 
 /// An inode's number ends with its address, and these bits would be that of the volume's header.
 const ADDRESS_BITS: u32 = 41;
@@ -29,7 +29,7 @@ impl StandIns {
     }
 }
 
-impl<F: Operations> Session<F> {
+impl<F: Operations> Names<F> {
     pub(super) fn may_need_stand_in(&self, call: &Call, found: &Attributes) -> bool {
         self.is_misplaced(found) && !self.is_own(call)
     }

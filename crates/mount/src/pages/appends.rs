@@ -18,12 +18,12 @@ use futures::future::OptionFuture;
 use glockworks_fs::interface::{Error, InodeId, Operations, PAGE_BYTES, WriteAt};
 use nix::errno::Errno;
 
-use super::long_appends::{SEGMENTS_IN_A_PIECE, Unfinished, WRITTEN};
+use super::file_data::FileData;
 use crate::admission::deadlines::in_time;
+use crate::callers::call::{Call, Outcome};
 use crate::callers::glances::is_seen_in;
 use crate::callers::intents::{Direction, Intent, Piece, Proof};
-use crate::fuse::call::{Call, Outcome};
-use crate::session::Session;
+use crate::handles::long_appends::{SEGMENTS_IN_A_PIECE, Unfinished, WRITTEN};
 use crate::supervisor::HIDDEN_END;
 
 /// The kernel's function for `write`.
@@ -47,7 +47,7 @@ fn is_certain(intents: &[Intent]) -> bool {
     intents.iter().any(|it| it.proof == Proof::Certain)
 }
 
-impl<F: Operations> Session<F> {
+impl<F: Operations> FileData<F> {
     pub(super) async fn place_write(&self, call: &Call, write: &Write) -> Outcome<Placed> {
         let (inode, thread, offset) = (call.inode, call.thread(), write.offset);
         let previous = self.handles.borrow_mut().replace_append(inode, None);

@@ -15,11 +15,11 @@ use bytes::Bytes;
 use glockworks_fs::interface::{InodeId, Operations, PAGE_BYTES, WriteAt};
 use nix::errno::Errno;
 
+use super::file_data::FileData;
 use crate::admission::deadlines::in_time;
+use crate::callers::call::{Call, Outcome};
 use crate::callers::intents::{Direction, Look, Piece, Region};
 use crate::fuse::abi::TransferIn;
-use crate::fuse::call::{Call, Outcome};
-use crate::session::Session;
 
 /// A part of a read that falls into a mapping.
 #[derive(PartialEq, Eq)]
@@ -72,7 +72,7 @@ async fn find_destination(look: &Look<'_>, device: u64) -> Option<Destination> {
     })
 }
 
-impl<F: Operations> Session<F> {
+impl<F: Operations> FileData<F> {
     pub(crate) async fn read(self: &Rc<Self>, call: &mut Call) -> Outcome {
         let TransferIn { handle, offset, length, flags, .. } = call.request.take()?;
         self.check_handle(handle).await?;

@@ -6,18 +6,18 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::{OptionFuture, join_all};
-use glockworks_fs::interface::{Error, InodeId, Operations, SpaceChange, UpperCache};
+use glockworks_fs::interface::{Error, InodeId, Operations, SpaceChange};
 use glockworks_runtime::{sleep, spawn, timeout};
 use nix::errno::Errno;
 
+use super::file_data::FileData;
 use super::punches::Phase;
 use super::sizes::Effect;
 use super::sizes::gate::LONGEST_HOLD;
 use crate::admission::deadlines::in_time;
+use crate::callers::call::{Call, Outcome};
 use crate::fuse::abi::AllocateIn;
-use crate::fuse::call::{Call, Outcome};
 use crate::runs::overlap;
-use crate::session::Session;
 
 /// For a thread that is using a page to ask for it again, once it has been recalled.
 const USUAL_RETURN: Duration = Duration::from_millis(1);
@@ -26,7 +26,7 @@ const USUAL_WIPE: Duration = Duration::from_millis(20);
 /// The kernel adds each dirty page that a thread drops to this count of the thread's.
 const DROPPED: &str = "cancelled_write_bytes:";
 
-impl<F: Operations> Session<F> {
+impl<F: Operations> FileData<F> {
     pub(crate) async fn change_space(self: &Rc<Self>, call: &mut Call) -> Outcome {
         let AllocateIn { handle, offset, length, mode, .. } = call.request.take()?;
         self.check_handle(handle).await?;

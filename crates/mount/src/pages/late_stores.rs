@@ -17,21 +17,21 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use glockworks_fs::interface::{InodeId, Operations, PAGE_BYTES, UpperCache};
+use glockworks_fs::interface::{InodeId, Operations, PAGE_BYTES};
 use glockworks_runtime::{next_beat, now, timeout_at, yield_now};
 use nix::errno::Errno;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Mutex, Notify};
 
+use super::file_data::FileData;
 use super::punches::Phase;
 use super::retained::{COMPARED_AT_ONCE, Difference, FrameId, Retained};
 use crate::admission::deadlines::in_time;
 use crate::barriers::own_calls::Purpose;
+use crate::callers::call::Outcome;
 use crate::callers::intents::{Pins, may_have_pinned};
-use crate::fuse::call::Outcome;
 use crate::linux::blocking::Lane;
 use crate::machine::{Frame, OwnFile};
-use crate::session::Session;
 
 pub const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 
@@ -77,7 +77,7 @@ impl LateStores {
     }
 }
 
-impl<F: Operations> Session<F> {
+impl<F: Operations> FileData<F> {
     pub(crate) fn retained(&self) -> RefMut<'_, Retained> {
         self.cache.retained.borrow_mut()
     }

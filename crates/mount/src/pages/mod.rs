@@ -2,11 +2,12 @@
 
 mod appends;
 pub(crate) mod backlog;
+pub(crate) mod cache;
 pub(crate) mod copies;
 mod direct_reads;
 mod fallocate;
+pub(crate) mod file_data;
 pub(crate) mod late_stores;
-pub(crate) mod long_appends;
 mod merging;
 pub(crate) mod punches;
 pub(crate) mod recalls;

@@ -16,7 +16,7 @@ use glockworks_fs::interface::{InodeId, PAGE_BYTES};
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
-use crate::cache::KernelCache;
+use super::cache::PageCache;
 use crate::runs::overlap;
 
 pub type Punches = RefCell<FxHashMap<InodeId, Rc<Punch>>>;
@@ -64,7 +64,7 @@ impl Punch {
     }
 }
 
-impl KernelCache {
+impl PageCache {
     /// From now until [`Self::end_punch`], fills in the range must go by the result.
     pub fn begin_punch(&self, inode: InodeId, bytes: &Range<u64>, thread: u32) -> Rc<Punch> {
         let punch = Rc::new(Punch {

@@ -16,15 +16,15 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, join_all};
-use glockworks_fs::interface::{InodeId, UpperCache};
+use glockworks_fs::interface::InodeId;
 use glockworks_runtime::{Instant, now, sleep, spawn};
 use nix::errno::Errno;
 use rangemap::RangeSet;
 use tokio::sync::oneshot;
 
+use super::cache::{Cached, PageCache};
 use super::copies;
 use crate::barriers::own_calls::Purpose;
-use crate::cache::{Cached, KernelCache};
 use crate::callers::watches::Sleeper;
 use crate::linux::blocking::Lane;
 use crate::machine::{Anchor, OwnFile, Worker};
@@ -180,7 +180,7 @@ impl Pages {
 
 /// A page-cache read that has not been answered. Once it has ended, the reply must wait for no lock.
 pub struct UnansweredRead {
-    cache: Rc<KernelCache>,
+    cache: Rc<PageCache>,
     inode: InodeId,
     pages: Range<u64>,
     arrived: Instant,
@@ -234,7 +234,7 @@ impl Drop for UnansweredRead {
     }
 }
 
-impl KernelCache {
+impl PageCache {
     pub fn read_arrived(&self, inode: InodeId, read: Range<u64>) -> UnansweredRead {
         self.retained.borrow_mut().note_fill(inode, &read);
         self.change_pages(inode, |pages| {

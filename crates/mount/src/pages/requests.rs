@@ -12,20 +12,20 @@ use nix::errno::Errno;
 use zerocopy::IntoBytes;
 
 use super::appends::{Placed, Write};
+use super::file_data::FileData;
 use super::punches::Phase;
 use super::streams::Found;
 use crate::admission::deadlines::in_time;
 use crate::barriers::own_calls::Purpose;
+use crate::callers::call::{Call, Outcome};
 use crate::fuse::abi::{self, LengthOut, SeekIn, TransferIn};
-use crate::fuse::call::{Call, Outcome};
-use crate::session::Session;
 
 /// A raise of the kernel's size that takes longer is waiting for a caller that has no processor.
 const USUAL_RAISE: Duration = Duration::from_millis(50);
 /// A late store is given up if its page's lock leaves again during so many checks in a row.
 const MOST_CHECKS: u32 = 8;
 
-impl<F: Operations> Session<F> {
+impl<F: Operations> FileData<F> {
     pub(crate) async fn fill(self: &Rc<Self>, call: &mut Call) -> Outcome {
         let inode = call.inode;
         let pages = call.request.pages_to_fill().ok_or(Errno::EPROTO)?;
@@ -121,11 +121,6 @@ impl<F: Operations> Session<F> {
         let [data, more] = parts;
         call.deliver(&data[..data.len().min(length as usize)], &more);
         Ok(())
-    }
-
-    /// Any page in the kernel can be changed through a mapping, however it was filled.
-    pub(crate) fn fills_writable(&self, inode: InodeId) -> bool {
-        self.cache.kernel.get().maps_direct_handles && self.handles.borrow().is_mappable(inode)
     }
 
     /// Also says whether they may be changed. They must be handed out in the same poll.

@@ -13,14 +13,14 @@ use std::cell::RefCell;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use glockworks_fs::interface::{InodeId, UpperCache};
+use glockworks_fs::interface::InodeId;
 use glockworks_runtime::{now, sleep, spawn};
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock, oneshot};
 
 use super::sizes::Effect;
+use super::sizes::SizeCache;
 use crate::barriers::own_calls::Purpose;
-use crate::cache::KernelCache;
 use crate::callers::watches::{Caller, Watch};
 use crate::fuse::abi::opcode;
 use crate::fuse::request::Request;
@@ -56,7 +56,7 @@ impl Truncates {
     }
 }
 
-impl KernelCache {
+impl SizeCache {
     /// Keep the result until the writable pages have been handed out.
     pub async fn turn_to_fill(&self, inode: InodeId) -> OwnedRwLockReadGuard<()> {
         let turn = self.truncates.turn(inode).read_owned().await;

@@ -12,11 +12,11 @@ use nix::errno::Errno;
 use rustc_hash::FxHashSet;
 use scopeguard::ScopeGuard;
 
+use super::file_data::FileData;
+use crate::callers::call::{Call, Outcome};
 use crate::fuse::abi::{LengthOut, TransferIn};
-use crate::fuse::call::{Call, Outcome};
-use crate::session::Session;
 
-impl<F: Operations> Session<F> {
+impl<F: Operations> FileData<F> {
     /// The kernel is never told of a failure, since its next `close` would then send no flush, and
     /// so keep the process's locks. The flush and the syncs report the loss instead.
     pub(crate) async fn write_back(self: &Rc<Self>, call: &mut Call) -> Outcome {

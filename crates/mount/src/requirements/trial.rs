@@ -21,9 +21,9 @@ use crate::fuse::abi::{self, AttributesOut, EntryOut, LengthOut, OpenOut, Stat, 
 use crate::fuse::device::{BUFFER_BYTES, Device};
 use crate::fuse::handshake::{self, Kernel};
 use crate::fuse::request::Request;
+use crate::handles::long_appends::WRITTEN;
 use crate::linux::loop_device::LoopDevice;
 use crate::linux::{Linux, mount_table, procfs};
-use crate::pages::long_appends::WRITTEN;
 
 /// No volume has such an inode, so no search for a lost file's users can take us for one.
 const FILE: u64 = u64::MAX - 1;
@@ -150,7 +150,7 @@ fn next_request(device: &Device, buffer: &mut [u8]) -> Result<Option<Request>, E
 
 fn answer(
     device: &Device,
-    machine: &Linux,
+    _machine: &Linux,
     mut request: Request,
     seen: &mut Seen,
 ) -> Result<(), Errno> {
@@ -163,7 +163,9 @@ fn answer(
     let reply = |message: &[u8]| _ = device.reply(unique, message, &[]);
     let keep_seconds = u32::MAX.into();
     match opcode {
-        opcode::INIT => seen.kernel = handshake::answer(machine, request, false)?,
+        opcode::INIT => {
+            seen.kernel = handshake::answer(|it| device.reply(unique, it, &[]), request, false)?;
+        }
         opcode::GETATTR => {
             seen.walk = seen.walk.or_else(|| look_at(thread));
             let stat = stat(node);

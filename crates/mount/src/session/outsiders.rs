@@ -12,8 +12,8 @@ use glockworks_runtime::now;
 use nix::errno::Errno;
 
 use super::Session;
+use crate::callers::call::Call;
 use crate::fuse::abi::{InHeader, opcode};
-use crate::fuse::call::Call;
 use crate::names::entries::LEAVES_THE_ENTRY;
 
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(60);

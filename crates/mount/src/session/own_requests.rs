@@ -8,8 +8,8 @@ use zerocopy::IntoBytes;
 
 use crate::barriers::decoy::Decoy;
 use crate::barriers::own_calls::Purpose;
+use crate::callers::call::{Call, Outcome};
 use crate::fuse::abi::{self, InHeader, OpenOut, Stat, opcode, opened};
-use crate::fuse::call::{Call, Outcome};
 use crate::fuse::inodes::attributes_out;
 use crate::names::entries::LEAVES_THE_ENTRY;
 use crate::pages::sizes::Bounds;
@@ -59,7 +59,7 @@ impl<F: Operations> Session<F> {
                 call.deliver(OpenOut { flags, ..OpenOut::default() }.as_bytes(), &[]);
             }
             (opcode::OPENDIR, _) => {
-                let handle = self.cache.markers.next_handle();
+                let handle = self.cache.closes.markers.next_handle();
                 call.deliver(OpenOut { handle, ..OpenOut::default() }.as_bytes(), &[]);
             }
             (opcode::FSYNC, Purpose::AwaitCopies) => _ = call.deliver(&[], &[]),

@@ -6,7 +6,7 @@ use glockworks_fs::interface::Operations;
 use glockworks_runtime::spawn;
 
 use super::Session;
-use crate::fuse::call::{Call, Outcome};
+use crate::callers::call::{Call, Outcome};
 
 impl<F: Operations> Session<F> {
     /// Counts a request against the kernel's limit, until the result is dropped.
@@ -14,7 +14,7 @@ impl<F: Operations> Session<F> {
         if self.cache.background.count_request() {
             self.leave_room_for_the_supervisor();
             if self.cache.background.is_busy() {
-                spawn(Rc::clone(&self.cache).start_held_back_requests());
+                spawn(Rc::clone(&self.cache.closes).start_held_back_requests());
             }
         }
         scopeguard::guard(Rc::clone(&self.cache), |cache| cache.background.count_answer())

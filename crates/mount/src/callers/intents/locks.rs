@@ -9,7 +9,7 @@ use super::arguments_of;
 use super::decode::Arguments;
 use super::memory::Process;
 use crate::callers::Callers;
-use crate::fuse::call::Call;
+use crate::callers::call::Call;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LockIntent {

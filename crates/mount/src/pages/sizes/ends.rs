@@ -16,9 +16,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::{SmallVec, smallvec};
 use tokio::sync::oneshot;
 
+use super::SizeCache;
 use super::ledger::{Bounds, Effect, Ledger};
 use crate::barriers::own_calls::Purpose;
-use crate::cache::KernelCache;
 use crate::callers::watches::waits_for_a_lock;
 use crate::linux::blocking::Lane;
 use crate::machine::{OwnFile, Worker};
@@ -38,7 +38,7 @@ pub struct Ends {
     being_locked: FxHashSet<InodeId>,
 }
 
-impl KernelCache {
+impl SizeCache {
     /// Call once the kernel has another node's change of the size. Ends when the older sizes have
     /// been forgotten, unless a call has the kernel's lock: that may be waiting for the other node.
     pub async fn retire_old_ends(&self, inode: InodeId) {

@@ -19,19 +19,21 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use glockworks_fs::interface::{
-    Attributes, Error, InodeId, Operations, PAGE_BYTES, SizeHold, UpperCache,
+    Attributes, Cacheable, Error, InodeId, Operations, PAGE_BYTES, SizeHold,
 };
 use glockworks_runtime::{sleep, timeout};
 use nix::errno::Errno;
 
+use super::SizeCache;
 use super::{Bounds, Effect, Pending};
 use crate::admission::deadlines::in_time;
 use crate::barriers::own_calls::Purpose;
-use crate::fuse::call::Outcome;
+use crate::callers::call::Outcome;
 use crate::fuse::inodes::has_type;
+use crate::handles::OpenFiles;
 use crate::handles::table::Access;
 use crate::machine::OwnFile;
-use crate::session::Session;
+use crate::storeys::rests_on;
 
 /// Other nodes wait meanwhile, and would have this one fenced after twice as long. If the cut takes
 /// longer, the file may grow under it. Pages that it would spoil are then refused.
@@ -56,7 +58,32 @@ fn comes_unlocked(pending: &Pending) -> bool {
     matches!(pending.effect, Effect::OwnRaise | Effect::OwnCut | Effect::Create)
 }
 
-impl<F: Operations> Session<F> {
+/// The storey of a session through which every size passes.
+pub struct SizeGate<F> {
+    files: Rc<OpenFiles<F>>,
+    pub cache: Rc<SizeCache>,
+}
+
+rests_on!(SizeGate<F>, files: Rc<OpenFiles<F>>);
+
+impl<F: Operations> SizeGate<F> {
+    pub fn new(files: Rc<OpenFiles<F>>, cache: &Rc<SizeCache>) -> Rc<Self> {
+        Rc::new(Self { files, cache: Rc::clone(cache) })
+    }
+
+    /// Whether the kernel would throw a hot file's pages away for the sake of these attributes. It
+    /// does so for each new modification time, though our recalls keep the pages right. A few threads
+    /// that keep asking could then take every page away before the fault that it was for has ended.
+    pub(crate) fn would_drop_pages(&self, attributes: &Cacheable<Attributes>) -> bool {
+        let inode = attributes.value.inode;
+        attributes.keep_for.is_zero() && (self.fills_writable(inode) || self.cache.has_pages(inode))
+    }
+
+    /// Any page in the kernel can be changed through a mapping, however it was filled.
+    pub(crate) fn fills_writable(&self, inode: InodeId) -> bool {
+        self.cache.kernel.get().maps_direct_handles && self.handles.borrow().is_mappable(inode)
+    }
+
     /// For a reply whose size nobody is shown: that to a lookup. It must not wait, so it puts in
     /// the kernel's own size.
     pub(crate) fn admit_unseen(&self, attributes: &mut Attributes) {
@@ -367,7 +394,7 @@ impl<F: Operations> Session<F> {
         let cache = Rc::clone(&self.cache);
         self.parked.spawn(async move {
             for some in only_read.chunks(SHOWN_AT_ONCE) {
-                join_all(some.iter().map(|&inode| cache.review_size(inode))).await;
+                join_all(some.iter().map(|&inode| cache.have_size_reviewed(inode))).await;
             }
         });
     }

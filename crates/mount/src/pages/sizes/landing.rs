@@ -11,9 +11,9 @@ use std::time::Duration;
 use glockworks_fs::interface::InodeId;
 use glockworks_runtime::{now, sleep, spawn, timeout};
 
+use super::SizeCache;
 use super::ledger::{Effect, Pending};
 use crate::barriers::own_calls::Purpose;
-use crate::cache::KernelCache;
 use crate::callers::watches::{Caller, Watch};
 use crate::fuse::abi::opcode;
 use crate::fuse::request::Request;
@@ -23,7 +23,7 @@ use crate::machine::OwnFile;
 const USUAL_SILENCE: Duration = Duration::from_millis(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
-impl KernelCache {
+impl SizeCache {
     /// Call for every request that expects a reply.
     pub fn note_landings(&self, request: &Request, inode: InodeId) {
         let (code, thread) = (request.header.opcode, request.header.thread);

@@ -22,6 +22,7 @@ mod watches;
 
 use std::cell::{Cell, RefCell, RefMut};
 use std::io;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -37,12 +38,14 @@ pub use self::ledger::{Bounds, Effect, Pending};
 pub use self::readers::Readers;
 pub use self::watches::SizeWatch;
 use self::watches::{Reviewer, Watched};
+use super::cache::PageCache;
+use super::truncates::Truncates;
 use crate::barriers::own_calls::Purpose;
-use crate::cache::KernelCache;
 use crate::callers::glances::is_seen_in;
 use crate::callers::watches::waits_for_a_page;
 use crate::linux::blocking::Lane;
 use crate::machine::OwnFile;
+use crate::storeys::rests_on;
 
 const LOOK_INTERVAL: Duration = Duration::from_micros(50);
 /// After this many looks at a thread, the kernel is asked too. It may not say what threads wait for.
@@ -63,7 +66,32 @@ pub struct Sizes {
     pub has_lost_count: Cell<bool>,
 }
 
-impl KernelCache {
+/// The storey of [`crate::cache::KernelCache`] that knows the sizes of files.
+pub struct SizeCache {
+    pages: Rc<PageCache>,
+    this: Weak<Self>,
+    pub(super) truncates: Truncates,
+    pub sizes: Sizes,
+    pub readers: RefCell<Readers>,
+}
+
+rests_on!(SizeCache, pages: Rc<PageCache>);
+
+impl SizeCache {
+    pub fn new(pages: Rc<PageCache>) -> Rc<Self> {
+        let (truncates, sizes, readers) = Default::default();
+        Rc::new_cyclic(|this| Self { pages, this: Weak::clone(this), truncates, sizes, readers })
+    }
+
+    pub fn sweep(&self) {
+        self.sweep_truncates();
+        self.pages.sweep();
+    }
+
+    pub(super) fn shared(&self) -> Rc<Self> {
+        self.this.upgrade().expect("the cache is only ever reached through an Rc")
+    }
+
     pub fn knows_size(&self, inode: InodeId) -> bool {
         self.sizes.ledger.borrow().knows(inode)
     }

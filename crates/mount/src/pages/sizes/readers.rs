@@ -16,7 +16,7 @@ use glockworks_runtime::{now, sleep, spawn};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Mutex, oneshot};
 
-use crate::cache::KernelCache;
+use super::SizeCache;
 use crate::callers::stacks::is_outside_any_read;
 use crate::callers::watches::{Caller, Watch, processor_time_of};
 use crate::linux::blocking::Lane;
@@ -100,7 +100,7 @@ impl Readers {
     }
 }
 
-impl KernelCache {
+impl SizeCache {
     pub fn note_cached_open(&self, inode: InodeId, handle: u64, thread: u32) {
         let mut readers = self.readers.borrow_mut();
         let first = || {

@@ -17,8 +17,8 @@ use glockworks_fs::interface::{Deadline, InodeId, Interest};
 use glockworks_runtime::{now, timeout};
 use tokio::sync::oneshot;
 
+use super::SizeCache;
 use super::Sizes;
-use crate::cache::KernelCache;
 use crate::supervisor::{HIDDEN_END, Listing};
 
 /// The node that has shortened the file is waiting meanwhile.
@@ -41,7 +41,7 @@ pub struct Watched {
 
 /// While this lives, the kernel's size of the file follows its growth.
 pub struct SizeWatch {
-    cache: Rc<KernelCache>,
+    cache: Rc<SizeCache>,
     inode: InodeId,
     _listing: Option<Rc<Listing>>,
     only_appends: bool,
@@ -85,7 +85,7 @@ impl Drop for SizeWatch {
     }
 }
 
-impl KernelCache {
+impl SizeCache {
     /// Call before the file is opened, or in the same poll as its creation.
     pub fn watch_size(&self, inode: InodeId, can_read: bool, appends: bool) -> SizeWatch {
         let mut watched = self.sizes.watched.borrow_mut();

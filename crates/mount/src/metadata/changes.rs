@@ -10,8 +10,8 @@ use futures::future::select;
 use glockworks_fs::interface::InodeId;
 use glockworks_runtime::now;
 
-use super::cache::NameCache;
-use super::metadata::{Given, Names};
+use super::names::NameCache;
+use super::timeouts::{Given, Names};
 use crate::callers::watches::{Caller, Watch};
 
 /// A directory, and a name in it.

@@ -17,10 +17,10 @@ use futures::future::join_all;
 use glockworks_fs::interface::InodeId;
 use glockworks_runtime::{now, spawn};
 
-use super::cache::NameCache;
 use super::changes::Place;
-use super::metadata::Names;
+use super::names::NameCache;
 use super::receipts::Answer;
+use super::timeouts::Names;
 use crate::barriers::guards::Guard;
 
 /// A lapse of more names is too long to check for each walk. No directory has more lasting absences.

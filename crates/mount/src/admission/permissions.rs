@@ -6,14 +6,14 @@ use glockworks_fs::access::{Credentials, Details};
 use glockworks_fs::interface::{Error, InodeId, Operations, Result};
 use glockworks_runtime::timeout;
 
-use super::Session;
-use crate::attributes::protections::History;
-use crate::fuse::call::Call;
+use super::serving::Serving;
+use crate::callers::call::Call;
+use crate::metadata::protections::History;
 
 /// A refused call may hold a kernel lock that the install of a new owner is waiting for.
 const PATIENCE: Duration = Duration::from_secs(3);
 
-impl<F: Operations> Session<F> {
+impl<F: Operations> Serving<F> {
     /// Runs `operation` for the caller, and once more if it needs the caller's details. `judged` are
     /// the inodes whose permissions the kernel has checked for this very operation. It returns in
     /// the same poll as the operation does.

@@ -3,74 +3,26 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use glockworks_fs::access::{Credentials, Protection};
+use glockworks_fs::access::Protection;
 use glockworks_fs::interface::{
-    AttributeChanges, Attributes, Cacheable, Deadline, Error, InodeId, NewTime, Operations,
-    PAGE_BYTES, Result, Timestamp, UpperCache,
+    AttributeChanges, Attributes, Cacheable, Deadline, Error, NewTime, Operations, PAGE_BYTES,
+    Result, Timestamp,
 };
 use nix::errno::Errno;
 
-use super::protections::History;
 use crate::admission::deadlines::in_time;
 use crate::barriers::own_calls::Purpose;
+use crate::callers::call::{Call, Outcome};
 use crate::callers::watches::SystemCall;
 use crate::fuse::abi::{GetAttributesIn, SetAttributesIn, Stat, UsageOut, change};
-use crate::fuse::call::{Call, Outcome};
 use crate::fuse::inodes::{attributes_out, has_type};
-use crate::pages::backlog::ALL_PAGES;
 use crate::pages::truncates::Notice;
 use crate::session::Session;
 use crate::supervisor::HIDDEN_END;
 
-/// Each write through a direct handle is a request, so programs should make them large.
-const PREFERRED_TRANSFER_BYTES: u32 = 64 << 10;
 const LONGEST_NAME: u32 = 255;
 
 impl<F: Operations> Session<F> {
-    /// Prepares attributes to be shown to the kernel. Their size has been through [`crate::pages::sizes::gate`].
-    pub(crate) fn show(&self, attributes: &Attributes) -> Stat {
-        self.cache.protections.borrow_mut().show(attributes.into(), History::ChangedElsewhere);
-        if attributes.links == 0 {
-            self.cache.protections.borrow_mut().note_loss_of_a_name(attributes.inode);
-        }
-        let Attributes { accessed, modified, changed, .. } = attributes;
-        Stat {
-            inode: attributes.inode.0,
-            size: attributes.size,
-            sectors: attributes.allocated_bytes.div_ceil(512),
-            accessed: accessed.seconds,
-            modified: modified.seconds,
-            changed: changed.seconds,
-            accessed_nanoseconds: accessed.nanoseconds,
-            modified_nanoseconds: modified.nanoseconds,
-            changed_nanoseconds: changed.nanoseconds,
-            mode: attributes.mode,
-            links: attributes.links,
-            user: attributes.user,
-            group: attributes.group,
-            device: attributes.device,
-            block_bytes: PREFERRED_TRANSFER_BYTES,
-            flags: 0,
-        }
-    }
-
-    /// For a reply that has had to wait since it was first [shown](Self::show), and that the kernel
-    /// cannot drop. It must not undo a newer mode or owner.
-    pub(crate) fn take_newest_protection(&self, attributes: &mut Attributes) {
-        if let Some((newest, _)) = self.cache.protections.borrow().get(attributes.inode) {
-            attributes.mode = newest.mode;
-            (attributes.user, attributes.group) = (newest.user, newest.group);
-        }
-    }
-
-    /// Whether the kernel would throw a hot file's pages away for the sake of these attributes. It
-    /// does so for each new modification time, though our recalls keep the pages right. A few threads
-    /// that keep asking could then take every page away before the fault that it was for has ended.
-    pub(crate) fn would_drop_pages(&self, attributes: &Cacheable<Attributes>) -> bool {
-        let inode = attributes.value.inode;
-        attributes.keep_for.is_zero() && (self.fills_writable(inode) || self.cache.has_pages(inode))
-    }
-
     pub(crate) async fn get_attributes(self: &Rc<Self>, call: &mut Call) -> Outcome {
         let GetAttributesIn { handle, .. } = call.request.peek()?;
         // A cached read comes here first, and may need no other request.
@@ -80,8 +32,8 @@ impl<F: Operations> Session<F> {
             Box::pin(self.prepare_second_pass(call)).await?;
         }
         self.check_for_due_refusal(call).await?;
-        if let Some(pass) = &call.second_pass {
-            in_time(Box::pin(self.outwait_cached_names(pass))).await?;
+        if let Some(pass) = call.second_pass() {
+            in_time(Box::pin(self.outwait_cached_names(&pass))).await?;
         }
         if let Some(guard) = self.cache.names.guard_of(call.inode, call.thread()) {
             in_time(guard).await?;
@@ -278,44 +230,6 @@ impl<F: Operations> Session<F> {
         if is_news {
             protections.doubt(new.inode);
         }
-    }
-
-    async fn change_attributes(
-        &self,
-        caller: &Credentials,
-        inode: InodeId,
-        changes: AttributeChanges,
-    ) -> Result<Attributes> {
-        // Pages that landed later would stamp the file again.
-        if changes.modified.is_some() {
-            Deadline::current().limit(self.cache.backlog.landed(inode, &ALL_PAGES)).await?;
-        }
-        let changed = self.filesystem.set_attributes(caller, inode, changes).await;
-        if changes.size.is_some() {
-            // The kernel drops its own pages past the new end, and no recall comes for ours.
-            self.cache.streams.borrow_mut().drop_file(inode);
-            if let Err(Error::Unavailable(_) | Error::NoSpace | Error::Damaged(_)) = changed {
-                // A file of many fragments is shortened in steps, so a truncate may fail after some
-                // of them. The kernel takes a failure to mean that nothing has changed.
-                self.cache.names.attributes_changed(inode);
-                self.cache.recall_pages(inode, 0..u64::MAX, false).await;
-            }
-        }
-        Ok(changed?.value)
-    }
-
-    /// Clears the set-id bits that a change to the file's data by this caller must clear.
-    pub(crate) async fn drop_privileges(&self, call: &Call) -> Result<()> {
-        let changes = AttributeChanges { drop_privileges: true, ..AttributeChanges::default() };
-        let drop_if_any = async |caller: &Credentials| {
-            let file = self.filesystem.protection(call.inode).await?;
-            if caller.may_change(&file, changes)?.drop_privileges {
-                self.change_attributes(caller, call.inode, changes).await?;
-                self.cache.names.attributes_changed(call.inode);
-            }
-            Ok(())
-        };
-        self.on_behalf_of(call, &[], drop_if_any).await
     }
 
     pub(crate) async fn usage(&self, call: &mut Call) -> Outcome {

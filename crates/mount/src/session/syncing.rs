@@ -2,17 +2,15 @@
 
 use std::rc::Rc;
 
-use glockworks_fs::interface::{Error, InodeId, Operations};
+use glockworks_fs::interface::{Error, Operations};
 use nix::errno::Errno;
 
-use super::exposure::Change;
 use crate::admission::deadlines::in_time;
+use crate::callers::call::{Call, Outcome};
 use crate::callers::watches::SystemCall;
 use crate::fuse::abi::opcode;
-use crate::fuse::call::{Call, Outcome};
 use crate::linux::procfs::{Unseen, field_of};
 use crate::machine::Worker;
-use crate::pages::backlog::ALL_PAGES;
 use crate::pages::late_stores::WHOLE_FILE;
 use crate::session::Session;
 
@@ -80,32 +78,6 @@ impl<F: Operations> Session<F> {
         }
         self.handles.borrow_mut().report_any_loss(thread).and(owed_to_process)?;
         Ok(synced?)
-    }
-
-    pub(crate) async fn make_durable(
-        &self,
-        inode: InodeId,
-        sync: impl AsyncFnOnce(&F, InodeId) -> Result<(), Error>,
-    ) -> Outcome {
-        self.await_punches(Some(inode)).await?;
-        in_time(self.cache.backlog.landed(inode, &ALL_PAGES)).await?;
-        let commits = !self.filesystem.is_durable(inode);
-        let synced = sync(&self.filesystem, inode).await;
-        // The commit has covered other inodes too, such as the directory of a new file.
-        if commits && synced.is_ok() {
-            self.cache.at_risk.review(|inode| self.filesystem.is_durable(inode));
-        }
-        // A host's refusal of mapped pages is told to one sync, but they may be any handle's.
-        if let Err(error) = &synced
-            && !matches!(error, Error::Unavailable(_) | Error::Fenced)
-        {
-            self.handles.borrow_mut().note_loss(inode, Errno::from_raw(error.errno()));
-        }
-        Ok(synced?)
-    }
-
-    pub(crate) fn begin_change(&self, inode: InodeId) -> Change {
-        self.handles.borrow_mut().exposure.begin_change(inode)
     }
 
     /// No sooner, since a change that was never answered is no loss.

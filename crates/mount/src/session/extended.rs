@@ -5,8 +5,8 @@ use glockworks_fs::interface::{ExtendedAttributeMode, Operations};
 use nix::errno::Errno;
 
 use crate::admission::deadlines::in_time;
+use crate::callers::call::{Call, Outcome};
 use crate::fuse::abi::{GetExtendedAttributeIn, LengthOut, SetExtendedAttributeIn};
-use crate::fuse::call::{Call, Outcome};
 use crate::pages::late_stores::WHOLE_FILE;
 use crate::session::Session;
 

@@ -11,7 +11,7 @@ use glockworks_fs::interface::{InodeId, MovedDirectory};
 use glockworks_runtime::{Instant, now, sleep, spawn, timeout};
 use rustc_hash::FxHashMap;
 
-use super::cache::Follower;
+use super::names::Follower;
 use crate::barriers::own_calls::Purpose;
 use crate::callers::watches::{Caller, Watch};
 

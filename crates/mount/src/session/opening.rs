@@ -9,12 +9,12 @@ use glockworks_fs::access::{Credentials, Rights};
 use glockworks_fs::interface::{Error, InodeId, Opened, Operations};
 use zerocopy::IntoBytes;
 
-use super::lockers::Locker;
-use super::table::{Access, Opener};
 use crate::admission::deadlines::in_time;
+use crate::callers::call::{Call, Outcome};
 use crate::fuse::abi::{self, CreateIn, EntryOut, FlushIn, OpenIn, OpenOut, opened};
-use crate::fuse::call::{Call, Outcome};
-use crate::fuse::inodes::{has_type, new_inode};
+use crate::fuse::inodes::has_type;
+use crate::handles::lockers::Locker;
+use crate::handles::table::{Access, Opener};
 use crate::linux::stakes::ticks;
 use crate::names::retries::Race;
 use crate::pages::backlog::ALL_PAGES;
@@ -65,7 +65,7 @@ impl<F: Operations> Session<F> {
         let mut locked_at = None;
         let (entry, opened, watch) = loop {
             let make = async |caller: &_| {
-                self.filesystem.create(caller, call.inode, &name, new_inode(call, mode), true).await
+                self.filesystem.create(caller, call.inode, &name, call.new_inode(mode), true).await
             };
             let made = self.on_behalf_of(call, &[call.inode], make).await;
             match self.note_change(call, &[(call.inode, &name)], made) {
@@ -169,7 +169,8 @@ impl<F: Operations> Session<F> {
         let access = Access::of(flags);
         let at = ticks(self.cache.machine.uptime());
         let opener = Opener { account: call.account(), thread: call.thread(), at };
-        let handle = self.handles.borrow_mut().add(inode, flags, opener, watch.hand_over());
+        let handle =
+            self.handles.borrow_mut().add(inode, flags, opener, Box::new(watch.hand_over()));
         if access != Access::Read {
             let appends = has_flag(flags, libc::O_APPEND);
             self.cache.ends().watch(inode, self.cache.size_bounds(inode), appends);
@@ -216,7 +217,7 @@ impl<F: Operations> Session<F> {
 
     pub(crate) fn release_directory(&self, mut call: Call) {
         // Those that our own threads open were not counted.
-        if call.request.peek().is_ok_and(|handle| !self.cache.markers.note_release(handle)) {
+        if call.request.peek().is_ok_and(|handle| !self.cache.closes.markers.note_release(handle)) {
             self.cache.protections.borrow_mut().count_directory_opens(call.inode, -1);
         }
         call.deliver(&[], &[]);
@@ -271,7 +272,7 @@ impl<F: Operations> Session<F> {
         self.handles.borrow_mut().unlist(handle);
         let inode = self.handles.borrow_mut().remove(handle);
         if let Some((inode, claim, _)) = claim {
-            self.cache.unsent_claims.borrow_mut().remove(&(inode, handle));
+            self.unsent_claims.borrow_mut().remove(&(inode, handle));
             self.drop_unused_claim(inode, claim);
         }
         if let Some(inode) = inode {

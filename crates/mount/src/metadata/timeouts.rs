@@ -11,9 +11,9 @@ use glockworks_runtime::{Instant, now, timeout_at};
 use rustc_hash::FxHashMap;
 
 use super::absences::{Absences, LASTING_TIMEOUT};
-use super::cache::NameCache;
 use super::changes::{Place, Unseen};
 use super::lapses::Lapse;
+use super::names::NameCache;
 use super::receipts::Answer;
 use crate::barriers::guards::{Guard, start_guard};
 use crate::callers::watches::{Caller, USUAL_RECEIPT};

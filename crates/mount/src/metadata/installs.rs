@@ -11,6 +11,7 @@
 //! link or a create however late its thread runs. So all such replies are waited for first.
 
 use std::io;
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -19,8 +20,8 @@ use glockworks_fs::access::Protection;
 use glockworks_fs::interface::InodeId;
 use glockworks_runtime::{now, sleep, spawn};
 
+use super::MetadataCache;
 use crate::barriers::own_calls::Purpose;
-use crate::cache::KernelCache;
 use crate::machine::OwnFile;
 
 /// Only a program that keeps changing the inode on this node can have every reply dropped.
@@ -31,10 +32,10 @@ const LONGEST_TRY: Duration = Duration::from_secs(1);
 /// Yields whether it has succeeded.
 pub type Install = Shared<LocalBoxFuture<'static, bool>>;
 
-impl KernelCache {
+impl MetadataCache {
     /// Ends when the kernel has a protection that was the inode's own after this was called, and
     /// can never go back to an older one. Returns false if the kernel would not take it.
-    pub async fn install_protection(&self, inode: InodeId) -> bool {
+    pub async fn install_protection(self: &Rc<Self>, inode: InodeId) -> bool {
         if let Some(began_too_early) = self.install_under_way(inode) {
             began_too_early.await;
         }
@@ -44,9 +45,9 @@ impl KernelCache {
 
     /// As [`Self::install_protection`], and tries again later if that fails, as it does in an outage.
     /// No request may ever come to put the kernel right.
-    pub(crate) async fn install_announced(&self, inode: InodeId) {
+    pub(crate) async fn install_announced(self: &Rc<Self>, inode: InodeId) {
         if !self.install_protection(inode).await {
-            let cache = self.shared();
+            let cache = Rc::clone(self);
             spawn(async move {
                 sleep(LONGEST_TRY).await;
                 Box::pin(cache.install_announced(inode)).await;
@@ -54,11 +55,11 @@ impl KernelCache {
         }
     }
 
-    fn start_install(&self, inode: InodeId) -> Install {
+    fn start_install(self: &Rc<Self>, inode: InodeId) -> Install {
         if let Some(install) = self.install_under_way(inode) {
             return install;
         }
-        let cache = self.shared();
+        let cache = Rc::clone(self);
         let install = async move {
             let outcome = cache.ask_until_kept(inode).await;
             cache.installs.borrow_mut().remove(&inode);

@@ -14,8 +14,8 @@ use glockworks_fs::interface::InodeId;
 use glockworks_runtime::{next_turn, now, sleep, spawn, timeout};
 use rustc_hash::FxHashMap;
 
-use super::cache::NameCache;
-use super::metadata::Given;
+use super::names::NameCache;
+use super::timeouts::Given;
 use crate::barriers::guards::{Guard, start_guard};
 use crate::callers::watches::{Caller, FIRST_PAUSE, USUAL_RECEIPT, Watch};
 use crate::supervisor::Listing;

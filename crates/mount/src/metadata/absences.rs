@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use super::metadata::Names;
+use super::timeouts::Names;
 
 /// At worst, this node's calls in the directory wait this long.
 pub const LASTING_TIMEOUT: Duration = Duration::from_secs(15);

@@ -1,23 +1,24 @@
 //! A request that is owed exactly one reply.
 
+use std::any::Any;
 use std::rc::Rc;
 
 use bytes::Bytes;
 use glockworks_cluster::observer::Errand;
-use glockworks_fs::interface::{Error, InodeId};
+use glockworks_fs::interface::{Error, InodeId, NewInode};
 use nix::errno::Errno;
 use zerocopy::{Immutable, IntoBytes};
 
-use super::abi::{InHeader, opcode};
-use super::request::Request;
+use crate::fuse::abi::{InHeader, opcode};
+use crate::fuse::request::Request;
 use crate::machine::Machine;
-use crate::names::retries::SecondPass;
 
 /// Fails with `EIO` if it is dropped unanswered, as all are when the node is fenced.
 pub struct Call {
     pub request: Request,
     pub inode: InodeId,
-    pub second_pass: Option<Rc<SecondPass>>,
+    /// What `names` keeps for a call that has started over.
+    pub pass: Option<Rc<dyn Any>>,
     pub machine: Rc<dyn Machine>,
     /// Runs just before a reply that is no error.
     pub before_reply: Option<Box<dyn FnOnce()>>,
@@ -46,7 +47,7 @@ impl From<Errno> for Failure {
 
 impl Call {
     pub fn new(request: Request, inode: InodeId, machine: Rc<dyn Machine>) -> Self {
-        Self { request, inode, second_pass: None, machine, before_reply: None, is_owed: true }
+        Self { request, inode, pass: None, machine, before_reply: None, is_owed: true }
     }
 
     pub fn thread(&self) -> u32 {
@@ -69,17 +70,23 @@ impl Call {
         matches!(self.request.header.opcode, LOOKUP | GETATTR | READLINK | GETXATTR)
     }
 
-    /// Whether this seems to be from the second pass of a call that removes or renames.
-    pub fn has_names_frozen(&self) -> bool {
-        self.second_pass.as_ref().is_some_and(|pass| pass.relies_on_names())
-    }
-
     /// Call before anything has been taken from the request.
     pub fn errand(&self) -> Errand {
         let InHeader { unique, thread, opcode: operation, .. } = self.request.header;
         let is_a_name = matches!(operation, opcode::LOOKUP | opcode::UNLINK | opcode::RMDIR);
         let name = if is_a_name { self.request.body.clone() } else { Bytes::new() };
         Errand { number: unique, thread, operation, inode: self.inode.0, name }
+    }
+
+    pub fn new_inode(&self, mode: u32) -> NewInode {
+        let header = &self.request.header;
+        NewInode {
+            mode,
+            user: header.user,
+            group: header.group,
+            device: 0,
+            link_target: Bytes::new(),
+        }
     }
 
     pub fn reply(&mut self, message: &(impl IntoBytes + Immutable + ?Sized)) -> Outcome {

@@ -10,8 +10,8 @@ use std::task::{Context, Poll, Waker};
 use futures::channel::oneshot;
 use glockworks_fs::interface::{InodeId, MovedDirectory};
 
-use super::cache::Follower;
 use super::changes::Name;
+use super::names::Follower;
 
 const MOST_NAMES_LEFT: usize = 8;
 
@@ -111,7 +111,7 @@ impl Errands {
         self.closers_of(parent).into_iter().for_each(|directory| self.distrust(directory));
     }
 
-    pub(super) fn distrust(&mut self, directory: InodeId) {
+    pub(crate) fn distrust(&mut self, directory: InodeId) {
         self.all.entry(directory).and_modify(|errand| errand.trust = Trust::No);
     }
 
@@ -128,7 +128,7 @@ impl Errands {
     }
 
     /// Those that it has had since it last left `place`. The latest comes first.
-    pub(super) fn names_since(&self, directory: InodeId, place: &Name) -> Vec<Name> {
+    pub(crate) fn names_since(&self, directory: InodeId, place: &Name) -> Vec<Name> {
         let left = || self.all.get(&directory).into_iter().flat_map(|it| &it.left);
         left().take(left().position(|it| it == place).unwrap_or(0)).cloned().collect()
     }

@@ -10,11 +10,11 @@ use rustc_hash::FxBuildHasher;
 use super::errands::Errands;
 use super::familiarity::Familiarity;
 use super::lapses::Overtaken;
-use super::metadata::Metadata;
+use super::protections::Protections;
 use super::receipts::Receipts;
 use super::removed::{Holds, LateRenames};
+use super::timeouts::Metadata;
 use super::tree::Tree;
-use crate::attributes::protections::Protections;
 use crate::barriers::decoy::Decoy;
 use crate::barriers::gateway::Gateway;
 use crate::records::{Need, Records};
@@ -52,7 +52,7 @@ impl Default for Recalls {
 }
 
 impl Recalls {
-    pub(super) fn of_all(&self) -> u64 {
+    pub(crate) fn of_all(&self) -> u64 {
         self.all.get()
     }
 

@@ -1,0 +1,122 @@
+//! The record of the pages that the kernel has been given.
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::rc::{Rc, Weak};
+
+use futures::future::LocalBoxFuture;
+use glockworks_fs::interface::{Attributes, InodeId, Timestamp};
+use glockworks_runtime::{Instant, now};
+use tokio::sync::Notify;
+
+use super::backlog::Backlog;
+use super::punches::Punches;
+use super::recalls::{Pages, Which};
+use super::retained::Retained;
+use super::streams::Streams;
+use crate::durability::at_risk::AtRisk;
+use crate::metadata::MetadataCache;
+use crate::records::{Need, Records};
+use crate::storeys::rests_on;
+
+/// The storey of [`crate::cache::KernelCache`] that takes pages back.
+pub struct PageCache {
+    metadata: Rc<MetadataCache>,
+    this: Weak<Self>,
+    pub(super) punches: Punches,
+    pub(super) inodes: Records<Cached>,
+    pub retained: RefCell<Retained>,
+    pub backlog: Rc<Backlog>,
+    pub at_risk: Rc<AtRisk>,
+    pub streams: RefCell<Streams>,
+    /// Woken whenever the file system has refused dirty pages, which the kernel takes to be written.
+    pub stores_lost: Notify,
+}
+
+rests_on!(PageCache, metadata: Rc<MetadataCache>);
+
+#[derive(Default)]
+pub(crate) struct Cached {
+    pub(crate) pages: Option<Box<Pages>>,
+    /// The thread and first page of the latest fill, and when it was.
+    pub(crate) last_fill: (u32, u64, Instant),
+    /// See [`PageCache::unchanging_time`].
+    modified: Option<Timestamp>,
+}
+
+impl PageCache {
+    pub fn new(metadata: Rc<MetadataCache>, buffer_bytes: u64) -> Rc<Self> {
+        Rc::new_cyclic(|this| Self {
+            metadata,
+            this: Weak::clone(this),
+            punches: Punches::default(),
+            inodes: Records::default(),
+            retained: Retained::new(buffer_bytes).into(),
+            backlog: Backlog::new(buffer_bytes),
+            at_risk: Rc::default(),
+            streams: Streams::new(buffer_bytes).into(),
+            stores_lost: Notify::new(),
+        })
+    }
+
+    pub fn recall_pages(
+        &self,
+        inode: InodeId,
+        pages: Range<u64>,
+        writable_only: bool,
+    ) -> LocalBoxFuture<'static, ()> {
+        self.take_back_pages(inode, pages, if writable_only { Which::Writable } else { Which::All })
+    }
+
+    pub fn retains(&self, inode: InodeId, pages: &Range<u64>) -> bool {
+        self.retained.borrow().frames_among(inode, pages).next().is_some()
+    }
+
+    /// Drops the records that have run out.
+    pub fn sweep(&self) {
+        self.streams.borrow_mut().drop_idle();
+        self.names.sweep();
+        self.inodes.sweep(|it, _| if it.pages.is_some() { Need::UntilUsed } else { Need::None });
+    }
+
+    pub fn has_pages(&self, inode: InodeId) -> bool {
+        self.existing(inode, |cached| cached.pages.is_some()) == Some(true)
+    }
+
+    /// A modification time that stays the same while the file is in use, for replies that nobody sees.
+    pub fn unchanging_time(&self, file: &Attributes) -> Timestamp {
+        self.record(file.inode, now(), |cached| *cached.modified.get_or_insert(file.modified))
+    }
+
+    /// For an inode whose lock is leaving. The budget counts records by the node's locks, so in a scan
+    /// they must go as fast as those do.
+    pub fn drop_record_if_empty(&self, inode: InodeId) {
+        let is_empty = |cached: &mut Cached| {
+            cached.pages.is_none() && cached.last_fill.0 == 0 && cached.modified.is_none()
+        };
+        if self.existing(inode, is_empty) == Some(true) {
+            self.inodes.remove(inode);
+        }
+    }
+
+    pub(crate) fn record<T>(
+        &self,
+        inode: InodeId,
+        now: Instant,
+        change: impl FnOnce(&mut Cached) -> T,
+    ) -> T {
+        self.inodes.change(inode, now, change)
+    }
+
+    pub(crate) fn existing<T>(
+        &self,
+        inode: InodeId,
+        change: impl FnOnce(&mut Cached) -> T,
+    ) -> Option<T> {
+        self.inodes.existing(inode, change)
+    }
+
+    pub(super) fn shared(&self) -> Rc<Self> {
+        self.this.upgrade().expect("the cache is only ever reached through an Rc")
+    }
+}

@@ -1,0 +1,91 @@
+//! The storey of a session that serves the data of files.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use glockworks_fs::access::Credentials;
+use glockworks_fs::interface::{
+    AttributeChanges, Attributes, Deadline, Error, InodeId, Operations, Result,
+};
+use nix::errno::Errno;
+
+use super::backlog::ALL_PAGES;
+use super::late_stores::LateStores;
+use super::sizes::gate::SizeGate;
+use crate::admission::deadlines::in_time;
+use crate::callers::call::{Call, Outcome};
+use crate::storeys::rests_on;
+
+pub struct FileData<F> {
+    gate: Rc<SizeGate<F>>,
+    pub(super) late_stores: LateStores,
+    pub(super) write_backs: Cell<usize>,
+}
+
+rests_on!(FileData<F>, gate: Rc<SizeGate<F>>);
+
+impl<F: Operations> FileData<F> {
+    pub fn new(gate: Rc<SizeGate<F>>) -> Rc<Self> {
+        Rc::new(Self { gate, late_stores: LateStores::default(), write_backs: Cell::new(0) })
+    }
+
+    pub(crate) async fn make_durable(
+        &self,
+        inode: InodeId,
+        sync: impl AsyncFnOnce(&F, InodeId) -> Result<()>,
+    ) -> Outcome {
+        self.await_punches(Some(inode)).await?;
+        in_time(self.cache.backlog.landed(inode, &ALL_PAGES)).await?;
+        let commits = !self.filesystem.is_durable(inode);
+        let synced = sync(&self.filesystem, inode).await;
+        // The commit has covered other inodes too, such as the directory of a new file.
+        if commits && synced.is_ok() {
+            self.cache.at_risk.review(|inode| self.filesystem.is_durable(inode));
+        }
+        // A host's refusal of mapped pages is told to one sync, but they may be any handle's.
+        if let Err(error) = &synced
+            && !matches!(error, Error::Unavailable(_) | Error::Fenced)
+        {
+            self.handles.borrow_mut().note_loss(inode, Errno::from_raw(error.errno()));
+        }
+        Ok(synced?)
+    }
+
+    pub(crate) async fn change_attributes(
+        &self,
+        caller: &Credentials,
+        inode: InodeId,
+        changes: AttributeChanges,
+    ) -> Result<Attributes> {
+        // Pages that landed later would stamp the file again.
+        if changes.modified.is_some() {
+            Deadline::current().limit(self.cache.backlog.landed(inode, &ALL_PAGES)).await?;
+        }
+        let changed = self.filesystem.set_attributes(caller, inode, changes).await;
+        if changes.size.is_some() {
+            // The kernel drops its own pages past the new end, and no recall comes for ours.
+            self.cache.streams.borrow_mut().drop_file(inode);
+            if let Err(Error::Unavailable(_) | Error::NoSpace | Error::Damaged(_)) = changed {
+                // A file of many fragments is shortened in steps, so a truncate may fail after some
+                // of them. The kernel takes a failure to mean that nothing has changed.
+                self.cache.names.attributes_changed(inode);
+                self.cache.recall_pages(inode, 0..u64::MAX, false).await;
+            }
+        }
+        Ok(changed?.value)
+    }
+
+    /// Clears the set-id bits that a change to the file's data by this caller must clear.
+    pub(crate) async fn drop_privileges(&self, call: &Call) -> Result<()> {
+        let changes = AttributeChanges { drop_privileges: true, ..AttributeChanges::default() };
+        let drop_if_any = async |caller: &Credentials| {
+            let file = self.filesystem.protection(call.inode).await?;
+            if caller.may_change(&file, changes)?.drop_privileges {
+                self.change_attributes(caller, call.inode, changes).await?;
+                self.cache.names.attributes_changed(call.inode);
+            }
+            Ok(())
+        };
+        self.on_behalf_of(call, &[], drop_if_any).await
+    }
+}
