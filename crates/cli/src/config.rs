@@ -7,6 +7,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use glockworks_ceph::{CephClient, CephSettings};
 use glockworks_cluster::{AgentOptions, AgentSettings, Timing};
 use glockworks_disk::Fencing;
 use serde::{Deserialize, Serialize};
@@ -53,9 +54,10 @@ pub struct Config {
     // This is on by default. `no_tls` in init.rs says what doing without it gains, and when to.
     pub tls: bool,
     pub etcd: Etcd,
-    /// There is either this or a device.
+    /// There is exactly one of these three.
     pub store: Option<Store>,
     pub device: Option<Device>,
+    pub ceph: Option<Ceph>,
     pub masters: Masters,
     pub nodes: Nodes,
     #[serde(default)]
@@ -99,6 +101,16 @@ pub struct Device {
     // node's writes. Choose one only for such a device. See journal/fencing-on-a-san.md and
     // journal/bugs/weak-reservations-late-write.md.
     pub fencing: Fencing,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Ceph {
+    pub pool: String,
+    pub image: String,
+    pub size: Size,
+    pub configuration: PathBuf,
+    pub user: String,
 }
 
 /// What `nodes.fence_agent` is told on its input.
@@ -222,6 +234,21 @@ impl Store {
     }
 }
 
+impl Ceph {
+    fn validate(&self) -> Result<()> {
+        let is_plain = |letter: char| letter.is_ascii_alphanumeric() || "-_.".contains(letter);
+        for name in [&self.pool, &self.image, &self.user] {
+            ensure!(
+                (1..=96).contains(&name.len()) && name.chars().all(is_plain),
+                "{name:?} is no name for a pool, an image or a user of Ceph; use up to 96 letters, \
+                 digits, dots, dashes and underscores"
+            );
+        }
+        ensure!(!self.user.starts_with("client."), "give Ceph's user without \"client.\"");
+        Ok(())
+    }
+}
+
 impl Config {
     /// A new cluster, with no disk yet, and the default for everything but its addresses.
     pub fn new(folder: &Path, etcd: Vec<SocketAddr>, masters: Vec<SocketAddr>) -> Self {
@@ -232,6 +259,7 @@ impl Config {
             etcd: Etcd { addresses: etcd },
             store: None,
             device: None,
+            ceph: None,
             masters: Masters {
                 addresses: masters,
                 memory: Size(2 << 30),
@@ -285,10 +313,14 @@ impl Config {
     pub fn validate(&self) -> Result<()> {
         ensure!(!self.etcd.addresses.is_empty(), "list at least one etcd member");
         ensure!(!self.masters.addresses.is_empty(), "list at least one master");
-        ensure!(self.store.is_some() != self.device.is_some(), "have either [store] or [device]");
-        if let Some(Store { size, .. }) = self.store {
+        let disks = [self.store.is_some(), self.device.is_some(), self.ceph.is_some()];
+        let disks = disks.into_iter().filter(|&is_there| is_there).count();
+        ensure!(disks == 1, "have either [store] or [device] or [ceph]");
+        self.ceph.iter().try_for_each(Ceph::validate)?;
+        if let Some(size) = self.disk_size() {
             ensure!(size.0 >= 1 << 30, "a volume needs a size of at least 1G");
-            ensure!(size.0 <= 1 << 50, "the block store holds at most 1P");
+            let disk = if self.ceph.is_some() { "an image" } else { "the block store" };
+            ensure!(size.0 <= 1 << 50, "{disk} holds at most 1P");
             ensure!(size.0.is_multiple_of(1 << 20), "give the volume's size in whole M");
         }
         ensure!(self.nodes.memory.0 >= 16 << 20, "a node needs at least 16M of memory");
@@ -349,7 +381,7 @@ impl Config {
     }
 
     pub fn timing(&self) -> Result<Timing> {
-        self.timing.resolve(self.device.is_some()).context("[timing]")
+        self.timing.resolve(self.store.is_none()).context("[timing]")
     }
 
     pub fn agent(&self) -> Option<AgentSettings> {
@@ -403,7 +435,25 @@ impl Config {
     }
 
     pub fn store(&self) -> Result<&Store> {
-        self.store.as_ref().context("this needs the block store, and the cluster uses a device")
+        self.store
+            .as_ref()
+            .context("this needs the block store, and the cluster uses a device or Ceph")
+    }
+
+    /// Of a disk that Glockworks makes, and can grow.
+    pub fn disk_size(&self) -> Option<Size> {
+        self.store.as_ref().map(|store| store.size).or(self.ceph.as_ref().map(|ceph| ceph.size))
+    }
+
+    pub fn set_disk_size(&mut self, size: Size) {
+        self.store.iter_mut().for_each(|store| store.size = size);
+        self.ceph.iter_mut().for_each(|ceph| ceph.size = size);
+    }
+
+    pub fn ceph_client(&self) -> Option<CephClient> {
+        let Ceph { pool, image, configuration, user, .. } = self.ceph.clone()?;
+        let configuration = self.folder.join(configuration);
+        Some(CephClient::new(CephSettings { configuration, user, pool, image, encrypts: self.tls }))
     }
 
     pub fn path(&self) -> PathBuf {
@@ -469,7 +519,7 @@ impl Config {
             node_metrics = self.metrics.node_port,
         );
         text += &self.snapshots.commented();
-        text += &self.timing.commented(self.device.is_some());
+        text += &self.timing.commented(self.store.is_none());
         if let Some(Local { nodes, addresses }) = &self.local {
             text += &format!(
                 "\n# `glockworks up` runs the whole cluster on this machine.\n[local]\n\
@@ -499,7 +549,17 @@ impl Config {
                 fencing = toml::Value::try_from(fencing).expect("it is a word"),
             )
         });
-        store.chain(device).collect::<Vec<_>>().join("\n")
+        let ceph = self.ceph.iter().map(|Ceph { pool, image, size, configuration, user }| {
+            format!(
+                include_str!("ceph.toml.template"),
+                pool = pool,
+                image = image,
+                size = size,
+                configuration = toml::Value::from(&*configuration.to_string_lossy()),
+                user = user,
+            )
+        });
+        store.chain(device).chain(ceph).collect::<Vec<_>>().join("\n")
     }
 }
 
@@ -539,7 +599,9 @@ mod tests {
     fn the_saved_file_shows_every_key_and_explains_it() {
         let folder = tempfile::tempdir().unwrap();
         let device = Some(Device { path: "/dev/san".into(), fencing: Fencing::Reservations });
-        let text = Config { device, ..saved(folder.path()) }.commented();
+        let (pool, image, configuration, user) = Default::default();
+        let ceph = Some(Ceph { pool, image, size: Size(1 << 30), configuration, user });
+        let text = Config { device, ceph, ..saved(folder.path()) }.commented();
         let mut start = 0;
         for table in text.split_inclusive("\n[") {
             let header = if start == 0 { 0 } else { table.find('\n').unwrap() + 1 };

@@ -1,4 +1,4 @@
-//! `grow`: makes the disk larger if it is the block store's, and the volume to fill it.
+//! `grow`: makes the disk larger if it is the block store's or Ceph's, and the volume to fill it.
 
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use glockworks_format::{Geometry, check_cluster, fence_tools, read_geometry};
 use glockworks_runtime::{block_on, now, sleep, timeout};
 use indicatif::HumanBytes;
 
-use crate::config::{Config, ConfigArgument, Store};
+use crate::config::{Config, ConfigArgument};
 use crate::size::Size;
 use crate::wiring::Wiring;
 
@@ -21,7 +21,7 @@ const PATIENCE: Duration = Duration::from_secs(30);
 pub struct Arguments {
     #[command(flatten)]
     config: ConfigArgument,
-    /// First make the block store's disk this large [default: fill the disk as it is]
+    /// First make the block store's disk, or Ceph's image, this large [default: fill the disk as it is]
     #[arg(long)]
     size: Option<Size>,
 }
@@ -38,7 +38,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
             ensure!(size.0.is_multiple_of(1 << 20), "give the size in whole M");
             ensure!(size.0 >= now.0, "the disk has {now} already, and cannot shrink");
             ensure!(size.0 <= limit.0.max(now.0), "this volume can grow to {limit} at most");
-            grow_store(&config, &wiring, size).await?;
+            grow_disk(&config, &wiring, size).await?;
         }
         grow_volume(&config, &wiring).await
     })
@@ -55,16 +55,22 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     Ok(())
 }
 
-async fn grow_store(config: &Config, wiring: &Wiring, size: Size) -> Result<()> {
-    let store = config.store.clone().context(
-        "--size is for the block store; enlarge the device on the array, rescan it on every node, \
-         and leave --size out",
-    )?;
-    let client = StoreClient::new(wiring.transport.clone(), store.address);
-    timeout(PATIENCE, client.grow(size.0)).await.context("the store does not answer")??;
+async fn grow_disk(config: &Config, wiring: &Wiring, size: Size) -> Result<()> {
+    if let Some(client) = config.ceph_client() {
+        timeout(PATIENCE, client.grow(size.0)).await.context("Ceph does not answer")??;
+    } else {
+        let store = config.store.as_ref().context(
+            "--size is for the block store or Ceph; enlarge the device on the array, rescan it on \
+             every node, and leave --size out",
+        )?;
+        let client = StoreClient::new(wiring.transport.clone(), store.address);
+        timeout(PATIENCE, client.grow(size.0)).await.context("the store does not answer")??;
+    }
     // `up` owns this file, and compares its `--size` with it. Any other is the operator's.
     if config.local.is_some() {
-        Config { store: Some(Store { size, ..store }), ..config.clone() }.save()?;
+        let mut config = config.clone();
+        config.set_disk_size(size);
+        config.save()?;
     }
     Ok(())
 }

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use glockworks_disk::Fencing;
 
-use crate::config::{Config, Device, ETCD_PORT, MASTER_PORT, STORE_PORT, Store, ip_address};
+use crate::config::{Ceph, Config, Device, ETCD_PORT, MASTER_PORT, STORE_PORT, Store, ip_address};
 use crate::size::Size;
 use crate::{certify, ownership};
 
@@ -16,7 +16,8 @@ pub struct Arguments {
     #[arg(value_name = "DIR")]
     folder: PathBuf,
     /// The machine that has the block store
-    #[arg(long, value_name = "IP", value_parser = ip_address, required_unless_present = "device")]
+    #[arg(long, value_name = "IP", value_parser = ip_address)]
+    #[arg(required_unless_present_any = ["device", "ceph"])]
     store: Option<IpAddr>,
     /// Where that machine keeps the volume [default: DIR/store]
     #[arg(long, value_name = "FOLDER")]
@@ -24,6 +25,16 @@ pub struct Arguments {
     /// Or else a shared block device, such as a SAN volume
     #[arg(long, value_name = "PATH", conflicts_with_all = ["store", "store_folder", "size"])]
     device: Option<PathBuf>,
+    /// Or else an image of Ceph RBD, which `glockworks format` will make
+    #[arg(long, value_name = "POOL/IMAGE", value_parser = pool_and_image)]
+    #[arg(conflicts_with_all = ["store", "store_folder", "device"])]
+    ceph: Option<(String, String)>,
+    /// Where every machine has Ceph's own configuration
+    #[arg(long, value_name = "FILE", requires = "ceph", default_value = "/etc/ceph/ceph.conf")]
+    ceph_configuration: PathBuf,
+    /// Whose keyring every machine has
+    #[arg(long, value_name = "NAME", requires = "ceph", default_value = "glockworks")]
+    ceph_user: String,
     /// The machines that run masters
     #[arg(long, value_name = "IPS", value_delimiter = ',', required = true)]
     #[arg(value_parser = ip_address)]
@@ -52,6 +63,12 @@ pub struct Arguments {
     allow_file_leases: bool,
 }
 
+fn pool_and_image(text: &str) -> Result<(String, String), &'static str> {
+    let (pool, image) =
+        text.split_once('/').ok_or("write a pool and an image, such as farm/volume")?;
+    Ok((pool.into(), image.into()))
+}
+
 pub fn run(arguments: &Arguments) -> Result<()> {
     let Arguments { folder, store, store_folder, device, masters, etcd, size, no_tls, .. } =
         arguments;
@@ -61,6 +78,11 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     config.device = device.clone().map(|path| Device { path, fencing: Fencing::Reservations });
     if let (Some(store), Some(folder)) = (&mut config.store, store_folder) {
         store.folder = std::path::absolute(folder)?;
+    }
+    if let Some((pool, image)) = arguments.ceph.clone() {
+        let configuration = std::path::absolute(&arguments.ceph_configuration)?;
+        let user = arguments.ceph_user.clone();
+        config.ceph = Some(Ceph { pool, image, size: *size, configuration, user });
     }
     config.tls = !no_tls;
     config.nodes.allow_file_leases = Some(arguments.allow_file_leases);

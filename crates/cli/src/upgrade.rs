@@ -135,6 +135,11 @@ async fn upgrade_volume(arguments: &Arguments, config: &Config) -> Result<usize>
         }
     };
     ensure!(
+        config.ceph.is_none(),
+        "format {format} has to be copied, which cannot be done on Ceph; upgrade the volume where it \
+         came from, and import it again"
+    );
+    ensure!(
         config.store.is_none() || own_store.is_some(),
         "the block store is running; {}",
         advice()
@@ -214,7 +219,7 @@ async fn fence_crashed_nodes(
 
 async fn refuse_live_nodes(config: &Config, disk: &dyn Disk, users: usize) -> Result<()> {
     // No earlier release's node can reach this release's store.
-    if users > 0 && config.device.is_some() {
+    if users > 0 && config.store.is_none() {
         repair::refuse_live_nodes(disk, &read_cluster_area(disk).await?).await?;
     }
     Ok(())

@@ -2,6 +2,7 @@
 
 use std::net::Ipv4Addr;
 use std::rc::Rc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use glockworks_cluster::slots_recorded;
@@ -12,7 +13,7 @@ use glockworks_format::{
     VolumeError, check_blank, check_cluster, is_tool_key, mkfs, read_cluster_area, read_geometry,
     read_superblock, read_tool_claim,
 };
-use glockworks_runtime::{block_on, random};
+use glockworks_runtime::{block_on, random, timeout};
 use glockworks_store::{Store, StoreSettings};
 use serde::Serialize;
 
@@ -21,6 +22,9 @@ use crate::progress::Stages;
 use crate::roles::{self, store};
 use crate::wiring::Wiring;
 use crate::{claim, repair, snapshot};
+
+/// A new pool of Ceph takes no write until all its placement groups are made.
+const CREATION_TIME: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct FormatArguments {
@@ -64,7 +68,7 @@ pub fn format(arguments: &FormatArguments) -> Result<()> {
     let config = arguments.config.load()?;
     let layout = Layout { slots: arguments.slots, ..Layout::default() };
     let geometry = block_on(async {
-        let create_bytes = config.store.as_ref().map(|store| store.size.0);
+        let create_bytes = config.disk_size().map(|size| size.0);
         let (disk, _own_store) = open_offline(&config, create_bytes).await?;
         check_cluster(&*disk, config.cluster_id).await?;
         let ledger = if arguments.force { read_own_ledger(&*disk).await? } else { None };
@@ -76,7 +80,7 @@ pub fn format(arguments: &FormatArguments) -> Result<()> {
         );
         let keeps_ledger = ledger.is_some();
         check_layout(&*disk, layout, keeps_ledger).await?;
-        if config.store.is_none() {
+        if config.device.is_some() {
             // A preempt is already a change to a device that may be somebody else's.
             if !arguments.force {
                 check_blank(&*disk).await?;
@@ -159,6 +163,13 @@ pub async fn open_offline(
     config: &Config,
     create_bytes: Option<u64>,
 ) -> Result<(Rc<dyn Disk>, Option<Store>)> {
+    if let Some(client) = config.ceph_client() {
+        crate::local::ceph::start_if_stopped(config).await?;
+        if let Some(size_bytes) = create_bytes {
+            let created = timeout(CREATION_TIME, client.create(size_bytes)).await;
+            created.ok().context("Ceph does not answer; see `ceph status`")??;
+        }
+    }
     let unreached = match Wiring::new(config, None)?.reach_disk().await {
         Ok(disk) => return Ok((disk, None)),
         Err(error) => error,

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use glockworks_cluster::{
-    ClusterStatus, CommandAgent, Environment, EtcdSettings, EtcdStore, EtcdTls, MemberSettings,
-    OpenDisk, Origin, survey,
+    ClusterStatus, CommandAgent, Environment, EtcdSettings, EtcdStore, EtcdTls, Hindsight,
+    MemberSettings, OpenDisk, Origin, survey,
 };
 use glockworks_disk::{DeviceClient, Disk, DiskError, StoreClient};
 use glockworks_format::{VolumeError, check_cluster, read_geometry};
@@ -32,12 +32,13 @@ impl Wiring {
         let credentials = credentials(config)?;
         let tls = credentials.as_ref().map(Tls::new).transpose()?;
         let transport = Transport { cluster_id: config.cluster_id, source, tls };
-        let open_disk: OpenDisk = match &config.device {
-            Some(device) => {
+        let open_disk: OpenDisk = match (&config.device, config.ceph_client()) {
+            (_, Some(client)) => Rc::new(move || client.open()),
+            (Some(device), None) => {
                 let client = DeviceClient::new(device.path.clone(), device.fencing);
                 Rc::new(move || client.open())
             }
-            None => {
+            (None, None) => {
                 let client = StoreClient::new(transport.clone(), config.store()?.address);
                 Rc::new(move || client.open())
             }
@@ -70,7 +71,11 @@ impl Wiring {
     pub async fn reach_disk(&self) -> Result<Rc<dyn Disk>> {
         let Some(Store { address, .. }) = self.config.store else {
             let opened = timeout(STORE_PATIENCE, (self.open_disk)()).await;
-            return Ok(opened.ok().context("the device does not answer")??);
+            let silence = match self.config.ceph {
+                Some(_) => "Ceph does not answer; see `ceph status`",
+                None => "the device does not answer",
+            };
+            return Ok(opened.ok().context(silence)??);
         };
         // Not at once: the store logs a connection that says nothing as a stranger's.
         let knock = async {
@@ -119,7 +124,10 @@ impl Wiring {
             open_disk,
             Rc::new(JournalRecovery),
         );
-        environment.hindsight = self.config.device.is_some().then(Rc::default);
+        environment.hindsight = match self.config.ceph {
+            Some(_) => Some(Rc::new(Hindsight::only_at_renewals())),
+            None => self.config.device.is_some().then(Rc::default),
+        };
         let mut settings = MemberSettings::new(name, ip, slots);
         settings.timing = self.config.timing()?;
         if let Some(agent) = self.config.agent() {

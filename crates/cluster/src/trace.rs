@@ -26,6 +26,9 @@ pub enum TraceEvent {
 pub trait ModeTrace {
     fn record(&self, member: Incarnation, event: TraceEvent);
 
+    /// This process's preempt of `victim` has returned.
+    fn record_fence(&self, _victim: Incarnation) {}
+
     /// Called before anything is sent that depends on what was recorded. After it, the record must
     /// survive the process being killed.
     fn flush(&self);
@@ -35,6 +38,8 @@ pub trait ModeTrace {
 pub struct TraceFile {
     file: File,
     unwritten: RefCell<Vec<u8>>,
+    /// For a disk that keeps no trace of its own.
+    pub has_fences: bool,
 }
 
 impl TraceFile {
@@ -44,14 +49,21 @@ impl TraceFile {
         if file.metadata()?.len() > 0 {
             file.write_all(b"\n")?;
         }
-        Ok(Self { file, unwritten: Vec::new().into() })
+        Ok(Self { file, unwritten: Vec::new().into(), has_fences: false })
+    }
+
+    fn append(&self, member: Incarnation, rest: &str) {
+        let time = clock_gettime(ClockId::CLOCK_MONOTONIC).expect("Linux has a monotonic clock");
+        let nanoseconds = Duration::from(time).as_nanos();
+        let line = format!(r#"{{"ns":{nanoseconds},"incarnation":{member},"event":{rest}}}"#);
+        let mut unwritten = self.unwritten.borrow_mut();
+        unwritten.extend_from_slice(line.as_bytes());
+        unwritten.push(b'\n');
     }
 }
 
 impl ModeTrace for TraceFile {
     fn record(&self, member: Incarnation, event: TraceEvent) {
-        let time = clock_gettime(ClockId::CLOCK_MONOTONIC).expect("Linux has a monotonic clock");
-        let nanoseconds = Duration::from(time).as_nanos();
         let rest = match event {
             TraceEvent::Join => r#""join""#,
             TraceEvent::Leave => r#""leave""#,
@@ -60,10 +72,14 @@ impl ModeTrace for TraceFile {
                 &format!(r#""mode","lock":"{lock}","mode":"{mode}""#)
             }
         };
-        let line = format!(r#"{{"ns":{nanoseconds},"incarnation":{member},"event":{rest}}}"#);
-        let mut unwritten = self.unwritten.borrow_mut();
-        unwritten.extend_from_slice(line.as_bytes());
-        unwritten.push(b'\n');
+        self.append(member, rest);
+    }
+
+    fn record_fence(&self, victim: Incarnation) {
+        if self.has_fences {
+            self.append(victim, r#""fence""#);
+            self.flush();
+        }
     }
 
     fn flush(&self) {

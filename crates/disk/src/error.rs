@@ -10,7 +10,7 @@ pub enum DiskError {
     #[error("{length} bytes at offset {offset} are not whole sectors inside the disk")]
     OutOfRange { offset: u64, length: u64 },
     #[error(
-        "the storage behind the disk is full; free some space on the store's host or the array"
+        "the storage behind the disk is full; free some space on the store's host, the array or Ceph"
     )]
     NoSpace,
     /// Final: what answers at the disk's address is not the disk that this client was using.
@@ -27,6 +27,9 @@ pub enum DiskError {
          reservations, or configure a fence agent and set fencing = \"agent\""
     )]
     CannotFence(String),
+    /// Ceph, or this machine's way to it, is not as it must be. The text says what mends it.
+    #[error("{0}")]
+    Unfit(String),
     #[error("cannot use the shared disk: {0}")]
     Unreachable(String),
     #[error(

@@ -167,7 +167,7 @@ pub trait Disk {
     fn probe_link(&self) {}
 }
 
-pub(crate) fn check_range(
+pub fn check_range(
     offset: u64,
     length: u64,
     size_bytes: u64,

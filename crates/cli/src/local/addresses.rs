@@ -5,6 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, TcpListener};
 use anyhow::{Context, Result};
 
 use super::Service;
+use super::ceph::Daemon;
 use crate::config::{MASTER_PORT, STORE_PORT};
 
 pub const MAX_MASTERS: u16 = 64;
@@ -34,6 +35,9 @@ impl Block {
     pub fn of(self, service: Service) -> IpAddr {
         match service {
             Service::Store => self.at(0, 0),
+            Service::Ceph(Daemon::Manager) => self.at(0, 19),
+            Service::Ceph(Daemon::Monitor(index)) => self.at(0, 29 + index),
+            Service::Ceph(Daemon::Osd(index)) => self.at(0, 39 + index),
             Service::Etcd(index) => self.at(0, 9 + index),
             Service::Master(index) => self.at(0, 99 + index),
             Service::Node(index) => self.at(1, index),

@@ -47,7 +47,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let alive = |role: fn(&Service) -> bool| {
         servers.iter().any(|server| role(server) && folder.is_alive(*server))
     };
-    let serving = alive(|server| matches!(server, Service::Store))
+    let serving = alive(|server| matches!(server, Service::Store | Service::Ceph(_)))
         && alive(|server| matches!(server, Service::Master(_)));
     let mut unclean = ask_to_stop(&folder, &nodes, if serving { UNMOUNT_TIME } else { EXIT_TIME });
     // These have ended, and only the kernel is still at work for them.
@@ -79,8 +79,12 @@ fn ask_to_stop(folder: &Folder, services: &[Service], limit: Duration) -> Vec<Se
     let daemon = |&service| Some((service, folder.daemon(service)?));
     let mut daemons: Vec<_> = services.iter().filter_map(daemon).collect();
     for (service, daemon) in &daemons {
-        // etcd syncs all that it confirms. Asked politely, it spends seconds looking for an heir.
-        let signal = if let Service::Etcd(_) = service { Signal::SIGKILL } else { Signal::SIGTERM };
+        // etcd and Ceph sync all that they confirm. Asked politely, they spend seconds looking for heirs.
+        let signal = if let Service::Etcd(_) | Service::Ceph(_) = service {
+            Signal::SIGKILL
+        } else {
+            Signal::SIGTERM
+        };
         daemon.signal(signal);
     }
     wait_until_gone(&mut daemons, limit)

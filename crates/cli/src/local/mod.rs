@@ -3,12 +3,14 @@
 //! ```text
 //! cluster.toml, tls/    the configuration and certificates
 //! store/, etcd-N/       the volume, and each etcd member's data
+//! ceph.conf, ceph/      in place of store/: Ceph's settings, and its keys and daemons' data
 //! mnt/N                 node N's mount
 //! log/NAME.log          each process's log
 //! run/NAME.{pid,ip}     its pid and address; NAME.id tells it from a stranger with that pid
 //! ```
 
 pub mod addresses;
+pub mod ceph;
 pub mod down;
 mod etcd;
 mod mounts;
@@ -35,6 +37,7 @@ use process::{Process, State, write_whole};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Service {
     Store,
+    Ceph(ceph::Daemon),
     Etcd(u16),
     Master(u16),
     Node(u16),
@@ -44,6 +47,7 @@ impl fmt::Display for Service {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Store => write!(formatter, "store"),
+            Self::Ceph(daemon) => daemon.fmt(formatter),
             Self::Etcd(index) => write!(formatter, "etcd-{index}"),
             Self::Master(index) => write!(formatter, "master-{index}"),
             Self::Node(index) => write!(formatter, "node-{index}"),
@@ -57,6 +61,9 @@ impl FromStr for Service {
     fn from_str(name: &str) -> Result<Self, Self::Err> {
         match name.split_once('-').map(|(role, index)| (role, index.parse())) {
             None if name == "store" => Ok(Self::Store),
+            Some(("mon", Ok(index))) => Ok(Self::Ceph(ceph::Daemon::Monitor(index))),
+            Some(("mgr", Ok(0))) => Ok(Self::Ceph(ceph::Daemon::Manager)),
+            Some(("osd", Ok(index))) => Ok(Self::Ceph(ceph::Daemon::Osd(index))),
             Some(("etcd", Ok(index))) => Ok(Self::Etcd(index)),
             Some(("master", Ok(index))) => Ok(Self::Master(index)),
             Some(("node", Ok(index))) => Ok(Self::Node(index)),

@@ -6,12 +6,23 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 
-use super::Service;
 use super::addresses::{Block, MAX_MASTERS, MAX_NODES};
+use super::{Service, ceph};
 use crate::config::{
     Config, ETCD_PORT, HotPolicy, Local, MASTER_PORT, NO_AGENT, STORE_PORT, Store,
 };
 use crate::size::Size;
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum DiskKind {
+    /// The block store: one process, and one copy
+    Store,
+    // This keeps the volume through the loss of any one daemon and its data, and has snapshots. It
+    // is off because on one machine the copies share a disk, and a small write costs 50 times the
+    // store's. Turn it on to try Ceph before a farm uses it. See journal/a-disk-on-ceph.md.
+    /// A small Ceph: three monitors, and three OSDs with a copy each
+    Ceph,
+}
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Settings, which are remembered in DIR/cluster.toml")]
@@ -26,6 +37,9 @@ pub struct Settings {
     #[arg(long, value_name = "COUNT")]
     #[arg(value_parser = PossibleValuesParser::new(["1", "3", "5"]).try_map(|n| n.parse::<u16>()))]
     etcd_members: Option<u16>,
+    /// What holds the volume [default: store]
+    #[arg(long)]
+    disk: Option<DiskKind>,
     /// The volume's size; only what is written takes space [default: 1T]
     #[arg(long)]
     size: Option<Size>,
@@ -84,14 +98,22 @@ impl Settings {
         config.local = Some(Local { nodes: 4, addresses: block.0 });
         config.tls = !self.no_tls;
         config.nodes.allow_file_leases = Some(true);
-        config.store = Some(Store { size: self.size.unwrap_or(store.size), ..store });
+        let size = self.size.unwrap_or(store.size);
+        match self.disk {
+            Some(DiskKind::Ceph) => config.ceph = Some(ceph::table(size)?),
+            Some(DiskKind::Store) | None => config.store = Some(Store { size, ..store }),
+        }
         self.apply(config)
     }
 
     /// Processes that are running keep the settings that they started with.
     pub fn apply(&self, mut config: Config) -> Result<Config> {
-        let (size, members) = (config.store()?.size, config.etcd.addresses.len());
-        let fixed = "which cannot be changed; use a new folder";
+        let size = config.disk_size().map_or_else(|| config.store().map(|it| it.size), Ok)?;
+        let (members, fixed) =
+            (config.etcd.addresses.len(), "which cannot be changed; use a new folder");
+        let is_same_disk =
+            self.disk.is_none_or(|new| (new == DiskKind::Ceph) == config.ceph.is_some());
+        ensure!(is_same_disk, "this cluster has another kind of disk, {fixed}");
         let is_same_size = self.size.is_none_or(|new| new == size);
         ensure!(is_same_size, "this volume's size is {size}; `glockworks grow` can raise it");
         ensure!(!(self.no_tls && config.tls), "this cluster uses TLS, {fixed}");

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use glockworks_cluster::{
     ClusterStatus, MasterReport, StoreError, View, ViewStore, read_view, replace_earlier_view,
 };
+use glockworks_disk::DiskError;
 use glockworks_format::{SuperblockError, VolumeError, read_geometry};
 use glockworks_runtime::{block_on, sleep, timeout};
 
@@ -17,7 +18,7 @@ use super::addresses::Block;
 use super::mounts::{self, Probe};
 use super::process::State;
 use super::settings::Settings;
-use super::{Folder, POLL, Service, etcd};
+use super::{Folder, POLL, Service, ceph, etcd};
 use crate::config::{Config, FILE_NAME};
 use crate::ownership;
 use crate::wiring::Wiring;
@@ -109,9 +110,16 @@ impl Up {
         (0..self.config.masters.addresses.len() as u16).map(Service::Master)
     }
 
+    fn disk_services(&self) -> Vec<Service> {
+        match self.config.ceph {
+            Some(_) => ceph::daemons().map(Service::Ceph).collect(),
+            None => vec![Service::Store],
+        }
+    }
+
     fn services(&self) -> Vec<Service> {
         let servers = self.etcd().all().map(Service::Etcd).chain(self.masters());
-        servers.chain([Service::Store]).chain((0..self.nodes).map(Service::Node)).collect()
+        servers.chain(self.disk_services()).chain((0..self.nodes).map(Service::Node)).collect()
     }
 
     async fn bring_up(&self, all: &[Service]) -> Result<()> {
@@ -157,11 +165,16 @@ impl Up {
         ensure!(stuck.is_empty(), "what is left of {} will not die", some_of(&stuck));
 
         let (mut etcd_members, mounted) = (Vec::new(), mounts::all()?);
+        let mut ceph_daemons = Vec::new();
         for service in missing {
             let mut command = Command::new(std::env::current_exe()?);
             match service {
                 Service::Etcd(member) => {
                     etcd_members.push(member);
+                    continue;
+                }
+                Service::Ceph(daemon) => {
+                    ceph_daemons.push(daemon);
                     continue;
                 }
                 Service::Store if self.marker().exists() => command.arg("store"),
@@ -180,7 +193,8 @@ impl Up {
             command.arg("--config").arg(self.config.path());
             self.folder.start(service, command, self.block)?;
         }
-        self.etcd().start(&etcd_members).await
+        self.etcd().start(&etcd_members).await?;
+        ceph::start(&self.config, &ceph_daemons)
     }
 
     /// Asks `awaited` which services are not ready, until none is left or one of them has ended.
@@ -211,8 +225,21 @@ impl Up {
     async fn wait_for_volume(&self, wiring: &Wiring) -> Result<()> {
         let mut disk = None;
         self.wait(async || {
-            disk = wiring.reach_disk().await.ok();
-            Ok(if disk.is_some() { vec![] } else { vec![Service::Store] })
+            if let Some((client, size)) = self.config.ceph_client().zip(self.config.disk_size())
+                && !self.marker().exists()
+            {
+                let Ok(created) = timeout(5 * ATTEMPT, client.create(size.0)).await else {
+                    return Ok(self.disk_services());
+                };
+                created?;
+            }
+            disk = match wiring.reach_disk().await {
+                Err(error) if matches!(error.downcast_ref(), Some(DiskError::Unfit(_))) => {
+                    bail!(error)
+                }
+                reached => reached.ok(),
+            };
+            Ok(if disk.is_some() { vec![] } else { self.disk_services() })
         })
         .await?;
         let disk = disk.expect("the wait ends when the disk is open");

@@ -87,7 +87,9 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     block_on(async {
         let (mut environment, member) = wiring.membership(&name).await?;
         if let Some(path) = config.trace_file(&name)? {
-            environment.trace = Some(Rc::new(TraceFile::open(path)?));
+            let mut file = TraceFile::open(path)?;
+            file.has_fences = config.ceph.is_some();
+            environment.trace = Some(Rc::new(file));
         }
         if config.metrics.enabled {
             let observer = Rc::clone(&environment.observer);

@@ -134,6 +134,12 @@ impl Core {
         self.news.notify_one();
     }
 
+    async fn preempt(&self, key: Key) -> Result<(), DiskError> {
+        self.disk.preempt(key).await?;
+        self.environment.trace.iter().for_each(|trace| trace.record_fence(Incarnation(key.0)));
+        Ok(())
+    }
+
     async fn take_step(
         &self,
         step: Step,
@@ -146,7 +152,7 @@ impl Core {
             Step::Preempt => {
                 self.power_off_writers((victim, entry), displaced).await;
                 let keys = displaced.iter().chain([&victim]);
-                try_join_all(keys.map(|key| self.disk.preempt(Key(key.0)))).await?;
+                try_join_all(keys.map(|key| self.preempt(Key(key.0)))).await?;
             }
             Step::ReadNotice { slot } => {
                 let since = self.unanswered_since(victim, slot).await?;
@@ -247,7 +253,7 @@ impl Core {
         self.power_off_strangers().await?;
         let keys = self.disk.keys().await?;
         let strangers = keys.into_iter().filter(|key| !era.includes(Incarnation(key.0)));
-        try_join_all(strangers.map(|key| self.disk.preempt(key))).await?;
+        try_join_all(strangers.map(|key| self.preempt(key))).await?;
         let preempted_at = now();
 
         let checked = &self.check_whole_ledger().await?;

@@ -1,6 +1,6 @@
 //! The [`Disk`] that a shared block device provides, such as a SAN volume.
 //!
-//! From the top: `workers` runs a handle's requests on threads, in an `order` that respects
+//! From the top: `workers` runs a handle's requests on threads, in an order that respects
 //! overlaps; `guard` turns the device's registrations into fencing; and an `attachment` is the
 //! device itself: `linux`, with `scsi` or `nvme` for its reservations.
 //!
@@ -13,7 +13,6 @@ mod guard;
 mod image;
 mod linux;
 mod nvme;
-mod order;
 mod scsi;
 mod workers;
 

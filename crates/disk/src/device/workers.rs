@@ -12,8 +12,8 @@ use tokio::sync::oneshot;
 
 use super::attachment::Fault;
 use super::guard::Guard;
-use super::order::Order;
 use crate::extents::split;
+use crate::order::Order;
 use crate::{DiskError, DiskFuture, Key};
 
 /// And so the most commands that one node has at the device.

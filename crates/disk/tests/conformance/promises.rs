@@ -31,17 +31,18 @@ pub fn filled(byte: u8, length: u64) -> Bytes {
     vec![byte; length as usize].into()
 }
 
-/// Makes a module of tests for one kind of disk: `transfers`, `fencing` or both.
+/// Makes a module of tests for one kind of disk: `transfers`, `fencing` or both. With `@` before one
+/// of those, it only passes the names of its promises to another macro.
 #[macro_export]
 macro_rules! conformance {
     ($kind:ident, $site:expr, $($part:ident),+) => {
         mod $kind {
             use super::*;
-            $($crate::conformance!(@$part $site);)+
+            $($crate::conformance!(@$part $crate::conformance, @tests $site;);)+
         }
     };
-    (@transfers $site:expr) => {
-        $crate::conformance!(@tests $site;
+    (@transfers $user:path $(, $($first:tt)+)?) => {
+        $user!($($($first)+)?
             requests_in_flight_together_respect_earlier_writes
             a_completed_write_is_seen_on_another_machine
             only_whole_sectors_inside_the_disk_are_accepted
@@ -49,8 +50,8 @@ macro_rules! conformance {
             nothing_succeeds_after_leaving
         );
     };
-    (@fencing $site:expr) => {
-        $crate::conformance!(@tests $site;
+    (@fencing $user:path $(, $($first:tt)+)?) => {
+        $user!($($($first)+)?
             a_preempted_key_can_neither_write_nor_preempt
             a_preempted_key_cannot_read
             no_queued_write_lands_once_a_preempt_has_returned

@@ -6,7 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::Result;
-use futures::future::{join_all, join4};
+use futures::future::{join_all, join5};
+use glockworks_ceph::Review;
 use glockworks_cluster::observer::{Question, Summary};
 use glockworks_cluster::{ClusterStatus, Incarnation, MemberState, StoreError, View, read_view};
 use glockworks_disk::Headroom;
@@ -60,6 +61,8 @@ struct Status {
     space: Option<Space>,
     /// Of the store's own disk, which may fill before the volume does. Less the journals' room.
     headroom: Option<Headroom>,
+    /// If the disk is Ceph's, and it answers.
+    ceph: Option<Review>,
 }
 
 #[derive(Default, Serialize)]
@@ -135,8 +138,9 @@ async fn gather(config: &Config) -> Result<Status> {
         let view = asker.view().await.ok()?;
         Some((asker.members::<Summary>(&view, |_| Some(Question::Summary)).await, view))
     };
-    let (store, etcd, survey, asked) =
-        join4(store, join_all(etcd), wiring.survey(0), summaries).await;
+    let ceph = async { timeout(PATIENCE, config.ceph_client()?.review()).await.ok()?.ok() };
+    let (store, ceph, etcd, survey, asked) =
+        join5(store, ceph, join_all(etcd), wiring.survey(0), summaries).await;
     let survey = survey?;
     let (summaries, asked) = asked.map_or_else(Default::default, |(all, view)| (all, Some(view)));
     let headroom = headroom.map(|(headroom, volume)| match &survey.view {
@@ -154,7 +158,8 @@ async fn gather(config: &Config) -> Result<Status> {
                 let detail = "not attached to this machine; the nodes' leases show its health";
                 Process::new("device", None, (State::Elsewhere, detail.into()))
             }
-            (None, _) => Process::new("device", None, store),
+            (None, None) => Process::new("ceph", None, store),
+            (None, Some(_)) => Process::new("device", None, store),
         },
         view_error: survey.store_error.clone(),
         etcd,
@@ -165,6 +170,7 @@ async fn gather(config: &Config) -> Result<Status> {
         shortfalls: asked.iter().flat_map(|view| shortfalls(view, &summaries)).collect(),
         space,
         headroom,
+        ceph,
     })
 }
 
@@ -261,11 +267,22 @@ impl Status {
         }
         let wanted_bytes = self.space.map_or(u64::MAX, |space| space.free_bytes);
         if let Some(headroom) = self.headroom.filter(|it| it.is_low_for(wanted_bytes)) {
+            let (storage, remedy) = match self.ceph {
+                Some(_) => ("Ceph's pool", "add OSDs or raise the pool's quota"),
+                None => ("The store's own disk", "free space on the store's host"),
+            };
             problems.push(format!(
-                "The store's own disk has room for only {} more, so writes will fail before the \
-                 volume is full; delete something, or free space on the store's host",
+                "{storage} has room for only {} more, so writes will fail before the volume is \
+                 full; delete something, or {remedy}",
                 HumanBytes(headroom.free_bytes)
             ));
+        }
+        if let Some(Review { dangers, advice, absentees }) = &self.ceph {
+            problems.extend(dangers.iter().map(|it| format!("No node can join, since {it}")));
+            problems.extend(advice.iter().map(|it| format!("With Ceph as it is set, {it}")));
+            if !absentees.is_empty() {
+                problems.push(format!("Ceph is without {}; see `ceph status`", some_of(absentees)));
+            }
         }
         problems
     }
@@ -296,7 +313,10 @@ impl Status {
         }
         if let Some(Headroom { free_bytes, stored_bytes, .. }) = self.headroom {
             let (stored, free) = (HumanBytes(stored_bytes), HumanBytes(free_bytes));
-            println!("Store    holds {stored}; its own disk has room for {free} more");
+            match self.ceph {
+                Some(_) => println!("Ceph     holds {stored}; its pool has room for {free} more"),
+                None => println!("Store    holds {stored}; its own disk has room for {free} more"),
+            }
         }
         for Fencing { node, by, step, running_ms, .. } in &self.fencings {
             let progress = match (by, step, running_ms) {

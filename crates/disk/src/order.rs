@@ -1,4 +1,4 @@
-//! Which requests may start. A device runs its commands in any order, so one that touches the
+//! Which requests may start. A device or Ceph runs them in any order, so one that touches the
 //! sectors of an earlier write is held back until that has ended.
 
 use std::collections::VecDeque;

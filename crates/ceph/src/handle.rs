@@ -1,0 +1,352 @@
+//! The [`Disk`] on an image. Transfers go straight to librbd, and whatever blocks gets a thread.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::future::ready;
+use futures::{FutureExt, TryFutureExt};
+use glockworks_disk::order::Order;
+use glockworks_disk::{Disk, DiskError, DiskFuture, Headroom, Key, check_range};
+use glockworks_runtime::sleep;
+use parking_lot::{Condvar, Mutex};
+use tokio::sync::oneshot;
+
+use crate::image::{Access, Image, Transfer};
+use crate::keys::Keys;
+use crate::readers::Reader;
+use crate::space::{Answer, Sample, Space};
+use crate::{CephSettings, aside, failure, fitness, refuse_any};
+
+const SECTOR_BYTES: usize = 512;
+const POLL: Duration = Duration::from_millis(20);
+
+pub struct CephDisk {
+    link: Arc<Link>,
+    size_bytes: u64,
+}
+
+struct Link {
+    settings: Arc<CephSettings>,
+    image: Image,
+    /// If the image is a snapshot.
+    reader: Option<Reader>,
+    keys: Keys,
+    key: OnceLock<Key>,
+    /// As far as librbd is known to reach. It would cut a longer request short, and report success.
+    known_bytes: AtomicU64,
+    was_found_fit: OnceLock<()>,
+    state: Mutex<State>,
+    quieter: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    submissions: u64,
+    open: BTreeMap<u64, Request>,
+    order: Order,
+    bytes_moved: u64,
+    bytes_written: u64,
+    space: Space,
+    /// For good: no request starts any more.
+    has_ended: bool,
+}
+
+struct Request {
+    range: Range<u64>,
+    /// Until it starts.
+    transfer: Option<Transfer>,
+    submitted: Instant,
+    answer: oneshot::Sender<Result<Bytes, DiskError>>,
+}
+
+impl State {
+    fn end(&mut self) {
+        self.has_ended = true;
+        self.order = Order::default();
+        self.open.retain(|_, request| request.transfer.is_none());
+    }
+
+    fn start(&mut self) -> Option<(u64, Range<u64>, Transfer)> {
+        let number = self.order.start()?;
+        let request = self.open.get_mut(&number).expect("it was submitted");
+        Some((number, request.range.clone(), request.transfer.take().expect("it starts once")))
+    }
+}
+
+impl Link {
+    fn start_what_can(self: &Arc<Self>) {
+        loop {
+            let Some((number, range, transfer)) = self.state.lock().start() else { return };
+            let lacks_key = !matches!(transfer, Transfer::Read) && !self.keys.is_registered();
+            if !lacks_key && range.end <= self.known_bytes.load(Ordering::Relaxed) {
+                self.send(number, range, &transfer);
+                continue;
+            }
+            let link = Arc::clone(self);
+            thread::spawn(move || {
+                let allowed = if lacks_key { link.require_disuse() } else { Ok(()) };
+                match link.reach(&range).and(allowed) {
+                    Ok(()) => link.send(number, range, &transfer),
+                    Err(error) => link.finish(number, Err(error)),
+                }
+            });
+        }
+    }
+
+    fn send(self: &Arc<Self>, number: u64, range: Range<u64>, transfer: &Transfer) {
+        let (link, length) = (Arc::clone(self), (range.end - range.start) as usize);
+        let then = move |outcome: Result<_, _>| link.finish(number, outcome.map_err(failure));
+        self.image.start(range.start, length, transfer, then);
+    }
+
+    fn finish(self: Arc<Self>, number: u64, outcome: Result<Bytes, DiskError>) {
+        let mut state = self.state.lock();
+        let Request { range, answer, .. } = state.open.remove(&number).expect("it has started");
+        state.order.finish(number);
+        state.bytes_moved += range.end - range.start;
+        if outcome == Err(DiskError::Fenced) {
+            state.end();
+        }
+        drop(state);
+        self.quieter.notify_all();
+        self.start_what_can();
+        // First, so that a caller who then drops the handle and exits is the one to close the image.
+        drop(self);
+        // Nobody need be listening.
+        _ = answer.send(outcome);
+    }
+
+    /// Only this client checks it, since Ceph knows nothing of keys.
+    fn require_disuse(&self) -> Result<(), DiskError> {
+        if self.reader.is_some() || !self.keys.list()?.is_empty() {
+            return Err(DiskError::Reserved);
+        }
+        self.require_fitness()
+    }
+
+    fn require_fitness(&self) -> Result<(), DiskError> {
+        if self.was_found_fit.get().is_none() {
+            refuse_any(fitness::dangers(&self.image, &self.settings).map_err(failure)?)?;
+        }
+        self.was_found_fit.get_or_init(|| ());
+        Ok(())
+    }
+
+    /// The image may have grown, and librbd may have yet to hear of it.
+    fn reach(&self, range: &Range<u64>) -> Result<(), DiskError> {
+        while range.end > self.image.size_bytes().map_err(failure)? {
+            let size_bytes = self.afresh().and_then(|it| it.size_bytes()).map_err(failure)?;
+            let size_bytes = if self.reader.is_some() { 0 } else { size_bytes };
+            check_range(range.start, range.end - range.start, size_bytes, SECTOR_BYTES)?;
+            thread::sleep(POLL);
+        }
+        self.known_bytes.fetch_max(self.image.size_bytes().map_err(failure)?, Ordering::Relaxed);
+        Ok(())
+    }
+
+    fn afresh(&self) -> std::io::Result<Image> {
+        Image::open(&self.image.pool, &self.settings.image, Access::Read)
+    }
+
+    fn knows_of_every_snapshot(&self) -> Result<bool, DiskError> {
+        let all = self.afresh().and_then(|it| it.undated_snapshots()).map_err(failure)?;
+        let known = self.image.undated_snapshots().map_err(failure)?;
+        Ok(known.last().map(|it| it.id) >= all.last().map(|it| it.id))
+    }
+
+    fn leave(&self, key: Key) -> Result<(), DiskError> {
+        let mut state = self.state.lock();
+        state.end();
+        self.quieter.wait_while(&mut state, |state| !state.open.is_empty());
+        drop(state);
+        self.keys.leave(key)
+    }
+
+    fn sample_space(&self) -> Result<(), DiskError> {
+        let take = |keys: Vec<Key>| Sample::take(&self.image.pool, keys.len()).map_err(failure);
+        let sample = self.keys.list().and_then(take);
+        self.state.lock().space.handle_sample(sample.clone().unwrap_or(None));
+        sample
+            .map(drop)
+            .inspect_err(|error| tracing::warn!(%error, "cannot learn Ceph's free space"))
+    }
+
+    fn aside<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Self) -> Result<T, DiskError> + Send + 'static,
+    ) -> DiskFuture<T> {
+        if let Err(error) = self.require_life() {
+            return Box::pin(ready(Err(error)));
+        }
+        let link = Arc::clone(self);
+        aside(move || {
+            let outcome = work(&link);
+            if matches!(outcome, Err(DiskError::Fenced)) {
+                link.state.lock().end();
+            }
+            outcome
+        })
+    }
+
+    fn require_life(&self) -> Result<(), DiskError> {
+        if self.state.lock().has_ended { Err(DiskError::Fenced) } else { Ok(()) }
+    }
+}
+
+impl CephDisk {
+    /// It blocks.
+    pub fn new(
+        settings: Arc<CephSettings>,
+        image: Image,
+        reader: Option<Reader>,
+    ) -> Result<Self, DiskError> {
+        let size_bytes = image.size_bytes().map_err(failure)?;
+        let (key, was_found_fit, state, quieter) = Default::default();
+        let link = Link {
+            keys: Keys::new(&image.pool, &image.id().map_err(failure)?),
+            known_bytes: size_bytes.into(),
+            settings,
+            image,
+            reader,
+            key,
+            was_found_fit,
+            state,
+            quieter,
+        };
+        Ok(Self { link: Arc::new(link), size_bytes })
+    }
+
+    fn submit(&self, offset: u64, length: u64, transfer: Transfer) -> DiskFuture<Bytes> {
+        if let Err(error) = check_range(offset, length, u64::MAX, SECTOR_BYTES) {
+            return Box::pin(ready(Err(error)));
+        }
+        let ((answer, answered), mut state) = (oneshot::channel(), self.link.state.lock());
+        if !state.has_ended {
+            let (number, range) = (state.submissions, offset..offset + length);
+            state.submissions += 1;
+            state.bytes_written += if let Transfer::Write(_) = transfer { length } else { 0 };
+            state.order.add(number, range.clone(), !matches!(transfer, Transfer::Read));
+            let (transfer, submitted) = (Some(transfer), Instant::now());
+            state.open.insert(number, Request { range, transfer, submitted, answer });
+        }
+        drop(state);
+        self.link.start_what_can();
+        Box::pin(answered.map(|outcome| outcome.unwrap_or(Err(DiskError::Fenced))))
+    }
+
+    /// The keys are the live image's, which a snapshot must leave alone.
+    fn change_keys(
+        &self,
+        change: impl FnOnce(&Link) -> Result<(), DiskError> + Send + 'static,
+    ) -> DiskFuture<()> {
+        self.link.aside(
+            |link| if link.reader.is_some() { Err(DiskError::Reserved) } else { change(link) },
+        )
+    }
+}
+
+impl Disk for CephDisk {
+    fn size_bytes(&self) -> u64 {
+        self.size_bytes
+    }
+
+    fn sector_bytes(&self) -> usize {
+        SECTOR_BYTES
+    }
+
+    fn read(&self, offset: u64, length: usize) -> DiskFuture<Bytes> {
+        let read = self.submit(offset, length as u64, Transfer::Read);
+        if self.link.reader.is_none() {
+            return read;
+        }
+        let confirm = |link: &Link| link.reader.iter().try_for_each(Reader::confirm);
+        let link = Arc::clone(&self.link);
+        Box::pin(read.and_then(move |bytes| link.aside(confirm).map_ok(|()| bytes)))
+    }
+
+    fn write(&self, offset: u64, data: Bytes) -> DiskFuture<()> {
+        Box::pin(self.submit(offset, data.len() as u64, Transfer::Write(data)).map_ok(drop))
+    }
+
+    fn write_forced(&self, offset: u64, data: Bytes) -> DiskFuture<()> {
+        self.write(offset, data)
+    }
+
+    /// Ceph confirms only what is durable.
+    fn flush(&self) -> DiskFuture<()> {
+        Box::pin(ready(self.link.require_life()))
+    }
+
+    fn discard(&self, offset: u64, length: u64) -> DiskFuture<()> {
+        Box::pin(self.submit(offset, length, Transfer::Zero).map_ok(drop))
+    }
+
+    fn headroom(&self) -> DiskFuture<Option<Headroom>> {
+        let link = Arc::clone(&self.link);
+        let ask = move || {
+            link.require_life()?;
+            let (mut state, now) = (link.state.lock(), Instant::now());
+            let written = state.bytes_written;
+            let wants_sample = state.space.wants_sample(now, written);
+            let answer = state.space.answer(now, written);
+            drop(state);
+            if wants_sample {
+                drop(link.aside(Link::sample_space));
+            }
+            Ok(answer)
+        };
+        Box::pin(async move {
+            loop {
+                match ask()? {
+                    Answer::Known(headroom) => return Ok(headroom),
+                    Answer::Wait => sleep(POLL).await,
+                }
+            }
+        })
+    }
+
+    fn register(&self, key: Key) -> DiskFuture<()> {
+        assert_eq!(*self.link.key.get_or_init(|| key), key, "a handle has one key in its life");
+        self.change_keys(move |link| link.require_fitness().and_then(|()| link.keys.register(key)))
+    }
+
+    fn preempt(&self, key: Key) -> DiskFuture<()> {
+        let is_own = self.link.key.get() == Some(&key);
+        self.change_keys(move |link| if is_own { link.leave(key) } else { link.keys.preempt(key) })
+    }
+
+    fn keys(&self) -> DiskFuture<Vec<Key>> {
+        self.link
+            .aside(|link| if link.reader.is_some() { Ok(Vec::new()) } else { link.keys.list() })
+    }
+
+    fn learn_of_snapshots(&self) -> DiskFuture<()> {
+        let link = Arc::clone(&self.link);
+        Box::pin(async move {
+            while !link.aside(Link::knows_of_every_snapshot).await? {
+                sleep(POLL).await;
+            }
+            Ok(())
+        })
+    }
+
+    fn bytes_moved(&self) -> u64 {
+        self.link.state.lock().bytes_moved
+    }
+
+    fn silent_for(&self) -> Duration {
+        let state = self.link.state.lock();
+        state.open.values().next().map_or(Duration::ZERO, |oldest| oldest.submitted.elapsed())
+    }
+}
+
+impl Drop for CephDisk {
+    fn drop(&mut self) {
+        self.link.state.lock().end();
+    }
+}

@@ -1,0 +1,161 @@
+//! How much more the pool can hold.
+//!
+//! Ceph's figures are seconds old, and a thousand nodes must not ask for them at every turn. So a
+//! handle keeps a sample, and allows itself only its part of the room during the time that a write
+//! can take to show. One that has written more waits, and is not refused, since it may have only
+//! overwritten.
+
+use std::collections::VecDeque;
+use std::io;
+use std::time::{Duration, Instant};
+
+use glockworks_disk::Headroom;
+use serde::Deserialize;
+use serde_json::json;
+
+use crate::pool::Pool;
+
+/// By Ceph's defaults, OSDs report every 5 s, and the manager passes that on every 2 s.
+const REPORTING_LAG: Duration = Duration::from_secs(10);
+const LEAST_LIFE: Duration = Duration::from_secs(1);
+const LONGEST_LIFE: Duration = Duration::from_secs(30);
+/// A sample is kept for as long as this rate would take to fill the pool.
+const BYTES_PER_SECOND: u64 = 50 << 30;
+
+#[derive(Clone, Copy)]
+pub struct Sample {
+    stored_bytes: u64,
+    /// Until Ceph refuses.
+    room_bytes: u64,
+    writers: u64,
+}
+
+impl Sample {
+    /// `None` until Ceph's manager has figures for the pool.
+    pub fn take(pool: &Pool, writers: usize) -> io::Result<Option<Self>> {
+        #[derive(Deserialize)]
+        struct Pools {
+            pools: Vec<Entry>,
+        }
+        #[derive(Deserialize)]
+        struct Entry {
+            name: String,
+            stats: Usage,
+        }
+        #[derive(Deserialize)]
+        struct Usage {
+            stored: u64,
+            max_avail: u64,
+        }
+        #[derive(Deserialize)]
+        struct Quota {
+            quota_max_bytes: u64,
+            current_num_bytes: u64,
+        }
+        let Pools { pools } = pool.ask_monitors(json!({ "prefix": "df" }))?;
+        let found = pools.into_iter().find(|it| it.name == pool.name).map(|it| it.stats);
+        let Some(usage) = found.filter(|it| it.stored + it.max_avail > 0) else { return Ok(None) };
+        let quota: Quota =
+            pool.ask_monitors(json!({ "prefix": "osd pool get-quota", "pool": pool.name }))?;
+        let within_quota = quota.quota_max_bytes.saturating_sub(quota.current_num_bytes);
+        let (stored_bytes, room_bytes) = match quota.quota_max_bytes {
+            1.. if within_quota < usage.max_avail => (quota.current_num_bytes, within_quota),
+            _ => (usage.stored, usage.max_avail),
+        };
+        Ok(Some(Self { stored_bytes, room_bytes, writers: writers.max(1) as u64 }))
+    }
+
+    fn headroom(self) -> Headroom {
+        let total_bytes = self.stored_bytes + self.room_bytes;
+        let reserve = (total_bytes / 20).max(256 << 20);
+        let free_bytes = self.room_bytes.saturating_sub(reserve);
+        Headroom { free_bytes, stored_bytes: self.stored_bytes, total_bytes }
+    }
+}
+
+pub enum Answer {
+    Known(Option<Headroom>),
+    /// Ask again soon.
+    Wait,
+}
+
+/// Pure: its caller takes the samples, and counts what the handle has written.
+#[derive(Default)]
+pub struct Space {
+    sample: Option<Sample>,
+    /// When each recent sample was asked for, and what had been written by then. The first is the
+    /// last of those whose writes the newest sample is sure to show.
+    marks: VecDeque<(Instant, u64)>,
+    sampling: Option<(Instant, u64)>,
+}
+
+impl Space {
+    /// If so, the caller takes one and passes it to [`Self::handle_sample`].
+    pub fn wants_sample(&mut self, now: Instant, written_bytes: u64) -> bool {
+        let lasting = self.sample.filter(|&it| !self.has_used_its_part(it, written_bytes));
+        let life = Duration::from_secs(lasting.map_or(0, |it| it.room_bytes / BYTES_PER_SECOND));
+        let is_old = |&(at, _): &(Instant, u64)| now - at >= life.clamp(LEAST_LIFE, LONGEST_LIFE);
+        let wants = self.sampling.is_none() && self.marks.back().is_none_or(is_old);
+        if wants {
+            self.sampling = Some((now, written_bytes));
+        }
+        wants
+    }
+
+    /// Without a new one, the last still stands.
+    pub fn handle_sample(&mut self, sample: Option<Sample>) {
+        let mark = self.sampling.take().expect("a sample was wanted");
+        self.marks.push_back(mark);
+        while self.marks.get(1).is_some_and(|&(at, _)| mark.0 - at >= REPORTING_LAG) {
+            self.marks.pop_front();
+        }
+        self.sample = sample.or(self.sample);
+    }
+
+    pub fn answer(&self, now: Instant, written_bytes: u64) -> Answer {
+        let Some(sample) = self.sample else {
+            return if self.marks.is_empty() { Answer::Wait } else { Answer::Known(None) };
+        };
+        let waits = match sample.headroom().free_bytes {
+            // Nobody is refused on old figures, unless the monitors are away.
+            0 => self.sampling.is_some_and(|(since, _)| now - since < LEAST_LIFE),
+            _ => self.has_used_its_part(sample, written_bytes),
+        };
+        if waits { Answer::Wait } else { Answer::Known(Some(sample.headroom())) }
+    }
+
+    fn has_used_its_part(&self, sample: Sample, written_bytes: u64) -> bool {
+        let shown_bytes = self.marks.front().map_or(0, |&(_, bytes)| bytes);
+        (written_bytes - shown_bytes) * sample.writers > sample.room_bytes / 2
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each of the writers takes 64 MiB every tenth of a second, or its share if that is less.
+    #[test]
+    fn writers_fill_a_pool_whose_figures_lag_and_never_overfill_it() {
+        for (total_bytes, writers) in [(2 << 30, 1), (2 << 30, 4), (1 << 40, 96), (1 << 44, 1000)] {
+            let (mut space, mut now, mut written) = (Space::default(), Instant::now(), 0);
+            let mut history = VecDeque::from([0; 90]);
+            for _ in 0..3_000 {
+                now += Duration::from_millis(100);
+                history.push_back(written * writers);
+                let stored_bytes = history.pop_front().unwrap();
+                if space.wants_sample(now, written) {
+                    let room_bytes = total_bytes - stored_bytes;
+                    space.handle_sample(Some(Sample { stored_bytes, room_bytes, writers }));
+                }
+                if let Answer::Known(headroom) = space.answer(now, written) {
+                    written += (headroom.unwrap().free_bytes / (4 * writers)).min(64 << 20);
+                }
+                assert!(written * writers < total_bytes);
+            }
+            assert!(written * writers > total_bytes / 100 * 85);
+            let last = space.answer(now, written);
+            assert!(matches!(last, Answer::Known(Some(Headroom { free_bytes: 0, .. }))));
+        }
+    }
+}
