@@ -177,9 +177,12 @@ impl Handles {
         self.last_handle
     }
 
-    /// Returns the inode to close.
-    pub fn remove(&mut self, handle: u64) -> Option<InodeId> {
+    /// Returns the inode to close. Unless the handle `is_released`, it stays among the `locked`.
+    pub fn remove(&mut self, handle: u64, is_released: bool) -> Option<InodeId> {
         let Handle { inode, access, claim, opener, broken, .. } = self.handles.remove(&handle)?;
+        if is_released {
+            self.locked.remove_handle(inode, handle);
+        }
         let user = opener.account;
         let count = self.count_by_user.get_mut(&user).expect("every handle is counted");
         *count -= 1;
@@ -204,7 +207,7 @@ impl Handles {
     /// They stay among the `locked`, since their programs still have them.
     pub fn close_all(&mut self) -> Vec<InodeId> {
         let handles: Vec<_> = self.handles.keys().copied().collect();
-        handles.into_iter().filter_map(|handle| self.remove(handle)).collect()
+        handles.into_iter().filter_map(|handle| self.remove(handle, false)).collect()
     }
 
     pub fn mappable_by(&self, accounts: &FxHashSet<u32>) -> FxHashSet<InodeId> {
@@ -383,12 +386,6 @@ impl Handles {
 
     pub fn refused(&mut self, inode: InodeId) -> Option<&mut Refused> {
         Some(&mut self.files.get_mut(&inode)?.refused)
-    }
-
-    pub fn unlist(&mut self, number: u64) {
-        if let Some(handle) = self.handles.get(&number) {
-            self.locked.remove_handle(handle.inode, number);
-        }
     }
 
     pub fn is_open(&self, inode: InodeId) -> bool {

@@ -269,8 +269,7 @@ impl<F: Operations> Session<F> {
             self.retained().forget(unmappable);
             self.cache.at_risk.expect_no_stores(unmappable);
         }
-        self.handles.borrow_mut().unlist(handle);
-        let inode = self.handles.borrow_mut().remove(handle);
+        let inode = self.handles.borrow_mut().remove(handle, true);
         if let Some((inode, claim, _)) = claim {
             self.unsent_claims.borrow_mut().remove(&(inode, handle));
             self.drop_unused_claim(inode, claim);

@@ -1,0 +1,29 @@
++++
+topic = "working"
++++
+
+# The mount in storeys
+
+**The problem.** `Session` had 255 methods in 31 files, and `KernelCache` 102 in 11. Each could reach every field, and 42 imports broke the layers.
+
+**Chosen** (a9c639f7). Each is a stack of types, and each of those dereferences to the one below. The compiler then refuses any call upwards.
+
+| A session, from the top | The record of the kernel's caches |
+|---|---|
+| `Session`: the dispatcher, and `open`, `stat` and `fsync`, which need all the rest | `KernelCache`: what `fs` calls |
+| `Names`, `Paths` | |
+| `FileData`, `SizeGate` | `SizeCache`, `PageCache` |
+| `OpenFiles` | |
+| `Serving` | `MetadataCache`, `Gateway` |
+
+A script listed which folder called which method, and the order came from that. About a dozen methods had to change storey, and hardly a body changed.
+
+| Option | Verdict |
+|---|---|
+| Peers that name each other, as in `self.files.check_handle()` | Reasoned. It shows where each method lives, but changes most lines of the crate, while three other changes to it were under way |
+| Free functions that are given only what they need | Reasoned. A lookup needs the file system and nine records |
+| Storeys | The walls work one way only: a storey sees all that is public below it. A call to the bottom follows up to four pointers |
+
+**My wrong guess** was that names belong at the top whole. A write must expire attributes, so the record of timeouts (`metadata`) lies below pages, and only the calls on paths lie above.
+
+**It did not make the crate smaller.** It grew by 233 lines. A search for repeated runs of five lines found only constants, fields and signatures, so a smaller crate needs fewer mechanisms.
