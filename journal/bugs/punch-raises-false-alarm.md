@@ -17,6 +17,8 @@ The node logs `a punch has wiped stores that raced with it`, and the file's next
 [A wiped store is known](../punching-before-the-reply.md) by a rise in the punching thread's `cancelled_write_bytes`. The count is read again only after the reply, when the thread may be several calls further on,
 and it rises for a dirty page of any file. It is consulted once a page of the range has been handed out writable, and reading around a neighbour's fault does that.
 
+The count also rises for a page that a fault has made dirty, if the wipe comes before the store itself. [That needs a thread which was not detained](../detaining-a-late-fault.md).
+
 ## What was tried
 
 The thread cannot be held at the end of its call, so the second reading cannot be made exact. No page of the range is now handed out to a fill of several pages until the wipe is over.
