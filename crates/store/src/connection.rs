@@ -252,6 +252,7 @@ impl Connection {
 
     async fn answer(self: Rc<Self>, request: Request, payload: Payload, cost: usize) {
         let meter = self.host.export.meters.of_loop(self.host.index);
+        let began = now();
         meter.begin();
         let _admitted = match request.command {
             command::READ
@@ -273,7 +274,7 @@ impl Connection {
             Ok(payload) => (0, payload),
             Err(code) => (code, Bytes::new()),
         };
-        meter.end(&request, error);
+        meter.end(&request, error, began.elapsed());
         let reply = Reply {
             error,
             cookie: request.cookie,

@@ -20,6 +20,7 @@ mod tape;
 mod traffic;
 mod volatile;
 mod volume;
+mod waits;
 
 use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
@@ -35,6 +36,7 @@ use self::export::Export;
 use self::loops::{Loops, Message};
 
 pub use self::traffic::Traffic;
+pub use self::waits::Waits;
 
 const MOST_EVENT_LOOPS: usize = 8;
 
@@ -132,6 +134,11 @@ impl Store {
 
     pub fn traffic(&self) -> Traffic {
         self.export.meters.total()
+    }
+
+    /// Of the host's disk, for each batch of the log.
+    pub fn log_waits(&self) -> Waits {
+        self.export.volume.log_waits()
     }
 
     /// How many sectors have been read that did not match their checksums, counting each every time.

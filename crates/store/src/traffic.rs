@@ -2,8 +2,9 @@
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
-use super::MOST_EVENT_LOOPS;
+use super::{MOST_EVENT_LOOPS, Waits};
 use glockworks_disk::nbd::{Request, command, error};
 
 /// Since the store started.
@@ -21,6 +22,9 @@ pub struct Traffic<Count = u64> {
     pub written_places: Count,
     /// Requests that the store's own disk failed, or had no room for.
     pub failures: Count,
+    /// From a request's last byte until its reply is ready.
+    pub read_waits: Waits<Count>,
+    pub write_waits: Waits<Count>,
 }
 
 impl Traffic {
@@ -57,6 +61,8 @@ impl Meters {
             written_bytes: sum(|it| &it.written_bytes),
             written_places: sum(|it| &it.written_places),
             failures: sum(|it| &it.failures),
+            read_waits: Waits::sum(self.0.iter().map(|it| &it.0.read_waits)),
+            write_waits: Waits::sum(self.0.iter().map(|it| &it.0.write_waits)),
         }
     }
 }
@@ -66,7 +72,7 @@ impl Meter {
         add(&self.0.begun, 1);
     }
 
-    pub fn end(&self, request: &Request, code: u32) {
+    pub fn end(&self, request: &Request, code: u32, wait: Duration) {
         let traffic = &self.0;
         let count = match request.command {
             command::READ => &traffic.reads,
@@ -76,6 +82,11 @@ impl Meter {
             _ => &traffic.others,
         };
         add(count, 1);
+        match request.command {
+            command::READ => traffic.read_waits.note(wait),
+            command::WRITE | command::WRITE_IN_STEPS => traffic.write_waits.note(wait),
+            _ => {}
+        }
         match (code, request.command) {
             (0, command::READ) => add(&traffic.read_bytes, request.length.into()),
             (0, command::WRITE) => self.note_written(1, request.length.into()),

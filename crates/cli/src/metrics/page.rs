@@ -1,8 +1,7 @@
 //! Prometheus's text format. The roles own their counters, so there is no registry to keep.
 
 use std::fmt::Display;
-
-use glockworks_cluster::observer::Histogram;
+use std::time::Duration;
 
 pub const MEDIA_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 
@@ -26,15 +25,22 @@ impl Page {
         self.family(name, help).add(&[], value);
     }
 
-    pub fn histogram(&mut self, name: &str, histogram: &Histogram, help: &str) {
+    /// There is one more count than there are bounds.
+    pub fn histogram(
+        &mut self,
+        name: &str,
+        bounds: impl IntoIterator<Item = Duration>,
+        (counts, sum): (&[u64], Duration),
+        help: &str,
+    ) {
         self.declare(name, "histogram", help);
-        let bounds = Histogram::BOUNDS.iter().map(|bound| bound.as_secs_f64().to_string());
+        let bounds = bounds.into_iter().map(|bound| bound.as_secs_f64().to_string());
         let mut so_far = 0;
-        for (bound, count) in bounds.chain(["+Inf".to_owned()]).zip(histogram.counts) {
+        for (bound, count) in bounds.chain(["+Inf".to_owned()]).zip(counts) {
             so_far += count;
             self.sample(&format!("{name}_bucket"), &[("le", &bound)], so_far);
         }
-        self.sample(&format!("{name}_sum"), &[], histogram.sum.as_secs_f64());
+        self.sample(&format!("{name}_sum"), &[], sum.as_secs_f64());
         self.sample(&format!("{name}_count"), &[], so_far);
     }
 

@@ -5,10 +5,11 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
 
+use glockworks_cluster::observer::Histogram;
 use glockworks_cluster::observer::{Observer, Summary};
 use glockworks_cluster::{MasterReport, View, inspect};
 use glockworks_runtime::timeout;
-use glockworks_store::Store;
+use glockworks_store::{Store, Waits};
 
 use super::Page;
 use crate::wiring::Wiring;
@@ -52,6 +53,14 @@ pub fn store(page: &mut Page, store: &Store, folder: &Path) {
         "failures_total" traffic.failures, "Requests that its own disk failed, or had no room for.";
         "rotten_sectors_total" store.rotten_sectors(), "Sectors that failed their checksums, each time that they were read.";
         "unsummed_bytes" store.unsummed_bytes(), "How much of a disk from release 0.1.0 has no checksums yet.";
+    }
+    for (name, waits, help) in [
+        ("read", traffic.read_waits, "Time to serve a read."),
+        ("write", traffic.write_waits, "Time to serve a write or a commit."),
+        ("log", store.log_waits(), "Time that its own disk took for a batch of its log."),
+    ] {
+        let waits = (&waits.counts[..], Duration::from_nanos(waits.nanoseconds));
+        page.histogram(&format!("glockworks_store_{name}_seconds"), Waits::bounds(), waits, help);
     }
     if let Ok(space) = nix::sys::statvfs::statvfs(folder) {
         let bytes = |blocks| blocks * space.fragment_size();
@@ -126,7 +135,8 @@ pub async fn node(page: &mut Page, observer: &Observer, wiring: &Wiring) {
         family.add(&[("operation", operation)], count);
     }
     let help = "Waits for locks that were not cached, or not free.";
-    page.histogram("glockworks_node_lock_wait_seconds", &totals.lock_waits, help);
+    let waits = (&totals.lock_waits.counts[..], totals.lock_waits.sum);
+    page.histogram("glockworks_node_lock_wait_seconds", Histogram::BOUNDS, waits, help);
 
     let Some(Summary { lease_left, disk_silent_for, longest_wait, locks, is_elder, .. }) = summary
     else {

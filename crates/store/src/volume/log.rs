@@ -10,13 +10,14 @@ mod tests;
 use std::collections::VecDeque;
 use std::mem;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
 use super::ring::{Cursor, HEADER_BYTES, Record, Ring};
 use super::stripes::STRIPE_BYTES;
+use crate::Waits;
 use crate::buffer::{ALIGNMENT, Buffer};
 use crate::error::crash;
 use crate::host::checksum;
@@ -62,6 +63,7 @@ pub struct Log {
     state: Mutex<State>,
     wake_writer: Condvar,
     wake_checkpointer: Condvar,
+    pub waits: Waits<AtomicU64>,
 }
 
 struct State {
@@ -124,6 +126,7 @@ impl Log {
             }),
             wake_writer: Condvar::new(),
             wake_checkpointer: Condvar::new(),
+            waits: Waits::default(),
         }
     }
 
@@ -218,9 +221,11 @@ impl Log {
             }
             let blocks = &mut batch[..length + ALIGNMENT];
             parity::fill(blocks);
+            let began = Instant::now();
             if let Err(error) = self.ring.write(start, blocks) {
                 crash("writing its log", &error);
             }
+            self.waits.note(began.elapsed());
 
             let mut state = self.state.lock();
             self.durable.store(start + length as u64, Ordering::Release);

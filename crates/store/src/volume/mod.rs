@@ -57,6 +57,7 @@ use super::buffer::{ALIGNMENT, Buffer};
 use super::error::{AtPath, StoreError};
 use super::host::{Workers, blocking};
 use super::reserve::{Need, Reserve, Space};
+use super::waits::Waits;
 
 const LOG_FILE: &str = "log";
 /// Transfers this long are taken to be parts of a stream.
@@ -281,6 +282,10 @@ impl Volume {
         saved.unsummed = self.sectors.unsummed();
         saved.save(&self.directory)?;
         Ok(saved.unsummed.is_empty())
+    }
+
+    pub fn log_waits(&self) -> Waits {
+        Waits::sum([&self.log.waits])
     }
 
     /// Counts a sector each time that it is read.
