@@ -76,6 +76,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [A FUSE layer of our own, on the node's one thread](a-fuse-layer-of-our-own.md)
 - [A second pass that cannot lose](a-second-pass-that-cannot-lose.md)
 - [Checking permissions again](checking-permissions-again.md)
+- [Detaining a late fault](detaining-a-late-fault.md)
 - [Directories that move](directories-that-move.md)
 - [Exact times in a hot directory](exact-times-in-a-hot-directory.md)
 - [Hearing of syncfs](hearing-of-syncfs.md)
