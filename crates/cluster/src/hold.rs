@@ -3,12 +3,15 @@
 //! A member ends its hold by itself, when the time is up or the connection breaks. So nothing that
 //! goes wrong here can keep the farm waiting. It can only spoil the snapshot, and [`Hold::end`] says so.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use glockworks_disk::{Disk, DiskError};
 use glockworks_net::{Connection, NetError, Network, Service};
 use glockworks_runtime::timeout;
 
+use crate::ledger::{self, Ledger, Use};
 use crate::protocol::CallOpening;
 use crate::{StoreError, View, ViewStore, read_view};
 
@@ -36,11 +39,15 @@ pub enum HoldError {
     RanOut(String),
     #[error("a node joined, left or failed meanwhile; try again")]
     RosterChanged,
+    #[error(transparent)]
+    Disk(#[from] DiskError),
 }
 
 /// Dropping it lets the members go on.
 pub struct Hold {
+    disk: Rc<dyn Disk>,
     view: View,
+    other_slots: Ledger,
     members: Vec<(String, Connection)>,
 }
 
@@ -50,20 +57,25 @@ impl Hold {
     pub async fn begin(
         network: &dyn Network,
         store: &dyn ViewStore,
+        disk: Rc<dyn Disk>,
         length: Duration,
     ) -> Result<Self, HoldError> {
         let view = settled_view(store).await?;
+        let other_slots = slots_outside(&view, &*disk).await?;
+        if other_slots.used_slots().any(|slot| other_slots.usage(slot) != Use::Free) {
+            return Err(HoldError::Recovering);
+        }
         let greetings = view.live().map(async |(to, entry)| {
             let greeting = async {
                 let mut connection = network.connect(entry.address, Service::Calls).await?;
                 connection.sender.send(&CallOpening::Hold { to, length });
-                connection.receiver.receive::<bool>().await?;
-                Ok((entry.name.clone(), connection))
+                let has_joined: bool = connection.receiver.receive().await?;
+                Ok(has_joined.then(|| (entry.name.clone(), connection)))
             };
-            answer_of(&entry.name, greeting).await
+            answer_of(&entry.name, greeting).await?.ok_or(HoldError::RosterChanged)
         });
         let members = try_join_all(greetings).await?;
-        let mut hold = Self { view, members };
+        let mut hold = Self { disk, view, other_slots, members };
         hold.take_step().await?;
         Ok(hold)
     }
@@ -73,7 +85,8 @@ impl Hold {
         self.take_step().await?;
         // A newcomer writes, and a fencer replays, only once the store has the view that lets them.
         let (before, after) = (&self.view, settled_view(store).await?);
-        let is_same = (before.era, before.roster_epoch) == (after.era, after.roster_epoch);
+        let is_same = (before.era, before.roster_epoch) == (after.era, after.roster_epoch)
+            && slots_outside(before, &*self.disk).await? == self.other_slots;
         if is_same { Ok(()) } else { Err(HoldError::RosterChanged) }
     }
 
@@ -96,6 +109,14 @@ async fn answer_of<T>(
 ) -> Result<T, HoldError> {
     let answer = timeout(PATIENCE, exchange).await.ok().and_then(Result::ok);
     answer.ok_or_else(|| HoldError::Silent(name.to_owned()))
+}
+
+/// The store may have come back from a backup, and lack members. The ledger has every writer.
+async fn slots_outside(view: &View, disk: &dyn Disk) -> Result<Ledger, HoldError> {
+    let slots = view.members.values().map(|entry| entry.volume_slots).max();
+    let read = timeout(PATIENCE, Ledger::read(disk, slots.unwrap_or(ledger::capacity(disk))));
+    let ledger = read.await.or(Err(HoldError::Silent("the disk".to_owned())))??;
+    Ok(ledger.without(view.live().filter_map(|(_, entry)| entry.slot)))
 }
 
 /// A replay is never held, since locks wait for it. So there must be none to do.

@@ -190,6 +190,7 @@ impl Sector {
 }
 
 /// All the records or some of them, by slot, as read at one time.
+#[derive(PartialEq)]
 pub struct Ledger(BTreeMap<u32, Sector>);
 
 impl Ledger {
@@ -208,6 +209,11 @@ impl Ledger {
             |&slot: &u32| read_as_damaged(disk, record_offset(disk, slot), disk.sector_bytes());
         let sectors = try_join_all(slots.iter().map(read)).await?;
         Ok(Self(slots.iter().copied().zip(sectors.iter().map(|it| Sector::decode(it))).collect()))
+    }
+
+    pub fn without(mut self, slots: impl Iterator<Item = u32>) -> Self {
+        slots.for_each(|slot| _ = self.0.remove(&slot));
+        self
     }
 
     fn records(&self) -> impl Iterator<Item = &Record> {

@@ -106,6 +106,17 @@ impl MemoryMedium {
         }
     }
 
+    /// The offsets of the sectors that read differently in the two.
+    pub fn differences(&self, other: &Self) -> BTreeSet<u64> {
+        let both = [self.state.borrow(), other.state.borrow()];
+        let written =
+            both.iter().flat_map(|state| state.durable.keys().chain(state.volatile.keys()));
+        written
+            .copied()
+            .filter(|&offset| both[0].latest(offset) != both[1].latest(offset))
+            .collect()
+    }
+
     /// Sectors that a power cut could change.
     pub fn unflushed_sectors(&self) -> usize {
         self.state.borrow().volatile.len()
@@ -115,6 +126,13 @@ impl MemoryMedium {
 impl State {
     fn has(&self, offset: u64) -> bool {
         self.durable.contains_key(&offset) || self.volatile.contains_key(&offset)
+    }
+
+    fn latest(&self, offset: u64) -> Option<&Bytes> {
+        match self.volatile.get(&offset).and_then(|versions| versions.last()) {
+            Some(version) => version.data.as_ref(),
+            None => self.durable.get(&offset),
+        }
     }
 
     fn stored_sectors(&self) -> u64 {

@@ -38,6 +38,8 @@ pub enum Subject {
     Repair,
     /// Running nodes, under which metadata rots or goes back to older copies.
     Decay,
+    /// As `files`, with snapshots taken all through the faults.
+    Snapshots,
     /// Races on one file's size and pages, through real mounts.
     Sizes,
     /// The same, on Linux 6.12.
@@ -69,6 +71,7 @@ impl Subject {
             Self::OldSizes => "old-sizes",
             Self::Repair => "repair",
             Self::Decay => "decay",
+            Self::Snapshots => "snapshots",
             Self::Sizes => "sizes",
             Self::Growth => "growth",
             Self::Names => "names",
@@ -101,6 +104,7 @@ impl Subject {
             ),
             Self::Repair => world::run(seed, replay, detail, files::repair::simulate()),
             Self::Decay => world::run(seed, replay, detail, files::decay::simulate()),
+            Self::Snapshots => world::run(seed, replay, detail, files::snapshots::simulate()),
             Self::Growth => world::run(seed, replay, detail, races::simulate(Theme::Growth)),
             Self::Sizes => world::run(seed, replay, detail, races::simulate(Theme::Sizes)),
             Self::Names => world::run(seed, replay, detail, races::simulate(Theme::Names)),

@@ -113,3 +113,9 @@ fn system_calls_end_in_time_beside_a_hostile_user_and_through_outages() {
         assert!(tally.get(what) > 0, "the seeds had no {what}");
     }
 }
+
+#[test]
+fn a_snapshot_is_of_one_instant_or_is_known_to_be_spoiled() {
+    let tally = common::run_seeds(Subject::Snapshots, 0..6);
+    assert!(tally.get("sound snapshots") > 0 && tally.get("spoiled snapshots") > 0);
+}

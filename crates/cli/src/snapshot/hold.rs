@@ -22,15 +22,15 @@ pub async fn while_held(
     take: impl Future<Output = Result<()>>,
 ) -> Result<Duration> {
     let (wiring, length) = (Wiring::new(config, None)?, config.snapshots.hold()?);
+    let disk = wiring.reach_disk().await?;
     let Some(store) = &config.store else {
         let view_store = wiring.view_store()?;
-        let hold = Hold::begin(&*wiring.network(), &view_store, length).await?;
+        let hold = Hold::begin(&*wiring.network(), &view_store, disk, length).await?;
         let began = now();
         take.await?;
         hold.end(&view_store).await?;
         return Ok(began.elapsed());
     };
-    wiring.reach_disk().await?;
     let client = StoreClient::new(wiring.transport.clone(), store.address);
     let bracket = async {
         let hold = client.hold(length).await?;

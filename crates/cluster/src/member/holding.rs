@@ -14,13 +14,15 @@ const PATIENCE: Duration = Duration::from_secs(20);
 impl Core {
     pub(super) async fn hold_writes(&self, length: Duration, connection: Connection) {
         let Connection { sender, mut receiver, .. } = connection;
-        sender.send(&true);
+        sender.send(&self.anchor.epoch().is_some());
         let Ok(Ok(true)) = timeout(PATIENCE, receiver.receive()).await else { return };
         let holding = async {
             let _held = self.owners_disk.hold().await.ok()?;
             sender.send(&true);
             receiver.receive::<bool>().await.ok()?;
-            self.disk.learn_of_snapshots().await.ok()
+            self.disk.learn_of_snapshots().await.ok()?;
+            // Without a lease it may have been fenced, and another may be replaying its journal.
+            (!self.lease.left().is_zero()).then_some(())
         };
         let outcome = timeout(length.min(LONGEST_HOLD), holding).await;
         if outcome.is_err() {

@@ -15,6 +15,7 @@ pub mod mount;
 pub mod races;
 pub mod repair;
 pub mod scale;
+pub mod snapshots;
 mod tenant;
 mod translator;
 mod volume;
