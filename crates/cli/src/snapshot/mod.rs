@@ -1,6 +1,7 @@
 //! `snapshot`: copies of the mounted volume, each as a power cut at one instant would leave it.
 
 mod adopt;
+mod ceph;
 mod folders;
 mod hold;
 mod mount;
@@ -96,19 +97,31 @@ pub fn run(command: &Snapshot) -> Result<()> {
 }
 
 async fn create(config: &Config, name: &str) -> Result<Duration> {
-    folders::create(config, name).await
+    match config.ceph_client() {
+        Some(client) => ceph::create(config, &client, name).await,
+        None => folders::create(config, name).await,
+    }
 }
 
 async fn list(config: &Config) -> Result<Vec<Listed>> {
-    folders::list(config)
+    match config.ceph_client() {
+        Some(client) => ceph::list(config, &client).await,
+        None => folders::list(config),
+    }
 }
 
 async fn delete(config: &Config, name: &str) -> Result<()> {
-    folders::delete(config, name).await
+    match config.ceph_client() {
+        Some(client) => ceph::delete(config, &client, name).await,
+        None => folders::delete(config, name).await,
+    }
 }
 
 pub async fn open(config: &Config, name: &str) -> Result<Opened> {
-    folders::open(config, name).await
+    match config.ceph_client() {
+        Some(client) => ceph::open(config, &client, name).await,
+        None => folders::open(config, name).await,
+    }
 }
 
 fn print(mut snapshots: Vec<Listed>, as_json: bool) {

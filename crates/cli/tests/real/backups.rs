@@ -44,6 +44,14 @@ fn unformatted(farm: &Farm, flags: &str) -> Farm {
     new
 }
 
+fn check(restored: Farm, show: &str, (before, after): (Vec<u64>, Vec<u64>)) {
+    assert_eq!(describe(&restored.on(1, "")), show);
+    check_copy(&restored.on(1, ""), &before, &after);
+    let mut render = glockworks("bench render --seconds 1 --textures 16");
+    Job::start(render.args(mounts(&restored, 2))).succeeds();
+    restored.stop_and_check();
+}
+
 #[test]
 // needs: kind=busy cores=3 seconds=40
 fn backups_taken_under_load_restore_every_file() {
@@ -74,13 +82,6 @@ fn backups_taken_under_load_restore_every_file() {
     load.stop();
     farm.stop_and_check();
 
-    let check = |restored: Farm, (before, after): (Vec<u64>, Vec<u64>)| {
-        assert_eq!(describe(&restored.on(1, "")), tuesday);
-        check_copy(&restored.on(1, ""), &before, &after);
-        let mut render = glockworks("bench render --seconds 1 --textures 16");
-        Job::start(render.args(mounts(&restored, 2))).succeeds();
-        restored.stop_and_check();
-    };
     let restored = farm.start_another("--nodes 2 --size 2G");
     follow(
         "Restore the files",
@@ -91,7 +92,7 @@ fn backups_taken_under_load_restore_every_file() {
         shell(r#"test monday/show/a/plate -ef tuesday/show/a/plate && rsync -aHAXS monday "$0""#);
     Job::start(copy.arg(restored.on(0, "")).current_dir(&backups.0)).succeeds();
     assert_eq!(describe(&restored.on(1, "monday")), monday);
-    check(restored, of_files);
+    check(restored, &tuesday, of_files);
 
     let restored = unformatted(&farm, "--size 4G");
     let store = restored.path("store");
@@ -99,5 +100,35 @@ fn backups_taken_under_load_restore_every_file() {
     let variables = [("BACKUPS", &*backups.0), ("NAME", Path::new("wednesday")), ("STORE", &store)];
     follow("Restore the store", &restored, &variables);
     restored.up("").succeeds();
-    check(restored, of_store);
+    check(restored, &tuesday, of_store);
+}
+
+#[test]
+// needs: kind=busy cores=3 seconds=80 gigabytes=4
+fn backups_of_a_ceph_image_restore_every_file() {
+    let farm = Farm::start("--nodes 2 --size 2G --disk ceph");
+    configure(&farm, "hold_seconds", 10);
+    let backups = tempfile::tempdir().unwrap();
+    let follow_on = |farm: &Farm, title, name: &str, previous: &str| {
+        let (ceph, image) = (farm.path("ceph.conf"), Path::new("glockworks/volume"));
+        let places = [("CEPH_CONF", &*ceph), ("IMAGE", image), ("BACKUPS", backups.path())];
+        let names = [("NAME", Path::new(name)), ("PREVIOUS", Path::new(previous))];
+        follow(title, farm, &[&places[..], &names].concat());
+    };
+    let load = Publishers::start(&mounts(&farm, 2));
+    Job::start(shell(MAKE_SHOW).current_dir(farm.on(0, ""))).succeeds();
+    follow_on(&farm, "Back up the image", "day-1", "");
+    Job::start(shell(CHANGE_SHOW).current_dir(farm.on(1, ""))).succeeds();
+    let before = load.synced();
+    follow_on(&farm, "Back up the image", "day-2", "day-1");
+    let (after, show) = (load.synced(), describe(&farm.on(0, "")));
+    load.stop();
+    farm.down();
+
+    let restored = unformatted(&farm, "--size 2G --disk ceph");
+    // This starts the new cluster's own Ceph, which has no image yet.
+    restored.run("fsck").fails();
+    follow_on(&restored, "Restore the image", "", "");
+    restored.up("").succeeds();
+    check(restored, &show, (before, after));
 }

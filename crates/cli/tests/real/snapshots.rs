@@ -226,3 +226,21 @@ fn a_bad_order_for_a_snapshot_changes_nothing() {
     assert!(farm.run("snapshot delete store").fails().contains("no snapshot called"));
     farm.stop_and_check();
 }
+
+#[test]
+// needs: kind=busy cores=3 seconds=80 gigabytes=4
+fn snapshots_on_ceph_have_all_that_was_synced() {
+    let farm = Farm::start("--nodes 3 --size 2G --disk ceph");
+    configure(&farm, "hold_seconds", 8);
+    let load = Publishers::start(&mounts(&farm, 2));
+    take_and_check(&farm, &load);
+
+    // It would not hear of the snapshot, and could change that when it woke.
+    farm.signal("node-2", Signal::SIGSTOP);
+    assert!(farm.run("snapshot create frozen").fails().contains("node-2 does not answer"));
+    farm.signal("node-2", Signal::SIGCONT);
+    assert_eq!(farm.run("snapshot list --json").json(), json!([]));
+    eventually("it is back", seconds(60), || fs::read(farm.on(2, "log")).is_ok());
+    load.stop();
+    farm.stop_and_check();
+}
