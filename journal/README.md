@@ -56,6 +56,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Growing without telling anyone](growing-without-telling-anyone.md)
 - [One B+tree for each inode, for everything](one-tree-for-each-inode.md)
 - [Repairing a volume](repairing-a-volume.md)
+- [Snapshots](snapshots.md): who holds still for a snapshot, how one is mounted, and what a restore must forget
 - [Thirty million files](thirty-million-files.md)
 - [Upgrading an earlier release's volume](upgrading-volumes.md)
 
