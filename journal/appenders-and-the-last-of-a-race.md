@@ -7,7 +7,7 @@ about = "what an open, an append and a close of a hot log cost"
 
 **Conclusion.** A node whose handles only append is told of a log's growth only by the last of a race of appends.
 So an append to a busy log is one call, however many nodes have the log open, and a slow appender holds up only the very last. An open costs one more call if the log is quiet, and none if it is busy.
-The code is in `fs::coherence::watchers`, `fs::peers::watchers` and `fs::hot::appends`.
+The code is in `fs::hot::sizes`, `fs::peers::watchers` and `fs::hot::appends`.
 
 ## The problem
 

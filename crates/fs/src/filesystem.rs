@@ -1,15 +1,14 @@
 //! Starting and stopping a node's file system, and its [`Operations`].
 
 use std::ops::Range;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, join_all, try_join_all};
-use glockworks_cluster::Incarnation;
 use glockworks_cluster::records::Target;
-use glockworks_cluster::{Holder, Kind, LockId, Member, Mode, Recovery};
+use glockworks_cluster::{Deadline, Holder, Incarnation, Kind, LockId, Member, Mode, Recovery};
 use glockworks_disk::Disk;
 use glockworks_format::journal::{JournalState, Ring, journals_in_use};
 use glockworks_format::{Geometry, VolumeError, fence_tools, read_geometry, replay};
@@ -17,18 +16,24 @@ use glockworks_runtime::{Tasks, beat, random, timeout};
 
 use crate::Settings;
 use crate::access::{Credentials, Protection, Rights};
+use crate::calls::Calls;
 use crate::calls::attributes::Audience;
-use crate::coherence::backing::fit_journal_to_backing;
-use crate::coherence::{Demotions, RecentPages, lock_of, patient};
+use crate::calls::data::Data;
+use crate::calls::names::Names;
+use crate::calls::reaper::Reaper;
+use crate::coherence::Locks;
+use crate::hot::sizes::Sizes;
+use crate::hot::{Demotions, Hosts};
 use crate::interface::{
     AttributeChanges, Attributes, Cacheable, Entry, Error, Expected, ExtendedAttributeMode,
     InodeId, Kept, Listed, NewInode, Opened, Operations, RenameMode, Renamed, Result, Seek,
     SizeHold, SpaceChange, Unlinked, UpperCache, Usage, WriteAt,
 };
-use crate::node::Node;
-use crate::volume::space::Space;
-use crate::volume::{Committer, Owner, PatientDisk, Storage};
-use glockworks_cluster::Deadline;
+use crate::node::backing::fit_journal_to_backing;
+use crate::node::{Node, lock_of, patient};
+use crate::peers::Peers;
+use crate::serving::start_serving;
+use crate::volume::{Committer, Owner, PatientDisk};
 
 /// How long a change can wait for a commit that nobody asks for.
 const COMMIT_INTERVAL: Duration = Duration::from_secs(2);
@@ -75,7 +80,10 @@ impl Recovery for JournalRecovery {
 pub struct Filesystem(Rc<Running>);
 
 struct Running {
-    node: Rc<Node>,
+    node: Rc<Calls>,
+    names: Rc<Names>,
+    data: Rc<Data>,
+    reaper: Rc<Reaper>,
     slot_holder: std::cell::Cell<Option<Holder>>,
     /// Ends before the node's other tasks, because it makes changes of its own.
     housekeeping: Tasks,
@@ -102,26 +110,13 @@ impl Filesystem {
     ) -> std::result::Result<Self, StartError> {
         let (disk, slot) = (member.disk(), member.slot());
         let geometry = fit_journal_to_backing(&member, read_geometry(&*disk).await?).await?;
-        let node = Rc::new(Node {
-            member,
-            upper,
-            geometry: geometry.allowing_growth(),
-            settings,
-            storage: Storage::new(disk, geometry, &settings),
-            space: Space::new(&geometry, slot),
-            inodes: Default::default(),
-            claims: Default::default(),
-            host_clocks: Default::default(),
-            latest_turn: Default::default(),
-            lost_directories: Default::default(),
-            lingering: Default::default(),
-            listeners: Default::default(),
-            recalls: Default::default(),
-            recent_pages: RecentPages::new(settings.buffer_bytes()),
-            refusals: Default::default(),
-            tasks: Tasks::default(),
-            lifetime: Default::default(),
+        let names = Rc::new_cyclic(|names: &Weak<Names>| {
+            let locks = Locks::new(Node::new(member, geometry, settings, names.clone()), upper);
+            Names::new(Calls::new(Hosts::new(Sizes::new(Peers::new(locks)))))
         });
+        let node = Rc::clone(&names.calls);
+        let reaper = Reaper::new(Rc::clone(&node.hosts));
+        let data = Data::new(Rc::clone(&node), Rc::clone(&reaper));
         let slot_lock = LockId::new(Kind::Slot, slot.into(), 0);
         let holder = node.member.acquire(slot_lock, patient(Mode::Exclusive)).await;
         let slot_holder = Some(holder.map_err(Error::from)?).into();
@@ -131,29 +126,29 @@ impl Filesystem {
         }
         let ring = begin_journal(&*node.member.disk(), &geometry, slot).await?;
 
-        node.member.set_demoter(Rc::new(Demotions(Rc::downgrade(&node))));
-        node.start_serving();
+        node.member.set_demoter(Rc::new(Demotions(Rc::downgrade(&node.hosts))));
+        start_serving(&reaper);
         node.tasks.spawn(write_commits(Rc::clone(&node), ring));
         node.tasks.spawn(commit_now_and_then(Rc::clone(&node)));
         node.tasks.spawn(end_when_fenced(Rc::clone(&node)));
-        node.tasks.spawn(Rc::clone(&node).call_roll_during_callbacks());
+        node.tasks.spawn(Rc::<Locks>::clone(&node).call_roll_during_callbacks());
         let housekeeping = Tasks::default();
-        housekeeping.spawn(Rc::clone(&node).keep_backing());
-        housekeeping.spawn(Rc::clone(&node).keep_spare_group());
-        housekeeping.spawn(Rc::clone(&node).let_go_of_the_unused());
-        housekeeping.spawn(Rc::clone(&node).review_sizes_after_recoveries());
-        housekeeping.spawn(Rc::clone(&node).reap_own_slot());
-        housekeeping.spawn(Rc::clone(&node).reap_vacant_slots());
-        housekeeping.spawn(Rc::clone(&node).sweep_when_room_is_low());
-        Ok(Self(Rc::new(Running { node, slot_holder, housekeeping })))
+        housekeeping.spawn(Rc::<Node>::clone(&node).keep_backing());
+        housekeeping.spawn(Rc::<Node>::clone(&node).keep_spare_group());
+        housekeeping.spawn(Rc::<Locks>::clone(&node).let_go_of_the_unused());
+        housekeeping.spawn(Rc::<Sizes>::clone(&node).review_sizes_after_recoveries());
+        housekeeping.spawn(Rc::clone(&reaper).reap_own_slot());
+        housekeeping.spawn(Rc::clone(&reaper).reap_vacant_slots());
+        housekeeping.spawn(Rc::clone(&reaper).sweep_when_room_is_low());
+        Ok(Self(Rc::new(Running { node, names, data, reaper, slot_holder, housekeeping })))
     }
 
     /// Writes everything back and leaves the cluster, with no journal to replay. No call may be
     /// running or follow.
     pub async fn stop(&self) -> Result<()> {
-        let Running { node, slot_holder, housekeeping } = &*self.0;
+        let Running { node, reaper, slot_holder, housekeeping, .. } = &*self.0;
         node.end_all_uses();
-        _ = timeout(LAST_REAPING, node.reap_everything()).await;
+        _ = timeout(LAST_REAPING, reaper.reap_everything()).await;
         housekeeping.stop();
         let release = |state: &Rc<crate::coherence::InodeState>| {
             node.member.release(lock_of(Kind::Inode, state.id))
@@ -191,7 +186,7 @@ impl Filesystem {
         Box::new(move |address| node.upgrade().is_some_and(|it| it.storage.is_dirty(address)))
     }
 
-    fn node(&self) -> &Rc<Node> {
+    fn node(&self) -> &Rc<Calls> {
         &self.0.node
     }
 }
@@ -233,8 +228,8 @@ async fn end_when_fenced(node: Rc<Node>) {
 
 /// Makes a method of the node into one of [`Operations`], with its deadline and its retries.
 macro_rules! call {
-    ($filesystem:ident.$method:ident($($argument:expr),*)) => {{
-        let node = $filesystem.node();
+    ($filesystem:ident.$part:ident.$method:ident($($argument:expr),*)) => {{
+        let node = &$filesystem.0.$part;
         node.call(async || node.$method($($argument),*).await).await
     }};
 }
@@ -250,23 +245,23 @@ impl Operations for Filesystem {
         directory: InodeId,
         name: &[u8],
     ) -> Result<Cacheable<Option<Cacheable<Attributes>>>> {
-        call!(self.lookup(caller, directory, name))
+        call!(self.names.lookup(caller, directory, name))
     }
 
     async fn resolve(&self, directory: InodeId, name: &[u8]) -> Result<Option<InodeId>> {
-        call!(self.resolve(directory, name))
+        call!(self.names.resolve(directory, name))
     }
 
     async fn keep_names(&self, kept: &Kept, directory: InodeId) -> Result<()> {
-        call!(self.keep_names(kept, directory))
+        call!(self.names.keep_names(kept, directory))
     }
 
     async fn keep_tree(&self) -> Result<Kept> {
-        call!(self.keep_tree())
+        call!(self.names.keep_tree())
     }
 
     async fn outwait_listeners(&self, directory: InodeId) -> Result<()> {
-        call!(self.outwait_listeners(directory))
+        call!(self.node.outwait_listeners(directory))
     }
 
     async fn await_closes(&self, holder: Incarnation, target: Target) {
@@ -291,7 +286,7 @@ impl Operations for Filesystem {
     }
 
     async fn attributes(&self, inode: InodeId) -> Result<Cacheable<Attributes>> {
-        call!(self.attributes(inode))
+        call!(self.node.attributes(inode))
     }
 
     fn is_size_everywhere(&self, inode: InodeId, size: u64) -> bool {
@@ -299,7 +294,7 @@ impl Operations for Filesystem {
     }
 
     async fn await_watchers(&self, inode: InodeId, size: u64) -> Result<()> {
-        call!(self.await_watchers(inode, size))
+        call!(self.node.await_watchers(inode, size))
     }
 
     async fn protection(&self, inode: InodeId) -> Result<Protection> {
@@ -315,11 +310,11 @@ impl Operations for Filesystem {
     ) -> Result<Cacheable<Attributes>> {
         // All three steps share it, even if the caller has set none.
         let deadline = Deadline::current();
-        let (attributes, mut untold) = call!(self.set_attributes(caller, inode, changes))?;
+        let (attributes, mut untold) = call!(self.node.set_attributes(caller, inode, changes))?;
         if matches!(untold.audience, Audience::Nobody) {
             return Ok(attributes);
         }
-        let announce = async { call!(self.announce(inode, &untold.audience)) };
+        let announce = async { call!(self.node.announce(inode, &untold.audience)) };
         deadline.governs(Box::pin(announce)).await?;
         untold.audience = Audience::Nobody;
         // The lock has been away meanwhile, so the size may be out of date.
@@ -330,7 +325,7 @@ impl Operations for Filesystem {
     }
 
     async fn hold_size(&self, inode: InodeId, writable: bool) -> Result<SizeHold> {
-        call!(self.hold_size(inode, writable))
+        call!(self.node.hold_size(inode, writable))
     }
 
     async fn create(
@@ -341,7 +336,7 @@ impl Operations for Filesystem {
         new: NewInode,
         open: bool,
     ) -> Result<Entry> {
-        call!(self.create(caller, directory, name, &new, open))
+        call!(self.names.create(caller, directory, name, &new, open))
     }
 
     async fn link(
@@ -351,7 +346,7 @@ impl Operations for Filesystem {
         directory: InodeId,
         name: &[u8],
     ) -> Result<Entry> {
-        call!(self.link(caller, inode, directory, name))
+        call!(self.names.link(caller, inode, directory, name))
     }
 
     async fn unlink(
@@ -360,7 +355,7 @@ impl Operations for Filesystem {
         directory: InodeId,
         name: &[u8],
     ) -> Result<Unlinked> {
-        call!(self.remove(caller, directory, name, false, None))
+        call!(self.names.remove(caller, directory, name, false, None))
     }
 
     async fn remove_directory(
@@ -370,7 +365,7 @@ impl Operations for Filesystem {
         name: &[u8],
         expected: Option<InodeId>,
     ) -> Result<Unlinked> {
-        call!(self.remove(caller, directory, name, true, expected))
+        call!(self.names.remove(caller, directory, name, true, expected))
     }
 
     async fn rename(
@@ -381,23 +376,23 @@ impl Operations for Filesystem {
         mode: RenameMode,
         expected: Expected,
     ) -> Result<Renamed> {
-        call!(self.rename(caller, from, to, mode, expected))
+        call!(self.names.rename(caller, from, to, mode, expected))
     }
 
     async fn list(&self, directory: InodeId, position: u64, limit: usize) -> Result<Vec<Listed>> {
-        call!(self.list(directory, position, limit))
+        call!(self.names.list(directory, position, limit))
     }
 
     async fn read_link(&self, inode: InodeId) -> Result<Bytes> {
-        call!(self.read_link(inode))
+        call!(self.node.read_link(inode))
     }
 
     async fn open(&self, caller: &Credentials, inode: InodeId, wanted: Rights) -> Result<Opened> {
-        call!(self.open(caller, inode, wanted))
+        call!(self.data.open(caller, inode, wanted))
     }
 
     fn close(&self, inode: InodeId) {
-        self.node().close(inode);
+        self.0.data.close(inode);
     }
 
     fn give_back_pages(&self, inode: InodeId, done: &Range<u64>, in_use: &[Range<u64>]) {
@@ -414,11 +409,11 @@ impl Operations for Filesystem {
     }
 
     async fn read(&self, inode: InodeId, offset: u64, length: u32) -> Result<Bytes> {
-        call!(self.read(inode, offset, length))
+        call!(self.data.read(inode, offset, length))
     }
 
     async fn read_and_keep(&self, inode: InodeId, offset: u64, length: u32) -> Result<Bytes> {
-        call!(self.read_and_keep(inode, offset, length))
+        call!(self.data.read_and_keep(inode, offset, length))
     }
 
     async fn write(
@@ -428,11 +423,11 @@ impl Operations for Filesystem {
         data: Bytes,
         drop_privileges: bool,
     ) -> Result<u64> {
-        call!(self.write(inode, at, data.clone(), drop_privileges))
+        call!(self.data.write(inode, at, data.clone(), drop_privileges))
     }
 
     async fn fill(&self, inode: InodeId, pages: Range<u64>, writable: bool) -> Result<Bytes> {
-        call!(self.fill(inode, pages.clone(), writable))
+        call!(self.data.fill(inode, pages.clone(), writable))
     }
 
     async fn write_back(&self, inode: InodeId, offset: u64, data: Bytes) -> Result<()> {
@@ -441,19 +436,19 @@ impl Operations for Filesystem {
     }
 
     async fn sync(&self, inode: InodeId) -> Result<()> {
-        call!(self.sync(inode))
+        call!(self.node.sync(inode))
     }
 
     async fn gather_stores(&self, inode: InodeId) -> Result<()> {
-        call!(self.gather_stores(inode))
+        call!(self.node.gather_stores(inode))
     }
 
     async fn sync_own(&self, inode: InodeId) -> Result<()> {
-        call!(self.sync_own(inode))
+        call!(self.node.sync_own(inode))
     }
 
     async fn sync_all(&self) -> Result<()> {
-        call!(self.sync_all())
+        call!(self.node.sync_all())
     }
 
     fn is_durable(&self, inode: InodeId) -> bool {
@@ -470,15 +465,15 @@ impl Operations for Filesystem {
         bytes: Range<u64>,
         change: SpaceChange,
     ) -> Result<Option<SizeHold>> {
-        call!(self.change_space(inode, bytes.clone(), change))
+        call!(self.data.change_space(inode, bytes.clone(), change))
     }
 
     async fn clear(&self, hold: &SizeHold, bytes: Range<u64>, change: SpaceChange) -> Result<()> {
-        self.node().clear(hold.attributes.inode, bytes, change).await
+        self.0.data.clear(hold.attributes.inode, bytes, change).await
     }
 
     async fn seek(&self, inode: InodeId, offset: u64, to: Seek) -> Result<u64> {
-        call!(self.seek(inode, offset, to))
+        call!(self.data.seek(inode, offset, to))
     }
 
     async fn extended_attribute(
@@ -487,11 +482,11 @@ impl Operations for Filesystem {
         inode: InodeId,
         name: &[u8],
     ) -> Result<Bytes> {
-        call!(self.extended_attribute(caller, inode, name))
+        call!(self.node.extended_attribute(caller, inode, name))
     }
 
     async fn extended_attribute_names(&self, inode: InodeId) -> Result<Vec<Bytes>> {
-        call!(self.extended_attribute_names(inode))
+        call!(self.node.extended_attribute_names(inode))
     }
 
     async fn set_extended_attribute(
@@ -502,7 +497,7 @@ impl Operations for Filesystem {
         value: &[u8],
         mode: ExtendedAttributeMode,
     ) -> Result<()> {
-        call!(self.change_extended_attribute(caller, inode, name, Some(value), mode))
+        call!(self.node.change_extended_attribute(caller, inode, name, Some(value), mode))
     }
 
     async fn remove_extended_attribute(
@@ -511,10 +506,16 @@ impl Operations for Filesystem {
         inode: InodeId,
         name: &[u8],
     ) -> Result<()> {
-        call!(self.change_extended_attribute(caller, inode, name, None, ExtendedAttributeMode::Set))
+        call!(self.node.change_extended_attribute(
+            caller,
+            inode,
+            name,
+            None,
+            ExtendedAttributeMode::Set
+        ))
     }
 
     async fn usage(&self) -> Result<Usage> {
-        call!(self.usage())
+        call!(self.reaper.usage())
     }
 }

@@ -4,19 +4,21 @@
 //! system calls back up through [`UpperCache`] before any of it can go stale.
 
 use std::any::Any;
+use std::cell::RefCell;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
-pub use glockworks_cluster::Deadline;
-use glockworks_cluster::Incarnation;
 use glockworks_cluster::records::Target;
+use glockworks_cluster::{Incarnation, Keeper};
+use glockworks_runtime::Instant;
 use serde::{Deserialize, Serialize};
 
 use crate::access::{Credentials, Protection, Rights};
-use crate::calls::names::Turn;
+
+pub use glockworks_cluster::Deadline;
 
 pub const PAGE_BYTES: u64 = 4096;
 
@@ -665,4 +667,18 @@ pub trait Operations: 'static {
     ) -> Result<()>;
 
     async fn usage(&self) -> Result<Usage>;
+}
+
+/// One stretch of time in which this node may freeze directories. All of its calls share it, since
+/// one may be queued in the kernel behind another. It ends when the last of them lets go.
+pub(crate) struct Turn {
+    pub(crate) began: Instant,
+    /// The tree's comes first. There are none once the time is up.
+    pub(crate) keepers: RefCell<Vec<Keeper>>,
+}
+
+impl Turn {
+    pub(crate) fn has_ended(&self) -> bool {
+        self.keepers.borrow().is_empty()
+    }
 }

@@ -3,13 +3,16 @@
 //! [`interface`] is what a mount sees, and `filesystem` implements it. Beneath that, each layer may
 //! use only those below it in this list.
 //!
-//! - `calls` has the calls on names, data and attributes, the syncs, and the reaper. Each takes its
-//!   locks, and then either runs a transaction or hands a piece of *work* to `hot`.
-//! - `hot` carries work out here or, for a hot inode, at the inode's host.
-//! - [`access`] decides who may make each call, under the same locks.
-//! - `coherence` takes locks and gives them up, and finds an allocation group with room.
-//! - `peers` has what nodes tell and ask each other, apart from work for a host.
+//! Each has one type or a few, which stand on the one below and can reach nothing above.
+//!
+//! - `calls` has the calls on `Names`, `Data` and attributes, the syncs, and the `Reaper`. Each takes
+//!   its locks, and then either runs a transaction or hands a piece of *work* to `hot`.
+//! - `hot` (`Hosts`, `Sizes`) carries work out here or at a hot inode's host, and gives locks up.
+//! - `peers` (`Peers`) has what nodes tell and ask each other, apart from work for a host.
+//! - `coherence` (`Locks`) takes inodes' locks, and knows what is cached under them.
+//! - `node` (`Node`) runs calls and transactions, and finds an allocation group with room.
 //! - `volume` caches metadata, buffers data, allocates, and commits through the node's journal.
+//! - [`access`] decides who may make each call.
 //!
 //! Locks are taken in this order: the rename lock, inodes by id, an inode's pages by number, host
 //! locks by id, one allocation group, the group map.
@@ -22,12 +25,13 @@ mod hot;
 pub mod interface;
 mod node;
 mod peers;
+mod serving;
 mod setback;
 mod settings;
 mod signal;
 mod volume;
 
-pub use coherence::backing::usable_headroom;
-pub use coherence::usage::read_usage;
 pub use filesystem::{Filesystem, JournalRecovery, StartError};
+pub use node::backing::usable_headroom;
+pub use node::usage::read_usage;
 pub use settings::Settings;

@@ -35,14 +35,14 @@ const MOUNT: &Layers = &[
 ];
 
 const FS: &Layers = &[
-    &["lib", "filesystem", "node"],
+    &["lib", "filesystem", "serving"],
     &["calls"],
     &["hot"],
-    &["access"],
-    &["coherence"],
     &["peers"],
+    &["coherence"],
+    &["node"],
     &["volume"],
-    &["interface", "setback", "settings", "signal"],
+    &["interface", "access", "setback", "settings", "signal"],
 ];
 
 #[test]

@@ -100,7 +100,7 @@ impl Credentials {
 
     /// Root can read the cluster's keys whatever its capabilities are, so a second check of its
     /// calls would protect nothing.
-    pub(super) fn is_root(&self) -> bool {
+    pub(crate) fn is_root(&self) -> bool {
         self.user == 0
     }
 

@@ -5,24 +5,20 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use glockworks_cluster::{Incarnation, Mode};
-use glockworks_format::{
-    BLOCK_BYTES, FileType, Inode, NAME_BYTES_MAX, Time, extended_attributes, inline,
-};
-use glockworks_runtime::{timeout, wall_clock};
+use glockworks_format::{FileType, NAME_BYTES_MAX, extended_attributes, inline};
+use glockworks_runtime::timeout;
 
-use super::data;
-use super::names::{GUESS_PATIENCE, require_sure};
+use super::{Calls, GUESS_PATIENCE};
 use crate::access::{Credentials, Rights};
 use crate::coherence::{ALL_PAGES, Held, InodeState};
 use crate::hot::{Work, answer};
 use crate::interface::{
-    AttributeChanges, Attributes, Cacheable, Error, ExtendedAttributeMode, InodeId, NewTime,
-    Timestamp,
+    AttributeChanges, Attributes, Cacheable, Error, ExtendedAttributeMode, InodeId, SizeHold,
 };
-use crate::node::Node;
+use crate::node::patient;
 use crate::setback::{Attempt, Setback};
-use crate::volume::growth::require_last_page;
-use crate::volume::{Owner, Step, Transaction, View};
+use crate::volume::View;
+use crate::volume::attributes::{apply, attributes_of, now, sets_a_date};
 
 /// The longest list of names that `listxattr` can return.
 const NAME_LIST_BYTES_MAX: usize = 64 << 10;
@@ -41,7 +37,7 @@ pub(crate) enum Audience {
 
 /// A change stands even if its call then runs out of time, so its audience is told when this is dropped.
 pub(crate) struct Untold {
-    node: Rc<Node>,
+    node: Rc<Calls>,
     inode: InodeId,
     pub(crate) audience: Audience,
 }
@@ -58,174 +54,7 @@ impl Drop for Untold {
     }
 }
 
-pub(crate) fn now() -> Time {
-    let now = wall_clock();
-    Time::new(now.as_secs() as i64, now.subsec_nanos())
-}
-
-/// Stamps a change to a file's data or a directory's names.
-pub(crate) fn touch(inode: &mut Inode) {
-    inode.modified = now();
-    inode.changed = inode.modified;
-    if inode.file_type() == Some(FileType::Regular) {
-        inode.raise_contents_version();
-    }
-}
-
-pub(crate) fn drop_privileges(inode: &mut Inode) {
-    let executable_by_group = inode.mode.get() & libc::S_IXGRP != 0;
-    inode.mode &= !(libc::S_ISUID | if executable_by_group { libc::S_ISGID } else { 0 });
-}
-
-pub(crate) fn is_directory(inode: &Inode) -> bool {
-    inode.file_type() == Some(FileType::Directory)
-}
-
-pub(crate) fn may_be_running(inode: &Inode) -> bool {
-    !is_directory(inode) && (inode.mode.get() & 0o111 != 0 || inode.has_flag(Inode::WAS_EXECUTABLE))
-}
-
-pub(crate) fn attributes_of(inode: &Inode) -> Attributes {
-    let time =
-        |time: Time| Timestamp { seconds: time.seconds.get(), nanoseconds: time.nanoseconds.get() };
-    let allocated_bytes = inode.blocks.get().saturating_mul(BLOCK_BYTES);
-    Attributes {
-        inode: InodeId(inode.id()),
-        parent: is_directory(inode).then(|| InodeId(inode.parent.get())),
-        mode: inode.mode.get(),
-        may_be_running: may_be_running(inode),
-        has_every_name: inode.has_flag(Inode::HAS_EVERY_NAME),
-        links: inode.links.get(),
-        user: inode.user.get(),
-        group: inode.group.get(),
-        device: inode.device.get(),
-        size: if is_directory(inode) { allocated_bytes.max(BLOCK_BYTES) } else { inode.size.get() },
-        // Some programs take a file with no blocks to be all holes, but its bytes may be inline.
-        allocated_bytes: allocated_bytes.max(inode.size.get().min(1) * 512),
-        accessed: time(inode.accessed),
-        modified: time(inode.modified),
-        changed: time(inode.changed),
-        contents_version: inode.contents_version(),
-        writers_turn: inode.writers_turn(),
-    }
-}
-
-pub(crate) fn describe(reading: &mut Transaction, inode: InodeId) -> Step<Attributes> {
-    Ok(attributes_of(&require_sure(reading, inode)?))
-}
-
-/// Writing a mapped page back stamps the file, which would undo such a change. So every node's
-/// earlier stores must be written back first.
-fn sets_a_date(changes: &AttributeChanges) -> bool {
-    matches!(changes.modified, Some(NewTime::At(_)))
-}
-
-/// Stops with [`Setback::Changed`] if the change is one that needs an exclusive lock.
-pub(crate) fn change_hosted(
-    change: &mut Transaction,
-    inode: InodeId,
-    changes: &AttributeChanges,
-    last_page: Option<u64>,
-) -> Step<()> {
-    let stored = require_sure(change, inode)?;
-    let changes_access = changes.permissions.or(changes.user).or(changes.group).is_some();
-    let (old, new) = (stored.size.get(), changes.size.unwrap_or(stored.size.get()));
-    if new < old || changes_access || sets_a_date(changes) && !is_directory(&stored) {
-        return Err(Setback::Changed.into());
-    }
-    require_last_page(old, new, |page| last_page == Some(page))?;
-    apply(change, inode, changes)
-}
-
-fn apply(change: &mut Transaction, inode: InodeId, changes: &AttributeChanges) -> Step<()> {
-    require_sure(change, inode)?;
-    if let Some(size) = changes.size {
-        touch(change.inode_mut(inode)?);
-        if size < change.inode(inode)?.size.get() {
-            change.note_writer(inode)?;
-        }
-        data::resize(change, inode, size)?;
-    }
-    let stored = change.inode_mut(inode)?;
-    stored.changed = now();
-    if changes.drop_privileges && !is_directory(stored) {
-        drop_privileges(stored);
-    }
-    if let Some(permissions) = changes.permissions {
-        stored.set_flag(Inode::WAS_EXECUTABLE, may_be_running(stored));
-        stored.mode.set(stored.mode.get() & libc::S_IFMT | permissions & !libc::S_IFMT);
-    }
-    stored.user.set(changes.user.unwrap_or(stored.user.get()));
-    stored.group.set(changes.group.unwrap_or(stored.group.get()));
-    let changed = stored.changed;
-    let time = |new| match new {
-        NewTime::Now => changed,
-        NewTime::At(at) => Time::new(at.seconds, at.nanoseconds),
-    };
-    stored.accessed = changes.accessed.map_or(stored.accessed, time);
-    stored.modified = changes.modified.map_or(stored.modified, time);
-    Ok(())
-}
-
-pub(crate) fn extended(reading: &mut Transaction, inode: InodeId, name: &[u8]) -> Step<Bytes> {
-    reading.inode(inode)?;
-    let value = extended_attributes::get(reading, reading.tree(inode), name)?;
-    Ok(value.ok_or(Error::NoSuchAttribute)?.into())
-}
-
-/// The names in one stretch from `position`, and where the next stretch starts.
-pub(crate) fn extended_names(
-    reading: &mut Transaction,
-    inode: InodeId,
-    position: u64,
-) -> Step<(Vec<Bytes>, Option<u64>)> {
-    reading.inode(inode)?;
-    let (tree, mut names, mut next) = (reading.tree(inode), Vec::new(), None);
-    let has_ended = reading.stretch(|blocks| {
-        extended_attributes::scan(blocks, tree, position, |name, following| {
-            names.push(Bytes::copy_from_slice(name));
-            next = following;
-        })
-    })?;
-    Ok((names, next.filter(|_| !has_ended)))
-}
-
-impl Node {
-    pub(crate) async fn describe(self: &Rc<Self>, state: &InodeState) -> Attempt<Attributes> {
-        self.describe_by(state, Work::Describe).await
-    }
-
-    /// As [`Self::describe`], for a caller that does not need a hot directory's times.
-    pub(crate) async fn sketch(self: &Rc<Self>, state: &InodeState) -> Attempt<Attributes> {
-        self.describe_by(state, Work::Outline).await
-    }
-
-    async fn describe_by(self: &Rc<Self>, state: &InodeState, work: Work) -> Attempt<Attributes> {
-        let mut attributes = answer!(Description, self.perform(state, work).await?);
-        if let Some(deferred) = state.deferred() {
-            deferred.described_at.set(glockworks_runtime::now());
-            let seen = deferred.last_seen.note(attributes);
-            // A host does make a directory smaller.
-            if seen.mode & libc::S_IFMT == libc::S_IFREG {
-                attributes = seen;
-            }
-        }
-        Ok(attributes)
-    }
-
-    /// Meets [`crate::volume::Want::NewVersion`]. Nobody starts a file while it is being written, so
-    /// one commit serves until another node can next have learnt its version.
-    pub(crate) async fn save_new_version(self: &Rc<Self>, inode: InodeId) -> Attempt<()> {
-        let state = self.inodes.get(inode);
-        if state.as_ref().is_some_and(|it| it.only_here.get() || it.has_unseen_version.get()) {
-            return Ok(());
-        }
-        self.transact(|change| change.inode_mut(inode).map(Inode::raise_contents_version)).await?;
-        self.storage.commit(Owner::Inode(inode)).await?;
-        state.inspect(|it| it.has_unseen_version.set(true));
-        Ok(())
-    }
-
+impl Calls {
     pub(crate) fn outline(self: &Rc<Self>, directory: InodeId) -> Option<Attributes> {
         let deferred = self.inodes.get(directory)?.deferred()?;
         let seen = deferred.last_seen.of_directory();
@@ -422,5 +251,20 @@ impl Node {
             Ok(())
         })
         .await
+    }
+
+    pub(crate) async fn hold_size(
+        self: &Rc<Self>,
+        inode: InodeId,
+        writable: bool,
+    ) -> Attempt<SizeHold> {
+        let mode = if writable { Mode::Exclusive } else { Mode::Shared };
+        let acquire = self.acquire_inode(inode, patient(mode));
+        let held = match self.unless_size_is_held(inode, mode, acquire).await {
+            Ok(held) => Rc::new(held?),
+            Err(lent) => lent,
+        };
+        let attributes = self.describe(&held).await?;
+        Ok(self.lend(held, mode, attributes))
     }
 }

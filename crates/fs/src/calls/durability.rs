@@ -4,8 +4,6 @@
 //! the outbox to its host or in a kept tail. Everything else that a host answers is durable already.
 //! So those places are all that a fencing can take away.
 
-use std::cell::RefCell;
-use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -13,43 +11,13 @@ use futures::future::join;
 use glockworks_cluster::Mode;
 use glockworks_format::Inode;
 
+use super::Calls;
 use crate::hot::Work;
 use crate::interface::{Error, InodeId};
-use crate::node::Node;
 use crate::setback::Attempt;
 use crate::volume::Owner;
 
-/// Why a host refused pages that this node had accepted. Each is reported once.
-#[derive(Default)]
-pub(crate) struct Refusals(RefCell<BTreeMap<InodeId, Error>>);
-
-impl Refusals {
-    pub(crate) fn note(&self, inode: InodeId, error: Error) {
-        self.0.borrow_mut().insert(inode, error);
-    }
-}
-
-impl Node {
-    pub(crate) fn is_durable(&self, inode: InodeId) -> bool {
-        if !self.storage.is_durable(self.claims.senders.commit_of(inode)) {
-            return false;
-        }
-        match self.inodes.get(inode).and_then(|state| state.deferred()) {
-            // If this node is the host, its journal holds nothing else that it has answered.
-            Some(deferred) => {
-                deferred.outbox.is_empty()
-                    && !deferred.tails.kept.borrow().has_any_of(self.member.incarnation())
-            }
-            None => self.storage.is_committed(Owner::Inode(inode)),
-        }
-    }
-
-    pub(crate) fn tell_if_durable(&self, inode: InodeId) {
-        if self.is_durable(inode) && !self.refusals.0.borrow().contains_key(&inode) {
-            self.upper.note_durable(inode);
-        }
-    }
-
+impl Calls {
     /// Another node can have uncommitted changes only under the inode's exclusive lock, and commits
     /// them before it shares that. If the lock is here in any mode, even on its way out, no master
     /// is needed. The exceptions are other nodes' intents for a directory's names, and a log's tail.
@@ -97,7 +65,7 @@ impl Node {
         }
         self.storage.commit_through(self.claims.senders.commit_of(inode)).await?;
         self.tell_if_durable(inode);
-        self.refusals.0.borrow_mut().remove(&inode).map_or(Ok(()), |error| Err(error.into()))
+        self.refusals.take(inode).map_or(Ok(()), |error| Err(error.into()))
     }
 
     pub(crate) async fn sync_all(self: &Rc<Self>) -> Attempt<()> {
@@ -108,7 +76,7 @@ impl Node {
     }
 
     pub(crate) fn take_losses(&self) -> Vec<(InodeId, Error)> {
-        let mut losses = self.refusals.0.take();
+        let mut losses = self.refusals.take_all();
         if self.has_ended() {
             let in_use = self.inodes.all().into_iter().map(|state| state.id);
             let pending = in_use.chain(self.storage.uncommitted_inodes());

@@ -4,14 +4,13 @@ use std::time::Duration;
 
 use glockworks_cluster::Mode;
 
-use super::InodeState;
+use super::{InodeState, Locks};
 use crate::interface::Cacheable;
-use crate::node::Node;
 
 /// The kernel's timers start late and overshoot.
 const LEASE_MARGIN: Duration = Duration::from_millis(50);
 
-impl Node {
+impl Locks {
     /// For an answer that was read just now under the inode's lock.
     pub(crate) fn cacheable<T>(&self, state: &InodeState, value: T) -> Cacheable<T> {
         let caching = matches!(state.mode(), Mode::Shared | Mode::Exclusive);

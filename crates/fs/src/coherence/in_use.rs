@@ -17,9 +17,9 @@ use futures::future::join;
 use glockworks_cluster::{Holder, Kind, LockError, LockId, Mode};
 use glockworks_runtime::sleep;
 
-use super::{InodeState, lock_of, patient};
+use super::{InodeState, Locks};
 use crate::interface::{InodeId, Result};
-use crate::node::Node;
+use crate::node::{lock_of, patient};
 use crate::signal::Signal;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -36,14 +36,14 @@ pub(crate) struct Lingering {
     has_ended: Cell<bool>,
 }
 
-impl Node {
+impl Locks {
     /// Call only for an inode that has no name, or whose lock is away or leaving.
     pub(crate) fn is_in_use(&self, state: &InodeState) -> bool {
         state.opens.get() > 0 || !self.lingering.has_ended.get() && self.upper.is_in_use(state.id)
     }
 
     /// Takes the locks that stand for this node's programs while it is without the inode's lock.
-    pub(super) async fn protect_if_in_use(&self, state: &InodeState) -> Result<()> {
+    pub(crate) async fn protect_if_in_use(&self, state: &InodeState) -> Result<()> {
         let is_open = || state.opens.get() > 0;
         let has_room = self.lingering.inodes.borrow().len() < MOST_LINGERING;
         let is_in_use = || is_open() || has_room && self.is_in_use(state);

@@ -1,57 +1,42 @@
 //! Taking the locks of inodes and their pages, and giving them up when another node asks.
 
-pub(crate) mod backing;
 mod cacheable;
-mod demote;
-pub(crate) mod groups;
 mod in_use;
-pub(crate) mod inode_pool;
 mod name_timeouts;
-mod pages;
+mod notes;
 mod recalls;
 mod recent;
 mod refused;
-pub(crate) mod shortage;
 mod size_hold;
 mod state;
-pub(crate) mod survey;
-pub(crate) mod usage;
-mod values;
-pub(crate) mod watchers;
 mod zones;
 
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use glockworks_cluster::{Deferral, Holder, Kind, LockError, LockId, Mode, Request, Wait};
+use glockworks_cluster::{Deferral, Holder, Kind, LockError, Mode, Request, Wait};
 use smallvec::SmallVec;
 
-pub(crate) use self::demote::Demotions;
-pub(crate) use self::in_use::Lingering;
-pub(crate) use self::name_timeouts::LostDirectories;
-pub(crate) use self::pages::{HeldPages, PageLocks, Purpose, runs_to_lock};
-pub(crate) use self::recalls::Recalls;
+use self::in_use::Lingering;
+use self::name_timeouts::LostDirectories;
+use self::recalls::Recalls;
 pub(crate) use self::recent::RecentPages;
 pub(crate) use self::state::{InodeState, InodeTable};
-use crate::interface::{InodeId, Result};
-use crate::node::Node;
-use crate::setback::Attempt;
-use crate::volume::View;
-use glockworks_cluster::Deadline;
+use crate::interface::{InodeId, Result, UpperCache};
+use crate::node::{Node, lock_of, patient, stands_on};
 
 pub(crate) const ALL_PAGES: std::ops::Range<u64> = 0..u64::MAX;
 
 /// A call that waits while it keeps a contended lock stops that lock's whole queue. So it gets a
 /// longer head start than any call has by its age.
 const HOLDERS_HEAD_START: Duration = Duration::from_secs(15);
+/// As many as the kernel reads around a fault.
+pub(crate) const SPAN_PAGES: u64 = 32;
 
-pub(crate) fn lock_of(kind: Kind, inode: InodeId) -> LockId {
-    LockId::new(kind, inode.0, 0)
-}
-
-/// A request that waits its turn, for as long as its call may.
-pub(crate) fn patient(mode: Mode) -> Request {
-    Request::new(mode, Wait::Until(Deadline::current().end()))
+pub(crate) fn span_of(page: u64) -> Range<u64> {
+    let first = page - page % SPAN_PAGES;
+    first..first + SPAN_PAGES
 }
 
 /// A local holder of an inode's lock.
@@ -84,7 +69,32 @@ impl LockSet {
     }
 }
 
-impl Node {
+/// The inodes' locks that a node has, and what they let it and the upper cache keep.
+pub(crate) struct Locks {
+    node: Rc<Node>,
+    pub(crate) upper: Rc<dyn UpperCache>,
+    pub(crate) inodes: InodeTable,
+    pub(crate) recalls: Recalls,
+    pub(crate) recent_pages: RecentPages,
+    lost_directories: LostDirectories,
+    lingering: Lingering,
+}
+
+stands_on!(Locks.node: Node);
+
+impl Locks {
+    pub(crate) fn new(node: Rc<Node>, upper: Rc<dyn UpperCache>) -> Rc<Self> {
+        Rc::new(Self {
+            recent_pages: RecentPages::new(node.settings.buffer_bytes()),
+            node,
+            upper,
+            inodes: Default::default(),
+            recalls: Default::default(),
+            lost_directories: Default::default(),
+            lingering: Default::default(),
+        })
+    }
+
     pub(crate) async fn acquire_inode(
         &self,
         inode: InodeId,
@@ -105,29 +115,6 @@ impl Node {
     /// For a call that needs the inode here, and so ends its deferral for the while.
     pub(crate) async fn lock_exactly(&self, inode: InodeId, mode: Mode) -> Result<Held> {
         Ok(self.acquire_inode(inode, patient(mode)).await?)
-    }
-
-    /// Call before `pages` are changed or cut off, with the inode's lock held for that.
-    pub(crate) async fn prepare_to_change(
-        self: &Rc<Self>,
-        state: &InodeState,
-        pages: std::ops::Range<u64>,
-    ) -> Attempt<()> {
-        self.recent_pages.forget(state.id, &pages);
-        let zones = state.zones.zones(&self.member, state.id, self.settings.zone_pages);
-        if state.only_here.get() || zones.are_clear(&pages) {
-            return Ok(());
-        }
-        Box::pin(async { zones.clear(&pages, self.size_in_this_tenure(state).await?).await }).await
-    }
-
-    /// It is the present one, unless the inode is deferred.
-    pub(crate) async fn size_in_this_tenure(self: &Rc<Self>, state: &InodeState) -> Attempt<u64> {
-        Ok(match state.deferred().map(|deferred| deferred.last_seen.get()) {
-            Some(Some(seen)) => seen.size,
-            Some(None) => Box::pin(self.describe(state)).await?.size,
-            None => self.inspect(View::Current, |at| at.inode(state.id)).await?.size.get(),
-        })
     }
 
     /// Adds to `set`. To keep to the order, some of its locks may be let go and taken again, so

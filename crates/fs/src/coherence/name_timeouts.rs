@@ -11,9 +11,9 @@ use glockworks_cluster::Kind;
 use glockworks_runtime::{Instant, now, wall_clock};
 use rustc_hash::FxHashMap;
 
-use super::{InodeState, lock_of};
+use super::{InodeState, Locks};
 use crate::interface::{Cacheable, InodeId};
-use crate::node::Node;
+use crate::node::lock_of;
 
 /// A directory that has not changed for this long is unlikely to be wanted by a writer.
 const QUIET: Duration = Duration::from_secs(10);
@@ -46,7 +46,7 @@ impl LostDirectories {
     }
 }
 
-impl Node {
+impl Locks {
     /// For a name that was read just now under the directory's lock.
     pub(crate) fn cacheable_name<T>(&self, directory: &InodeState, value: T) -> Cacheable<T> {
         directory.searched.set(true);
@@ -69,7 +69,7 @@ impl Node {
     }
 
     /// For the end of a demote that keeps nothing.
-    pub(super) fn note_if_directory_is_lost(&self, state: &InodeState) {
+    pub(crate) fn note_if_directory_is_lost(&self, state: &InodeState) {
         if state.searched.take() && self.is_wanted_elsewhere(state) {
             self.lost_directories.note(state.id);
         }

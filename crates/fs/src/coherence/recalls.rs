@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use glockworks_runtime::{BEAT, Instant, beat, now, sleep, timeout};
 
+use super::Locks;
 use crate::interface::InodeId;
-use crate::node::Node;
 
 /// Work that is quicker than this holds nothing up.
 pub(super) const NOTICEABLE: Duration = Duration::from_millis(250);
@@ -80,7 +80,7 @@ impl Recalls {
     }
 }
 
-impl Node {
+impl Locks {
     /// Whatever else the node is waiting for, it cannot give up a lock without its threads. But
     /// while it has no disk they may all be waiting for that.
     pub(crate) async fn call_roll_during_callbacks(self: Rc<Self>) {

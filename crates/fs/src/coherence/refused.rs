@@ -9,8 +9,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 
-use super::{ALL_PAGES, InodeState};
-use crate::node::Node;
+use super::{ALL_PAGES, InodeState, Locks};
 
 #[derive(Default)]
 pub(crate) struct RefusedPages {
@@ -19,7 +18,7 @@ pub(crate) struct RefusedPages {
     is_dropping: Cell<bool>,
 }
 
-impl Node {
+impl Locks {
     pub(crate) fn note_refused_pages(self: &Rc<Self>, state: &Rc<InodeState>, pages: Range<u64>) {
         let number = self.next_number();
         state.refused.pages.borrow_mut().extend(pages.map(|page| (page, number)));
@@ -36,7 +35,7 @@ impl Node {
     }
 
     /// Drops those that have been refused so far, `within` a range.
-    pub(super) async fn drop_refused_pages(&self, state: &InodeState, within: Range<u64>) {
+    pub(crate) async fn drop_refused_pages(&self, state: &InodeState, within: Range<u64>) {
         let refused = &state.refused.pages;
         let pages = Vec::from_iter(refused.borrow().range(within).map(|(&page, _)| page));
         for run in pages.chunk_by(|page, next| page + 1 == *next) {

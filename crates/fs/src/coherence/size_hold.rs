@@ -9,10 +9,8 @@ use std::rc::Rc;
 
 use glockworks_cluster::Mode;
 
-use super::{Held, InodeState, patient};
-use crate::interface::{InodeId, SizeHold};
-use crate::node::Node;
-use crate::setback::Attempt;
+use super::{Held, InodeState, Locks};
+use crate::interface::{Attributes, InodeId, SizeHold};
 use crate::signal::Signal;
 
 /// The locks of an inode's holds, with their numbers and modes.
@@ -46,7 +44,7 @@ impl Drop for Lent {
     }
 }
 
-impl Node {
+impl Locks {
     /// Drops `usual`, which waits for the inode's lock, as soon as a hold can lend that in `mode`.
     pub(crate) async fn unless_size_is_held<T>(
         &self,
@@ -63,25 +61,10 @@ impl Node {
         }
     }
 
-    pub(crate) async fn hold_size(
-        self: &Rc<Self>,
-        inode: InodeId,
-        writable: bool,
-    ) -> Attempt<SizeHold> {
-        let mode = if writable { Mode::Exclusive } else { Mode::Shared };
-        let acquire = self.acquire_inode(inode, patient(mode));
-        let held = match self.unless_size_is_held(inode, mode, acquire).await {
-            Ok(held) => Rc::new(held?),
-            Err(lent) => lent,
-        };
-        self.lend(held, mode).await
-    }
-
-    pub(crate) async fn lend(self: &Rc<Self>, held: Rc<Held>, mode: Mode) -> Attempt<SizeHold> {
-        let attributes = self.describe(&held).await?;
+    pub(crate) fn lend(&self, held: Rc<Held>, mode: Mode, attributes: Attributes) -> SizeHold {
         let number = self.next_number();
         held.size_holds.held.borrow_mut().push((number, Rc::clone(&held), mode));
         held.size_holds.began.raise();
-        Ok(SizeHold { attributes, lock: Box::new(Lent(held, number)) })
+        SizeHold { attributes, lock: Box::new(Lent(held, number)) }
     }
 }

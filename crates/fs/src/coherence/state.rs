@@ -4,21 +4,23 @@ use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
 
+use bytes::Bytes;
 use glockworks_cluster::{Holder, Kind, LockId, Mode};
+use glockworks_format::Inode;
 use glockworks_runtime::{Instant, now, timeout};
 use rustc_hash::FxHashMap;
 
-use super::lock_of;
+use super::Locks;
+use super::notes::Notes;
 use super::recalls::NOTICEABLE;
 use super::refused::RefusedPages;
 use super::size_hold::SizeHolds;
-use super::watchers::Watching;
 use super::zones::ZoneState;
-use crate::calls::data::Straddles;
-use crate::calls::names::{KnownName, Scout};
-use crate::hot::Deferred;
 use crate::interface::InodeId;
-use crate::node::Node;
+use crate::node::lock_of;
+use crate::setback::Attempt;
+use crate::volume::Owner;
+use crate::volume::entries::Child;
 
 #[derive(Default)]
 pub(crate) struct InodeTable(RefCell<FxHashMap<InodeId, Rc<InodeState>>>);
@@ -97,22 +99,23 @@ pub(crate) struct InodeState {
     pub(crate) has_unseen_version: Cell<bool>,
     /// When the inode last changed by the wall clock, if it has been read. Only ever a hint.
     pub(crate) modified_seconds: Cell<i64>,
+    /// The same for how many names a directory has.
+    pub(crate) entries: Cell<u64>,
     /// The latest [`crate::interface::Attributes::writers_turn`] that was seen to be this node's.
-    pub(super) own_turn: Cell<Option<u64>>,
+    pub(crate) own_turn: Cell<Option<u64>>,
     pub(crate) opens: Cell<u32>,
     pins: Cell<u32>,
     /// Tells a node that deletes the inode that it is in use here. See [`super::in_use`].
     pub(crate) open_holder: RefCell<Option<Holder>>,
     /// The same for a node that grows the file, if it is open here for reading.
     pub(crate) watch_holder: RefCell<Option<Holder>>,
-    pub(crate) watching: Watching,
     pub(crate) name: KnownName,
-    pub(crate) scout: Scout,
     pub(super) refused: RefusedPages,
-    pub(super) zones: ZoneState,
-    pub(crate) straddles: Straddles,
+    pub(crate) zones: ZoneState,
     pub(crate) size_holds: SizeHolds,
-    deferred: RefCell<Option<Rc<Deferred>>>,
+    pub(crate) notes: Notes,
+    /// These go whenever the mode falls.
+    pub(crate) notes_of_mode: Notes,
 }
 
 impl InodeState {
@@ -127,19 +130,18 @@ impl InodeState {
             only_here: Cell::default(),
             has_unseen_version: Cell::default(),
             modified_seconds: Cell::new(i64::MAX),
+            entries: Cell::default(),
             own_turn: Cell::default(),
             opens: Cell::default(),
             pins: Cell::default(),
             open_holder: RefCell::default(),
             watch_holder: RefCell::default(),
-            watching: Watching::default(),
             name: KnownName::default(),
-            scout: Scout::default(),
             refused: RefusedPages::default(),
             zones: ZoneState::default(),
-            straddles: Straddles::default(),
             size_holds: SizeHolds::default(),
-            deferred: RefCell::default(),
+            notes: Notes::default(),
+            notes_of_mode: Notes::default(),
         }
     }
 
@@ -151,12 +153,7 @@ impl InodeState {
         self.mode() == Mode::Deferred
     }
 
-    /// Present exactly while the mode is deferred.
-    pub(crate) fn deferred(&self) -> Option<Rc<Deferred>> {
-        self.deferred.borrow().clone()
-    }
-
-    pub(super) fn is_demoting(&self) -> bool {
+    pub(crate) fn is_demoting(&self) -> bool {
         self.demoting.get()
     }
 
@@ -168,27 +165,26 @@ impl InodeState {
         if self.mode.replace(mode) == Mode::Unlocked {
             self.undisturbed_since.set(now());
             self.name.forget(number());
-            self.deferred.replace((mode == Mode::Deferred).then(|| Rc::new(Deferred::new())));
         }
     }
 
-    pub(super) fn start_recall(&self) {
+    pub(crate) fn start_recall(&self) {
         self.demotes.update(|count| count.wrapping_add(1));
         self.only_here.set(false);
         self.undisturbed_since.set(now());
         self.demoting.set(true);
     }
 
-    pub(super) fn lower_mode(&self, mode: Mode) {
+    pub(crate) fn lower_mode(&self, mode: Mode) {
         self.mode.set(mode);
         self.has_unseen_version.set(false);
         self.demoting.set(false);
         self.zones.end_tenure();
-        self.deferred.take();
+        self.notes_of_mode.clear();
     }
 }
 
-impl Node {
+impl Locks {
     /// Every recall of pages goes through here, so that one that hangs is noticed.
     pub(crate) async fn recall_pages(
         &self,
@@ -201,7 +197,7 @@ impl Node {
             lock_of(Kind::Inode, inode),
             LockId::new(Kind::Page, inode.0, pages.start),
             LockId::new(Kind::Zone, inode.0, pages.start),
-            LockId::new(Kind::Span, inode.0, super::pages::span_of(pages.start).start),
+            LockId::new(Kind::Span, inode.0, super::span_of(pages.start).start),
         ];
         let mut recalled = self.upper.recall_pages(inode, pages, writable_only);
         let follow = async {
@@ -216,6 +212,39 @@ impl Node {
             }
         };
         self.recalls.watch((inode, self.next_number()), follow).await;
+    }
+
+    /// Meets [`crate::volume::Want::NewVersion`]. Nobody starts a file while it is being written, so
+    /// one commit serves until another node can next have learnt its version.
+    pub(crate) async fn save_new_version(self: &Rc<Self>, inode: InodeId) -> Attempt<()> {
+        let state = self.inodes.get(inode);
+        if state.as_ref().is_some_and(|it| it.only_here.get() || it.has_unseen_version.get()) {
+            return Ok(());
+        }
+        self.transact(|change| change.inode_mut(inode).map(Inode::raise_contents_version)).await?;
+        self.storage.commit(Owner::Inode(inode)).await?;
+        state.inspect(|it| it.has_unseen_version.set(true));
+        Ok(())
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct KnownName {
+    /// The directory, the name, and the inode as the directory has it.
+    pub(crate) known: RefCell<Option<(InodeId, Bytes, Child)>>,
+    /// The inode's names have not changed since the node gave out this number.
+    pub(crate) steady_since: Cell<u64>,
+}
+
+impl KnownName {
+    pub(crate) fn forget(&self, number: u64) {
+        self.known.take();
+        self.steady_since.set(number);
+    }
+
+    /// Whether a name that was read after the node gave out `number` must still be right.
+    pub(crate) fn is_steady_since(&self, number: u64) -> bool {
+        self.steady_since.get() <= number
     }
 }
 

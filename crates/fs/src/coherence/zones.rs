@@ -18,30 +18,30 @@ use futures::future::{join_all, try_join_all};
 use glockworks_cluster::{Kind, LockId, Member, Mode, Request, Wait};
 use rangemap::RangeSet;
 
-use super::{lock_of, patient};
 use crate::interface::{InodeId, PAGE_BYTES};
+use crate::node::{lock_of, patient};
 use crate::setback::Attempt;
 
 /// No later zone is kept, which bounds the locks that one truncate takes.
 const MOST_ZONES: u64 = 4096;
 
 #[derive(Default)]
-pub(super) struct ZoneState {
+pub(crate) struct ZoneState {
     kept: RefCell<BTreeSet<u64>>,
     /// Those that other nodes may be keeping. `None` until this tenure's first change.
     uncleared: RefCell<Option<RangeSet<u64>>>,
 }
 
 impl ZoneState {
-    pub(super) fn keeps_any(&self) -> bool {
+    pub(crate) fn keeps_any(&self) -> bool {
         !self.kept.borrow().is_empty()
     }
 
-    pub(super) fn end_tenure(&self) {
+    pub(crate) fn end_tenure(&self) {
         self.uncleared.take();
     }
 
-    pub(super) fn zones<'a>(
+    pub(crate) fn zones<'a>(
         &'a self,
         member: &'a Member,
         inode: InodeId,
@@ -53,7 +53,7 @@ impl ZoneState {
 
 /// One file's zones. A file gets shorter only after it has been cleared, so where its size is
 /// needed, any from the present tenure will do.
-pub(super) struct Zones<'a> {
+pub(crate) struct Zones<'a> {
     state: &'a ZoneState,
     member: &'a Member,
     inode: InodeId,
@@ -61,13 +61,13 @@ pub(super) struct Zones<'a> {
 }
 
 impl Zones<'_> {
-    pub(super) fn are_clear(&self, pages: &Range<u64>) -> bool {
+    pub(crate) fn are_clear(&self, pages: &Range<u64>) -> bool {
         let uncleared = self.state.uncleared.borrow();
         pages.is_empty() || uncleared.as_ref().is_some_and(|it| !it.overlaps(&self.around(pages)))
     }
 
     /// Ends when no other node keeps any of `pages`.
-    pub(super) async fn clear(&self, pages: &Range<u64>, size: u64) -> Attempt<()> {
+    pub(crate) async fn clear(&self, pages: &Range<u64>, size: u64) -> Attempt<()> {
         let (zones, uncleared) = (self.around(pages), &self.state.uncleared);
         let all = || Some(self.within(size)).filter(|all| !all.is_empty()).into_iter().collect();
         let left = uncleared.borrow_mut().get_or_insert_with(all).clone();
@@ -84,7 +84,7 @@ impl Zones<'_> {
     }
 
     /// A zone that cannot be had at once only has its pages recalled.
-    pub(super) async fn start_keeping(&self, cached: &[Range<u64>], size: u64) {
+    pub(crate) async fn start_keeping(&self, cached: &[Range<u64>], size: u64) {
         let count = self.within(size).end;
         let zones = cached.iter().flat_map(|run| self.around(run).take_while(|&it| it < count));
         let keep = async |zone| {
@@ -97,12 +97,12 @@ impl Zones<'_> {
     }
 
     /// Returns the zone's pages, if it was kept.
-    pub(super) fn stop_keeping(&self, first_page: u64) -> Option<Range<u64>> {
+    pub(crate) fn stop_keeping(&self, first_page: u64) -> Option<Range<u64>> {
         let zone = first_page / self.zone_pages;
         self.state.kept.borrow_mut().remove(&zone).then(|| self.pages(zone))
     }
 
-    pub(super) fn kept_pages(&self) -> RangeSet<u64> {
+    pub(crate) fn kept_pages(&self) -> RangeSet<u64> {
         self.state.kept.borrow().iter().map(|&zone| self.pages(zone)).collect()
     }
 

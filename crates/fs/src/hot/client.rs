@@ -3,25 +3,23 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::FutureExt;
-use futures::future::LocalBoxFuture;
 use glockworks_cluster::{
-    CallError, Incarnation, Kind, LockError, Member, Mode, Request, Tenure, Wait,
+    CallError, Deadline, Incarnation, Kind, LockError, Member, Mode, Request, Tenure, Wait,
 };
 use glockworks_runtime::{Instant, now, random, sleep, timeout, timeout_at};
 
 use super::claims::{Claims, Seat};
-use super::tails::Tails;
-use super::work::{Call, Message, Reply};
-use super::{Answer, Deferred, Serial, Site, Work};
-use crate::coherence::{InodeState, lock_of, patient};
+use super::tails::{Tail, Tails};
+use super::work::Reply;
+use super::{Answer, Deferred, Hosts, Serial, Site, Work};
+use crate::coherence::InodeState;
 use crate::interface::{Error, InodeId, Interest, Result};
-use crate::node::Node;
+use crate::node::{lock_of, patient};
+use crate::peers::messages::{Call, Message};
 use crate::setback::{Attempt, Setback};
 use crate::signal::Pass;
 use crate::volume::space::Space;
 use crate::volume::{Step, Storage, Transaction, View};
-use glockworks_cluster::Deadline;
 
 /// How long a host may take to answer, before it is asked to hand over.
 const ANSWER_PATIENCE: Duration = Duration::from_secs(4);
@@ -52,7 +50,7 @@ struct Letdown {
     in_doubt: bool,
 }
 
-impl Seat for Rc<Node> {
+impl Seat for Rc<Hosts> {
     fn member(&self) -> &Rc<Member> {
         &self.member
     }
@@ -102,16 +100,7 @@ impl Seat for Rc<Node> {
     }
 }
 
-impl Node {
-    /// Its type is hidden, because it runs transactions from within one.
-    pub(crate) fn meet_claims<'a>(
-        self: &'a Rc<Self>,
-        directory: InodeId,
-        slot: Option<u32>,
-    ) -> LocalBoxFuture<'a, Attempt<()>> {
-        self.claims.recaller.meet(self, directory, slot).boxed_local()
-    }
-
+impl Hosts {
     /// Has `work` done. The caller holds the inode's lock, in a mode that allows it.
     pub(crate) async fn perform(
         self: &Rc<Self>,
@@ -182,7 +171,12 @@ impl Node {
         is_keeping.set(false);
     }
 
-    pub(super) fn hear_of_commit(&self, inode: InodeId, series: u64, size: u64) {
+    pub(crate) fn report_tail(&self, inode: InodeId) -> Tail {
+        let deferred = self.inodes.get(inode).and_then(|state| state.deferred());
+        deferred.map(|it| it.tails.kept.borrow_mut().report()).unwrap_or_default()
+    }
+
+    pub(crate) fn hear_of_commit(&self, inode: InodeId, series: u64, size: u64) {
         if let Some(deferred) = self.inodes.get(inode).and_then(|state| state.deferred()) {
             deferred.tails.kept.borrow_mut().hear(series, size);
             deferred.tails.changed.raise();

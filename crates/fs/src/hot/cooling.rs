@@ -7,9 +7,9 @@ use glockworks_cluster::rivalry::{HOT_WINDOW, Rivalry, Use};
 use glockworks_cluster::{Deferral, Incarnation, Mode};
 use glockworks_runtime::{Instant, now};
 
-use crate::coherence::patient;
+use super::Hosts;
 use crate::interface::InodeId;
-use crate::node::Node;
+use crate::node::patient;
 
 /// An inode that is hardly used costs nothing as it is, and ending its deferral calls every node.
 const COOL_AFTER_CALLS: u32 = 64;
@@ -41,7 +41,7 @@ impl Activity {
     }
 }
 
-impl Node {
+impl Hosts {
     pub(super) fn end_deferral(self: &Rc<Self>, inode: InodeId) {
         let node = Rc::clone(self);
         self.tasks.spawn(async move {

@@ -11,20 +11,19 @@ use glockworks_format::receipts::{self, Receipt};
 use glockworks_runtime::{Instant, now};
 
 use super::appends::Follower;
-use super::{Answer, Deferred, Serial, Work};
-use crate::calls::attributes;
-use crate::calls::names::Child;
+use super::entries::{insert_once, remove_once, rename_once};
+use super::{Answer, Deferred, Hosts, Serial, Work};
 use crate::coherence::InodeState;
 use crate::interface::{Error, InodeId, Interest};
-use crate::node::Node;
 use crate::peers::watchers::{Watchers, Word};
 use crate::setback::{Attempt, Setback};
 use crate::signal::Pass;
-use crate::volume::{Owner, Step, Transaction, View, entries};
+use crate::volume::entries::{self, Child};
+use crate::volume::{Owner, Step, Transaction, View, attributes};
 
 /// Where work is being done, and for whom.
 pub(crate) struct Site<'a> {
-    pub(crate) node: &'a Rc<Node>,
+    pub(crate) node: &'a Rc<Hosts>,
     pub(crate) state: &'a InodeState,
     hosting: Option<(&'a Deferred, Tenure)>,
     pub(super) caller: Incarnation,
@@ -67,7 +66,7 @@ impl Serial {
 }
 
 impl<'a> Site<'a> {
-    pub(super) fn local(node: &'a Rc<Node>, state: &'a InodeState) -> Self {
+    pub(super) fn local(node: &'a Rc<Hosts>, state: &'a InodeState) -> Self {
         let caller = node.member.incarnation();
         let (stay, size_shown, needs_a_commit, followers) = Default::default();
         Self {
@@ -84,7 +83,7 @@ impl<'a> Site<'a> {
     }
 
     pub(super) fn hosted(
-        node: &'a Rc<Node>,
+        node: &'a Rc<Hosts>,
         state: &'a InodeState,
         deferred: &'a Deferred,
         tenure: Tenure,
@@ -214,16 +213,16 @@ impl<'a> Site<'a> {
             Work::Find(name) => {
                 let stored = at.inode(inode)?;
                 self.state.modified_seconds.set(stored.modified.seconds.get());
-                self.state.scout.entries.set(stored.entries.get());
+                self.state.entries.set(stored.entries.get());
                 Answer::Found(entries::find(at, inode, name)?)
             }
             Work::List { position, limit } => {
                 Answer::Listed(entries::list(at, inode, *position, *limit)?)
             }
-            Work::Insert { name, child } => entries::insert_once(at, inode, name, *child)?,
-            Work::Remove { name, child } => entries::remove_once(at, inode, name, *child)?,
+            Work::Insert { name, child } => insert_once(at, inode, name, *child)?,
+            Work::Remove { name, child } => remove_once(at, inode, name, *child)?,
             Work::Rename { from, to, child, replaced } => {
-                entries::rename_once(at, (inode, from), (inode, to), *child, *replaced)?
+                rename_once(at, (inode, from), (inode, to), *child, *replaced)?
             }
             Work::Locate(_)
             | Work::MayStore(_)

@@ -15,21 +15,32 @@
 //! Short appends are answered before their commit, by way of [`tails`].
 //! Most changes of names are not done by the host at all, which only grants [`claims`] for them.
 
-pub(crate) mod appends;
+mod appends;
 mod claims;
 mod client;
 mod clocks;
 mod cooling;
+pub(crate) mod data;
+mod demote;
+mod describing;
+mod durability;
+mod entries;
 mod execute;
+mod guesses;
+mod known;
 mod last_seen;
 mod moves;
 mod outbox;
+mod pages;
 mod server;
+pub(crate) mod sizes;
+mod storers;
 mod tails;
 mod vetting;
 mod work;
 
 use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 
 use bytes::Bytes;
 use glockworks_cluster::{Incarnation, Tenure};
@@ -39,17 +50,22 @@ use tokio::sync::Mutex;
 
 use self::appends::Gathering;
 pub(crate) use self::claims::{Claimed, Claims};
-pub(crate) use self::clocks::HostClocks;
+use self::clocks::HostClocks;
 use self::cooling::Activity;
-pub(crate) use self::execute::Site;
+pub(crate) use self::demote::Demotions;
+use self::durability::Refusals;
+use self::execute::Site;
+use self::guesses::Guesses;
 use self::last_seen::LastSeen;
 use self::outbox::Outbox;
+use self::pages::PageLocks;
+pub(crate) use self::pages::{HeldPages, Purpose, runs_to_lock};
+use self::sizes::{Sizes, Standing};
 use self::tails::Tails;
-pub(crate) use self::work::{Answer, Message, Move, Segment, Serial, Work, answer};
-use crate::calls::data::Guesses;
-use crate::coherence::PageLocks;
-use crate::coherence::watchers::Standing;
+pub(crate) use self::work::{Answer, Move, Reply, Serial, Work, answer};
+use crate::coherence::InodeState;
 use crate::interface::InodeId;
+use crate::node::stands_on;
 use crate::signal::{Pass, Turnstile};
 
 /// What a node keeps about an inode while it holds the inode's lock deferred.
@@ -68,7 +84,7 @@ pub(crate) struct Deferred {
     /// A host keeps one receipt for each node, so a node sends such work one piece at a time.
     awaiting_receipt: Mutex<()>,
     /// Keeps the end of the file still while the host locks the pages there.
-    pub(crate) appending: Mutex<()>,
+    appending: Mutex<()>,
     gathering: Gathering,
     pub(crate) tails: Tails,
     pub(crate) outbox: Outbox,
@@ -85,12 +101,19 @@ pub(crate) struct Deferred {
     pub(crate) last_cold_move: Cell<Option<Instant>>,
     /// How often this node has set out to move a name into or out of it.
     pub(crate) moves: Cell<u64>,
-    /// Which inodes may know their names in this directory. See [`crate::calls::names::KnownName`].
-    pub(crate) name_hints: RefCell<FxHashMap<Bytes, InodeId>>,
+    /// Which inodes may know their names in this directory. See [`known`].
+    name_hints: RefCell<FxHashMap<Bytes, InodeId>>,
 }
 
-impl Deferred {
-    pub(crate) fn new() -> Self {
+impl InodeState {
+    /// Present exactly while the mode is deferred.
+    pub(crate) fn deferred(&self) -> Option<Rc<Deferred>> {
+        self.is_deferred().then(|| self.notes_of_mode.get())
+    }
+}
+
+impl Default for Deferred {
+    fn default() -> Self {
         Self {
             host: Cell::default(),
             finding_host: Mutex::default(),
@@ -116,7 +139,9 @@ impl Deferred {
             name_hints: RefCell::default(),
         }
     }
+}
 
+impl Deferred {
     pub(crate) fn is_host(&self) -> bool {
         self.tenure.get().is_some()
     }
@@ -136,5 +161,26 @@ impl Deferred {
         self.tenure.set(None);
         self.tails.changed.raise();
         self.at_work.emptied().await;
+    }
+}
+
+/// Gets work done on an inode, wherever that is, and does other nodes' work.
+pub(crate) struct Hosts {
+    sizes: Rc<Sizes>,
+    pub(crate) claims: Claims,
+    pub(crate) refusals: Refusals,
+    host_clocks: HostClocks,
+}
+
+stands_on!(Hosts.sizes: Sizes);
+
+impl Hosts {
+    pub(crate) fn new(sizes: Rc<Sizes>) -> Rc<Self> {
+        Rc::new(Self {
+            sizes,
+            claims: Default::default(),
+            refusals: Default::default(),
+            host_clocks: Default::default(),
+        })
     }
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use glockworks_cluster::Mode;
 use glockworks_runtime::timeout;
 
+use super::entries::rename_once;
 use super::{Answer, Move, Site};
 use crate::interface::InodeId;
 use crate::setback::Attempt;
@@ -44,7 +45,7 @@ impl Site<'_> {
         let Ok(Some((_held, deferred, pass))) = timeout(PATIENCE, take_other).await else {
             return Ok(Answer::Declined);
         };
-        let rename = |at: &mut Transaction| entries::rename_once(at, from, to, *child, *replaced);
+        let rename = |at: &mut Transaction| rename_once(at, from, to, *child, *replaced);
         let answer = self.transact(rename).await?;
         drop(pass);
         self.node.storage.commit(Owner::Inode(other)).await?;

@@ -11,18 +11,21 @@ use std::rc::Rc;
 use std::task::Poll;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::FutureExt;
+use glockworks_cluster::{Deadline, Kind, LockError, Mode};
+use glockworks_format::Inode;
 use glockworks_runtime::sleep;
 use tokio::sync::oneshot;
 
-use super::{Answer, Deferred, Segment, Work};
-use crate::calls::data::pages_of;
+use super::{Answer, Deferred, Hosts, Work};
 use crate::coherence::InodeState;
-use crate::interface::Error;
-use crate::node::Node;
+use crate::interface::{Error, InodeId};
+use crate::node::lock_of;
 use crate::setback::{Attempt, Setback};
 use crate::signal::Signal;
-use glockworks_cluster::Deadline;
+use crate::volume::contents::{Segment, write_segment};
+use crate::volume::file::pages_of;
 
 const BATCH_BYTES: usize = 1 << 20;
 const QUEUE_BYTES: usize = 4 << 20;
@@ -70,7 +73,7 @@ impl Outbox {
     }
 }
 
-impl Node {
+impl Hosts {
     /// Queues `segment`. If it comes from a mapping, a failure is left for the next sync.
     pub(crate) fn post(
         self: &Rc<Self>,
@@ -149,5 +152,64 @@ impl Node {
             () = has_failed => None,
             outcome = sent => Some(outcome),
         }
+    }
+
+    /// Takes no holder, since a demote may be waiting for it. The demote waits for its recall, and
+    /// that for this, so the lock stays.
+    pub(crate) async fn write_back(
+        self: &Rc<Self>,
+        inode: InodeId,
+        offset: u64,
+        data: Bytes,
+    ) -> Attempt<()> {
+        let segment =
+            Segment { offset, data, may_grow: false, last_page: None, drop_privileges: false };
+        self.member.note_progress(lock_of(Kind::Inode, inode), offset);
+        self.recalls.page_came_down(inode, offset);
+        let _hindrance = self.recalls.hinder((inode, self.next_number()));
+        let state = self.inodes.get(inode);
+        match state.as_ref().map(|state| (state, state.mode(), state.deferred())) {
+            Some((state, _, Some(deferred))) => {
+                deferred.outbox.has_room().await;
+                drop(self.post(state, &deferred, segment, None));
+                Ok(())
+            }
+            Some((state, Mode::Exclusive, _)) => {
+                let written = self.write_when_room_can_be_locked(inode, &segment).await;
+                let pages = pages_of(offset, segment.data.len());
+                self.recent_pages.note_write_back(inode, &pages);
+                if matches!(written, Err(Setback::Failed(_))) {
+                    self.note_refused_pages(state, pages);
+                }
+                written
+            }
+            _ => {
+                tracing::error!(inode = inode.0, offset, "refused a page written without its lock");
+                Err(Error::Unavailable("a page was written back without its lock".into()).into())
+            }
+        }
+    }
+
+    /// A lock that somebody has waited for in vain times out at once, until it moves. That spares a
+    /// program the wait, but dirty pages would be lost.
+    async fn write_when_room_can_be_locked(
+        self: &Rc<Self>,
+        inode: InodeId,
+        segment: &Segment,
+    ) -> Attempt<()> {
+        let mut excuse = None;
+        loop {
+            match self.transact(|change| write_segment(change, inode, segment)).await {
+                Err(Setback::Failed(error)) if error == LockError::TimedOut.into() => {
+                    excuse.get_or_insert_with(|| self.member.begin_long_job());
+                    sleep(RETRY_PAUSE).await;
+                }
+                written => return written,
+            }
+        }
+    }
+
+    pub(super) fn note_turn(&self, state: &InodeState, turn: u64) {
+        state.own_turn.set(Inode::is_turn_of(turn, self.member.slot()).then_some(turn));
     }
 }

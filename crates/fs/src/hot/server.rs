@@ -4,19 +4,16 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use futures::FutureExt;
 use glockworks_cluster::{Deferral, Incarnation, Kind, Mode, Request, Tenure, Wait};
 use glockworks_runtime::{Instant, now, sleep, yield_now};
-use serde::Serialize;
 
 use super::appends::{Follower, Part, offsets_before};
-use super::work::{Call, Message, Reply};
-use super::{Answer, Site, Work};
-use crate::coherence::watchers::Racer;
-use crate::coherence::{InodeState, lock_of};
-use crate::interface::{Error, InodeId};
-use crate::node::Node;
+use super::sizes::Racer;
+use super::{Answer, Hosts, Site, Work};
+use crate::coherence::InodeState;
+use crate::interface::InodeId;
+use crate::node::lock_of;
+use crate::peers::messages::Call;
 use crate::peers::watchers::Whom;
 use crate::setback::{Attempt, Setback};
 use crate::signal::Pass;
@@ -26,89 +23,12 @@ use crate::volume::Owner;
 const LONGEST_HANDOVER: Duration = Duration::from_secs(2);
 const HANDOVER_POLL: Duration = Duration::from_millis(1);
 
-fn encode(answer: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(answer).expect("an answer can always be encoded").into()
-}
-
-impl Node {
-    pub(crate) fn start_serving(self: &Rc<Self>) {
-        let node = Rc::downgrade(self);
-        self.member.serve(Rc::new(move |caller, request: Bytes| {
-            let node = node.upgrade();
-            async move {
-                let reply: Reply = match (node, postcard::from_bytes::<Message<Work>>(&request)) {
-                    (Some(node), Ok(message)) if !message.is_well_formed(&node.geometry) => {
-                        Err(Error::Invalid.into())
-                    }
-                    (Some(node), Ok(Message::Call(call))) => node.serve(caller, &call).await,
-                    (Some(node), Ok(Message::Moving { from, to })) => {
-                        let receipt = node.upper.directory_will_move(from, to);
-                        return postcard::to_stdvec(&receipt).unwrap_or_default().into();
-                    }
-                    (Some(node), Ok(Message::HeardInTime { directory, receipt })) => {
-                        node.follow_move(directory, receipt).await;
-                        return Bytes::new();
-                    }
-                    (Some(node), Ok(Message::Removing(directory))) => {
-                        node.upper.directory_may_be_removed(directory);
-                        return Bytes::new();
-                    }
-                    (Some(node), Ok(Message::Removed(directory))) => {
-                        node.hear_of_removal(directory).await;
-                        return Bytes::new();
-                    }
-                    (Some(node), Ok(Message::ProtectionChanged(inode))) => {
-                        node.give_up_if_hung(node.upper.renew_protection(inode)).await;
-                        return Bytes::new();
-                    }
-                    (Some(node), Ok(Message::Grown(growth))) => {
-                        return encode(&node.follow_growth(caller, growth).await);
-                    }
-                    (Some(node), Ok(Message::Unwatched { inode, tenure, word })) => {
-                        node.hear_of_close((caller, word), inode, tenure);
-                        return Bytes::new();
-                    }
-                    (Some(node), Ok(Message::ReportTail(inode))) => {
-                        let deferred = node.inodes.get(inode).and_then(|it| it.deferred());
-                        let tail = deferred.map(|it| it.tails.kept.borrow_mut().report());
-                        return encode(&tail.unwrap_or_default());
-                    }
-                    (Some(node), Ok(Message::Durable { inode, series, size })) => {
-                        node.hear_of_commit(inode, series, size);
-                        return Bytes::new();
-                    }
-                    (Some(node), Ok(Message::Shrunk(inode))) => {
-                        node.upper.review_size(inode).await;
-                        return encode(&node.upper.is_watching(inode));
-                    }
-                    (Some(node), Ok(Message::SendStores(inode))) => {
-                        return encode(&node.send_stores(inode).await);
-                    }
-                    (Some(node), Ok(Message::ReportCloses(target))) => {
-                        node.report_closes(target).await;
-                        return Bytes::new();
-                    }
-                    (Some(node), Ok(Message::Count(orphans))) => {
-                        return encode(&node.answer_census(orphans).await);
-                    }
-                    (Some(node), Ok(Message::Recall(recall))) => {
-                        return encode(&Box::pin(node.claims.recaller.answer(&node, recall)).await);
-                    }
-                    (None, _) => Err(Setback::NotHost),
-                    (_, Err(_)) => Err(Error::Invalid.into()),
-                };
-                // The host's own trouble is not the caller's, and the work may be half committed.
-                // An empty reply leaves it in doubt, so the caller tries again with the next host.
-                if let Err(Setback::Failed(Error::Fenced | Error::Unavailable(_))) = reply {
-                    return Bytes::new();
-                }
-                encode(&(reply, now().as_nanoseconds()))
-            }
-            .boxed_local()
-        }));
-    }
-
-    async fn serve(self: &Rc<Self>, caller: Incarnation, call: &Call<Work>) -> Attempt<Answer> {
+impl Hosts {
+    pub(crate) async fn serve(
+        self: &Rc<Self>,
+        caller: Incarnation,
+        call: &Call<Work>,
+    ) -> Attempt<Answer> {
         let Call { inode, tenure, until, ref work } = *call;
         work.vet()?;
         let state = self.inodes.get(inode).ok_or(Setback::NotHost)?;

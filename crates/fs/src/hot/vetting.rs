@@ -6,13 +6,15 @@
 use glockworks_format::{FileType, Geometry, NAME_BYTES_MAX, extended_attributes};
 
 use super::claims::Delivery;
+use super::data::HOSTED_READ_BYTES_MAX;
 use super::work::Reply;
-use super::{Answer, Message, Work};
-use crate::calls::data::{HOSTED_READ_BYTES_MAX, SIZE_MAX};
-use crate::calls::names::{Child, check_name};
+use super::{Answer, Work};
 use crate::interface::{Attributes, Error, InodeId, PAGE_BYTES, Result};
+use crate::peers::messages::Message;
 use crate::setback::Setback;
 use crate::volume::claimed::NameChange;
+use crate::volume::entries::{Child, check_name};
+use crate::volume::file::SIZE_MAX;
 
 fn is_inode(inode: InodeId, geometry: &Geometry) -> bool {
     geometry.group_of_inode(inode.0).is_some()
@@ -62,7 +64,7 @@ fn is_setback_of_a_host(setback: &Setback, geometry: &Geometry) -> bool {
 
 impl Message<Work> {
     /// Most calls are left to [`Work::vet`], which says what is wrong with them.
-    pub(super) fn is_well_formed(&self, geometry: &Geometry) -> bool {
+    pub(crate) fn is_well_formed(&self, geometry: &Geometry) -> bool {
         match self {
             Self::Call(call) => match &call.work {
                 Work::Claim(claim) => is_change(&claim.change, geometry),

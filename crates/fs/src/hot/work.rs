@@ -3,107 +3,26 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use glockworks_cluster::Tenure;
-use glockworks_cluster::records::Target;
 use glockworks_cluster::rivalry::Use;
 use serde::{Deserialize, Serialize};
 
-use super::claims::{Claim, Delivery, Grant, Recall, Reservation};
+use super::claims::{Claim, Delivery, Grant, Reservation};
 use super::tails::Tail;
-use crate::calls::data::Layout;
-use crate::calls::names::Child;
-use crate::coherence::watchers::Growth;
-use crate::interface::{
-    AttributeChanges, Attributes, Error, InodeId, Interest, Listed, MovedDirectory,
-};
+use crate::interface::{AttributeChanges, Attributes, Error, InodeId, Interest, Listed};
 use crate::peers::watchers::Word;
 use crate::setback::Attempt;
-
-/// What one node's file system can send to another's.
-#[derive(Serialize, Deserialize)]
-pub(crate) enum Message<W> {
-    Call(Call<W>),
-    /// For every node. Its answer is empty.
-    ProtectionChanged(InodeId),
-    /// For a watcher, which answers with a [`Word`].
-    Grown(Growth),
-    /// For the host with this tenure, from a watcher that has closed the file. It has no answer.
-    Unwatched {
-        inode: InodeId,
-        tenure: Tenure,
-        word: Word,
-    },
-    /// From a new host, for each holder of the deferred lock. The answer is its [`Tail`].
-    ReportTail(InodeId),
-    /// For a node that keeps a [`Tail`]. It has no answer.
-    Durable {
-        inode: InodeId,
-        series: u64,
-        size: u64,
-    },
-    /// For a watcher, once the file has been made shorter and its lock is free.
-    Shrunk(InodeId),
-    /// The next four are from `peers::directories`. This one's answer may hold a receipt.
-    Moving {
-        from: (InodeId, Bytes),
-        to: MovedDirectory,
-    },
-    HeardInTime {
-        directory: InodeId,
-        receipt: u64,
-    },
-    Removing(InodeId),
-    Removed(InodeId),
-    /// For the holder of a record lock that is in the way. Its answer is empty.
-    ReportCloses(Target),
-    /// For every node, from `peers::census`, with orphans that it may be using.
-    Count(Vec<InodeId>),
-    /// For a storer, which answers whether it still is one.
-    SendStores(InodeId),
-    Recall(Recall),
-}
-
-impl<W: Serialize> Message<W> {
-    pub(crate) fn encode(&self) -> Bytes {
-        postcard::to_stdvec(self).expect("a message can always be encoded").into()
-    }
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Call<W> {
-    pub(super) inode: InodeId,
-    pub(super) tenure: Tenure,
-    /// In nanoseconds of the host's clock. Nothing is changed after that.
-    pub(super) until: u64,
-    pub(super) work: W,
-}
+use crate::volume::contents::Segment;
+use crate::volume::entries::Child;
+use crate::volume::file::Layout;
 
 /// It is followed by the host's time, in nanoseconds.
-pub(super) type Reply = Attempt<Answer>;
+pub(crate) type Reply = Attempt<Answer>;
 
 /// Numbers work that must not be done twice. The host's receipt commits with the work itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Serial {
     pub(crate) slot: u32,
     pub(crate) sequence: u64,
-}
-
-/// Bytes for pages whose locks the sender holds.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Segment {
-    pub(crate) offset: u64,
-    pub(crate) data: Bytes,
-    /// False for pages from a mapping, whose bytes past the end of the file are dropped.
-    pub(crate) may_grow: bool,
-    /// The sender holds this page's lock too, because the file was seen to end in it.
-    pub(crate) last_page: Option<u64>,
-    pub(crate) drop_privileges: bool,
-}
-
-impl Segment {
-    pub(crate) fn bytes(&self) -> Range<u64> {
-        self.offset..self.offset.saturating_add(self.data.len() as u64)
-    }
 }
 
 /// A rename of anything but a directory, between two that are both hot.
@@ -287,6 +206,7 @@ pub(crate) use answer;
 #[cfg(test)]
 mod fuzz {
     use super::*;
+    use crate::peers::messages::Message;
 
     #[test]
     fn calls() {

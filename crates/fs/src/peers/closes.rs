@@ -10,13 +10,13 @@ use glockworks_cluster::records::{Owner, Range, RecordMode, Target};
 use glockworks_cluster::{CallError, Incarnation};
 use glockworks_runtime::sleep;
 
-use crate::hot::Message;
+use super::Peers;
+use super::messages::Message;
 use crate::interface::InodeId;
-use crate::node::Node;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
-impl Node {
+impl Peers {
     pub(crate) async fn await_closes(&self, holder: Incarnation, target: Target) {
         if holder == self.member.incarnation() {
             return self.report_closes(target).await;

@@ -23,14 +23,14 @@ use futures::future::{join, join_all};
 use glockworks_cluster::{CallError, Incarnation};
 use glockworks_runtime::{sleep, timeout};
 
-use crate::calls::names::Child;
+use super::Peers;
+use super::messages::Message;
 use crate::coherence::LockSet;
-use crate::hot::Message;
 use crate::interface::{InodeId, MovedDirectory, Result};
-use crate::node::Node;
 use crate::setback::Attempt;
 use crate::signal::Signal;
 use crate::volume::Owner;
+use crate::volume::entries::Child;
 
 /// No lock is kept for a node that is slower than this.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -52,7 +52,7 @@ fn is_known_elsewhere(locks: &LockSet, child: Child) -> bool {
     child.is_directory() && !locks.get(child.inode).only_here.get()
 }
 
-impl Node {
+impl Peers {
     /// Call before `child` is renamed. Does nothing for a file.
     pub(crate) async fn announce_move(
         self: &Rc<Self>,
@@ -131,8 +131,8 @@ impl Node {
 
     /// For another node's announcement. The wait is bounded, since a kernel that has dropped the
     /// entry already makes us queue for a lock, whose holder may be waiting for that node's answer.
-    pub(crate) async fn hear_of_removal(self: Rc<Self>, directory: InodeId) {
-        let (discarded, node) = (self.upper.directory_removed(directory), Rc::clone(&self));
+    pub(crate) async fn hear_of_removal(self: &Rc<Self>, directory: InodeId) {
+        let (discarded, node) = (self.upper.directory_removed(directory), Rc::clone(self));
         let (done, mut is_done) = oneshot::channel::<()>();
         self.tasks.spawn(async move {
             discarded.await;

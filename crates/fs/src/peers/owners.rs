@@ -12,10 +12,10 @@ use futures::future::join_all;
 use glockworks_cluster::CallError;
 use glockworks_runtime::sleep;
 
+use super::Peers;
+use super::messages::Message;
 use crate::access::Protection;
-use crate::hot::Message;
 use crate::interface::{Error, InodeId};
-use crate::node::Node;
 use crate::setback::Attempt;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
@@ -30,7 +30,7 @@ impl Protection {
     }
 }
 
-impl Node {
+impl Peers {
     /// Call with no lock held, since the other nodes will take the inode's.
     pub(crate) async fn announce_protection(&self, inode: InodeId) -> Attempt<()> {
         let message = Message::<()>::ProtectionChanged(inode).encode();

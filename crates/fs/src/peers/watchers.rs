@@ -1,6 +1,6 @@
 //! The grower's list of the nodes that have a file open, and of the size that each one's kernel has.
 //!
-//! This is bookkeeping only. `coherence::watchers` has the rules, and sends the messages.
+//! This is bookkeeping only. `hot::sizes` has the rules, and sends the messages.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -39,7 +39,7 @@ pub(crate) struct Watchers {
     members: RefCell<BTreeMap<Incarnation, Watcher>>,
     /// The members with [`Interest::Everything`]. Most appends look at no others.
     readers: RefCell<BTreeSet<Incarnation>>,
-    /// See [`super::storers`]. Each has the number that its latest word was given.
+    /// See `hot::storers`. Each has the number that its latest word was given.
     pub(crate) storers: RefCell<BTreeMap<Incarnation, u64>>,
     /// The greatest size that the readers are to be told, and that all are.
     wanted: Cell<u64>,

@@ -7,15 +7,15 @@ use std::ops::Range;
 use bytes::{Bytes, BytesMut};
 use glockworks_format::extents::{self, Extent};
 use glockworks_format::inline;
+use serde::{Deserialize, Serialize};
 
+use super::attributes::{drop_privileges, may_be_running, touch};
+use super::clearing::require_zeros_up_to;
+use super::file::{PAGE, SIZE_MAX, pages_of, regular_file};
 use super::growth::require_last_page;
+use super::shortage::Search;
 use super::space::{self, Room};
 use super::{Step, Stop, Transaction, Want};
-use crate::calls::attributes::{drop_privileges, may_be_running, touch};
-use crate::calls::data::clearing::require_zeros_up_to;
-use crate::calls::data::{PAGE, SIZE_MAX, pages_of, regular_file};
-use crate::coherence::shortage::Search;
-use crate::hot::Segment;
 use crate::interface::{Error, InodeId, PAGE_BYTES};
 
 /// Leaves room in an inode for a name in doubt, or a receipt or two.
@@ -67,7 +67,7 @@ fn allocate_pages(
         mapped.push(extent);
     }
     for &piece in mapped.iter().filter(|extent| extent.unwritten) {
-        crate::calls::data::unwritten::mark_written(change, inode, piece)?;
+        super::unwritten::mark_written(change, inode, piece)?;
     }
     Ok(mapped)
 }
@@ -221,4 +221,22 @@ fn write_blocks(
         contents.push((merged.freeze(), true));
     }
     store_pages(change, inode, pages.start, contents)
+}
+
+/// Bytes for pages whose locks the sender holds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Segment {
+    pub(crate) offset: u64,
+    pub(crate) data: Bytes,
+    /// False for pages from a mapping, whose bytes past the end of the file are dropped.
+    pub(crate) may_grow: bool,
+    /// The sender holds this page's lock too, because the file was seen to end in it.
+    pub(crate) last_page: Option<u64>,
+    pub(crate) drop_privileges: bool,
+}
+
+impl Segment {
+    pub(crate) fn bytes(&self) -> Range<u64> {
+        self.offset..self.offset.saturating_add(self.data.len() as u64)
+    }
 }

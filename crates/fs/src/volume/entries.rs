@@ -5,16 +5,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use glockworks_format::directory::{self, Target};
 use glockworks_format::intents::Stamp;
-use glockworks_format::{FileType, Inode, Time};
+use glockworks_format::{FileType, Inode, NAME_BYTES_MAX, Time};
 use glockworks_runtime::wall_clock;
 use serde::{Deserialize, Serialize};
 
+use super::attributes::{is_directory, require_sure, touch};
 use super::claimed::NameChange;
 use super::{Step, Transaction};
-use crate::calls::attributes::{is_directory, touch};
-use crate::calls::names::require_sure;
-use crate::hot::Answer;
-use crate::interface::{Error, InodeId, Listed};
+use crate::interface::{Error, InodeId, Listed, Result};
 
 /// What a name stands for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,7 +31,7 @@ impl Child {
         self.file_type == FileType::Directory.mode_bits()
     }
 
-    pub(crate) fn target(self) -> Result<Target, Error> {
+    pub(crate) fn target(self) -> Result<Target> {
         let file_type = FileType::of_mode(self.file_type).ok_or(Error::Invalid)?;
         Ok(Target { inode: self.inode.0, file_type })
     }
@@ -172,49 +170,11 @@ fn stamp_late(stored: &mut Inode, made: Duration) {
     stored.changed = stored.modified;
 }
 
-// The sender of the next three holds the child's lock, so nobody else can have changed a name of
-// that child. If the directory is as they would leave it, they were done before.
-
-pub(crate) fn insert_once(
-    change: &mut Transaction,
-    parent: InodeId,
-    name: &[u8],
-    child: Child,
-) -> Step<Answer> {
-    match find(change, parent, name)? {
-        None => set(change, parent, name, Some(child))?,
-        Some(found) if found == child => {}
-        Some(_) => return Err(Error::Exists.into()),
+pub(crate) fn check_name(name: &[u8]) -> Result<()> {
+    if name.len() > NAME_BYTES_MAX {
+        return Err(Error::NameTooLong);
     }
-    Ok(Answer::Done)
-}
-
-pub(crate) fn remove_once(
-    change: &mut Transaction,
-    parent: InodeId,
-    name: &[u8],
-    child: Child,
-) -> Step<Answer> {
-    if find(change, parent, name)? == Some(child) {
-        set(change, parent, name, None)?;
-    }
-    Ok(Answer::Done)
-}
-
-pub(crate) fn rename_once(
-    change: &mut Transaction,
-    from: (InodeId, &[u8]),
-    to: (InodeId, &[u8]),
-    child: Child,
-    replaced: Option<Child>,
-) -> Step<Answer> {
-    if find(change, from.0, from.1)? == Some(child) {
-        let found = find(change, to.0, to.1)?;
-        if found != replaced {
-            return Ok(Answer::Occupied(found));
-        }
-        set(change, from.0, from.1, None)?;
-        set(change, to.0, to.1, Some(child))?;
-    }
-    Ok(Answer::Done)
+    let is_special =
+        matches!(name, b"" | b"." | b"..") || name.contains(&b'/') || name.contains(&0);
+    if is_special { Err(Error::Invalid) } else { Ok(()) }
 }

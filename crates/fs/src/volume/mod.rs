@@ -5,18 +5,26 @@
 //! Nothing here knows of locks. The caller touches only what it has locked, and calls
 //! [`Storage::settle`] before it lets a lock go.
 
+pub(crate) mod attributes;
+pub(crate) mod backing;
 mod buffer;
 mod cache;
 pub(crate) mod claimed;
+pub(crate) mod clearing;
 mod commit;
 pub(crate) mod contents;
 mod effort;
 pub(crate) mod entries;
+pub(crate) mod file;
 pub(crate) mod growth;
 mod patient;
+pub(crate) mod reaping;
+pub(crate) mod shape;
+pub(crate) mod shortage;
 pub(crate) mod space;
 mod stretch;
 mod transaction;
+pub(crate) mod unwritten;
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Rc;

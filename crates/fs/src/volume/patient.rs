@@ -1,6 +1,6 @@
 //! The committer's way to the disk, on which a write that finds no room waits for some.
 //!
-//! Callers are refused long before that happens: see `coherence::backing`. But something else may fill
+//! Callers are refused long before that happens: see `node::backing`. But something else may fill
 //! the storage behind the disk faster than its reserve allows for. The write was accepted by then,
 //! and giving up would lose it, along with the node.
 

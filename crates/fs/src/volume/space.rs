@@ -10,16 +10,12 @@ use std::collections::BTreeSet;
 
 use glockworks_format::{BlockKind, Blocks, BlocksMut, Geometry, GroupHeader, Place, Run};
 
+use super::backing::Backing;
 use super::claimed::Rolls;
+use super::reaping::Reaping;
+use super::shortage::{Search, Shortage};
 use super::{Step, Stop, Transaction, Want};
-use crate::calls::reaper::Reaper;
-use crate::coherence::backing::Backing;
-use crate::coherence::inode_pool::InodePool;
-use crate::coherence::shortage::{Search, Shortage};
-use crate::coherence::survey::Bearings;
-use crate::coherence::usage::OthersUsage;
 use crate::interface::{Error, InodeId, Result};
-use crate::peers::census::Census;
 use crate::signal::Signal;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,12 +58,9 @@ pub(crate) struct Space {
     pub(crate) shortage: Shortage,
     pub(crate) running_low: Cell<bool>,
     pub(crate) ran_low: Signal,
-    pub(crate) pool: InodePool,
     pub(crate) backing: Backing,
-    pub(crate) reaper: Reaper,
+    pub(crate) reaper: Reaping,
     pub(crate) rolls: Rolls,
-    pub(crate) others_usage: RefCell<OthersUsage>,
-    pub(crate) census: tokio::sync::Mutex<Census>,
 }
 
 impl Space {
@@ -84,12 +77,9 @@ impl Space {
             shortage: Shortage::default(),
             running_low: Cell::new(true),
             ran_low: Signal::default(),
-            pool: InodePool::new(),
             backing: Backing::default(),
-            reaper: Reaper::default(),
+            reaper: Reaping::default(),
             rolls: Rolls::default(),
-            others_usage: RefCell::default(),
-            census: tokio::sync::Mutex::default(),
         }
     }
 
@@ -217,4 +207,35 @@ pub(crate) fn claim_inode(transaction: &mut Transaction, inode: InodeId) -> Step
     count_usage(transaction, group, 0, 1)?;
     transaction.claim_backing(transaction.geometry.sector_bytes() as u64)?;
     Ok(true)
+}
+
+/// Where a node's surveys go on from. Both start at a different place for each slot.
+pub(crate) struct Bearings {
+    pub(crate) neighbour: Cell<u32>,
+    pub(crate) afield: Cell<u32>,
+    /// The free blocks of the last group that was taken for its blocks.
+    pub(crate) last_yield: Cell<u32>,
+}
+
+impl Bearings {
+    pub(crate) fn new(home: u32) -> Self {
+        Self {
+            neighbour: Cell::new(home),
+            afield: Cell::new(home),
+            last_yield: Cell::new(u32::MAX),
+        }
+    }
+
+    pub(crate) fn note_found(&self, group: u32, room: Room, free: u32) {
+        self.neighbour.set(group + 1);
+        if room == Room::Blocks {
+            self.last_yield.set(free);
+        }
+    }
+
+    /// On a volume that is evenly full no group has much, and holding out for more than this
+    /// would cost a whole glance for every group taken.
+    pub(crate) fn blocks_to_expect(&self) -> u32 {
+        self.last_yield.get() / 4 * 3
+    }
 }

@@ -16,9 +16,9 @@ use smallvec::SmallVec;
 
 use super::buffer::DataBuffer;
 use super::cache::Cache;
+use super::shortage::Search;
 use super::space::{Room, Space};
 use super::{BLOCK, View};
-use crate::coherence::shortage::Search;
 use crate::interface::{Error, InodeId};
 use crate::setback::Setback;
 

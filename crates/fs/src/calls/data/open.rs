@@ -5,14 +5,14 @@ use std::rc::Rc;
 use glockworks_cluster::{Kind, Mode};
 use glockworks_format::Inode;
 
+use super::Data;
 use crate::access::{Credentials, Rights};
-use crate::coherence::lock_of;
 use crate::interface::{Error, InodeId, Opened};
-use crate::node::Node;
+use crate::node::lock_of;
 use crate::setback::Attempt;
 use crate::volume::View;
 
-impl Node {
+impl Data {
     pub(crate) async fn open(
         self: &Rc<Self>,
         caller: &Credentials,

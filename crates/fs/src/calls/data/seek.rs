@@ -8,11 +8,11 @@ use glockworks_cluster::Mode;
 use glockworks_format::{extents, inline};
 use glockworks_runtime::now;
 
-use super::regular_file;
+use super::Data;
 use crate::coherence::ALL_PAGES;
 use crate::interface::{Error, InodeId, PAGE_BYTES, Seek};
-use crate::node::Node;
 use crate::setback::Attempt;
+use crate::volume::file::regular_file;
 use crate::volume::{Step, Transaction, View};
 
 /// It takes millions of extents to last this long. `lseek` may always call zeros data, so such a
@@ -61,7 +61,7 @@ fn seek_in_stretch(at: &mut Transaction, inode: InodeId, offset: u64, to: Seek) 
     })
 }
 
-impl Node {
+impl Data {
     pub(crate) async fn seek(
         self: &Rc<Self>,
         inode: InodeId,

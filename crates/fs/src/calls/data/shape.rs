@@ -5,90 +5,23 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use glockworks_cluster::{Kind, Mode};
-use glockworks_format::extents::{self, LOGICAL_END};
-use glockworks_format::inline;
+use glockworks_runtime::sleep;
 
-use super::clearing::require_zeros_up_to;
-use super::{SIZE_MAX, regular_file};
-use crate::calls::attributes::{now, touch};
-use crate::coherence::lock_of;
-use crate::interface::{Error, InodeId, PAGE_BYTES, SizeHold, SpaceChange};
-use crate::node::Node;
+use super::Data;
+use crate::interface::{Error, InodeId, PAGE_BYTES, Result, SizeHold, SpaceChange};
+use crate::node::lock_of;
 use crate::setback::Attempt;
-use crate::volume::contents::{clear_tail, fill_hole, page_contents, store_pages};
-use crate::volume::{Step, Transaction};
+use crate::volume::Transaction;
+use crate::volume::attributes::now;
+use crate::volume::clearing::{Method, clear_some};
+use crate::volume::file::SIZE_MAX;
+use crate::volume::shape::{allocate_ahead, extend};
 
 /// After this long, the volume's usage shows what other nodes had freed before a call began.
 const USAGE_LAG: Duration = Duration::from_secs(7);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
-/// Makes a hole of `pages`, however many extents they have. The reaper frees their blocks.
-pub(crate) fn cut_out(change: &mut Transaction, inode: InodeId, pages: Range<u64>) -> Step<()> {
-    change.may_use_reserve = true;
-    let offcuts = extents::cut(change, change.tree(inode), pages)?;
-    change.free_data(inode, offcuts);
-    Ok(())
-}
-
-pub(crate) fn resize(change: &mut Transaction, inode: InodeId, size: u64) -> Step<()> {
-    let old_size = regular_file(change, inode)?.size.get();
-    if size > SIZE_MAX {
-        return Err(Error::FileTooLarge.into());
-    }
-    if size > old_size {
-        require_zeros_up_to(change, inode, old_size, size.div_ceil(PAGE_BYTES))?;
-        clear_tail(change, inode, old_size)?;
-    } else {
-        // Even at the same size, this frees what was set aside beyond the end.
-        cut_out(change, inode, size.div_ceil(PAGE_BYTES)..LOGICAL_END)?;
-        let tree = change.tree(inode);
-        let bytes = inline::read(change, tree)?;
-        if bytes.len() as u64 > size {
-            inline::write(change, tree, &bytes[..size as usize])?;
-        }
-    }
-    change.inode_mut(inode)?.size.set(size);
-    Ok(())
-}
-
-pub(super) fn extend(change: &mut Transaction, inode: InodeId, size: u64) -> Step<()> {
-    if change.inode(inode)?.size.get() < size {
-        touch(change.inode_mut(inode)?);
-        resize(change, inode, size)?;
-    }
-    Ok(())
-}
-
-/// Gives blocks to the first hole in `pages`, or part of it. Returns the pages of that hole which
-/// are left, and whose start is the page to go on from.
-fn allocate_ahead(change: &mut Transaction, inode: InodeId, pages: Range<u64>) -> Step<Range<u64>> {
-    let (size, tree) = (regular_file(change, inode)?.size.get(), change.tree(inode));
-    if pages.start == 0
-        && extents::floor(change, tree, 0)?.is_none()
-        && let Some(inline) = page_contents(change, inode, 0, size)?
-    {
-        store_pages(change, inode, 0, vec![(inline.freeze(), true)])?;
-    }
-    let mut hole = pages.clone();
-    let has_ended = change.stretch(|blocks| {
-        extents::scan(blocks, tree, pages, |extent| {
-            if extent.logical > hole.start {
-                hole.end = extent.logical;
-                return std::ops::ControlFlow::Break(());
-            }
-            hole.start = extent.logical_end();
-            std::ops::ControlFlow::Continue(())
-        })
-    })?;
-    if !has_ended {
-        return Ok(hole.start..hole.start);
-    }
-    if hole.is_empty() {
-        return Ok(hole.end..hole.end);
-    }
-    Ok(fill_hole(change, inode, hole.clone(), true)?.logical_end()..hole.end)
-}
-
-impl Node {
+impl Data {
     /// An allocation lets go of the lock between steps, since there may be very many. A punch keeps
     /// the lock, and returns it as a hold. A zeroing allocates here, so that it learns of a lack of space.
     pub(crate) async fn change_space(
@@ -134,15 +67,64 @@ impl Node {
             pages.start = left.start;
             // While others delete, each search finds a scrap, and the call would run out of time.
             if began.elapsed() > USAGE_LAG
-                && self.blocks_in_prospect().await? < left.end.saturating_sub(left.start)
+                && self.reaper.blocks_in_prospect().await? < left.end.saturating_sub(left.start)
             {
                 return Err(Error::NoSpace.into());
             }
             note_progress();
         }
-        match kept {
-            Some(held) => self.lend(Rc::new(held), Mode::Exclusive).await.map(Some),
-            None => Ok(None),
+        let Some(held) = kept else { return Ok(None) };
+        let attributes = self.describe(&held).await?;
+        Ok(Some(self.lend(Rc::new(held), Mode::Exclusive, attributes)))
+    }
+
+    /// Changes nothing, but fails as [`Self::clear`] would now, and fetches what that will need.
+    async fn rehearse_clearing(
+        self: &Rc<Self>,
+        inode: InodeId,
+        bytes: &Range<u64>,
+        kind: SpaceChange,
+    ) -> Attempt<()> {
+        let rehearse = |change: &mut Transaction| {
+            change.is_rehearsal = true;
+            clear_some(change, inode, bytes, Method::of(kind)).map(drop)
+        };
+        self.transact(rehearse).await
+    }
+
+    /// The caller has the hold that [`Self::change_space`] returned.
+    pub(crate) async fn clear(
+        self: &Rc<Self>,
+        inode: InodeId,
+        mut bytes: Range<u64>,
+        kind: SpaceChange,
+    ) -> Result<()> {
+        self.upper.bytes_will_change(inode, bytes.clone());
+        let (mut method, end) = (Method::of(kind), bytes.end);
+        while !bytes.is_empty() {
+            let step = |change: &mut Transaction| clear_some(change, inode, &bytes, method);
+            let attempt = async || self.transact(step).await;
+            match self.call_patiently(attempt).await {
+                Ok(rest) => {
+                    (bytes, method) = (rest, Method::of(kind));
+                    self.member.note_progress(lock_of(Kind::Inode, inode), self.next_number());
+                }
+                Err(Error::NoSpace) if !matches!(method, Method::Overwrite) => {
+                    method = Method::Overwrite;
+                }
+                Err(Error::Unavailable(_)) => sleep(RETRY_PAUSE).await,
+                Err(error) => return Err(error),
+            }
         }
+        if matches!(kind, SpaceChange::Zero { keep_size: false }) {
+            let state = self.inodes.get(inode).ok_or(Error::Fenced)?;
+            let step = |change: &mut Transaction| {
+                change.may_use_reserve = true;
+                extend(change, inode, end)
+            };
+            let attempt = async || self.transact_resizing(&state, step).await;
+            self.call_patiently(attempt).await?;
+        }
+        Ok(())
     }
 }

@@ -14,10 +14,12 @@ use bytes::Bytes;
 use glockworks_cluster::{Kind, LockId, Mode};
 use glockworks_runtime::{Instant, now, sleep};
 
+use super::Data;
 use super::fill::request_to_fill;
-use crate::coherence::{Held, HeldPages, Purpose, lock_of};
+use crate::coherence::Held;
+use crate::hot::{HeldPages, Purpose};
 use crate::interface::InodeId;
-use crate::node::Node;
+use crate::node::lock_of;
 use crate::setback::Attempt;
 
 /// Enough to see the pattern among the faults of a few other threads.
@@ -29,7 +31,7 @@ const LONGEST_GAP: Duration = Duration::from_millis(250);
 const LEAST_GRACE: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
-pub(crate) struct Straddles {
+struct Straddles {
     /// The latest pages that were asked for alone, with when each was answered. The newest is last.
     faults: RefCell<VecDeque<(Fault, Instant)>>,
     reservation: RefCell<Weak<Reservation>>,
@@ -76,7 +78,7 @@ impl Straddles {
     }
 }
 
-impl Node {
+impl Data {
     pub(super) async fn fill_one_page(
         self: &Rc<Self>,
         inode: InodeId,
@@ -87,22 +89,23 @@ impl Node {
         let Some(state) = self.inodes.get(inode) else {
             return Box::pin(self.lock_and_fill(inode, page..page + 1, mode)).await;
         };
-        let (fault, gap) = state.straddles.recognize(page);
-        let reservation = state.straddles.reservation.borrow().upgrade();
+        let straddles = state.notes.get::<Straddles>();
+        let (fault, gap) = straddles.recognize(page);
+        let reservation = straddles.reservation.borrow().upgrade();
         let data = match (reservation.filter(|it| (it.upper, it.mode) == (page, mode)), gap) {
             (Some(reserved), _) => {
                 let waking = reserved.made.elapsed();
                 let data =
                     Box::pin(self.read_pages(&reserved.held, page..page + 1, mode, None)).await?;
                 // Once only, or faults could keep it for ever.
-                state.straddles.reservation.take();
+                straddles.reservation.take();
                 self.keep_for(reserved, waking);
                 data
             }
             (None, Some(gap)) => Box::pin(self.reserve_and_fill(inode, page, mode, gap)).await?,
             (None, None) => self.lock_and_fill(inode, page..page + 1, mode).await?,
         };
-        state.straddles.note_answer(fault);
+        straddles.note_answer(fault);
         Ok(data)
     }
 
@@ -128,7 +131,7 @@ impl Node {
             return Ok(data);
         }
         let reserved = Rc::new(Reservation { upper: page + 1, mode, held, _pages, made: now() });
-        reserved.held.straddles.reservation.replace(Rc::downgrade(&reserved));
+        reserved.held.notes.get::<Straddles>().reservation.replace(Rc::downgrade(&reserved));
         self.keep_for(reserved, 2 * gap);
         Ok(data)
     }

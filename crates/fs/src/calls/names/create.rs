@@ -6,16 +6,16 @@ use bytes::Bytes;
 use glockworks_cluster::{Deferral, Mode};
 use glockworks_format::{FileType, Inode, inline};
 
-use super::{Child, check_name, links, require_sure};
+use super::{Names, links};
 use crate::access::Credentials;
-use crate::calls::attributes::{attributes_of, is_directory, now, touch};
 use crate::coherence::{InodeState, LockSet};
 use crate::hot::{Claimed, Work};
 use crate::interface::{Attributes, Entry, Error, InodeId, NewInode};
-use crate::node::Node;
 use crate::setback::{Attempt, Setback};
+use crate::volume::attributes::{attributes_of, is_directory, now, require_sure, touch};
 use crate::volume::claimed::NameChange;
-use crate::volume::{Step, Transaction, View, entries, space};
+use crate::volume::entries::{self, Child, check_name};
+use crate::volume::{Step, Transaction, View, space};
 
 /// Makes an inode whose count does not yet include its name.
 fn make_inode(
@@ -87,7 +87,7 @@ fn require_vacant(reading: &mut Transaction, parent: InodeId, name: &[u8]) -> St
     entries::find(reading, parent, name)?.map_or(Ok(()), |_| Err(Error::Exists.into()))
 }
 
-impl Node {
+impl Names {
     pub(crate) async fn create(
         self: &Rc<Self>,
         caller: &Credentials,
@@ -170,7 +170,7 @@ impl Node {
             Ok(attributes_of(made))
         };
         let change = NameChange::new(child, None, Some(name));
-        match self.claims.senders.change(self, parent, (change, None), make).await? {
+        match self.claims.senders.change(&self.hosts, parent, (change, None), make).await? {
             Claimed::Done(attributes) => {
                 self.remember_name(parent, name, child);
                 return Ok(attributes);

@@ -16,14 +16,14 @@ use std::hash::BuildHasher;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use glockworks_cluster::{Holder, Keeper, Kind, LockError, LockId, Mode, Request, Wait};
-use glockworks_runtime::{Instant, now, sleep, timeout_at};
+use glockworks_cluster::{Holder, Kind, LockError, LockId, Mode, Request, Wait};
+use glockworks_runtime::{now, sleep, timeout_at};
 use rustc_hash::FxBuildHasher;
 use smallvec::{SmallVec, smallvec};
 
-use crate::coherence::patient;
-use crate::interface::{InodeId, Kept};
-use crate::node::Node;
+use super::Names;
+use crate::interface::{InodeId, Kept, Turn};
+use crate::node::patient;
 use crate::setback::Attempt;
 
 /// Well short of the time after which the masters blame a node for keeping a lock.
@@ -33,20 +33,6 @@ const LATEST_JOINING: Duration = Duration::from_secs(1);
 const PAUSE: Duration = Duration::from_millis(2);
 /// Directories share gates, so that a node soon has all that it needs cached.
 const GATES: u64 = 256;
-
-/// One stretch of time in which this node may freeze directories. All of its calls share it, since
-/// one may be queued in the kernel behind another. It ends when the last of them lets go.
-pub(crate) struct Turn {
-    began: Instant,
-    /// The tree's comes first. There are none once the time is up.
-    keepers: RefCell<Vec<Keeper>>,
-}
-
-impl Turn {
-    pub(crate) fn has_ended(&self) -> bool {
-        self.keepers.borrow().is_empty()
-    }
-}
 
 #[derive(Default)]
 pub(crate) struct LatestTurn(RefCell<Weak<Turn>>);
@@ -61,7 +47,7 @@ fn gate_of(directory: InodeId) -> LockId {
     LockId::new(Kind::Gate, FxBuildHasher.hash_one(directory) % GATES, 0)
 }
 
-impl Node {
+impl Names {
     /// Every change of a name holds this throughout. The caller holds no inode's lock.
     pub(super) async fn pass_gate(&self, directory: InodeId) -> Attempt<Holder> {
         Ok(self.member.acquire(gate_of(directory), patient(Mode::Shared)).await?)

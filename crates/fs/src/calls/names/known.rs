@@ -1,50 +1,22 @@
-//! Names that are cached under the lock of the inode that they stand for.
-//!
-//! Nothing can be cached under a hot directory's lock. But no name can be removed or renamed without
-//! the exclusive lock of its inode, so a node that holds that lock in any mode can trust the name.
-//! A node's own new files are thus found, renamed and deleted without asking the host where they are.
+//! Keeping the names of [`crate::hot`] directories that a node knows in step with its calls.
 
-use std::cell::{Cell, RefCell};
 use std::rc::Rc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use glockworks_cluster::{Deferral, Mode, Request, Wait};
 use glockworks_runtime::timeout;
 use smallvec::SmallVec;
 
-use super::Child;
+use super::Names;
+use crate::calls::GUESS_PATIENCE;
 use crate::coherence::{InodeState, LockSet};
 use crate::interface::InodeId;
-use crate::node::Node;
 use crate::setback::Attempt;
-
-/// A mere guess must not keep a directory's lock for long, nor get as far as replacing its host.
-pub(crate) const GUESS_PATIENCE: Duration = Duration::from_millis(90);
-
-#[derive(Default)]
-pub(crate) struct KnownName {
-    /// The directory, the name, and the inode as the directory has it.
-    known: RefCell<Option<(InodeId, Bytes, Child)>>,
-    /// The inode's names have not changed since the node gave out this number.
-    steady_since: Cell<u64>,
-}
-
-impl KnownName {
-    pub(crate) fn forget(&self, number: u64) {
-        self.known.take();
-        self.steady_since.set(number);
-    }
-
-    /// Whether a name that was read after the node gave out `number` must still be right.
-    pub(super) fn is_steady_since(&self, number: u64) -> bool {
-        self.steady_since.get() <= number
-    }
-}
+use crate::volume::entries::Child;
 
 /// Lives while a call may be changing some inodes' names, however the call ends.
 pub(super) struct ChangingNames<'a> {
-    node: &'a Node,
+    node: &'a Names,
     states: SmallVec<[Rc<InodeState>; 2]>,
 }
 
@@ -56,7 +28,7 @@ impl Drop for ChangingNames<'_> {
     }
 }
 
-impl Node {
+impl Names {
     pub(super) fn changing_names(
         &self,
         locks: &LockSet,
@@ -67,28 +39,6 @@ impl Node {
             node: self,
             states: states.inspect(|state| self.forget_name(state)).collect(),
         }
-    }
-
-    pub(super) fn known_child(&self, parent: &InodeState, name: &[u8]) -> Option<Child> {
-        let inode = *parent.deferred()?.name_hints.borrow().get(name)?;
-        match &*self.inodes.get(inode)?.name.known.borrow() {
-            Some((directory, known, child)) if *directory == parent.id && known == name => {
-                Some(*child)
-            }
-            _ => None,
-        }
-    }
-
-    /// The caller holds the child's lock, and has held it since it learnt the name.
-    pub(super) fn remember_name(&self, parent: &InodeState, name: &[u8], child: Child) {
-        let (Some(deferred), Some(state)) = (parent.deferred(), self.inodes.get(child.inode))
-        else {
-            return;
-        };
-        self.drop_hint(&state);
-        let name = Bytes::copy_from_slice(name);
-        deferred.name_hints.borrow_mut().insert(name.clone(), child.inode);
-        state.name.known.replace(Some((parent.id, name, child)));
     }
 
     /// A name that was found before its inode's lock came cannot be kept. A hot file will be wanted
@@ -116,18 +66,5 @@ impl Node {
             self.remember_name(&directory, name, child);
         }
         Ok(())
-    }
-
-    pub(crate) fn forget_name(&self, state: &InodeState) {
-        self.drop_hint(state);
-        state.name.forget(u64::MAX);
-    }
-
-    fn drop_hint(&self, state: &InodeState) {
-        if let Some((parent, name, _)) = &*state.name.known.borrow()
-            && let Some(deferred) = self.inodes.get(*parent).and_then(|parent| parent.deferred())
-        {
-            deferred.name_hints.borrow_mut().remove(name);
-        }
     }
 }

@@ -10,24 +10,15 @@ use std::rc::Rc;
 use glockworks_cluster::{Deferral, Kind};
 use glockworks_format::{Inode, ORPHANS, unsure_links};
 
-use super::Child;
-use crate::calls::attributes::{is_directory, now};
-use crate::coherence::{InodeState, LockSet, lock_of};
+use super::Names;
+use crate::coherence::{InodeState, LockSet};
 use crate::hot::{Answer, Work};
 use crate::interface::{Error, InodeId};
-use crate::node::Node;
+use crate::node::lock_of;
 use crate::setback::{Attempt, Setback};
-use crate::volume::{Owner, Step, Transaction, View, entries};
-
-/// The inode, unless its link count is in doubt, or the reaper has begun to take it apart.
-pub(crate) fn require_sure(reading: &mut Transaction, inode: InodeId) -> Step<Inode> {
-    let stored = reading.inode(inode)?;
-    if stored.has_flag(Inode::DYING) {
-        return Err(Error::Stale.into());
-    }
-    reading.space.rolls.require_known(&stored)?;
-    if stored.has_flag(Inode::UNSURE) { Err(Setback::Unsure(inode).into()) } else { Ok(stored) }
-}
+use crate::volume::attributes::{is_directory, now, require_sure};
+use crate::volume::entries::{self, Child};
+use crate::volume::{Owner, Step, Transaction, View};
 
 /// Has the reaper look at the inode, here or after a crash.
 fn list_as_orphan(change: &mut Transaction, inode: InodeId) -> Step<()> {
@@ -98,7 +89,7 @@ fn make_sure(change: &mut Transaction, inode: InodeId, is_named: bool) -> Step<(
     orphan_if_nameless(change, inode)
 }
 
-impl Node {
+impl Names {
     /// Commits the unsure link that `child` has been given, has the host do `work`, and settles the
     /// link by the answer. `names_child` says whether the work, if done, leaves it that name.
     pub(super) async fn change_name_at_host(

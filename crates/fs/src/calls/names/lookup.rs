@@ -6,18 +6,19 @@ use std::time::Duration;
 use bytes::Bytes;
 use glockworks_cluster::Mode;
 
-use super::{Child, check_name};
+use super::Names;
+use super::scout::Scout;
 use crate::access::Credentials;
 use crate::coherence::InodeState;
 use crate::hot::{Work, answer};
 use crate::interface::{Attributes, Cacheable, Error, InodeId, Listed};
-use crate::node::Node;
 use crate::setback::{Attempt, Setback};
+use crate::volume::entries::{Child, check_name};
 
 /// A directory that is never where its name is may be damaged, and must not hold a lookup for good.
 const MOST_MOVES: u32 = 16;
 
-impl Node {
+impl Names {
     /// The caller holds the directory's lock.
     pub(super) async fn find(
         self: &Rc<Self>,
@@ -45,7 +46,8 @@ impl Node {
     ) -> Attempt<Option<Child>> {
         if parent.is_deferred()
             && self.find_here(parent, name).is_none()
-            && let Some(found) = Box::pin(self.claims.senders.reserve(self, parent, name)).await?
+            && let Some(found) =
+                Box::pin(self.claims.senders.reserve(&self.hosts, parent, name)).await?
         {
             return Ok(found);
         }
@@ -70,7 +72,7 @@ impl Node {
             };
             // The order of locks is by id, so the directory's cannot be kept.
             drop(held);
-            directory.scout.note_lookup();
+            directory.notes.get::<Scout>().note_lookup();
             if self.inodes.get(child.inode).is_none() {
                 self.note_cold_lookup(&directory);
             }
@@ -140,7 +142,7 @@ impl Node {
         limit: usize,
     ) -> Attempt<Vec<Listed>> {
         let held = self.lock(directory, Mode::Shared).await?;
-        held.scout.note_listing(position);
+        held.notes.get::<Scout>().note_listing(position);
         let work = Work::List { position, limit: limit.min(4096) };
         Ok(answer!(Listed, self.perform(&held, work).await?))
     }

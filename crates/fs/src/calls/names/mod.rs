@@ -16,29 +16,27 @@ mod scout;
 
 use std::rc::Rc;
 
-use glockworks_format::NAME_BYTES_MAX;
-
-pub(crate) use self::keeping::{LatestTurn, Turn};
-pub(crate) use self::known::{GUESS_PATIENCE, KnownName};
-pub(crate) use self::links::require_sure;
-pub(crate) use self::scout::Scout;
+use self::keeping::LatestTurn;
+use super::Calls;
 use crate::coherence::LockSet;
-use crate::interface::{Error, Result};
-use crate::node::Node;
+use crate::interface::InodeId;
+use crate::node::{Remedies, Remedy, stands_on};
 use crate::setback::Attempt;
-pub(crate) use crate::volume::entries::Child;
 use crate::volume::{Owner, Step, Transaction};
 
-pub(crate) fn check_name(name: &[u8]) -> Result<()> {
-    if name.len() > NAME_BYTES_MAX {
-        return Err(Error::NameTooLong);
-    }
-    let is_special =
-        matches!(name, b"" | b"." | b"..") || name.contains(&b'/') || name.contains(&0);
-    if is_special { Err(Error::Invalid) } else { Ok(()) }
+/// The calls on names.
+pub(crate) struct Names {
+    pub(crate) calls: Rc<Calls>,
+    latest_turn: LatestTurn,
 }
 
-impl Node {
+stands_on!(Names.calls: Calls);
+
+impl Names {
+    pub(crate) fn new(calls: Rc<Calls>) -> Self {
+        Self { calls, latest_turn: Default::default() }
+    }
+
     /// Runs one transaction on all of `locks`, becoming the host of those that are deferred.
     async fn transact_on<T>(
         self: &Rc<Self>,
@@ -61,5 +59,19 @@ impl Node {
             }
         }
         outcome
+    }
+}
+
+impl Remedies for Names {
+    fn settle_doubt(self: Rc<Self>, inode: InodeId) -> Remedy {
+        Box::pin(async move { self.settle_link_count(inode).await })
+    }
+
+    fn make_new_version(self: Rc<Self>, inode: InodeId) -> Remedy {
+        Box::pin(async move { self.save_new_version(inode).await })
+    }
+
+    fn recall_claims(self: Rc<Self>, directory: InodeId, slot: Option<u32>) -> Remedy {
+        Box::pin(async move { self.claims.recaller.meet(&self.hosts, directory, slot).await })
     }
 }

@@ -5,15 +5,16 @@ use std::rc::Rc;
 use bytes::Bytes;
 use glockworks_cluster::Deferral;
 
-use super::{Child, check_name, links, require_sure};
+use super::{Names, links};
 use crate::access::Credentials;
 use crate::coherence::{InodeState, LockSet};
 use crate::hot::{Claimed, Work};
 use crate::interface::{Error, InodeId, Result, Unlinked};
-use crate::node::Node;
 use crate::setback::{Attempt, Setback};
+use crate::volume::attributes::require_sure;
 use crate::volume::claimed::NameChange;
-use crate::volume::{Transaction, View, entries};
+use crate::volume::entries::{self, Child, check_name};
+use crate::volume::{Transaction, View};
 
 /// Whether `child` is of a type that a call meant for directories, or for the rest, can remove.
 pub(super) fn check_type(child: Child, directory_expected: bool) -> Result<()> {
@@ -29,7 +30,7 @@ pub(super) fn check_expected(found: Option<Child>, expected: Option<InodeId>) ->
     if is_met { Ok(()) } else { Err(Error::Unexpected) }
 }
 
-impl Node {
+impl Names {
     /// What `child` will be once it has lost a name. The caller holds its lock.
     pub(super) async fn once_unlinked(self: &Rc<Self>, child: Child) -> Attempt<Unlinked> {
         let stored = self.inspect(View::Current, |at| require_sure(at, child.inode)).await?;
@@ -59,7 +60,7 @@ impl Node {
         match self.remove_at_once(caller, parent, name, directory_expected, expected).await {
             // Earlier deletions have used up the reserve, and give it back when they are reaped.
             Err(Setback::Failed(Error::NoSpace)) => {
-                self.wait_for_reaper().await;
+                self.space.reaper.hurry().await;
                 Box::pin(self.remove_at_once(caller, parent, name, directory_expected, expected))
                     .await
             }
@@ -95,7 +96,7 @@ impl Node {
             let _changing = self.changing_names(&locks, [child.inode]);
             let change = (NameChange::new(child, Some(name), None), None);
             let unlink = |at: &mut Transaction| links::drop_link(at, child.inode);
-            let claimed = self.claims.senders.change(self, directory, change, unlink);
+            let claimed = self.claims.senders.change(&self.hosts, directory, change, unlink);
             if let Claimed::Done(()) = Box::pin(claimed).await? {
                 return verdict;
             }

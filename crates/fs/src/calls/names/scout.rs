@@ -16,11 +16,11 @@ use futures::future::join_all;
 use glockworks_cluster::{LockError, Mode, Request, Wait};
 use glockworks_runtime::sleep;
 
-use crate::calls::attributes::is_directory;
+use super::Names;
 use crate::coherence::{Held, InodeState};
 use crate::interface::InodeId;
-use crate::node::Node;
 use crate::setback::Attempt;
+use crate::volume::attributes::is_directory;
 use crate::volume::{View, entries};
 
 const BATCH: usize = 256;
@@ -34,7 +34,7 @@ const BATCHED_COST: Duration = Duration::from_micros(25);
 const ROUND_TRIPS_TO_SHARE: u32 = 8;
 
 #[derive(Default)]
-pub(crate) struct Scout {
+pub(super) struct Scout {
     misses: Cell<u32>,
     /// Each pass over the whole directory doubles the misses that it takes to start a batch.
     passes: Cell<u8>,
@@ -43,7 +43,6 @@ pub(crate) struct Scout {
     is_listed: Cell<bool>,
     is_out: Cell<bool>,
     position: Cell<u64>,
-    pub(crate) entries: Cell<u64>,
 }
 
 impl Scout {
@@ -51,8 +50,8 @@ impl Scout {
     /// Sooner, and a farm that starts on a new library spends its first seconds on guesses.
     ///
     /// A miss costs processor time, but far from the disk it is its two round trips that count.
-    fn misses_worth_a_batch(&self, node: &Node) -> u32 {
-        let entries = if self.is_listed.get() { 0 } else { self.entries.get().min(BATCH as u64) };
+    fn misses_worth_a_batch(&self, node: &Names, entries: u64) -> u32 {
+        let entries = if self.is_listed.get() { 0 } else { entries.min(BATCH as u64) };
         let by_work = (entries as u32 / BATCHED_PER_MISS).max(2);
         let by_wait =
             (BATCHED_COST * entries as u32).div_duration_f32(2 * node.storage.round_trip());
@@ -77,32 +76,33 @@ impl Scout {
     }
 }
 
-impl Node {
+impl Names {
     /// A lookup in `directory` found an inode that this node knew nothing of.
     pub(super) fn note_cold_lookup(self: &Rc<Self>, directory: &Rc<InodeState>) {
-        let scout = &directory.scout;
+        let scout = directory.notes.get::<Scout>();
         if directory.is_deferred() || scout.is_out.get() {
             return;
         }
         scout.misses.update(|misses| misses + 1);
-        let worth_a_batch = scout.misses_worth_a_batch(self);
+        let worth_a_batch = scout.misses_worth_a_batch(self, directory.entries.get());
         if scout.misses.get() < worth_a_batch << scout.passes.get().min(16) {
             return;
         }
         scout.misses.set(0);
-        if scout.has_lost_the_trail() && scout.entries.get() > self.lasting_guesses() {
+        if scout.has_lost_the_trail() && directory.entries.get() > self.lasting_guesses() {
             return scout.is_listed.set(false);
         }
         scout.is_out.set(true);
         let (node, directory) = (Rc::clone(self), Rc::clone(directory));
         self.tasks.spawn(async move {
             let _only_a_guess = node.scout(&directory).await;
-            directory.scout.is_out.set(false);
+            scout.is_out.set(false);
         });
     }
 
     async fn scout(self: &Rc<Self>, directory: &InodeState) -> Attempt<()> {
-        let (scout, attempt) = (&directory.scout, Request::new(Mode::Shared, Wait::Try));
+        let (scout, attempt) =
+            (directory.notes.get::<Scout>(), Request::new(Mode::Shared, Wait::Try));
         let batch = self.batch_size();
         let held = self.acquire_inode(directory.id, attempt).await?;
         let listing = self.inspect(View::Current, |reading| {

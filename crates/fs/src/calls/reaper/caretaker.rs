@@ -7,15 +7,14 @@ use glockworks_cluster::{Kind, LockId, Mode, Request, Wait};
 use glockworks_format::Inode;
 use glockworks_runtime::{Tasks, beat};
 
-use super::CARETAKER_TURN;
+use super::{CARETAKER_TURN, Reaper};
 use crate::interface::InodeId;
-use crate::node::Node;
 
 pub(super) const CARETAKER_PAUSE: Duration = Duration::from_secs(2);
 /// Whoever has this lock looks after the slots that no node has.
 pub(super) const CARETAKER: LockId = LockId::new(Kind::Slot, u64::MAX, 0);
 
-impl Node {
+impl Reaper {
     /// Takes over the lists of nodes that have left or died, if no other node does.
     pub(crate) async fn reap_vacant_slots(self: Rc<Self>) {
         let attempt = Request::new(Mode::Exclusive, Wait::Try);

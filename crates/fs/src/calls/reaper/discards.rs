@@ -13,8 +13,8 @@ use glockworks_disk::DiskError;
 use glockworks_format::{BLOCK_BYTES, Run};
 use glockworks_runtime::sleep;
 
+use super::Reaper;
 use crate::interface::{Error, Result};
-use crate::node::Node;
 
 /// A shorter stretch costs the disk more to discard and allocate again than it is worth, unless the
 /// disk is short of room. This is what keeps a stream of small deletions from sending any.
@@ -22,7 +22,7 @@ const WORTHWHILE_BLOCKS: u64 = 64;
 /// Few, so that leases and commits do not queue behind them.
 const DISCARDS_IN_FLIGHT: usize = 4;
 
-impl Node {
+impl Reaper {
     /// Takes pending frees in order, whose slot the caller has.
     pub(super) async fn discard(self: &Rc<Self>, runs: &[Run]) -> Result<()> {
         let Some(headroom) = self.headroom().await? else { return Ok(()) };
@@ -71,10 +71,5 @@ impl Node {
             _ = done.send(flushed);
         });
         Ok(outcome.await.or(Err(Error::Fenced))??)
-    }
-
-    /// Call before pending frees are cleared, or their slot goes to another node.
-    pub(crate) async fn wait_out_discards(&self) {
-        self.space.reaper.discards.until_all_so_far_have_left().await;
     }
 }

@@ -4,11 +4,14 @@
 //! reaper. Other nodes' writes do not, so they are told only of what has really been freed.
 
 use std::cmp::Reverse;
+use std::rc::Rc;
 
-use glockworks_format::{Inode, ORPHANS, PENDING_INODES};
+use glockworks_format::{BLOCK_BYTES, Inode, ORPHANS, PENDING_INODES};
 
+use super::Reaper;
 use crate::interface::InodeId;
-use crate::node::Node;
+use crate::node::usage::Counts;
+use crate::setback::Attempt;
 use crate::volume::{Step, Transaction};
 
 /// Keeps one call to a millisecond or so. Any more inodes show as the reaper gets to them.
@@ -16,7 +19,7 @@ const INODES_MAX: usize = 4096;
 /// The same for the orphans that other nodes are asked about.
 const IN_DOUBT_MAX: usize = 256;
 
-impl Node {
+impl Reaper {
     /// Blocks and inodes.
     pub(crate) fn about_to_be_freed(
         &self,
@@ -68,9 +71,15 @@ impl Node {
     }
 
     fn is_known_to_stay(&self, orphan: InodeId) -> bool {
-        let reaper = &self.space.reaper;
         self.inodes.get(orphan).is_some_and(|state| state.opens.get() > 0)
-            || reaper.open_elsewhere.borrow().contains(&orphan)
-            || reaper.damaged_orphans.borrow().contains(&orphan)
+            || self.open_elsewhere.borrow().contains(&orphan)
+            || self.damaged_orphans.borrow().contains(&orphan)
+    }
+
+    /// The blocks that are free, or will be once every node's reaper has caught up. It asks no node.
+    pub(crate) async fn blocks_in_prospect(self: &Rc<Self>) -> Attempt<u64> {
+        let usage =
+            self.usage_given(&Counts::new(), |at| self.about_to_be_freed(at, |_| true)).await?;
+        Ok((usage.free_bytes / BLOCK_BYTES).saturating_add(self.others_unreaped_blocks()))
     }
 }

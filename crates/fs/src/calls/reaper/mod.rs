@@ -7,6 +7,7 @@
 //! transaction, so whoever has the slot next can go on, or the [`caretaker`] if nobody has.
 
 mod caretaker;
+mod census;
 mod discards;
 mod forecast;
 mod offcuts;
@@ -14,7 +15,7 @@ mod orphans;
 mod pending;
 mod sweep;
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
@@ -24,12 +25,13 @@ use futures::future::join;
 use glockworks_format::BLOCK_BYTES;
 use glockworks_runtime::{Tasks, now, timeout};
 
+use self::census::Census;
+use crate::hot::Hosts;
 use crate::interface::{Error, InodeId};
-use crate::node::Node;
+use crate::node::stands_on;
 use crate::setback::{Attempt, Setback};
-use crate::signal::{Queue, Signal};
 use crate::volume::Owner;
-use crate::volume::space::{Room, Space};
+use crate::volume::reaping::ROUND_PATIENCE;
 
 /// Litter is left to gather, so that one commit serves much of it. The pause also lets a node that
 /// has just looked a name up still open the file, after another node has deleted it.
@@ -44,72 +46,33 @@ const TRICKLE_PARTS: u64 = 4096;
 /// An orphan's lock may be held by a call that is itself waiting for room. So when no orphan has
 /// been dealt with for this long, the round goes on, and leaves the rest to end in their own time.
 const ORPHAN_PATIENCE: Duration = Duration::from_millis(100);
-/// Bounds a wait for room, should a round be slow and yet free next to nothing.
-const ROUND_PATIENCE: Duration = Duration::from_secs(3);
 const BATCH: usize = 256;
 /// For each list of a vacant slot. A new node may be waiting for the slot meanwhile.
 const CARETAKER_TURN: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
+/// Frees what was deleted, and says how much is free.
 pub(crate) struct Reaper {
-    littered: Cell<bool>,
-    hurried: Cell<bool>,
-    rounds_started: Cell<u64>,
-    rounds_ended: Cell<u64>,
-    /// Counts the blocks and inodes that have been cleared in their groups.
-    freed: Cell<u64>,
-    changed: Signal,
-    /// Orphans that some task is dealing with.
-    under_way: RefCell<BTreeSet<InodeId>>,
-    orphan_ended: Signal,
-    discards: Queue,
-    /// The group whose free space is being discarded.
-    sweeping: Cell<Option<u32>>,
+    pub(crate) hosts: Rc<Hosts>,
     /// Orphans that were open on another node at the last try.
     open_elsewhere: RefCell<BTreeSet<InodeId>>,
     damaged_orphans: RefCell<BTreeSet<InodeId>>,
+    census: tokio::sync::Mutex<Census>,
 }
+
+stands_on!(Reaper.hosts: Hosts);
 
 impl Reaper {
-    pub(crate) fn has_litter(&self) -> bool {
-        self.littered.get() || self.rounds_started.get() > self.rounds_ended.get()
+    pub(crate) fn new(hosts: Rc<Hosts>) -> Rc<Self> {
+        Rc::new(Self {
+            hosts,
+            open_elsewhere: Default::default(),
+            damaged_orphans: Default::default(),
+            census: Default::default(),
+        })
     }
 
-    /// The number of a round that will deal with all the litter so far.
-    fn start_round(&self) -> u64 {
-        self.hurried.set(self.littered.get());
-        self.changed.raise();
-        self.rounds_started.get() + u64::from(self.littered.get())
-    }
-
-    pub(crate) fn freed(&self) -> u64 {
-        self.freed.get()
-    }
-
-    pub(crate) fn has_orphans_in_hand(&self) -> bool {
-        !self.under_way.borrow().is_empty()
-    }
-
-    /// Ends after a round, or as soon as that has made room for a transaction.
-    pub(crate) async fn hurry(&self) {
-        let (round, before) = (self.start_round(), self.freed.get());
-        let ample = before + u64::from(Room::Blocks.ample());
-        let is_enough = || self.rounds_ended.get() >= round || self.freed.get() >= ample;
-        _ = timeout(ROUND_PATIENCE, self.changed.until(is_enough)).await;
-    }
-}
-
-impl Space {
-    pub(crate) fn note_litter(&self) {
-        if !self.reaper.littered.replace(true) {
-            self.reaper.changed.raise();
-        }
-    }
-}
-
-impl Node {
     pub(crate) async fn reap_own_slot(self: Rc<Self>) {
-        join(self.reap_now_and_then(), self.claims.senders.deliver_now_and_then(&self)).await;
+        join(self.reap_now_and_then(), self.claims.senders.deliver_now_and_then(&self.hosts)).await;
     }
 
     async fn reap_now_and_then(self: &Rc<Self>) {
@@ -139,10 +102,6 @@ impl Node {
         }
     }
 
-    pub(crate) async fn wait_for_reaper(&self) {
-        self.space.reaper.hurry().await;
-    }
-
     /// Ends when all that can be freed has been.
     pub(crate) async fn reap_everything(&self) {
         let reaper = &self.space.reaper;
@@ -168,7 +127,7 @@ impl Node {
         done &= take_turn(turn, self.clear_pending_inodes(slot, &mut groups)).await;
         done &= take_turn(turn, self.free_blocks(slot, &mut groups)).await;
         // A directory that is out of reach must not hold up the next round for long.
-        let leftovers = self.claims.vacant_slots.tidy(self, slot).map_ok(|()| true);
+        let leftovers = self.claims.vacant_slots.tidy(&self.hosts, slot).map_ok(|()| true);
         done &= take_turn(Some(CARETAKER_TURN), Box::pin(leftovers)).await;
         // Nodes in search of room read the headers and the counters in place.
         let counters = (!groups.is_empty()).then_some(Owner::Inode(slot));

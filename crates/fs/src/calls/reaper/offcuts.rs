@@ -9,8 +9,8 @@ use std::rc::Rc;
 use futures::future::join_all;
 use glockworks_format::offcuts::{self, Offcut};
 
+use super::Reaper;
 use crate::interface::{Error, InodeId};
-use crate::node::Node;
 use crate::setback::{Attempt, Setback};
 use crate::volume::{Transaction, View};
 
@@ -18,7 +18,7 @@ use crate::volume::{Transaction, View};
 const BRANCHES_PER_BATCH: usize = 16;
 const OFFCUTS_PER_BATCH: usize = 2048;
 
-impl Node {
+impl Reaper {
     /// Frees all the blocks that `slot` lists. The pending frees go first each time, because
     /// making more of them takes room, which a full volume has only once they are cleared.
     pub(super) async fn free_blocks(

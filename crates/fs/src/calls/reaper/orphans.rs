@@ -9,19 +9,19 @@ use glockworks_format::{Inode, ORPHANS, PENDING_INODES, Tree};
 use glockworks_runtime::{Tasks, timeout};
 
 use super::{BATCH, Reaper};
-use crate::calls::data::cut_out;
-use crate::calls::names::require_sure;
-use crate::coherence::lock_of;
 use crate::interface::{Error, InodeId, Result};
-use crate::node::Node;
+use crate::node::lock_of;
 use crate::setback::{Attempt, Setback};
+use crate::volume::attributes::require_sure;
+use crate::volume::reaping::Reaping;
+use crate::volume::shape::cut_out;
 use crate::volume::{Step, Transaction, View};
 
 const UNDER_WAY_MAX: usize = 4 * BATCH;
 const ITEMS_PER_TRANSACTION: usize = 16;
 
 /// Stands for the work on one orphan, until that ends or is dropped.
-struct UnderWay(Rc<Node>, InodeId);
+struct UnderWay(Rc<Reaper>, InodeId);
 
 impl Drop for UnderWay {
     fn drop(&mut self) {
@@ -31,7 +31,7 @@ impl Drop for UnderWay {
     }
 }
 
-impl Node {
+impl Reaper {
     /// False if some must be tried again.
     pub(super) async fn reap_orphans(
         self: &Rc<Self>,
@@ -39,7 +39,7 @@ impl Node {
         tasks: &Tasks,
         patience: Duration,
     ) -> Attempt<bool> {
-        let Reaper { under_way, orphan_ended, damaged_orphans, .. } = &self.space.reaper;
+        let Reaping { under_way, orphan_ended, .. } = &self.space.reaper;
         let (tree, mut from) = (self.geometry.tree(slot.0), 0);
         loop {
             let listed =
@@ -50,7 +50,7 @@ impl Node {
                 if under_way.borrow().len() >= UNDER_WAY_MAX {
                     return Ok(false);
                 }
-                if !damaged_orphans.borrow().contains(&inode)
+                if !self.damaged_orphans.borrow().contains(&inode)
                     && under_way.borrow_mut().insert(inode)
                 {
                     let (work, share) = (UnderWay(Rc::clone(self), inode), Rc::clone(&batch));
@@ -60,7 +60,7 @@ impl Node {
                             Ok(true) => {}
                             // It has been logged, and stays listed for fsck.
                             Err(Error::Damaged(_)) => {
-                                work.0.space.reaper.damaged_orphans.borrow_mut().insert(inode);
+                                work.0.damaged_orphans.borrow_mut().insert(inode);
                             }
                             Ok(false) | Err(_) => work.0.space.note_litter(),
                         }
@@ -82,7 +82,7 @@ impl Node {
     }
 
     async fn reap_orphan(self: &Rc<Self>, slot: Tree, inode: InodeId) -> Attempt<bool> {
-        let open_elsewhere = &self.space.reaper.open_elsewhere;
+        let open_elsewhere = &self.open_elsewhere;
         let is_open_here = self.inodes.get(inode).is_some_and(|state| state.opens.get() > 0);
         // Taking the inode's lock at each try would keep disturbing whoever has it open.
         let was_open = open_elsewhere.borrow().contains(&inode);

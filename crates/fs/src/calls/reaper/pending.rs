@@ -6,9 +6,8 @@ use std::rc::Rc;
 use futures::future::join_all;
 use glockworks_format::{PENDING_INODES, Run, pending_frees};
 
-use super::BATCH;
+use super::{BATCH, Reaper};
 use crate::interface::{Error, InodeId, Result};
-use crate::node::Node;
 use crate::setback::{Attempt, Setback};
 use crate::volume::space::{count_usage, header_mut};
 use crate::volume::{Owner, Step, Transaction, View};
@@ -16,7 +15,7 @@ use crate::volume::{Owner, Step, Transaction, View};
 /// A batch is discarded before any of it is free, and someone may be waiting for room.
 const BLOCKS_PER_BATCH: u32 = 1 << 16;
 
-impl Node {
+impl Reaper {
     pub(super) async fn clear_pending_inodes(
         self: &Rc<Self>,
         slot: InodeId,
@@ -50,7 +49,7 @@ impl Node {
         changed: &mut BTreeSet<u32>,
     ) -> Attempt<bool> {
         let (tree, mut from) = (self.geometry.tree(slot.0), Some(0));
-        self.wait_out_discards().await;
+        self.space.reaper.wait_out_discards().await;
         while let Some(first) = from {
             // Blocks whose release a crash could undo must not be written to.
             self.storage.commit(Owner::Inode(slot)).await?;

@@ -11,12 +11,13 @@ use glockworks_cluster::{Holder, Mode};
 use glockworks_format::GroupMap;
 use glockworks_runtime::beat;
 
+use super::Reaper;
 use super::caretaker::{CARETAKER, CARETAKER_PAUSE};
-use crate::coherence::groups::group_lock;
-use crate::coherence::patient;
 use crate::interface::Error;
-use crate::node::Node;
+use crate::node::groups::group_lock;
+use crate::node::patient;
 use crate::setback::{Attempt, Setback};
+use crate::volume::reaping::Reaping;
 use crate::volume::space::header;
 use crate::volume::{Transaction, View};
 
@@ -25,7 +26,7 @@ const RUNS_PER_GROUP: usize = 256;
 
 /// Keeps a group out of use for as long as it lives.
 struct Sweeping {
-    node: Rc<Node>,
+    node: Rc<Reaper>,
     group: u32,
     was_in_use: bool,
     _holder: Holder,
@@ -42,7 +43,7 @@ impl Drop for Sweeping {
     }
 }
 
-impl Node {
+impl Reaper {
     /// Once for each shortage is enough, since all that is freed during one is discarded anyway.
     pub(crate) async fn sweep_when_room_is_low(self: Rc<Self>) {
         let mut has_swept = false;
@@ -99,8 +100,4 @@ impl Node {
     }
 }
 
-impl super::Reaper {
-    pub(crate) async fn wait_out_sweep(&self, group: u32) {
-        self.changed.until(|| self.sweeping.get() != Some(group)).await;
-    }
-}
+impl Reaping {}

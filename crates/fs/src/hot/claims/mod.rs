@@ -14,7 +14,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use glockworks_cluster::Member;
-use glockworks_lock::claims::{self, Claimant, Term};
+use glockworks_lock::claims::{self, Term};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::recalling::Recaller;
@@ -83,14 +83,6 @@ pub(crate) struct Grant {
     count: u64,
     /// Only the sender changes the directory, and would need no calls as its host.
     pub(super) should_host: bool,
-}
-
-/// For whoever has the claimant's slot. Its answer is a [`Delivery`], if one can be had just now.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Recall {
-    pub(super) directory: InodeId,
-    pub(super) claimant: Claimant,
-    through: u64,
 }
 
 /// How many intents or claimants one transaction may deal with.

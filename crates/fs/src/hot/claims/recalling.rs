@@ -11,10 +11,11 @@ use glockworks_format::claimants;
 use glockworks_lock::claims::{Claimant, Roll, Term};
 use glockworks_runtime::{now, sleep, spawn, timeout, timeout_at};
 
-use super::{Delivery, Recall, Seat, batch_size};
-use crate::coherence::lock_of;
-use crate::hot::{Message, Work};
+use super::{Delivery, Seat, batch_size};
+use crate::hot::Work;
 use crate::interface::InodeId;
+use crate::node::lock_of;
+use crate::peers::messages::{Message, Recall};
 use crate::setback::{Attempt, Setback};
 use crate::signal::Signal;
 use crate::volume::claimed::NameChange;
@@ -101,11 +102,7 @@ impl Recaller {
     }
 
     /// The side of whoever has the claimant's slot.
-    pub(in crate::hot) async fn answer(
-        &self,
-        node: &impl Seat,
-        recall: Recall,
-    ) -> Option<Delivery> {
+    pub(crate) async fn answer(&self, node: &impl Seat, recall: Recall) -> Option<Delivery> {
         let delivery = match recall.claimant.incarnation == node.member().incarnation() {
             true => node.claims().senders.deliver(node, recall).await.map(Ok),
             false => node.claims().vacant_slots.deliver(node, recall).await,

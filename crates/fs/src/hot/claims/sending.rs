@@ -12,10 +12,11 @@ use glockworks_lock::claims::Sender;
 use glockworks_runtime::{Tasks, random, sleep, timeout, wall_clock};
 
 use super::account::Account;
-use super::{Delivery, Intent, Recall, Reservation, Seat};
+use super::{Delivery, Intent, Reservation, Seat};
 use crate::coherence::InodeState;
 use crate::hot::{Answer, Work, answer};
 use crate::interface::{Error, InodeId};
+use crate::peers::messages::Recall;
 use crate::setback::{Attempt, Setback};
 use crate::signal::Signal;
 use crate::volume::claimed::NameChange;

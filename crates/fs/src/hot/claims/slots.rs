@@ -9,9 +9,10 @@ use glockworks_cluster::{
 };
 use glockworks_format::intents;
 
-use super::{Delivery, Intent, Recall, Seat, batch_size};
+use super::{Delivery, Intent, Seat, batch_size};
 use crate::hot::Work;
 use crate::interface::InodeId;
+use crate::peers::messages::Recall;
 use crate::setback::Attempt;
 use crate::volume::Transaction;
 use crate::volume::claimed::NameChange;

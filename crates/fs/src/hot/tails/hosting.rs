@@ -9,11 +9,12 @@ use glockworks_format::{FileType, Inode};
 use glockworks_runtime::{random, timeout};
 
 use super::{Piece, Tail};
-use crate::coherence::lock_of;
 use crate::hot::appends::{Follower, offsets_before};
-use crate::hot::{Deferred, Message, Segment, Site, Work};
+use crate::hot::{Deferred, Site, Work};
+use crate::node::lock_of;
+use crate::peers::messages::Message;
 use crate::setback::Attempt;
-use crate::volume::contents::write_segment;
+use crate::volume::contents::{Segment, write_segment};
 use crate::volume::{Owner, Transaction, View};
 
 /// Most hosts commit for some other reason within this time.

@@ -7,9 +7,9 @@ use std::time::Duration;
 use glockworks_cluster::{Holder, Kind, LockId, Mode};
 use glockworks_runtime::now;
 
-use crate::coherence::patient;
+use crate::calls::names::Names;
 use crate::interface::{Error, InodeId};
-use crate::node::Node;
+use crate::node::patient;
 use crate::setback::{Attempt, Setback};
 
 /// Whoever holds it may move a directory to another parent, so no other can close a loop meanwhile.
@@ -26,7 +26,7 @@ pub(crate) struct Ancestry {
     _holder: Holder,
 }
 
-impl Node {
+impl Names {
     /// The caller holds no gate, and no inode's lock.
     pub(crate) async fn lock_tree(&self) -> Attempt<Holder> {
         Ok(self.member.acquire(RENAME_LOCK, patient(Mode::Exclusive)).await?)

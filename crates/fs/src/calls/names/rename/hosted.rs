@@ -8,13 +8,14 @@ use bytes::Bytes;
 use glockworks_format::Inode;
 
 use super::{Rename, note_moved};
-use crate::calls::names::{Child, links, require_sure};
+use crate::calls::names::{Names, links};
 use crate::coherence::{InodeState, LockSet};
 use crate::hot::{Answer, Claimed, Move, Work};
 use crate::interface::InodeId;
-use crate::node::Node;
 use crate::setback::Attempt;
+use crate::volume::attributes::require_sure;
 use crate::volume::claimed::NameChange;
+use crate::volume::entries::Child;
 use crate::volume::{Owner, Transaction, View};
 
 /// Two moves so close together are worth making a directory hot for.
@@ -55,7 +56,7 @@ pub(super) fn worth_attracting(
 /// No unsure link tells the inode's next holder of such a rename, so the locks stay until it is
 /// over. That holder would otherwise trust the old name, and could free the inode by removing it.
 pub(super) struct SentRename<'a> {
-    pub(super) node: &'a Rc<Node>,
+    pub(super) node: &'a Rc<Names>,
     pub(super) rename: Rename<'a>,
     /// The one whose host was asked.
     pub(super) directory: InodeId,
@@ -78,7 +79,7 @@ impl Drop for SentRename<'_> {
     }
 }
 
-impl Node {
+impl Names {
     /// A host would take such a name for this very move, done before. The caller holds `child`.
     pub(super) async fn is_second_name(
         self: &Rc<Self>,
@@ -103,7 +104,7 @@ impl Node {
                 note_moved(change, child, to.0)
             };
             let change = (NameChange::new(child, Some(from.1), Some(to.1)), replaced);
-            match self.claims.senders.change(self, directory, change, inodes_half).await? {
+            match self.claims.senders.change(&self.hosts, directory, change, inodes_half).await? {
                 Claimed::Done(()) => return Ok(Answer::Done),
                 Claimed::Occupied(found) => return Ok(Answer::Occupied(found)),
                 Claimed::Declined => {}

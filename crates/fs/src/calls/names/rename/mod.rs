@@ -14,15 +14,15 @@ use glockworks_format::Inode;
 use self::ancestry::Ancestry;
 use self::hosted::{SentRename, count_move, whose_host, worth_attracting};
 use super::remove::{check_expected, check_type};
-use super::{Child, check_name, links, require_sure};
+use super::{Names, links};
 use crate::access::Credentials;
-use crate::calls::attributes::now;
 use crate::coherence::LockSet;
 use crate::hot::{Answer, Work};
 use crate::interface::{Error, Expected, InodeId, RenameMode, Renamed};
-use crate::node::Node;
 use crate::setback::{Attempt, Setback};
-use crate::volume::{Step, Transaction, entries};
+use crate::volume::attributes::{now, require_sure};
+use crate::volume::entries::{self, Child, check_name};
+use crate::volume::{Step, Transaction};
 
 type Name<'a> = (InodeId, &'a [u8]);
 
@@ -97,7 +97,7 @@ fn note_moved(change: &mut Transaction, child: Child, parent: InodeId) -> Step<(
     Ok(())
 }
 
-impl Node {
+impl Names {
     /// The checks come in the order of Linux's, which decides the error where several apply.
     ///
     /// Whoever carries the rename out confirms that its names still stand for these inodes.

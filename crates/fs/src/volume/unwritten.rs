@@ -4,22 +4,16 @@
 //! node. If there is no room for one, the whole extent is filled with zeros, and then it needs no
 //! split: it becomes a written extent where it is. That costs at most one group's worth of writing.
 
-use std::rc::Rc;
-
 use bytes::Bytes;
-use glockworks_cluster::Holder;
 use glockworks_format::extents::{self, Extent};
 
-use super::PAGE;
-use crate::coherence::shortage::Search;
-use crate::interface::{Error, InodeId, PAGE_BYTES};
-use crate::node::Node;
-use crate::setback::{Attempt, Setback};
-use crate::volume::space::Room;
-use crate::volume::{Step, Stop, Transaction, View, Want};
+use super::file::PAGE;
+use super::space::Room;
+use super::{Step, Stop, Transaction, Want};
+use crate::interface::{InodeId, PAGE_BYTES};
 
 /// As many as the largest write has.
-pub(super) const BLOCKS_PER_TRANSACTION: u64 = 256;
+pub(crate) const BLOCKS_PER_TRANSACTION: u64 = 256;
 pub(super) static ZEROS: [u8; PAGE] = [0; PAGE];
 
 /// For a `piece` of an unwritten extent that this transaction writes.
@@ -35,7 +29,12 @@ pub(crate) fn mark_written(change: &mut Transaction, inode: InodeId, piece: Exte
 }
 
 /// Zeroes some of `extent` from block `first` on. False if there is more to do.
-fn zero_some(change: &mut Transaction, inode: InodeId, extent: Extent, first: u64) -> Step<bool> {
+pub(crate) fn zero_some(
+    change: &mut Transaction,
+    inode: InodeId,
+    extent: Extent,
+    first: u64,
+) -> Step<bool> {
     let (tree, end) = (change.tree(inode), extent.run().end());
     // Another call on this node has changed it, so its blocks may hold data by now.
     if extents::floor(change, tree, extent.logical)? != Some(extent) {
@@ -50,28 +49,4 @@ fn zero_some(change: &mut Transaction, inode: InodeId, extent: Extent, first: u6
         extents::mark_all_written(change, tree, extent)?;
     }
     Ok(is_last)
-}
-
-impl Node {
-    /// Finds room to split the unwritten extent that has `page`, or else makes that needless.
-    pub(crate) async fn split_or_zero(
-        self: &Rc<Self>,
-        inode: InodeId,
-        page: u64,
-        search: Search,
-        scraps: &mut usize,
-    ) -> Attempt<Option<Holder>> {
-        match self.find_room(Room::Blocks, search, scraps).await {
-            Err(Setback::Failed(Error::NoSpace)) => {}
-            found => return found,
-        }
-        let find = |at: &mut Transaction| extents::floor(at, at.tree(inode), page);
-        if let Some(extent) = self.inspect(View::Current, find).await?.filter(|it| it.unwritten) {
-            let mut first = extent.physical;
-            while !self.transact(|change| zero_some(change, inode, extent, first)).await? {
-                first += BLOCKS_PER_TRANSACTION;
-            }
-        }
-        Ok(None)
-    }
 }

@@ -7,17 +7,17 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, join, join_all};
 use glockworks_cluster::{DemoteFailed, Demoter, Kind, LockId, Mode};
-use glockworks_format::Inode;
 use glockworks_runtime::yield_now;
 
-use super::{ALL_PAGES, InodeState, lock_of};
+use super::Hosts;
+use crate::coherence::{ALL_PAGES, InodeState};
 use crate::interface::{InodeId, Result};
-use crate::node::Node;
+use crate::node::{lock_of, stands_on};
 use crate::volume::{Owner, Settling, View};
 
 type Demotion = LocalBoxFuture<'static, Result<()>>;
 
-pub(crate) struct Demotions(pub(crate) Weak<Node>);
+pub(crate) struct Demotions(pub(crate) Weak<Hosts>);
 
 impl Demoter for Demotions {
     fn demote(
@@ -27,7 +27,7 @@ impl Demoter for Demotions {
         to: Mode,
     ) -> Option<LocalBoxFuture<'static, std::result::Result<(), DemoteFailed>>> {
         let mut demotion = match self.0.upgrade() {
-            Some(node) => node.start_demotion(lock, to)?,
+            Some(hosts) => Demoting { hosts }.start_demotion(lock, to)?,
             None => async { Err(crate::interface::Error::Fenced) }.boxed_local(),
         };
         // Most have nothing to wait for, and are not worth a task.
@@ -47,8 +47,15 @@ impl Demoter for Demotions {
     }
 }
 
-impl Node {
-    fn start_demotion(self: Rc<Self>, lock: LockId, to: Mode) -> Option<Demotion> {
+/// One demote at work.
+pub(super) struct Demoting {
+    hosts: Rc<Hosts>,
+}
+
+stands_on!(Demoting.hosts: Hosts);
+
+impl Demoting {
+    fn start_demotion(self, lock: LockId, to: Mode) -> Option<Demotion> {
         let inode = || self.inodes.get(InodeId(lock.object));
         Some(match lock.kind {
             Kind::Inode => {
@@ -72,7 +79,7 @@ impl Node {
                 let deferred = state.deferred()?;
                 async move {
                     deferred.resign().await;
-                    self.claims.recaller.dismiss_the_idle(&self, state.id).await;
+                    self.claims.recaller.dismiss_the_idle(&self.hosts, state.id).await;
                     self.hand_over(Owner::Inode(state.id)).await?;
                     self.finish_telling(&state).await;
                     Ok(())
@@ -87,7 +94,7 @@ impl Node {
                 let slot = u32::try_from(lock.object).ok()?;
                 let owner = Owner::Inode(InodeId(self.geometry.slot_inode(slot)));
                 async move {
-                    self.wait_out_discards().await;
+                    self.space.reaper.wait_out_discards().await;
                     self.hand_over(owner).await
                 }
                 .boxed_local()
@@ -101,21 +108,11 @@ impl Node {
         })
     }
 
-    pub(crate) async fn hand_over(&self, owner: Owner) -> Result<()> {
-        self.storage.settle(owner, Settling::ForWriters).await?;
-        self.storage.evict(owner);
-        Ok(())
-    }
-
-    pub(crate) fn note_turn(&self, state: &InodeState, turn: u64) {
-        state.own_turn.set(Inode::is_turn_of(turn, self.member.slot()).then_some(turn));
-    }
-
     /// Call when `pages` have been recalled for another node. Their late stores so far go into the
     /// file first. Any that follow must be checked against what that node does.
     ///
     /// The inode's lock must still be here, since the inode may be read into the cache.
-    pub(super) async fn let_pages_go(self: &Rc<Self>, state: &InodeState, pages: Range<u64>) {
+    pub(super) async fn let_pages_go(&self, state: &InodeState, pages: Range<u64>) {
         let inode = state.id;
         let deferred = state.deferred();
         // A grant that no call has taken up may be a deferred one, whose inode is its host's to read.
@@ -162,7 +159,7 @@ impl Node {
         }
     }
 
-    async fn recall_all_but_kept_zones(self: &Rc<Self>, state: &InodeState) {
+    async fn recall_all_but_kept_zones(&self, state: &InodeState) {
         let zones = state.zones.zones(&self.member, state.id, self.settings.zone_pages);
         // A lock that is evicted must not leave others behind.
         if matches!(state.mode(), Mode::Shared | Mode::Exclusive)
@@ -182,7 +179,7 @@ impl Node {
         join_all(recalls.map(|(pages, writable)| self.recall_pages(state, pages, writable))).await;
     }
 
-    async fn demote_inode(self: Rc<Self>, state: Rc<InodeState>, to: Mode) -> Result<()> {
+    async fn demote_inode(self, state: Rc<InodeState>, to: Mode) -> Result<()> {
         let (inode, owner) = (state.id, Owner::Inode(state.id));
         // Its mode is unlocked already if the call that asked for the lock was dropped.
         let _pinned = self.inodes.pin(inode);

@@ -10,13 +10,12 @@ use glockworks_disk::bad_sectors::has_bad_sector;
 use glockworks_format::{BLOCK_BYTES, GroupHeader, GroupMap, Place, seal};
 use glockworks_runtime::now;
 
-use super::patient;
-use super::shortage::Search;
 use super::survey::Survey;
+use super::{Node, patient};
 use crate::interface::{Error, Result};
-use crate::node::Node;
 use crate::setback::Attempt;
 use crate::volume::View;
+use crate::volume::shortage::Search;
 use crate::volume::space::{Room, Space, rooms};
 
 const GROUPS_KEPT: usize = 12;

@@ -14,12 +14,12 @@ use glockworks_cluster::Incarnation;
 use glockworks_runtime::{Instant, now, sleep_until, timeout_at};
 use serde::{Deserialize, Serialize};
 
-use crate::coherence::usage::Counts;
-use crate::hot::Message;
+use super::Reaper;
 use crate::interface::{InodeId, Usage};
-use crate::node::Node;
+use crate::node::usage::Counts;
+use crate::peers::messages::Message;
 use crate::setback::Attempt;
-use crate::volume::View;
+use crate::volume::{Transaction, View};
 
 /// So a node sends at most 2,000 questions a second, and gets as many if every node does.
 const PAUSE_FOR_EACH_NODE: Duration = Duration::from_micros(500);
@@ -45,10 +45,10 @@ pub(crate) struct Count {
     in_use: Vec<InodeId>,
 }
 
-impl Node {
+impl Reaper {
     pub(crate) async fn usage(self: &Rc<Self>) -> Attempt<Usage> {
         let asked = self.next_number();
-        let mut census = self.space.census.lock().await;
+        let mut census = self.census.lock().await;
         if let Some((_, usage)) = census.latest.filter(|&(began, _)| began > asked) {
             return Ok(usage);
         }
@@ -67,7 +67,8 @@ impl Node {
                 in_use.iter().for_each(|orphan| _ = unused.remove(orphan));
             }
         }
-        let usage = self.usage_given(&told, |orphan| unused.contains(&orphan)).await?;
+        let freed = |at: &mut Transaction| self.about_to_be_freed(at, |it| unused.contains(&it));
+        let usage = self.usage_given(&told, freed).await?;
         census.latest = Some((began, usage));
         Ok(usage)
     }

@@ -9,13 +9,13 @@ use std::rc::Rc;
 use futures::future::join_all;
 use glockworks_cluster::Mode;
 
-use super::watchers::Watchers;
-use crate::hot::{Message, Work};
+use super::{Hosts, Work};
 use crate::interface::InodeId;
-use crate::node::Node;
+use crate::peers::messages::Message;
+use crate::peers::watchers::Watchers;
 use crate::setback::Attempt;
 
-impl Node {
+impl Hosts {
     pub(crate) async fn gather_stores(self: &Rc<Self>, inode: InodeId) -> Attempt<()> {
         let mode = self.inodes.get(inode).map(|state| state.mode());
         if !matches!(mode, Some(Mode::Shared | Mode::Exclusive)) {

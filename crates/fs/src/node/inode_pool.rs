@@ -11,11 +11,10 @@ use std::time::Duration;
 use glockworks_cluster::{Kind, Mode, Request, Wait};
 use glockworks_runtime::{Instant, now};
 
-use super::lock_of;
-use super::shortage::Search;
+use super::{Node, lock_of};
 use crate::interface::InodeId;
-use crate::node::Node;
 use crate::setback::Attempt;
+use crate::volume::shortage::Search;
 use crate::volume::space::{Room, header, rooms};
 use crate::volume::{Step, Stop, Transaction, View, Want};
 
@@ -25,7 +24,7 @@ const LARGEST_BATCH: usize = 64;
 /// A batch that lasts less than this is followed by one twice as large.
 const BRISK: Duration = Duration::from_secs(4);
 
-pub(crate) struct InodePool {
+pub(super) struct InodePool {
     ready: RefCell<VecDeque<InodeId>>,
     /// The group and index to go on from, past the ids that are handed out but not yet marked.
     next: Cell<(u32, u32)>,
@@ -79,7 +78,7 @@ impl InodePool {
 impl Node {
     /// An id that is probably free. [`crate::volume::space::claim_inode`] decides.
     pub(crate) async fn next_inode(self: &Rc<Self>) -> Attempt<InodeId> {
-        let pool = &self.space.pool;
+        let pool = &self.pool;
         loop {
             let is_ours = |inode: &InodeId| {
                 let group = self.geometry.group_of_inode(inode.0);
@@ -104,6 +103,6 @@ impl Node {
     }
 
     pub(crate) fn return_unused_inode(&self, inode: InodeId) {
-        self.space.pool.ready.borrow_mut().push_front(inode);
+        self.pool.ready.borrow_mut().push_front(inode);
     }
 }

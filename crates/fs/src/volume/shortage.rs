@@ -7,7 +7,7 @@ use std::cell::Cell;
 
 use glockworks_runtime::{Instant, now};
 
-use crate::volume::space::Room;
+use super::space::Room;
 
 /// How hard to look for room, when this node's groups have too little.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,7 +31,7 @@ pub(crate) struct Shortage {
 impl Shortage {
     /// A failure is trusted for as long again as it took. So a run of pages spends a bounded share
     /// of its time on searches, and space from other nodes is seen at most one search late.
-    pub(super) fn note_failure(&self, search: Search, started: Instant) {
+    pub(crate) fn note_failure(&self, search: Search, started: Instant) {
         let until = (now() + started.elapsed()).max(self.trusted_until.get());
         if started < self.trusted_until.replace(until) && search == Search::UnlessJustFailed {
             self.trusted_despite_deletes_until.set(until);
@@ -45,12 +45,12 @@ impl Shortage {
         now() < until.get()
     }
 
-    pub(super) fn note_empty_pass(&self, room: Room, started: u64) {
+    pub(crate) fn note_empty_pass(&self, room: Room, started: u64) {
         self.empty_passes[room as usize].set(started);
     }
 
     /// Callers that queued up before a pass began need not each repeat it.
-    pub(super) fn was_empty_since(&self, room: Room, asked: u64) -> bool {
+    pub(crate) fn was_empty_since(&self, room: Room, asked: u64) -> bool {
         self.empty_passes[room as usize].get() > asked
     }
 }

@@ -9,11 +9,11 @@ use glockworks_disk::Disk;
 use glockworks_format::{BLOCK_BYTES, Geometry, Inode, VolumeError, read_geometry};
 use glockworks_runtime::{Instant, now};
 
-use crate::interface::{InodeId, Result, Usage};
-use crate::node::Node;
+use super::Node;
+use crate::interface::{Result, Usage};
 use crate::setback::Attempt;
 use crate::volume::space::{Room, reserve_per_group};
-use crate::volume::{Transaction, View};
+use crate::volume::{Step, Transaction, View};
 
 const FRESH_FOR: Duration = Duration::from_millis(500);
 
@@ -96,8 +96,12 @@ impl Node {
             others.unreaped_blocks = others.unreaped_blocks.saturating_add(stored.blocks.get());
         })
         .await?;
-        self.space.others_usage.replace(others);
+        self.others_usage.replace(others);
         Ok(tally)
+    }
+
+    pub(crate) fn others_unreaped_blocks(&self) -> u64 {
+        self.others_usage.borrow().unreaped_blocks
     }
 
     pub(super) async fn tally(self: &Rc<Self>) -> Attempt<Tally> {
@@ -109,25 +113,24 @@ impl Node {
     }
 
     /// Takes the counts that some nodes have just `told`, and the disk's for all other slots.
-    /// Of this node's orphans, those count as free that are known to be `unused_elsewhere`.
+    /// The blocks and inodes that are `about_to_be_freed` here count as free.
     pub(crate) async fn usage_given(
         self: &Rc<Self>,
         told: &Counts,
-        unused_elsewhere: impl Fn(InodeId) -> bool,
+        about_to_be_freed: impl Fn(&mut Transaction) -> Step<(u64, u64)>,
     ) -> Attempt<Usage> {
         let is_fresh = |(at, epoch): (Instant, u64)| {
             at.elapsed() < FRESH_FOR && epoch == self.member.view().epoch
         };
-        if !self.space.others_usage.borrow().read_at.is_some_and(is_fresh) {
+        if !self.others_usage.borrow().read_at.is_some_and(is_fresh) {
             try_join(self.tally_others(), self.storage.notice_growth()).await?;
         }
-        let own = |at: &mut Transaction| {
-            Ok((at.inode(self.space.slot_inode)?, self.about_to_be_freed(at, &unused_elsewhere)?))
-        };
+        let own =
+            |at: &mut Transaction| Ok((at.inode(self.space.slot_inode)?, about_to_be_freed(at)?));
         let (slot, (blocks, inodes)) = self.inspect(View::Current, own).await?;
         let mut tally = Tally::default();
         tally.add(&slot);
-        for (slot, recorded) in &self.space.others_usage.borrow().counts {
+        for (slot, recorded) in &self.others_usage.borrow().counts {
             let (blocks, inodes) = *told.get(slot).unwrap_or(recorded);
             tally.blocks = tally.blocks.saturating_add(blocks);
             tally.inodes = tally.inodes.saturating_add(inodes);
@@ -135,12 +138,6 @@ impl Node {
         tally.blocks = tally.blocks.saturating_sub_unsigned(blocks);
         tally.inodes = tally.inodes.saturating_sub_unsigned(inodes);
         Ok(tally.usage(&self.storage.latest_geometry()))
-    }
-
-    /// The blocks that are free, or will be once every node's reaper has caught up. It asks no node.
-    pub(crate) async fn blocks_in_prospect(self: &Rc<Self>) -> Attempt<u64> {
-        let free = self.usage_given(&Counts::new(), |_| true).await?.free_bytes / BLOCK_BYTES;
-        Ok(free.saturating_add(self.space.others_usage.borrow().unreaped_blocks))
     }
 }
 

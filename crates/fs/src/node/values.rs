@@ -8,13 +8,12 @@ use bytes::Bytes;
 use glockworks_cluster::{Kind, Mode, Told};
 use glockworks_format::{BlockKind, Place};
 
-use super::lock_of;
+use super::{Node, lock_of};
 use crate::interface::{InodeId, Result};
-use crate::node::Node;
 
 impl Node {
     /// Brings a metadata block into the cache, from wherever is nearest.
-    pub(crate) async fn load(&self, place: Place) -> Result<()> {
+    pub(super) async fn load(&self, place: Place) -> Result<()> {
         let inode = InodeId(place.owner);
         let lock = lock_of(Kind::Inode, inode);
         let told = (place.kind == BlockKind::Inode).then(|| self.member.take_value(lock)).flatten();
@@ -36,7 +35,7 @@ impl Node {
     }
 
     /// The inode must be in place on the disk, and this node unable to change it.
-    pub(super) fn offer_value(&self, inode: InodeId) {
+    pub(crate) fn offer_value(&self, inode: InodeId) {
         if let Some(sector) = self.storage.durable_inode(inode) {
             let value = [&self.geometry.edition().to_le_bytes(), &sector[..]].concat();
             self.member.offer_value(lock_of(Kind::Inode, inode), value.into());

@@ -1,59 +1,106 @@
 //! The state of one incarnation, and the two loops that every call runs in.
 
-use std::cell::Cell;
+pub(crate) mod backing;
+pub(crate) mod groups;
+mod inode_pool;
+mod survey;
+pub(crate) mod usage;
+mod values;
+mod zeros;
+
+use std::cell::{Cell, RefCell};
 use std::pin::pin;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use glockworks_cluster::Member;
+use futures::future::LocalBoxFuture;
+use glockworks_cluster::{Deadline, Kind, LockId, Member, Mode, Request, Wait};
 use glockworks_format::Geometry;
 use glockworks_runtime::{Tasks, sleep, yield_now};
 
+use self::inode_pool::InodePool;
+use self::usage::OthersUsage;
 use crate::Settings;
-use crate::calls::durability::Refusals;
-use crate::calls::names::LatestTurn;
-use crate::coherence::{InodeTable, Lingering, LostDirectories, Recalls, RecentPages};
-use crate::hot::{Claims, HostClocks};
-use crate::interface::{Error, Result, UpperCache};
-use crate::peers::directories::Listeners;
+use crate::interface::{Error, InodeId, Result};
 use crate::setback::{Attempt, Setback};
 use crate::signal::Signal;
 use crate::volume::space::Space;
-use crate::volume::{Owner, Step, Stop, Storage, Transaction, View, Want};
-use glockworks_cluster::Deadline;
+use crate::volume::{Owner, Settling, Step, Stop, Storage, Transaction, View, Want};
 
 const LEASE_POLL: Duration = Duration::from_millis(10);
 
+/// Lets a layer's type use all that the layers beneath it offer. None of those can reach it in turn.
+macro_rules! stands_on {
+    ($upper:ident.$field:ident: $lower:ident) => {
+        impl std::ops::Deref for $upper {
+            type Target = std::rc::Rc<$lower>;
+
+            fn deref(&self) -> &Self::Target {
+                &self.$field
+            }
+        }
+    };
+}
+pub(crate) use stands_on;
+
 pub(crate) struct Node {
     pub(crate) member: Rc<Member>,
-    pub(crate) upper: Rc<dyn UpperCache>,
     /// For addresses. Its totals are those of the mount, and the volume may have grown since.
     pub(crate) geometry: Geometry,
     pub(crate) settings: Settings,
     pub(crate) storage: Storage,
     pub(crate) space: Space,
-    pub(crate) inodes: InodeTable,
-    pub(crate) claims: Claims,
-    pub(crate) host_clocks: HostClocks,
-    pub(crate) latest_turn: LatestTurn,
-    pub(crate) lost_directories: LostDirectories,
-    pub(crate) lingering: Lingering,
-    pub(crate) listeners: Listeners,
-    pub(crate) recalls: Recalls,
-    pub(crate) recent_pages: RecentPages,
-    pub(crate) refusals: Refusals,
     pub(crate) tasks: Tasks,
-    pub(crate) lifetime: Lifetime,
+    pool: InodePool,
+    others_usage: RefCell<OthersUsage>,
+    lifetime: Lifetime,
+    remedies: Weak<dyn Remedies>,
+}
+
+pub(crate) type Remedy = LocalBoxFuture<'static, Attempt<()>>;
+
+/// What a transaction can be stopped for that only the layers above can do.
+pub(crate) trait Remedies {
+    /// For [`Setback::Unsure`].
+    fn settle_doubt(self: Rc<Self>, inode: InodeId) -> Remedy;
+    /// For [`Want::NewVersion`].
+    fn make_new_version(self: Rc<Self>, inode: InodeId) -> Remedy;
+    /// For [`Want::Claims`].
+    fn recall_claims(self: Rc<Self>, directory: InodeId, slot: Option<u32>) -> Remedy;
 }
 
 #[derive(Default)]
-pub(crate) struct Lifetime {
+struct Lifetime {
     ended: Cell<bool>,
     ending: Signal,
     numbers: Cell<u64>,
 }
 
 impl Node {
+    pub(crate) fn new(
+        member: Rc<Member>,
+        geometry: Geometry,
+        settings: Settings,
+        remedies: Weak<dyn Remedies>,
+    ) -> Rc<Self> {
+        Rc::new(Self {
+            geometry: geometry.allowing_growth(),
+            settings,
+            storage: Storage::new(member.disk(), geometry, &settings),
+            space: Space::new(&geometry, member.slot()),
+            member,
+            tasks: Tasks::default(),
+            pool: InodePool::new(),
+            others_usage: RefCell::default(),
+            lifetime: Lifetime::default(),
+            remedies,
+        })
+    }
+
+    fn remedies(&self) -> Result<Rc<dyn Remedies>> {
+        self.remedies.upgrade().ok_or(Error::Fenced)
+    }
+
     /// Stops all work without writing anything more.
     pub(crate) fn end(&self) {
         self.lifetime.ended.set(true);
@@ -110,7 +157,7 @@ impl Node {
                         Setback::Changed | Setback::NotHost | Setback::EndsIn(_) | Setback::Busy,
                     ) => yield_now().await,
                     Err(Setback::Unsure(inode)) => {
-                        match Box::pin(self.settle_link_count(inode)).await {
+                        match self.remedies()?.settle_doubt(inode).await {
                             // Another node may have settled it first, and freed the inode. Only a
                             // fresh attempt can tell whether that matters to this call.
                             Ok(()) | Err(Setback::Failed(Error::Stale)) => {}
@@ -184,12 +231,12 @@ impl Node {
                 Want::Edge { inode, block } => self.storage.load_edge(inode, block).await?,
                 Want::Commit(inode) => self.storage.commit(Owner::Inode(inode)).await?,
                 Want::NewVersion(inode) => {
-                    Box::pin(self.save_new_version(inode)).await?;
+                    self.remedies()?.make_new_version(inode).await?;
                     has_new_version = true;
                 }
                 Want::Claims { directory, slot } => {
                     drop(group.take());
-                    self.meet_claims(directory, slot).await?;
+                    self.remedies()?.recall_claims(directory, slot).await?;
                 }
                 Want::Group(number) => {
                     drop(group.take());
@@ -226,4 +273,19 @@ impl Node {
             sleep(LEASE_POLL).await;
         }
     }
+
+    pub(crate) async fn hand_over(&self, owner: Owner) -> Result<()> {
+        self.storage.settle(owner, Settling::ForWriters).await?;
+        self.storage.evict(owner);
+        Ok(())
+    }
+}
+
+pub(crate) fn lock_of(kind: Kind, inode: InodeId) -> LockId {
+    LockId::new(kind, inode.0, 0)
+}
+
+/// A request that waits its turn, for as long as its call may.
+pub(crate) fn patient(mode: Mode) -> Request {
+    Request::new(mode, Wait::Until(Deadline::current().end()))
 }

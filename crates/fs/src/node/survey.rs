@@ -5,13 +5,12 @@
 //! least as large a part of the groups has room, so looks that are spread evenly soon find one.
 //! Below that, a survey gives up after a glance, and the next one looks at other groups.
 
-use std::cell::Cell;
 use std::rc::Rc;
 
 use futures::future::join_all;
 use glockworks_format::{BLOCK_BYTES, GroupHeader};
 
-use crate::node::Node;
+use super::Node;
 use crate::setback::Attempt;
 use crate::volume::space::Room;
 
@@ -23,37 +22,6 @@ const FEW_GROUPS: u32 = 1280;
 const BATCH_MAX: u32 = 128;
 /// The groups next to the last one are looked at first, so that a long file lies in one piece.
 const NEIGHBOURS: u32 = 10;
-
-/// Where a node's surveys go on from. Both start at a different place for each slot.
-pub(crate) struct Bearings {
-    neighbour: Cell<u32>,
-    afield: Cell<u32>,
-    /// The free blocks of the last group that was taken for its blocks.
-    last_yield: Cell<u32>,
-}
-
-impl Bearings {
-    pub(crate) fn new(home: u32) -> Self {
-        Self {
-            neighbour: Cell::new(home),
-            afield: Cell::new(home),
-            last_yield: Cell::new(u32::MAX),
-        }
-    }
-
-    pub(super) fn note_found(&self, group: u32, room: Room, free: u32) {
-        self.neighbour.set(group + 1);
-        if room == Room::Blocks {
-            self.last_yield.set(free);
-        }
-    }
-
-    /// On a volume that is evenly full no group has much, and holding out for more than this
-    /// would cost a whole glance for every group taken.
-    pub(crate) fn blocks_to_expect(&self) -> u32 {
-        self.last_yield.get() / 4 * 3
-    }
-}
 
 /// A step that visits every group before any twice, and leaves no long stretch unvisited.
 fn golden_stride(groups: u32) -> u32 {

@@ -24,13 +24,13 @@ use glockworks_cluster::{Holder, Kind, LockError, LockId, Member, Mode, Request,
 use glockworks_runtime::{now, sleep, yield_now};
 use rangemap::RangeSet;
 
-use super::{ALL_PAGES, InodeState, lock_of, patient};
-use crate::hot::Deferred;
+use super::demote::Demoting;
+use super::{Deferred, Hosts};
+use crate::coherence::{ALL_PAGES, InodeState, SPAN_PAGES, span_of};
 use crate::interface::{InodeId, Result};
-use crate::node::Node;
+use crate::node::{lock_of, patient};
+use crate::setback::Attempt;
 
-/// As many as the kernel reads around a fault.
-const SPAN_PAGES: u64 = 32;
 /// How long locks stay that a read took, and under which nothing is cached. They would be in the
 /// way of the next node that maps those pages or their neighbours.
 const READ_LINGER: Duration = Duration::from_millis(50);
@@ -39,11 +39,6 @@ const READ_LINGER: Duration = Duration::from_millis(50);
 const TRIPS_IN_A_PAUSE: u32 = 8;
 const LONGEST_PAUSE: Duration = Duration::from_millis(200);
 const MOST_PAUSES: u32 = 3;
-
-pub(super) fn span_of(page: u64) -> Range<u64> {
-    let first = page - page % SPAN_PAGES;
-    first..first + SPAN_PAGES
-}
 
 /// Cuts a run at the edges of spans.
 fn parts_of(pages: Range<u64>) -> impl Iterator<Item = Range<u64>> {
@@ -329,7 +324,7 @@ impl Taker<'_> {
     }
 }
 
-impl Node {
+impl Hosts {
     /// Takes every one of `pages` for a read or a write. Nothing to do unless the inode is deferred.
     pub(crate) async fn lock_pages(
         self: &Rc<Self>,
@@ -365,8 +360,41 @@ impl Node {
         });
     }
 
-    pub(super) async fn demote_page(
+    /// On a hot file, the next to want these pages is probably another node. Giving them back now
+    /// spares it a callback.
+    pub(crate) fn give_back_pages(self: &Rc<Self>, state: Rc<InodeState>) {
+        let Some(deferred) = state.deferred().filter(|deferred| deferred.pages.has_filled.take())
+        else {
+            return;
+        };
+        deferred.guesses.start_afresh(&ALL_PAGES);
+        let node = Rc::clone(self);
+        self.tasks.spawn(async move {
+            node.recall_pages(&state, ALL_PAGES, false).await;
+            if state.opens.get() == 0 {
+                deferred.pages.release(&node.member, state.id);
+            }
+        });
+    }
+
+    /// Call before `pages` are changed or cut off, with the inode's lock held for that.
+    pub(crate) async fn prepare_to_change(
         self: &Rc<Self>,
+        state: &InodeState,
+        pages: std::ops::Range<u64>,
+    ) -> Attempt<()> {
+        self.recent_pages.forget(state.id, &pages);
+        let zones = state.zones.zones(&self.member, state.id, self.settings.zone_pages);
+        if state.only_here.get() || zones.are_clear(&pages) {
+            return Ok(());
+        }
+        Box::pin(async { zones.clear(&pages, self.size_in_this_tenure(state).await?).await }).await
+    }
+}
+
+impl Demoting {
+    pub(super) async fn demote_page(
+        &self,
         state: &InodeState,
         deferred: &Deferred,
         page: u64,
@@ -389,7 +417,7 @@ impl Node {
     }
 
     pub(super) async fn demote_span(
-        self: &Rc<Self>,
+        &self,
         state: &InodeState,
         deferred: &Deferred,
         first: u64,
@@ -417,7 +445,7 @@ impl Node {
 
     /// Ends when all that was done to `pages` here is durable, and no more can be than `to` allows.
     async fn surrender_pages(
-        self: &Rc<Self>,
+        &self,
         state: &InodeState,
         deferred: &Deferred,
         pages: Range<u64>,
@@ -431,22 +459,5 @@ impl Node {
         deferred.outbox.drain().await;
         self.drop_refused_pages(state, pages).await;
         self.tell_if_durable(state.id);
-    }
-
-    /// On a hot file, the next to want these pages is probably another node. Giving them back now
-    /// spares it a callback.
-    pub(crate) fn give_back_pages(self: &Rc<Self>, state: Rc<InodeState>) {
-        let Some(deferred) = state.deferred().filter(|deferred| deferred.pages.has_filled.take())
-        else {
-            return;
-        };
-        deferred.guesses.start_afresh(&ALL_PAGES);
-        let node = Rc::clone(self);
-        self.tasks.spawn(async move {
-            node.recall_pages(&state, ALL_PAGES, false).await;
-            if state.opens.get() == 0 {
-                deferred.pages.release(&node.member, state.id);
-            }
-        });
     }
 }

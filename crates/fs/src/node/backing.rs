@@ -5,54 +5,16 @@
 //! transactions spend as they put bytes where there were none. While the disk has plenty, the share
 //! is renewed in the background, and no call ever waits for it.
 
-use std::cell::Cell;
 use std::rc::Rc;
-use std::time::Duration;
 
 use glockworks_cluster::{Member, View};
 use glockworks_disk::Headroom;
 use glockworks_format::Geometry;
-use glockworks_runtime::{Instant, now};
+use glockworks_runtime::now;
 
-use super::shortage::Search;
+use super::Node;
 use crate::interface::{Error, Result};
-use crate::node::Node;
-use crate::signal::Signal;
-
-/// Others use the same storage, so the disk is asked again after this much, or at the first use
-/// after this long. What a node takes without knowing better must fit in the disk's reserve.
-const ASK_AFTER_BYTES: u64 = 4 << 20;
-const ASK_AFTER: Duration = Duration::from_secs(1);
-
-#[derive(Default)]
-pub(crate) struct Backing {
-    /// All that this incarnation has spent, and how far that may go.
-    spent: Cell<u64>,
-    limit: Cell<u64>,
-    /// When the disk was last asked, and what had been spent by then.
-    asked: Cell<(Instant, u64)>,
-    headroom: Cell<Option<Headroom>>,
-    is_due: Cell<bool>,
-    became_due: Signal,
-}
-
-impl Backing {
-    pub(crate) fn allows(&self, bytes: u64) -> bool {
-        self.spent.get() + bytes <= self.limit.get()
-    }
-
-    pub(crate) fn spend(&self, bytes: u64) {
-        self.spent.update(|spent| spent + bytes);
-        if self.is_out_of_date() && !self.is_due.replace(true) {
-            self.became_due.raise();
-        }
-    }
-
-    fn is_out_of_date(&self) -> bool {
-        let (at, spent) = self.asked.get();
-        self.spent.get() - spent >= ASK_AFTER_BYTES || at.elapsed() >= ASK_AFTER
-    }
-}
+use crate::volume::shortage::Search;
 
 /// A journal takes storage all through its first lap, and no commit can be refused for that.
 fn room_for_journals(view: &View, geometry: &Geometry) -> u64 {

@@ -28,44 +28,26 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::time::Duration;
 
 use futures::future::join_all;
 use glockworks_cluster::{Incarnation, Kind, Mode, Tenure};
-use glockworks_runtime::{Tasks, sleep, timeout};
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use glockworks_runtime::{Tasks, timeout};
 
-use super::{InodeState, lock_of};
-use crate::hot::{Deferred, Message, Work, answer};
+use super::{Deferred, Hosts, Work, answer};
+use crate::coherence::InodeState;
 use crate::interface::{Attributes, InodeId, Interest};
-use crate::node::Node;
+use crate::node::{lock_of, stands_on};
+use crate::peers::Peers;
+use crate::peers::messages::{Growth, Message};
 use crate::peers::watchers::{Watchers, Whom, Word};
 use crate::setback::{Attempt, Setback};
 use crate::volume::{Owner, Step, Transaction, View};
 
-/// Longer than a watcher takes, unless its answer has been lost.
-const ANSWER_PATIENCE: Duration = Duration::from_secs(4);
 const REVIEWED_AT_ONCE: usize = 64;
-const RETRY_PAUSE: Duration = Duration::from_millis(20);
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Growth {
-    inode: InodeId,
-    size: u64,
-    /// Is the same when it is sent again, and greater for the sender's next.
-    number: u64,
-}
-
-impl Growth {
-    pub(crate) fn is_well_formed(&self) -> bool {
-        self.size <= crate::calls::data::SIZE_MAX
-    }
-}
 
 /// One node's part in watching one file.
 #[derive(Default)]
-pub(crate) struct Watching {
+struct Watching {
     /// Those to tell, with the tenure of the lock that lets this node grow the file.
     watchers: RefCell<Option<(Option<Tenure>, Rc<Watchers>)>>,
     /// The file has grown here under the exclusive lock.
@@ -119,7 +101,7 @@ impl Standing {
 /// At every moment, each appender's kernel has the file's size, or some change is still unanswered.
 /// So a racer that a later one has *relieved* tells no appender, and on a busy log none ever does.
 pub(crate) struct Racer<'a> {
-    node: &'a Rc<Node>,
+    node: &'a Rc<Sizes>,
     inode: InodeId,
     watchers: &'a Rc<Watchers>,
     size: u64,
@@ -129,7 +111,7 @@ pub(crate) struct Racer<'a> {
 
 impl<'a> Racer<'a> {
     pub(crate) fn new(
-        node: &'a Rc<Node>,
+        node: &'a Rc<Sizes>,
         inode: InodeId,
         watchers: &'a Rc<Watchers>,
         size: u64,
@@ -177,11 +159,23 @@ impl Drop for Racer<'_> {
     }
 }
 
-impl Node {
+/// Keeps the watchers' kernels up with each file's size.
+pub(crate) struct Sizes {
+    peers: Rc<Peers>,
+}
+
+stands_on!(Sizes.peers: Peers);
+
+impl Sizes {
+    pub(crate) fn new(peers: Rc<Peers>) -> Rc<Self> {
+        Rc::new(Self { peers })
+    }
+
     /// For the holder of the inode's exclusive lock, or of its host lock.
     pub(crate) fn watchers(&self, state: &InodeState) -> Rc<Watchers> {
         let lock = lock_of(if state.is_deferred() { Kind::Host } else { Kind::Inode }, state.id);
-        let (tenure, mut known) = (self.member.tenure(lock), state.watching.watchers.borrow_mut());
+        let watching = state.notes.get::<Watching>();
+        let (tenure, mut known) = (self.member.tenure(lock), watching.watchers.borrow_mut());
         known.take_if(|(known, _)| *known != tenure);
         let from_the_grant = || {
             let own = state.is_deferred().then(|| self.member.incarnation());
@@ -192,37 +186,6 @@ impl Node {
             (tenure, Rc::new(watchers))
         };
         Rc::clone(&known.get_or_insert_with(from_the_grant).1)
-    }
-
-    /// Makes this node a watcher, and returns a size that the file has had since. The caller holds
-    /// the inode's deferred lock.
-    pub(crate) async fn start_watching(self: &Rc<Self>, state: &InodeState) -> Attempt<u64> {
-        let deferred = state.deferred().ok_or(Setback::Changed)?;
-        let interest = self.upper.interest(state.id);
-        if deferred.standing.known.get() < interest {
-            let word = Word { interest, number: self.next_number() };
-            let answer = self.perform(state, Work::Watch(word)).await?;
-            deferred.last_seen.note(answer!(Met, answer).0);
-            if !self.upper.hides_end(state.id) {
-                deferred.standing.confirm(word);
-            }
-        }
-        Ok(deferred.last_seen.size())
-    }
-
-    /// Describes a regular file for a lookup. The caller holds its lock.
-    pub(crate) async fn meet(self: &Rc<Self>, state: &InodeState) -> Attempt<Attributes> {
-        let is_new =
-            |it: &Rc<Deferred>| it.last_seen.get().is_none() && !self.upper.is_watching(state.id);
-        let Some(deferred) = state.deferred().filter(is_new) else {
-            return self.describe(state).await;
-        };
-        let number = self.next_number();
-        let (attributes, interest) = answer!(Met, self.perform(state, Work::Meet(number)).await?);
-        if !self.upper.hides_end(state.id) {
-            deferred.standing.confirm(Word { interest, number });
-        }
-        Ok(deferred.last_seen.note(attributes))
     }
 
     /// For a file's last close. A node stays a watcher, to spare its next open a call, unless the
@@ -252,7 +215,7 @@ impl Node {
         tenure: Tenure,
     ) {
         if let Some(state) = self.inodes.get(inode).filter(|it| it.is_deferred())
-            && let Some((known, watchers)) = &*state.watching.watchers.borrow()
+            && let Some((known, watchers)) = &*state.notes.get::<Watching>().watchers.borrow()
             && *known == Some(tenure)
         {
             watchers.leave(from, word);
@@ -265,15 +228,6 @@ impl Node {
             Some(deferred) => deferred.last_seen.described_size() >= size,
             None => matches!(state.mode(), Mode::Shared | Mode::Exclusive),
         })
-    }
-
-    /// No lock but a deferred one is granted before its last holder has finished telling.
-    pub(crate) async fn await_watchers(self: &Rc<Self>, inode: InodeId, size: u64) -> Attempt<()> {
-        let held = self.lock(inode, Mode::Shared).await?;
-        if !self.is_size_everywhere(inode, size) {
-            self.perform(&held, Work::AwaitWatchers(size)).await?;
-        }
-        Ok(())
     }
 
     /// As [`Self::transact`], for the holder of the exclusive lock, whose `body` may change the size.
@@ -293,7 +247,7 @@ impl Node {
                     untold = Some(new);
                     return Err(Setback::Changed.into());
                 }
-                state.watching.has_grown.update(|has_grown| has_grown || new > old);
+                state.notes.get::<Watching>().has_grown.update(|has_grown| has_grown || new > old);
                 Ok(output)
             };
             let outcome = self.transact(checked).await;
@@ -329,17 +283,18 @@ impl Node {
     /// For the demote of the lock that let this node grow the file, once all growth is durable.
     /// A call that ran out of time may have left watchers untold, or a message on its way.
     pub(crate) async fn finish_telling(self: &Rc<Self>, state: &InodeState) {
-        let known = state.watching.watchers.borrow().clone();
+        let Some(watching) = state.notes.find::<Watching>() else { return };
+        let known = watching.watchers.borrow().clone();
         if let Some((_, watchers)) = known {
             self.tell_watchers(state.id, &watchers, watchers.greatest_size(), Whom::All).await;
-            state.watching.watchers.take();
+            watching.watchers.take();
         }
     }
 
     /// For a demote from the exclusive mode. This node's own kernel takes in a write's size only
     /// when the writer next runs, and another node could see the growth before that.
     pub(crate) async fn tell_own_kernel(self: &Rc<Self>, state: &InodeState) {
-        if state.watching.has_grown.take()
+        if state.notes.find::<Watching>().is_some_and(|it| it.has_grown.take())
             && self.upper.is_watching(state.id)
             && let Ok(stored) = self.inspect(View::Current, |at| at.inode(state.id)).await
         {
@@ -377,25 +332,6 @@ impl Node {
         }
     }
 
-    /// Returns the answer, unless `to` has gone. A node that is marked dead can answer from its
-    /// caches until its lease has run out, which is certain only once it has left the view.
-    pub(crate) async fn tell<T: DeserializeOwned>(
-        &self,
-        to: Incarnation,
-        inode: InodeId,
-        message: Message<()>,
-    ) -> Option<T> {
-        while self.member.view().members.contains_key(&to) {
-            let answer =
-                timeout(ANSWER_PATIENCE, self.member.call_about(inode.0, to, message.encode()));
-            match answer.await.ok().and_then(|it| postcard::from_bytes(&it.ok()?).ok()) {
-                Some(answer) => return Some(answer),
-                None => sleep(RETRY_PAUSE).await,
-            }
-        }
-        None
-    }
-
     /// A next host would tell of a dead one's last growth, but the deferral may end without one.
     pub(crate) async fn review_sizes_after_recoveries(self: Rc<Self>) {
         let reviews = Tasks::default();
@@ -423,7 +359,8 @@ impl Node {
         let Some(state) = self.inodes.get(inode) else { return say(Interest::Nothing) };
         // A copy that comes after its original has been answered may be from before a shrink.
         let is_a_copy = {
-            let mut heard = state.watching.heard.borrow_mut();
+            let watching = state.notes.get::<Watching>();
+            let mut heard = watching.heard.borrow_mut();
             let latest = heard.entry(from).or_default();
             std::mem::replace(latest, number.max(*latest)) > number
         };
@@ -440,5 +377,47 @@ impl Node {
             self.upper.follow_growth(inode, size).await;
         }
         word
+    }
+}
+
+impl Hosts {
+    /// Makes this node a watcher, and returns a size that the file has had since. The caller holds
+    /// the inode's deferred lock.
+    pub(crate) async fn start_watching(self: &Rc<Self>, state: &InodeState) -> Attempt<u64> {
+        let deferred = state.deferred().ok_or(Setback::Changed)?;
+        let interest = self.upper.interest(state.id);
+        if deferred.standing.known.get() < interest {
+            let word = Word { interest, number: self.next_number() };
+            let answer = self.perform(state, Work::Watch(word)).await?;
+            deferred.last_seen.note(answer!(Met, answer).0);
+            if !self.upper.hides_end(state.id) {
+                deferred.standing.confirm(word);
+            }
+        }
+        Ok(deferred.last_seen.size())
+    }
+
+    /// Describes a regular file for a lookup. The caller holds its lock.
+    pub(crate) async fn meet(self: &Rc<Self>, state: &InodeState) -> Attempt<Attributes> {
+        let is_new =
+            |it: &Rc<Deferred>| it.last_seen.get().is_none() && !self.upper.is_watching(state.id);
+        let Some(deferred) = state.deferred().filter(is_new) else {
+            return self.describe(state).await;
+        };
+        let number = self.next_number();
+        let (attributes, interest) = answer!(Met, self.perform(state, Work::Meet(number)).await?);
+        if !self.upper.hides_end(state.id) {
+            deferred.standing.confirm(Word { interest, number });
+        }
+        Ok(deferred.last_seen.note(attributes))
+    }
+
+    /// No lock but a deferred one is granted before its last holder has finished telling.
+    pub(crate) async fn await_watchers(self: &Rc<Self>, inode: InodeId, size: u64) -> Attempt<()> {
+        let held = self.lock(inode, Mode::Shared).await?;
+        if !self.is_size_everywhere(inode, size) {
+            self.perform(&held, Work::AwaitWatchers(size)).await?;
+        }
+        Ok(())
     }
 }

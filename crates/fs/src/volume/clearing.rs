@@ -4,31 +4,22 @@
 //! it, and reports what stands in its way. Whatever gets in its way later is waited out or worked round.
 
 use std::ops::{ControlFlow, Range};
-use std::rc::Rc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use glockworks_cluster::Kind;
 use glockworks_format::extents::{self, Extent};
 use glockworks_format::inline;
-use glockworks_runtime::sleep;
 
-use super::shape::extend;
+use super::attributes::touch;
+use super::contents::{page_contents, require_new_version, store_pages};
+use super::file::regular_file;
+use super::shape::cut_out;
 use super::unwritten::{BLOCKS_PER_TRANSACTION, ZEROS};
-use super::{cut_out, regular_file};
-use crate::calls::attributes::touch;
-use crate::coherence::lock_of;
-use crate::interface::{Error, InodeId, PAGE_BYTES, Result, SpaceChange};
-use crate::node::Node;
-use crate::setback::Attempt;
-use crate::volume::contents::{page_contents, require_new_version, store_pages};
-use crate::volume::{Step, Stop, Transaction, Want};
-
-const RETRY_PAUSE: Duration = Duration::from_millis(100);
+use super::{Step, Stop, Transaction, Want};
+use crate::interface::{InodeId, PAGE_BYTES, SpaceChange};
 
 /// How the pages that lie wholly within the range lose their contents.
 #[derive(Clone, Copy)]
-enum Method {
+pub(crate) enum Method {
     Free,
     /// They keep their blocks, so a zeroing keeps the space that its first half has set aside.
     MarkUnwritten,
@@ -37,7 +28,7 @@ enum Method {
 }
 
 impl Method {
-    fn of(kind: SpaceChange) -> Self {
+    pub(crate) fn of(kind: SpaceChange) -> Self {
         if matches!(kind, SpaceChange::Zero { .. }) { Self::MarkUnwritten } else { Self::Free }
     }
 }
@@ -99,7 +90,7 @@ pub(crate) fn require_zeros_up_to(
 }
 
 /// Clears some of `pages`, from their start. Returns the page to go on from.
-fn clear_pages(
+pub(crate) fn clear_pages(
     change: &mut Transaction,
     inode: InodeId,
     pages: Range<u64>,
@@ -138,7 +129,7 @@ fn clear_pages(
 }
 
 /// Clears both edges of `bytes` and some of the pages between. Returns what is left to clear.
-fn clear_some(
+pub(crate) fn clear_some(
     change: &mut Transaction,
     inode: InodeId,
     bytes: &Range<u64>,
@@ -157,75 +148,4 @@ fn clear_some(
         false => clear_pages(change, inode, whole.clone(), method)?,
     };
     Ok(next * PAGE_BYTES..whole.end * PAGE_BYTES)
-}
-
-impl Node {
-    /// Needs no room. Another call may make the file longer meanwhile, and its bytes are spared.
-    pub(crate) async fn zero_past_the_end(
-        self: &Rc<Self>,
-        inode: InodeId,
-        mut pages: Range<u64>,
-    ) -> Attempt<()> {
-        while !pages.is_empty() {
-            let step = |change: &mut Transaction| {
-                let size = regular_file(change, inode)?.size.get();
-                match size.div_ceil(PAGE_BYTES).max(pages.start)..pages.end {
-                    left if left.is_empty() => Ok(pages.end),
-                    left => clear_pages(change, inode, left, Method::Overwrite),
-                }
-            };
-            pages.start = self.transact(step).await?;
-        }
-        Ok(())
-    }
-
-    /// Changes nothing, but fails as [`Self::clear`] would now, and fetches what that will need.
-    pub(super) async fn rehearse_clearing(
-        self: &Rc<Self>,
-        inode: InodeId,
-        bytes: &Range<u64>,
-        kind: SpaceChange,
-    ) -> Attempt<()> {
-        let rehearse = |change: &mut Transaction| {
-            change.is_rehearsal = true;
-            clear_some(change, inode, bytes, Method::of(kind)).map(drop)
-        };
-        self.transact(rehearse).await
-    }
-
-    /// The caller has the hold that [`Self::change_space`] returned.
-    pub(crate) async fn clear(
-        self: &Rc<Self>,
-        inode: InodeId,
-        mut bytes: Range<u64>,
-        kind: SpaceChange,
-    ) -> Result<()> {
-        self.upper.bytes_will_change(inode, bytes.clone());
-        let (mut method, end) = (Method::of(kind), bytes.end);
-        while !bytes.is_empty() {
-            let step = |change: &mut Transaction| clear_some(change, inode, &bytes, method);
-            let attempt = async || self.transact(step).await;
-            match self.call_patiently(attempt).await {
-                Ok(rest) => {
-                    (bytes, method) = (rest, Method::of(kind));
-                    self.member.note_progress(lock_of(Kind::Inode, inode), self.next_number());
-                }
-                Err(Error::NoSpace) if !matches!(method, Method::Overwrite) => {
-                    method = Method::Overwrite;
-                }
-                Err(Error::Unavailable(_)) => sleep(RETRY_PAUSE).await,
-                Err(error) => return Err(error),
-            }
-        }
-        if matches!(kind, SpaceChange::Zero { keep_size: false }) {
-            let state = self.inodes.get(inode).ok_or(Error::Fenced)?;
-            let step = |change: &mut Transaction| {
-                change.may_use_reserve = true;
-                extend(change, inode, end)
-            };
-            let attempt = async || self.transact_resizing(&state, step).await;
-            self.call_patiently(attempt).await?;
-        }
-        Ok(())
-    }
 }

@@ -1,0 +1,54 @@
+//! Applying the rules of [`crate::access`] under the locks.
+
+use std::rc::Rc;
+
+use super::Calls;
+use crate::access::{Credentials, Protection};
+use crate::coherence::InodeState;
+use crate::interface::{Attributes, Result};
+use crate::setback::Attempt;
+use crate::volume::View;
+use crate::volume::attributes::attributes_of;
+
+impl Calls {
+    /// The caller holds the inode's lock. A hot inode's host is asked at most once in a deferral, so
+    /// the answer may still show set-id bits that a write has cleared since.
+    pub(crate) async fn protection(self: &Rc<Self>, state: &InodeState) -> Attempt<Protection> {
+        Ok(Protection::from(&self.seen_under_lock(state).await?))
+    }
+
+    /// Only what no host changes is sure to be current.
+    pub(crate) async fn seen_under_lock(
+        self: &Rc<Self>,
+        state: &InodeState,
+    ) -> Attempt<Attributes> {
+        Ok(match state.deferred().map(|deferred| deferred.last_seen.get()) {
+            None => attributes_of(&self.inspect(View::Current, |at| at.inode(state.id)).await?),
+            Some(Some(seen)) => seen,
+            Some(None) => Box::pin(self.sketch(state)).await?,
+        })
+    }
+
+    /// Applies `rule` to an inode whose lock the caller holds. Root passes without a look at it.
+    pub(crate) async fn check(
+        self: &Rc<Self>,
+        caller: &Credentials,
+        state: &InodeState,
+        rule: impl FnOnce(&Credentials, &Protection) -> Result<()>,
+    ) -> Attempt<()> {
+        if caller.is_root() { Ok(()) } else { Ok(rule(caller, &self.protection(state).await?)?) }
+    }
+
+    /// Checks that `caller` may take a name for `child` out of `directory`.
+    pub(crate) async fn check_removal(
+        self: &Rc<Self>,
+        caller: &Credentials,
+        directory: &InodeState,
+        child: &InodeState,
+    ) -> Attempt<()> {
+        if caller.is_root() {
+            return Ok(());
+        }
+        Ok(caller.may_remove(&self.protection(directory).await?, &self.protection(child).await?)?)
+    }
+}

@@ -1,0 +1,176 @@
+//! A host's work on a file's bytes, which is also how a file that is not hot is appended to.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use glockworks_cluster::{Holder, Mode};
+use glockworks_runtime::now;
+
+use super::appends::offsets_before;
+use super::{Answer, Serial, Site};
+use crate::interface::{Error, PAGE_BYTES};
+use crate::setback::{Attempt, Setback};
+use crate::volume::contents::{Segment, write_segment};
+use crate::volume::file::{Layout, locate, pages_of, regular_file};
+use crate::volume::shortage::Search;
+use crate::volume::{Owner, Transaction, View};
+
+/// A host does reads up to this size itself, so that those who watch the end of a hot log do not
+/// take its last page away from the appends. Larger ones would cost it too much bandwidth.
+pub(crate) const HOSTED_READ_BYTES_MAX: u32 = 64 << 10;
+
+/// How many pages' locks a host fetches ahead of the end of a log.
+const APPEND_LOCKS_AHEAD: u64 = 8;
+
+impl Site<'_> {
+    /// Locks pages for another node's read or append, with nothing of theirs left above.
+    async fn take_pages(&self, pages: Range<u64>, mode: Mode) -> Attempt<Vec<Holder>> {
+        let take = async {
+            let holders = self.node.lock_pages(self.state, pages.clone(), mode).await?;
+            self.node.recall_pages(self.state, pages, mode == Mode::Shared).await;
+            if let Some(deferred) = self.deferred() {
+                deferred.outbox.drain().await;
+            }
+            Ok(holders)
+        };
+        self.step_aside_for(take).await?
+    }
+
+    pub(super) async fn append(
+        &self,
+        data: &Bytes,
+        only_at: Option<u64>,
+        drop_privileges: bool,
+        serial: Option<Serial>,
+    ) -> Attempt<u64> {
+        let inode = self.inode();
+        let mut followers = self.followers.take();
+        let _alone = match self.deferred() {
+            Some(deferred) => Some(self.step_aside_for(deferred.appending.lock()).await?),
+            None => None,
+        };
+        loop {
+            let offset =
+                self.inspect(View::Current, |at| regular_file(at, inode)).await?.size.get();
+            let all = || followers.iter().map(|it| &it.data[..]).chain([&data[..]]);
+            let whole: Bytes = if followers.is_empty() {
+                data.clone()
+            } else {
+                Vec::from_iter(all()).concat().into()
+            };
+            let own_offset = offset + (whole.len() - data.len()) as u64;
+            let pages = pages_of(offset, whole.len());
+            let _pages = self.take_pages(pages.clone(), Mode::Exclusive).await?;
+            let segment = Segment {
+                offset,
+                data: whole,
+                may_grow: true,
+                last_page: None,
+                drop_privileges: drop_privileges || followers.iter().any(|it| it.drop_privileges),
+            };
+            self.node.upper.bytes_will_change(inode, segment.bytes());
+            let append = |change: &mut Transaction| {
+                if change.inode(inode)?.size != offset {
+                    return Err(Setback::Changed.into());
+                }
+                if only_at.is_some_and(|end| end != offset) {
+                    return Err(Error::Misplaced.into());
+                }
+                write_segment(change, inode, &segment)?;
+                // The bytes have their room, so the host's receipt must not fail for lack of it.
+                change.may_use_reserve = true;
+                for (it, at) in followers.iter().rev().zip(offsets_before(own_offset, &followers)) {
+                    if !self.node.member.is_member(it.caller)
+                        || now() >= it.until
+                        || it.serial.result(change, inode, it.caller)?.is_some()
+                    {
+                        return Err(Setback::NotHost.into());
+                    }
+                    it.serial.leave_receipt(change, inode, it.caller, at)?;
+                }
+                Ok(own_offset)
+            };
+            let mut is_new = false;
+            let append_once = |change: &mut Transaction| {
+                is_new = false;
+                self.once(change, serial, |change| append(change).inspect(|_| is_new = true))
+            };
+            match self.transact(append_once).await {
+                Err(Setback::Changed) => {}
+                // Only alone can each learn whether the trouble is its own.
+                Err(_) if !followers.is_empty() => followers.clear(),
+                outcome => {
+                    self.followers.set(if is_new { followers } else { Vec::new() });
+                    let ahead = pages.end.next_multiple_of(APPEND_LOCKS_AHEAD);
+                    if ahead > offset.div_ceil(PAGE_BYTES).next_multiple_of(APPEND_LOCKS_AHEAD) {
+                        self.node
+                            .prefetch_page_locks(self.state, pages.end..ahead + APPEND_LOCKS_AHEAD);
+                    }
+                    return outcome;
+                }
+            }
+        }
+    }
+
+    /// One segment's lack of space is not the others', so each has its own outcome.
+    pub(super) async fn write(&self, segments: &[Segment]) -> Attempt<Answer> {
+        let (mut outcomes, mut last_turn) = (Vec::with_capacity(segments.len()), None);
+        let mut search = Search::Always;
+        for segment in segments {
+            let write = |change: &mut Transaction| {
+                change.search = search;
+                write_segment(change, self.inode(), segment)?;
+                Ok(change.inode(self.inode())?.writers_turn())
+            };
+            match self.transact(write).await {
+                Ok(turn) => {
+                    last_turn = Some(turn);
+                    outcomes.push(Ok(()));
+                }
+                Err(setback @ Setback::EndsIn(_)) => outcomes.push(Err(setback)),
+                Err(Setback::Failed(error))
+                    if !matches!(error, Error::Fenced | Error::Unavailable(_)) =>
+                {
+                    // A page of a mapping may have failed on the strength of an older search.
+                    if error == Error::NoSpace && segment.may_grow {
+                        search = Search::Never;
+                    }
+                    outcomes.push(Err(error.into()));
+                }
+                Err(setback) => return Err(setback),
+            }
+        }
+        Ok(Answer::Written(outcomes, last_turn))
+    }
+
+    /// A host's caller will read these pages from the disk, so they must be there. But a hot file
+    /// nearly always has a commit under way, and that is mostly of other pages.
+    pub(super) async fn locate(&self, pages: &Range<u64>) -> Attempt<Layout> {
+        let (storage, inode) = (&self.node.storage, self.inode());
+        let locate = |at: &mut Transaction| Ok(locate(at, inode, pages.clone())?.cut_to(pages));
+        if self.deferred().is_none() {
+            return self.inspect(View::Current, locate).await;
+        }
+        let durable = self.inspect(View::Durable, locate).await;
+        let current = self.inspect(View::Current, locate).await?;
+        let is_on_the_disk = durable.is_ok_and(|durable| durable == current)
+            && current.blocks().all(|run| storage.is_written(run));
+        if !is_on_the_disk {
+            storage.commit(Owner::Inode(inode)).await?;
+        }
+        Ok(current)
+    }
+
+    pub(super) async fn read(&self, offset: u64, length: u32) -> Attempt<Bytes> {
+        let (node, inode) = (self.node, self.inode());
+        let size = self.inspect(View::Current, |at| regular_file(at, inode)).await?.size.get();
+        let length = size.saturating_sub(offset).min(length.into());
+        let pages = pages_of(offset, length as usize);
+        if length == 0 {
+            return Ok(Bytes::new());
+        }
+        let _pages = self.take_pages(pages.clone(), Mode::Shared).await?;
+        let layout = self.inspect(View::Current, |at| locate(at, inode, pages.clone())).await?;
+        Ok(node.storage.fetch(layout, offset, length).await?)
+    }
+}

@@ -1,0 +1,122 @@
+//! What one node's file system can send to another's, and sending it until it is heard.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use glockworks_cluster::records::Target;
+use glockworks_cluster::{Incarnation, Tenure};
+use glockworks_lock::claims::Claimant;
+use glockworks_runtime::{sleep, timeout};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::Peers;
+use super::watchers::Word;
+use crate::interface::{InodeId, MovedDirectory};
+use crate::volume::file::SIZE_MAX;
+
+/// Longer than a watcher takes, unless its answer has been lost.
+const ANSWER_PATIENCE: Duration = Duration::from_secs(4);
+
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Message<W> {
+    Call(Call<W>),
+    /// For every node. Its answer is empty.
+    ProtectionChanged(InodeId),
+    /// For a watcher, which answers with a [`Word`].
+    Grown(Growth),
+    /// For the host with this tenure, from a watcher that has closed the file. It has no answer.
+    Unwatched {
+        inode: InodeId,
+        tenure: Tenure,
+        word: Word,
+    },
+    /// From a new host, for each holder of the deferred lock. The answer is its tail.
+    ReportTail(InodeId),
+    /// For a node that keeps a tail. It has no answer.
+    Durable {
+        inode: InodeId,
+        series: u64,
+        size: u64,
+    },
+    /// For a watcher, once the file has been made shorter and its lock is free.
+    Shrunk(InodeId),
+    /// The next four are from `peers::directories`. This one's answer may hold a receipt.
+    Moving {
+        from: (InodeId, Bytes),
+        to: MovedDirectory,
+    },
+    HeardInTime {
+        directory: InodeId,
+        receipt: u64,
+    },
+    Removing(InodeId),
+    Removed(InodeId),
+    /// For the holder of a record lock that is in the way. Its answer is empty.
+    ReportCloses(Target),
+    /// For every node, from `calls::reaper::census`, with orphans that it may be using.
+    Count(Vec<InodeId>),
+    /// For a storer, which answers whether it still is one.
+    SendStores(InodeId),
+    Recall(Recall),
+}
+
+impl<W: Serialize> Message<W> {
+    pub(crate) fn encode(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("a message can always be encoded").into()
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Call<W> {
+    pub(crate) inode: InodeId,
+    pub(crate) tenure: Tenure,
+    /// In nanoseconds of the host's clock. Nothing is changed after that.
+    pub(crate) until: u64,
+    pub(crate) work: W,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Growth {
+    pub(crate) inode: InodeId,
+    pub(crate) size: u64,
+    /// Is the same when it is sent again, and greater for the sender's next.
+    pub(crate) number: u64,
+}
+
+impl Growth {
+    pub(crate) fn is_well_formed(&self) -> bool {
+        self.size <= SIZE_MAX
+    }
+}
+
+/// For whoever has the claimant's slot. Its answer is a delivery, if one can be had just now.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Recall {
+    pub(crate) directory: InodeId,
+    pub(crate) claimant: Claimant,
+    pub(crate) through: u64,
+}
+
+impl Peers {
+    /// Returns the answer, unless `to` has gone. A node that is marked dead can answer from its
+    /// caches until its lease has run out, which is certain only once it has left the view.
+    pub(crate) async fn tell<T: DeserializeOwned>(
+        &self,
+        to: Incarnation,
+        inode: InodeId,
+        message: Message<()>,
+    ) -> Option<T> {
+        while self.member.view().members.contains_key(&to) {
+            let answer =
+                timeout(ANSWER_PATIENCE, self.member.call_about(inode.0, to, message.encode()));
+            match answer.await.ok().and_then(|it| postcard::from_bytes(&it.ok()?).ok()) {
+                Some(answer) => return Some(answer),
+                None => sleep(RETRY_PAUSE).await,
+            }
+        }
+        None
+    }
+}

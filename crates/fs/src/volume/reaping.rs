@@ -1,0 +1,77 @@
+//! How far the reaper has got, for those who leave it litter or wait for room.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use glockworks_runtime::timeout;
+
+use super::space::{Room, Space};
+use crate::interface::InodeId;
+use crate::signal::{Queue, Signal};
+
+/// Bounds a wait for room, should a round be slow and yet free next to nothing.
+pub(crate) const ROUND_PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(crate) struct Reaping {
+    pub(crate) littered: Cell<bool>,
+    pub(crate) hurried: Cell<bool>,
+    pub(crate) rounds_started: Cell<u64>,
+    pub(crate) rounds_ended: Cell<u64>,
+    /// Counts the blocks and inodes that have been cleared in their groups.
+    pub(crate) freed: Cell<u64>,
+    pub(crate) changed: Signal,
+    /// Orphans that some task is dealing with.
+    pub(crate) under_way: RefCell<BTreeSet<InodeId>>,
+    pub(crate) orphan_ended: Signal,
+    pub(crate) discards: Queue,
+    /// The group whose free space is being discarded.
+    pub(crate) sweeping: Cell<Option<u32>>,
+}
+
+impl Reaping {
+    pub(crate) fn has_litter(&self) -> bool {
+        self.littered.get() || self.rounds_started.get() > self.rounds_ended.get()
+    }
+
+    /// The number of a round that will deal with all the litter so far.
+    pub(crate) fn start_round(&self) -> u64 {
+        self.hurried.set(self.littered.get());
+        self.changed.raise();
+        self.rounds_started.get() + u64::from(self.littered.get())
+    }
+
+    pub(crate) fn freed(&self) -> u64 {
+        self.freed.get()
+    }
+
+    pub(crate) fn has_orphans_in_hand(&self) -> bool {
+        !self.under_way.borrow().is_empty()
+    }
+
+    /// Ends after a round, or as soon as that has made room for a transaction.
+    pub(crate) async fn hurry(&self) {
+        let (round, before) = (self.start_round(), self.freed.get());
+        let ample = before + u64::from(Room::Blocks.ample());
+        let is_enough = || self.rounds_ended.get() >= round || self.freed.get() >= ample;
+        _ = timeout(ROUND_PATIENCE, self.changed.until(is_enough)).await;
+    }
+
+    pub(crate) async fn wait_out_sweep(&self, group: u32) {
+        self.changed.until(|| self.sweeping.get() != Some(group)).await;
+    }
+
+    /// Call before pending frees are cleared, or their slot goes to another node.
+    pub(crate) async fn wait_out_discards(&self) {
+        self.discards.until_all_so_far_have_left().await;
+    }
+}
+
+impl Space {
+    pub(crate) fn note_litter(&self) {
+        if !self.reaper.littered.replace(true) {
+            self.reaper.changed.raise();
+        }
+    }
+}

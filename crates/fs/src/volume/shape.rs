@@ -1,0 +1,84 @@
+//! Changing which parts of a file have blocks, within one transaction.
+
+use std::ops::Range;
+
+use glockworks_format::extents::{self, LOGICAL_END};
+use glockworks_format::inline;
+
+use super::attributes::touch;
+use super::clearing::require_zeros_up_to;
+use super::contents::{clear_tail, fill_hole, page_contents, store_pages};
+use super::file::{SIZE_MAX, regular_file};
+use super::{Step, Transaction};
+use crate::interface::{Error, InodeId, PAGE_BYTES};
+
+/// Makes a hole of `pages`, however many extents they have. The reaper frees their blocks.
+pub(crate) fn cut_out(change: &mut Transaction, inode: InodeId, pages: Range<u64>) -> Step<()> {
+    change.may_use_reserve = true;
+    let offcuts = extents::cut(change, change.tree(inode), pages)?;
+    change.free_data(inode, offcuts);
+    Ok(())
+}
+
+pub(crate) fn resize(change: &mut Transaction, inode: InodeId, size: u64) -> Step<()> {
+    let old_size = regular_file(change, inode)?.size.get();
+    if size > SIZE_MAX {
+        return Err(Error::FileTooLarge.into());
+    }
+    if size > old_size {
+        require_zeros_up_to(change, inode, old_size, size.div_ceil(PAGE_BYTES))?;
+        clear_tail(change, inode, old_size)?;
+    } else {
+        // Even at the same size, this frees what was set aside beyond the end.
+        cut_out(change, inode, size.div_ceil(PAGE_BYTES)..LOGICAL_END)?;
+        let tree = change.tree(inode);
+        let bytes = inline::read(change, tree)?;
+        if bytes.len() as u64 > size {
+            inline::write(change, tree, &bytes[..size as usize])?;
+        }
+    }
+    change.inode_mut(inode)?.size.set(size);
+    Ok(())
+}
+
+pub(crate) fn extend(change: &mut Transaction, inode: InodeId, size: u64) -> Step<()> {
+    if change.inode(inode)?.size.get() < size {
+        touch(change.inode_mut(inode)?);
+        resize(change, inode, size)?;
+    }
+    Ok(())
+}
+
+/// Gives blocks to the first hole in `pages`, or part of it. Returns the pages of that hole which
+/// are left, and whose start is the page to go on from.
+pub(crate) fn allocate_ahead(
+    change: &mut Transaction,
+    inode: InodeId,
+    pages: Range<u64>,
+) -> Step<Range<u64>> {
+    let (size, tree) = (regular_file(change, inode)?.size.get(), change.tree(inode));
+    if pages.start == 0
+        && extents::floor(change, tree, 0)?.is_none()
+        && let Some(inline) = page_contents(change, inode, 0, size)?
+    {
+        store_pages(change, inode, 0, vec![(inline.freeze(), true)])?;
+    }
+    let mut hole = pages.clone();
+    let has_ended = change.stretch(|blocks| {
+        extents::scan(blocks, tree, pages, |extent| {
+            if extent.logical > hole.start {
+                hole.end = extent.logical;
+                return std::ops::ControlFlow::Break(());
+            }
+            hole.start = extent.logical_end();
+            std::ops::ControlFlow::Continue(())
+        })
+    })?;
+    if !has_ended {
+        return Ok(hole.start..hole.start);
+    }
+    if hole.is_empty() {
+        return Ok(hole.end..hole.end);
+    }
+    Ok(fill_hole(change, inode, hole.clone(), true)?.logical_end()..hole.end)
+}
