@@ -1054,3 +1054,7 @@ A second reader checked these.
 | Ten scripts that pause the store turn the bridge off. | Yes. They would otherwise end no lease. But the simulator's random stalls of the disk are now bridged, so they end fewer. |
 | `an_idle_farm_of_a_thousand_writes_a_thirtieth_of_its_views` has 7,000 views in place of 500. | It was weaker. It now also requires that only the first eight go whole. |
 | The simulator's disk is a SAN in one seed of three. | Not for stories that are told once, since seed 0 has a block store. On a SAN, 56 stories of crashes and full volumes passed once. |
+
+## The layers of `fs`
+
+Not yet read by anyone else. The layers' test has [a new order](a-type-for-each-layer.md#what-pointed-upwards) for `fs`, and now allows no breach.
