@@ -165,6 +165,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Two gaps in the audit: syncs of names, and slow runs](two-gaps-in-the-audit.md)
 
 **Working on it**
+- [A type for each layer of the file system](a-type-for-each-layer.md): how `fs` was divided
 - [Three builds: to ship, to test and to try](build-profiles.md): thin against fat link-time optimisation, and the quick build
 - [Folders by topic, in one-way layers](folders-by-topic.md): the layers of `mount` and `fs`, and the list of what breaks them
 - [Lists that nobody edits](lists-that-nobody-edits.md)
