@@ -1058,3 +1058,6 @@ A second reader checked these.
 ## The layers of `fs`
 
 Not yet read by anyone else. The layers' test has [a new order](a-type-for-each-layer.md#what-pointed-upwards) for `fs`, and now allows no breach.
+## Catching pages on old kernels
+
+`guest/pins` is new. The simulator's kernel gained a real-time priority, which only the daemon's catching thread takes: it waits for no processor, and is woken first. Without that, about 1% of `old-sizes` gives [a false `EIO`](bugs/old-kernels-miss-a-page.md). No check changed.

@@ -27,9 +27,26 @@ would hang for good. The count errs on the safe side.
 
 ## Pins
 
-A written page [is retained](when-a-late-store-may-be-merged.md) before its writeback is answered. Here it may have gone by then, and the look for it waits for that very answer: the trial's first build had nodes fenced.
-So the look is given up after 20 ms, and the next sync fails if a user of the file may have had the page pinned. In the trial, direct reads into a contended page failed 23 of 136 `msync` calls on 6.12, and 32 of 326 on 6.1.
-That is [an open bug](bugs/old-kernels-drop-pinned-page.md).
+A written page [is retained](when-a-late-store-may-be-merged.md) before its writeback is answered. Here it may have gone by then, and the look for it waits for that very answer.
 
-The races then found `msync` failing with no direct read at all, in 11 of 13 runs of one pair on a slow machine. The search for pins took any read that waited for FUSE for a direct one, though it may
-only be in a fault on its buffer. It now goes by the stack, and none of 12 runs gave the error.
+| For a page that has gone | Result |
+|---|---|
+| Fail the sync if a user of the file has an `O_DIRECT` file open | The first design. It [lost stores in silence](bugs/old-kernels-drop-pinned-page.md), and direct reads into a contended page failed 23 of 136 `msync` calls. |
+| Always fail it | One program's `mmap` beside another's `msync` would fail that, and the main job is full of those. |
+| Fail it if the kernel's count of pins has moved | By reading, every `write` to the mount moves it, and a write through `/proc/PID/mem` does not. |
+| Refuse writable mappings | Exact, but the main job would not run. |
+| **Catch each writable page's frame as it is filled, and always fail for a miss** | Chosen. |
+
+No interface gives us a page before programs can have it. So a thread with a real-time priority waits for the fill, and is woken with them. A miss needs a program to store, write back and drop before that thread has run, and gives a false `EIO`. Five causes of misses were traced:
+
+| Cause | Shown by | Cure |
+|---|---|---|
+| Our own recall came first | 7 of 150 seeds of `old-sizes` | It waits for the catch. The model's thread now has its priority too, without which 11 of 220 still failed |
+| An `mmap` waited for the first page ahead of our thread, which the kernel then leaves asleep | 9 errors in 189 tasks on 6.12, and none in 161 afterwards | Wait for the last page |
+| One page that had gone spoilt the whole catch | 1 of 600 seeds | Keep both ends |
+| A thread that reads one page by itself unlocks it, and so has a head start | 10 of 672 seeds, with the last page looked for twice | None. Stopping it with `ptrace` left 1 of 1,000, but meddles with programs. The model now runs our thread first, so it no longer shows [what is left](bugs/old-kernels-miss-a-page.md) |
+| `fallocate` made the last page longer than its frame | 2 of 600 seeds | Recall that page first |
+
+Each writable fill costs a job and about five requests of our own. Only the last 128 MiB of such fills stay cached, so a larger mapping of an `O_RDWR` handle is read again and again. Newer kernels pay nothing.
+
+The search for pins once took any read that waited for FUSE for a direct one, though it may only be in a fault on its buffer. That failed `msync` in 11 of 13 runs of one race. It now goes by the stack.

@@ -1,17 +1,22 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**A direct read into a shared mapping can be lost** before Linux 6.16. The next sync fails if the program still has an `O_DIRECT` file open, even if nothing was lost. Read into ordinary memory."
-no_test_yet = "It needs a kernel before Linux 6.16, and a test of the guests cannot be expected to fail."
+status = "fixed"
 +++
 
-# A page can go before it is retained
+# A page could go before it was retained
 
-## How it shows
+## How it showed
 
-In a trial, direct reads into a page that another node kept taking failed 23 of 136 `msync` calls on Linux 6.12, and 32 of 326 on 6.1. None was lost silently.
-By reading, one would be if its pin ended before the next search, and no user of the file had an `O_DIRECT` file open.
+On Linux 6.12, a page of a mapping was pinned, written back and dropped by a second `mmap`, all before the daemon had run. The pin's store then landed, `fsync` gave 0, and the file had its old bytes.
 
 ## The cause
 
-Those kernels [write from a copy](../waiting-for-copies.md), so an unanswered writeback does not keep the page in the cache.
+Those kernels [write from a copy](../waiting-for-copies.md), so an unanswered writeback does not keep the page in the cache. The daemon then failed the sync only if a user of the file had an `O_DIRECT` file open.
+
+## The fix
+
+There the daemon takes each writable page's frame as it is filled (`pages::catches`). If a page that it has missed is gone at its writeback, the next sync always fails.
+[The options and the cost](../waiting-for-copies.md#pins).
+
+## The test
+
+`guest/pins`, which failed before.

@@ -15,6 +15,7 @@
 //!    program's scheduling outlasts its reason. So every lane has a limit, and no job waits for a
 //!    program to run: such waits are timers of the loop.
 
+use std::any::Any;
 use std::io;
 use std::ops::Range;
 use std::time::Duration;
@@ -273,8 +274,15 @@ pub trait OwnFile {
     fn read_into_nothing(&self, pages: Range<u64>) -> Blocking<'_, io::Result<()>>;
 
     /// Those of the pages that lie within the kernel's size. It takes no lock on a page that is
-    /// cached, even while that is being written back and dropped. Any other is read.
+    /// cached, even while that is being written back and dropped. Any other is read, and ends them if that fails.
     fn frames(&self, pages: Range<u64>) -> Blocking<'_, io::Result<Vec<Box<dyn Frame>>>>;
+
+    /// Puts the worker ahead of all programs, if the daemon may, until the result is dropped.
+    fn go_first(&self) -> Box<dyn Any>;
+
+    /// Our reads can make the kernel read ahead from this page, which we refuse. This drops what is left of
+    /// that, since programs would ask for those pages one by one.
+    fn drop_refused_pages(&self, first: u64) -> Blocking<'_, io::Result<()>>;
 }
 
 /// The memory of one of the kernel's pages. It outlives the page's stay in the cache.

@@ -1,5 +1,6 @@
 //! The real machine: `/dev/fuse`, `/proc`, threads, and calls through our own mount.
 
+use std::any::Any;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
@@ -433,6 +434,27 @@ impl OwnFile for Opened {
 
     fn frames(&self, pages: Range<u64>) -> Blocking<'_, io::Result<Vec<Box<dyn Frame>>>> {
         Box::pin(async move { shelves::frames_of(self.as_fd(), pages) })
+    }
+
+    fn go_first(&self) -> Box<dyn Any> {
+        Box::new(starvation::go_first())
+    }
+
+    fn drop_refused_pages(&self, first: u64) -> Blocking<'_, io::Result<()>> {
+        const READ_AHEAD_BYTES: i64 = 32 * PAGE_BYTES as i64;
+        Box::pin(async move {
+            let start = (first * PAGE_BYTES) as i64;
+            let sink = File::options().write(true).open("/dev/null")?;
+            if sendfile(&sink, self, Some(&mut { start }), 1) == Err(Errno::EIO) {
+                posix_fadvise(
+                    self,
+                    start,
+                    READ_AHEAD_BYTES,
+                    PosixFadviseAdvice::POSIX_FADV_DONTNEED,
+                )?;
+            }
+            Ok(())
+        })
     }
 
     #[expect(unsafe_code, reason = "there is no safe wrapper for this call")]

@@ -86,10 +86,10 @@ pub fn frames_of(file: BorrowedFd, pages: Range<u64>) -> io::Result<Vec<Box<dyn 
     while (place as u64) < end {
         let wanted = (end - place as u64) as usize;
         let mut left =
-            splice(file, Some(&mut place), &entrance, None, wanted, SpliceFFlags::empty())?;
-        if left == 0 {
-            break;
-        }
+            match splice(file, Some(&mut place), &entrance, None, wanted, SpliceFFlags::empty()) {
+                Ok(0) | Err(Errno::EIO) => break,
+                length => length?,
+            };
         while left > 0 {
             let (shelf, bytes) = lock(&SHELVES).shelve(&arrivals, left)?;
             left -= bytes.len();

@@ -435,6 +435,11 @@ pub fn lend_once(thread: u32) {
     sleep(LOAN);
 }
 
+/// For a few microseconds' work on the calling thread.
+pub fn go_first() -> impl Sized {
+    Precedence::give(0, LENDER)
+}
+
 /// Has the daemon's loans recorded on the supervisor's board.
 pub fn enter_loans_in(board: &File) -> io::Result<()> {
     LoanBook::open(board).map(|book| drop(BOOK.set(book)))

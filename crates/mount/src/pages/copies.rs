@@ -10,24 +10,13 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use glockworks_runtime::{now, sleep_until, timeout, timeout_at};
+use glockworks_runtime::{now, sleep_until, timeout_at};
 
-use crate::fuse::handshake::Kernel;
 use crate::supervisor::Link;
 
 /// It doubles, since each read that is slow keeps a thread.
 const FIRST_PAUSE: Duration = Duration::from_millis(4);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
-const LONGEST_LOOK: Duration = Duration::from_millis(20);
-
-/// For a look at pages whose writeback is unanswered. If they have gone, it waits for that very answer.
-pub async fn unless_dropped<T>(kernel: Kernel, look: impl Future<Output = T>) -> Option<T> {
-    let mut look = std::pin::pin!(look);
-    match kernel.writes_from_copies {
-        true => timeout(LONGEST_LOOK, &mut look).await.ok(),
-        false => Some(look.await),
-    }
-}
 
 /// Ends when one `read` has, and so each writeback that the kernel had begun in its range has been answered.
 pub async fn await_all<Read: Future<Output = io::Result<()>>>(

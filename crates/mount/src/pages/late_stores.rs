@@ -18,11 +18,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use glockworks_fs::interface::{InodeId, Operations, PAGE_BYTES};
-use glockworks_runtime::{next_beat, now, timeout_at, yield_now};
+use glockworks_runtime::{next_beat, now, timeout, timeout_at, yield_now};
 use nix::errno::Errno;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Mutex, Notify};
 
+use super::catches::LONGEST_LOOK;
 use super::file_data::FileData;
 use super::punches::Phase;
 use super::retained::{COMPARED_AT_ONCE, Difference, FrameId, Retained};
@@ -87,26 +88,14 @@ impl<F: Operations> FileData<F> {
         self.retained().note_written(inode, offset / PAGE_BYTES, data)
     }
 
-    /// Call before their write-back is answered, which keeps the pages in the cache until then.
+    /// Call before their write-back is answered.
     pub(super) async fn retain(&self, wanted: Vec<FrameId>) {
         let Some((&first, last)) = wanted.first().zip(wanted.last()) else { return };
         let pages = first.page..last.page + 1;
-        let find = self.find_frames(first.inode, pages.clone());
-        let found = match super::copies::unless_dropped(self.cache.kernel.get(), find).await {
-            Some(found) => found,
-            None => {
-                self.suspect_late_stores(first.inode).await;
-                Ok(Vec::new())
-            }
-        };
-        let frames = found.unwrap_or_else(|error| {
-            self.lose_late_stores(first.inode, &format!("its pages cannot be retained: {error}"));
-            Vec::new()
-        });
-        let mut frames = (first.page..).zip(frames);
-        for id in wanted {
-            let frame = frames.find(|(page, _)| *page == id.page).map(|(_, frame)| frame);
-            self.attach_frame(id, frame);
+        if self.cache.kernel.get().writes_from_copies {
+            Box::pin(self.attach_caught_frames(wanted)).await;
+        } else {
+            self.attach_cached_frames(&wanted).await;
         }
         let frames_of_page =
             self.retained().frames_among(first.inode, &(first.page..first.page + 1)).count();
@@ -120,6 +109,38 @@ impl<F: Operations> FileData<F> {
         }
         if self.retained().is_full() {
             self.await_room(first.inode, &pages).await;
+        }
+    }
+
+    async fn attach_caught_frames(&self, wanted: Vec<FrameId>) {
+        let (deadline, mut missed) = (now() + LONGEST_LOOK, Vec::new());
+        for id in wanted {
+            let caught = self.retained().catches.frame_of(id.inode, id.page);
+            match timeout_at(deadline, caught).await {
+                Ok(Some(frame)) if self.retained().is_served_by(id, &*frame) => {
+                    self.attach_frame(id, Some(frame));
+                }
+                _ => missed.push(id),
+            }
+        }
+        if timeout(LONGEST_LOOK, self.attach_cached_frames(&missed)).await.is_err() {
+            self.lose_late_stores(missed[0].inode, "its page was dropped before it was caught");
+            missed.into_iter().for_each(|id| self.retained().attach(id, None));
+        }
+    }
+
+    /// An unanswered write-back keeps its pages in the cache, unless the kernel writes from copies.
+    async fn attach_cached_frames(&self, wanted: &[FrameId]) {
+        let Some((first, last)) = wanted.first().zip(wanted.last()) else { return };
+        let found = self.find_frames(first.inode, first.page..last.page + 1).await;
+        let frames = found.unwrap_or_else(|error| {
+            self.lose_late_stores(first.inode, &format!("its pages cannot be retained: {error}"));
+            Vec::new()
+        });
+        let mut frames = (first.page..).zip(frames);
+        for &id in wanted {
+            let frame = frames.find(|(page, _)| *page == id.page).map(|(_, frame)| frame.into());
+            self.attach_frame(id, frame);
         }
     }
 
@@ -164,7 +185,7 @@ impl<F: Operations> FileData<F> {
 
     /// Call with each page's frame, or `None` if it could not be had. A pin on such a page is
     /// reported as a loss if it lasts until the next search.
-    pub(super) fn attach_frame(&self, id: FrameId, frame: Option<Box<dyn Frame>>) {
+    pub(super) fn attach_frame(&self, id: FrameId, frame: Option<Rc<dyn Frame>>) {
         if frame.is_none() {
             self.late_stores.unretained.borrow_mut().push(id);
             self.late_stores.want_a_search();

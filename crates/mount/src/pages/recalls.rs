@@ -486,15 +486,20 @@ impl PageCache {
         let Piece { notification, pages, not_before, may_be_dirty, .. } = piece;
         let dirty = may_be_dirty.then(|| pages.clone());
         let node = self.node_of(inode);
-        let notified = self.machine.start_in(Lane::Recall, async move |worker| {
+        let invalidate = async move |worker: &dyn Worker| {
             for sleeper in sleepers {
                 sleeper.let_wake(worker, MINIMUM_HOLD).await;
             }
             worker.sleep(not_before - now()).await;
             invalidate_in_slices(worker, node, pages, &slices_done).await
-        });
+        };
         let cache = self.shared();
         spawn(async move {
+            if let Some(pages) = &dirty {
+                let caught = cache.retained.borrow().catches.outwait(inode, pages);
+                caught.await;
+            }
+            let notified = cache.machine.start_in(Lane::Recall, invalidate);
             if let (Ok(()), Some(pages)) = (notified.await, dirty) {
                 cache.await_copies(inode, pages).await;
             }

@@ -45,6 +45,9 @@ impl<F: Operations> FileData<F> {
             }
             in_time(self.cache.backlog.has_room()).await?;
             in_time(self.cache.backlog.landed(inode, &pages)).await?;
+            if self.cache.kernel.get().writes_from_copies && !is_ours {
+                in_time(Box::pin(self.cache.begin_catch(inode, pages.clone()))).await?;
+            }
         } else {
             self.read_ahead(inode, &pages);
         }

@@ -13,6 +13,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,6 +21,7 @@ use glockworks_fs::interface::{InodeId, PAGE_BYTES};
 use glockworks_runtime::{Instant, now};
 use rangemap::RangeSet;
 
+use super::catches::Catches;
 use super::merging::LateStore;
 use crate::machine::Frame;
 
@@ -41,6 +43,7 @@ pub struct FrameId {
 }
 
 pub struct Retained {
+    pub(super) catches: Catches,
     frames: BTreeMap<FrameId, Entry>,
     next_number: u64,
     limit: usize,
@@ -52,7 +55,7 @@ pub struct Retained {
 
 struct Entry {
     /// `None` until the write-back is answered.
-    frame: Option<Box<dyn Frame>>,
+    frame: Option<Rc<dyn Frame>>,
     written: Vec<u8>,
     /// The bytes whose changes reach the file in another way, or are not stores.
     excused: RangeSet<usize>,
@@ -142,7 +145,8 @@ impl Retained {
     /// It counts as full with more than about this many bytes.
     pub fn new(bytes: u64) -> Self {
         let limit = ((bytes / PAGE_BYTES) as usize).clamp(LIMITS.start, LIMITS.end);
-        Self { frames: BTreeMap::new(), next_number: 0, limit, searches: 0, users: BTreeMap::new() }
+        let (catches, frames, users) = Default::default();
+        Self { catches, frames, next_number: 0, limit, searches: 0, users }
     }
 
     /// Greater than all that came before.
@@ -184,7 +188,7 @@ impl Retained {
         wanted
     }
 
-    pub fn attach(&mut self, id: FrameId, frame: Option<Box<dyn Frame>>) {
+    pub fn attach(&mut self, id: FrameId, frame: Option<Rc<dyn Frame>>) {
         let Some(entry) = self.frames.get_mut(&id) else { return };
         // After a fill, the frame that was found may be the next one.
         entry.frame = frame.filter(|_| entry.may_be_cached).or(entry.frame.take());
@@ -193,8 +197,14 @@ impl Retained {
         }
     }
 
+    /// Whether `frame` shows all that was written of the page.
+    pub fn is_served_by(&self, id: FrameId, frame: &dyn Frame) -> bool {
+        self.frames.get(&id).is_none_or(|entry| entry.written.len() <= frame.length())
+    }
+
     /// Call as a fill comes. It proves that all earlier frames of its pages have been dropped.
     pub fn note_fill(&mut self, inode: InodeId, pages: &Range<u64>) {
+        self.catches.let_go(inode, pages, u64::MAX);
         self.among(inode, pages).for_each(|(_, it)| it.may_be_cached = false);
     }
 
@@ -414,6 +424,7 @@ impl Retained {
 
     pub fn forget(&mut self, inode: InodeId) {
         self.users.remove(&inode);
+        self.catches.let_go(inode, &(0..u64::MAX), u64::MAX);
         self.frames.extract_if(ids(inode, &(0..u64::MAX)), |_, _| true).for_each(drop);
     }
 }
@@ -445,7 +456,7 @@ mod tests {
         block_on(async {
             let mut retained = Retained::new(0);
             for id in retained.note_written(FILE, 0, b"......") {
-                retained.attach(id, Some(Box::new(Dropped(b"a..d.."))));
+                retained.attach(id, Some(Rc::new(Dropped(b"a..d.."))));
             }
             retained.note_fill(FILE, &PAGES);
             story(&mut retained);

@@ -3,7 +3,7 @@
 pub const SYNCFS: &str = "`syncfs` for FUSE (Linux 6.18): when one process is told of a loss, the next \
     `syncfs` through every other open handle fails too";
 pub const WRITEBACK_IN_PLACE: &str = "writeback without copies (Linux 6.16): mapped pages move more \
-    slowly, and a program with an O_DIRECT file can get EIO from `msync`";
+    slowly, and only 128 MiB of writable mappings stay cached";
 pub const DIRECT_MAPPINGS: &str = "mappings of uncached handles (Linux 6.6): a shared mapping of a file \
     that is open for writing gives ENODEV";
 pub const RESEND: &str = "resending of requests (Linux 6.9): a call can wait for a frozen node";

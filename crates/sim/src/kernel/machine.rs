@@ -415,8 +415,10 @@ impl OwnFile for Opened {
         Box::pin(self.thread.enter(async move |thread| {
             let (file, mut frames) = (file.ok_or(Errno::EBADF)?, Vec::new());
             for (index, start) in pages.map(|page| (page, page * PAGE_BYTES)) {
-                if !inode.pages.get(index).is_some_and(|page| page.is_filled()) {
-                    thread.read_cached(&file, start..start + 1).await?;
+                if !inode.pages.get(index).is_some_and(|page| page.is_filled())
+                    && thread.read_cached(&file, start..start + 1).await.is_err()
+                {
+                    break;
                 }
                 let length = inode.size().saturating_sub(start).min(PAGE_BYTES) as usize;
                 let Some(page) = inode.pages.get(index).filter(|_| length > 0) else { break };
@@ -424,6 +426,16 @@ impl OwnFile for Opened {
             }
             Ok(frames)
         }))
+    }
+
+    fn go_first(&self) -> Box<dyn std::any::Any> {
+        // Each job has a thread of its own.
+        self.thread.activity.is_ahead.set(true);
+        Box::new(())
+    }
+
+    fn drop_refused_pages(&self, _first: u64) -> Blocking<'_, io::Result<()>> {
+        Box::pin(async { Ok(()) })
     }
 
     fn touch_pages(&self, pages: Range<u64>) -> Blocking<'_, io::Result<()>> {

@@ -74,6 +74,8 @@ pub struct Activity {
     /// The same for the next time that it has taken a page, and has yet to read the file's size.
     pub starved_with_a_page: Cell<Option<Duration>>,
     pub dirty_pages_dropped: Cell<u64>,
+    /// It has a real-time priority, and so waits for no processor.
+    pub is_ahead: Cell<bool>,
     state: Cell<State>,
     waker: Cell<Option<Waker>>,
     computed: Cell<Duration>,
@@ -94,6 +96,7 @@ impl Activity {
             starved_after,
             starved_with_a_page: Cell::default(),
             dirty_pages_dropped: Cell::default(),
+            is_ahead: Cell::default(),
             state,
             waker,
             computed,
@@ -195,7 +198,9 @@ pub struct Queue(RefCell<Vec<Rc<Activity>>>);
 
 impl Queue {
     pub fn wake_all(&self) {
-        self.0.take().iter().for_each(|waiter| waiter.wake());
+        let mut waiters = self.0.take();
+        waiters.sort_by_key(|waiter| !waiter.is_ahead.get());
+        waiters.iter().for_each(|waiter| waiter.wake());
     }
 }
 
@@ -241,6 +246,7 @@ impl Thread {
     async fn wait_for_processor(&self) {
         let world = world();
         let delay = match self.activity.temper.starved {
+            _ if self.activity.is_ahead.get() => return,
             Some((odds, longest)) if world.dice.one_in(odds) => {
                 let delay = world.dice.duration(Duration::ZERO..longest);
                 detail(format_args!("thread {} is starved for {delay:?}", self.id));

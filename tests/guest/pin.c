@@ -1,0 +1,61 @@
+/* Usage: pin DAEMON, with node 0's process. A page of a mapping is pinned, copied, dropped and only then stored to,
+   all while that daemon stands still. The pin is that of process_vm_writev, which leaves no trace. */
+#include "checks.h"
+#include <linux/userfaultfd.h>
+#include <pthread.h>
+#include <sys/ioctl.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+enum { VALUE = 7, FLOOD = 160 << 20 };
+static volatile long *target;
+static void *source;
+
+static void *store_late(void *unused) {
+    struct iovec from = {source, sizeof(long)}, to = {(void *)target, sizeof(long)};
+    CHECK(MUST(process_vm_writev(getpid(), &from, 1, &to, 1, 0)) == sizeof(long));
+    return NULL;
+}
+
+/* Reads more of a writable mapping than the daemon keeps pages of. */
+static void flood(void) {
+    int file = open_on(0, "flood", O_RDWR | O_CREAT);
+    MUST(ftruncate(file, FLOOD));
+    volatile char *bytes = (char *)MUST(mmap(NULL, FLOOD, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0));
+    double began = now();
+    for (long place = 0; place < FLOOD; place += PAGE) CHECK(!bytes[place]);
+    printf("the flood took %.2f s\n", now() - began);
+}
+
+static void try(const char *name, pid_t daemon, void (*meanwhile)(void)) {
+    static long page[WORDS] __attribute__((aligned(PAGE))) = {VALUE};
+    int file = open_on(0, name, O_RDWR | O_CREAT), faults = MUST(syscall(SYS_userfaultfd, 0));
+    MUST(ftruncate(file, PAGES * PAGE)), MUST(fsync(file));
+    target = map(file) + 3 * WORDS;
+    source = (void *)MUST(mmap(NULL, PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    MUST(ioctl(faults, UFFDIO_API, &(struct uffdio_api){UFFD_API}));
+    MUST(ioctl(faults, UFFDIO_REGISTER, &(struct uffdio_register){{(long)source, PAGE}, UFFDIO_REGISTER_MODE_MISSING}));
+    pthread_t thread;
+    CHECK(!pthread_create(&thread, NULL, store_late, NULL));
+    MUST(read(faults, &(struct uffd_msg){0}, sizeof(struct uffd_msg)));
+    if (meanwhile) meanwhile();
+
+    MUST(kill(daemon, SIGSTOP)), usleep(10000);
+    MUST(sync_file_range(file, 0, 0, SYNC_FILE_RANGE_WRITE)), map(file);
+    MUST(ioctl(faults, UFFDIO_COPY, &(struct uffdio_copy){(long)source, (long)page, PAGE}));
+    CHECK(!pthread_join(thread, NULL));
+    MUST(kill(daemon, SIGCONT));
+
+    int synced = fsync(file);
+    long found = read_word(open_on(1, name, O_RDONLY), 3 * WORDS);
+    printf("%s: fsync gave %d, and the file has %ld\n", name, synced, found);
+    CHECK(synced == 0 && found == VALUE);
+}
+
+int main(int count, char **words) {
+    CHECK(count == 2);
+    IN_A_CHILD(try("at-once", atoi(words[1]), NULL));
+    await_children();
+    IN_A_CHILD(try("after-a-flood", atoi(words[1]), flood));
+    await_children();
+}
