@@ -182,7 +182,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A SAN device that has gone back by a moment is believed](bugs/device-goes-back-unnoticed.md)
 - [A read-only remount that bypasses the helper hides a loss from `syncfs`](bugs/direct-remount-hides-loss.md)
 - [A dead mount fails one `syncfs` for each handle](bugs/old-kernels-dead-handle.md)
-- [A page can go before it is retained](bugs/old-kernels-drop-pinned-page.md)
 - [An old copy of the disk is believed](bugs/recent-copy-of-disk-believed.md)
 - [The block store misses two kinds of double damage](bugs/store-misses-paired-rot.md)
 
@@ -255,6 +254,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Filling the volume gave other nodes `EIO` and `SIGBUS`](bugs/full-volume-gives-eio.md)
 - [An append under `RLIMIT_FSIZE` gets `SIGXFSZ`](bugs/hidden-end-kills-appender.md)
 - [After a crash, `fsync` fails for a hot file whose store another node has just synced](bugs/hot-file-fails-fsync.md)
+- [A page can be missed by its catch](bugs/old-kernels-miss-a-page.md)
 - [Shared writable mappings are refused before Linux 6.6](bugs/old-kernels-refuse-mappings.md)
 - [A store to a pinned page is refused beside another node's write](bugs/overwritten-late-store-gives-eio.md)
 - [A punch gives `EBUSY` or `EOPNOTSUPP`, and a slow punch or shrink fails a fault or the next sync](bugs/punch-beside-faults-gives-ebusy.md)
@@ -445,6 +445,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A lock that outlived its close when a node was slow](bugs/ofd-lock-outlives-close.md)
 - [An old copy of an inode showed another file's data](bugs/old-inode-shows-other-file.md)
 - [On old kernels, a recall went on without waiting for writeback](bugs/old-kernel-recall-goes-on.md)
+- [A page could go before it was retained](bugs/old-kernels-drop-pinned-page.md)
 - [After a crash, `syncfs` failed only once for each handle](bugs/old-kernels-syncfs-fails-once.md)
 - [A write through the cache is not atomic](bugs/old-kernels-write-is-not-atomic.md)
 - [A write through the cache meets a truncate](bugs/old-kernels-write-meets-truncate.md)
