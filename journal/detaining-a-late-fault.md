@@ -4,7 +4,7 @@ topic = "kernel"
 
 # Detaining a late fault
 
-**Conclusion.** A thread whose fault comes too late to have [a punch](punching-before-the-reply.md) refused is stopped with `ptrace` until the kernel's wipe is over. Its store is then kept, where it used to be wiped and reported.
+**Conclusion.** Stopping a thread with `ptrace` until [a punch's](punching-before-the-reply.md) wipe is over keeps its store, and ends a false alarm. It was built (076cc7b3) and reverted, since we add no new way of reaching into other programs. [The false alarm stays open](bugs/punch-raises-false-alarm.md).
 
 ## The problem
 
@@ -27,22 +27,21 @@ No count can tell that from a wiped store.
 
 | Option | Result |
 |---|---|
-| Excuse such an alarm in the test | Less strict, so no |
+| **List the false alarm as an open bug** | Chosen. It loses nothing |
 | Look into the dropped page | Not built. We can take hold of a page only once it is filled, which races with the wipe |
 | Lend the storer a processor | Not built. A puncher on another core still comes between the fault and the store |
 | Fill the range with pages that we hold, before the reply | Not built. A range has any size, and the wipe's second pass has the same race |
-| **Stop the storer until the wipe is over** | 13,350 punches aimed at the race wiped no store and raised no alarm. Before, 12,993 such punches wiped 1,074 and raised 16 false alarms |
+| Stop the storer until the wipe is over | 13,350 punches aimed at the race wiped no store and raised no alarm. Before, 12,993 such punches wiped 1,074 and raised 16 false alarms |
 
-This reverses [an earlier verdict](bugs/punch-beside-faults-gives-ebusy.md) against meddling with programs. That trial held every faulting thread, and one of its runs never ended, probably because killed threads stayed with their tracer.
-Now a thread is held only where its store would most likely be wiped, and each tracer is a thread that just ends. The kernel then sees to signals, job control and the dead.
+[An earlier trial](bugs/punch-beside-faults-gives-ebusy.md) held every faulting thread, and one of its runs never ended, probably because killed threads stayed with their tracer.
+This one held a thread only where its store would most likely be wiped, and each tracer was a thread that just ended. The kernel then sees to signals, job control and the dead.
 
-## The cost
+## What detaining costs
 
 The thread has waited 20 ms for its page already, and usually waits a millisecond or two more: 2.5 s at most, or for as long as the daemon is frozen. A debugger cannot attach meanwhile.
 If the fill was only reading ahead and its thread has gone on to `epoll_wait`, that call gives `EINTR`, as after `SIGSTOP` and `SIGCONT`.
 
-## What is left
+## What it would leave
 
 A store is still wiped, and the next sync still fails, if a debugger has the thread, if over 256 are held, or if another thread's fault read the page.
-We had overlooked the last: the first draft of `punch-mistreats-detained-threads` allowed no such wipe, and saw 6 in 1,717 punches, each reported. With `MADV_RANDOM` it saw none, so it uses that.
-That script keeps the report under test, since `punch-wipes-store-in-silence`, which is unchanged, no longer reaches it.
+We had overlooked the last: the first draft of `punch-mistreats-detained-threads` allowed no such wipe, and saw 6 in 1,717 punches, each reported. With `MADV_RANDOM` it saw none.

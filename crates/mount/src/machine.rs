@@ -49,9 +49,6 @@ pub type Blocking<'a, T> = LocalBoxFuture<'a, T>;
 /// Keeps an inode in the kernel's cache, though not its entries or its mount. Dropping it never blocks.
 pub type Anchor = Box<dyn Send>;
 
-/// While it lasts, some thread stops as it leaves the kernel. Dropping it never blocks.
-pub type Detention = Box<dyn Send>;
-
 pub type Job = Box<dyn for<'a> FnOnce(&'a dyn Worker) -> Blocking<'a, ()> + Send>;
 
 /// Yields `ENODEV` once the file system is unmounted.
@@ -98,9 +95,6 @@ pub trait Machine {
 
     /// How long to put off a search of all the machine's threads, if it can wait, after the last one.
     fn rest_between_searches(&self) -> Duration;
-
-    /// Nothing comes if the thread cannot be held, as when a debugger has it.
-    fn detain(&self, thread: u32) -> oneshot::Receiver<Detention>;
 
     /// Runs `job` to its end on another thread. Callers use `start`.
     fn start_job(&self, lane: Lane, job: Job);

@@ -20,7 +20,6 @@ use rustix::fs::{
     AtFlags, RenameFlags, StatxFlags, Timespec, Timestamps, UTIME_NOW, UTIME_OMIT, makedev,
     renameat_with, statx, utimensat,
 };
-use tokio::sync::oneshot;
 
 use super::blocking::Lane;
 use super::killer::{self, Barred};
@@ -33,7 +32,7 @@ use crate::fuse::abi::Stat;
 use crate::fuse::device::{Device, Reader};
 use crate::fuse::doorstep::Doorstep;
 use crate::machine::{
-    Anchor, BlockedThread, Blocking, Detention, Frame, Job, Machine, OwnFile, Requests, Worker,
+    Anchor, BlockedThread, Blocking, Frame, Job, Machine, OwnFile, Requests, Worker,
 };
 
 #[derive(Clone)]
@@ -133,10 +132,6 @@ impl Machine for Linux {
 
     fn refusal_leaves_entry(&self) -> bool {
         self.refusal_leaves_entry
-    }
-
-    fn detain(&self, thread: u32) -> oneshot::Receiver<Detention> {
-        super::detention::detain(thread)
     }
 
     fn start_job(&self, lane: Lane, job: Job) {

@@ -7,7 +7,6 @@ pub(crate) mod background;
 pub(crate) mod bell;
 pub mod blocking;
 mod crowding;
-mod detention;
 pub mod killer;
 pub mod loan_book;
 pub(crate) mod loop_device;

@@ -102,12 +102,10 @@ impl<F: Operations> FileData<F> {
         &self,
         (inode, handle): (InodeId, u64),
         pages: &Range<u64>,
-        thread: u32,
     ) -> Outcome {
         let Some(punch) = self.cache.punch_over(inode, pages) else { return Ok(()) };
         let may_be_dropped = overlap(&punch.whole, pages) && self.fills_writable(inode);
-        let may_be_a_fault = self.handles.borrow().can_map(handle);
-        if may_be_a_fault {
+        if self.handles.borrow().can_map(handle) {
             // The kernel also reads around a fault that is outside the range.
             if pages.end - pages.start > 1 {
                 return Err(Error::OnePageAtATime.into());
@@ -115,19 +113,8 @@ impl<F: Operations> FileData<F> {
             punch.is_in_use.update(|was| was || !punch.has_reached(Phase::Held));
         }
         in_time(punch.reach(Phase::Held)).await?;
-        let wipe_waits =
-            may_be_dropped && timeout(USUAL_WIPE, punch.reach(Phase::Over)).await.is_err();
-        // The thread would be at the page before the wipe, which has yet to wake.
-        if wipe_waits
-            && may_be_a_fault
-            && let Ok(Ok(detention)) =
-                timeout(LONGEST_HOLD, self.cache.machine.detain(thread)).await
-        {
-            let punch = Rc::clone(&punch);
-            spawn(async move {
-                punch.reach(Phase::Released).await;
-                drop(detention);
-            });
+        if may_be_dropped {
+            let _or_it_waits_for_us = timeout(USUAL_WIPE, punch.reach(Phase::Over)).await;
         }
         // A late wipe would undo what has followed the punch.
         while punch.has_reached(Phase::Released)

@@ -5,9 +5,8 @@
 //! pages, dirty or not. It keeps no fault out meanwhile, and waits for those that we do not answer.
 //!
 //! So a punch is refused if a mapping is faulting on its pages. A fault that comes too late for that
-//! gets zeros, and its thread is detained until the wipe is over. If the wipe drops a dirty page all
-//! the same, the file's next sync fails. A store to the punched part of an edge can still be zeroed
-//! until the call returns, as on ext4.
+//! gets zeros, and if the wipe then drops a dirty page, the file's next sync fails. A store to the
+//! punched part of an edge can still be zeroed until the call returns, as on ext4.
 
 use std::cell::{Cell, RefCell};
 use std::ops::Range;

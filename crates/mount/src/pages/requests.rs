@@ -53,7 +53,7 @@ impl<F: Operations> FileData<F> {
         }
         let (mut passed, mut checks) = (Vec::new(), 0);
         let (mut parts, writable) = loop {
-            Box::pin(self.wait_for_punch((inode, handle), &pages, call.thread())).await?;
+            Box::pin(self.wait_for_punch((inode, handle), &pages)).await?;
             let punch =
                 self.cache.punch_over(inode, &pages).filter(|it| it.has_reached(Phase::Held));
             let (parts, writable) = self.fetch_pages(inode, &pages).await?;

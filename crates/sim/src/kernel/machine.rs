@@ -13,8 +13,7 @@ use glockworks_mount::abi;
 use glockworks_mount::linux::killer::Barred;
 use glockworks_mount::linux::stakes::Stake;
 use glockworks_mount::machine::{
-    Anchor, BlockedThread, Blocking, Detention, Frame, Job, Lane, Machine, OwnFile, Requests,
-    Unseen, Worker,
+    Anchor, BlockedThread, Blocking, Frame, Job, Lane, Machine, OwnFile, Requests, Unseen, Worker,
 };
 use glockworks_runtime::Instant;
 use nix::errno::Errno;
@@ -137,11 +136,6 @@ impl Machine for Access {
     }
 
     /// Every job gets a thread at once.
-    /// The model takes the worse case, in which a debugger has every thread.
-    fn detain(&self, _thread: u32) -> tokio::sync::oneshot::Receiver<Detention> {
-        tokio::sync::oneshot::channel().1
-    }
-
     fn start_job(&self, _: Lane, job: Job) {
         let thread = self.kernel.new_thread(0, self.temper);
         world().spawn_in(self.process, async move {
