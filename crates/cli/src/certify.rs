@@ -7,10 +7,11 @@ use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use glockworks_net::{Authority, CertificateError, Credentials};
+use glockworks_net::{Authority, CertificateError, Credentials, Role, Serial};
 
 use crate::config::{Config, ConfigArgument};
 use crate::ownership;
+use crate::revoke::register::Register;
 
 /// Beside the configuration, and only on the machine where the cluster was made.
 const AUTHORITY_KEY_FILE: &str = "authority-key.pem";
@@ -24,10 +25,15 @@ pub struct Arguments {
     name: String,
     /// A new folder for its cluster.toml and tls; move it to that machine as /etc/glockworks
     folder: PathBuf,
+    // This is off so that a render node cannot give orders or change etcd, and can be revoked. See
+    // journal/a-certificate-for-a-node.md.
+    /// Let it also run a master, etcd or the store, and give orders. It then cannot be revoked
+    #[arg(long)]
+    server: bool,
 }
 
 pub fn run(arguments: &Arguments) -> Result<()> {
-    let Arguments { config, name, folder } = arguments;
+    let Arguments { config, name, folder, server } = arguments;
     let config = config.load()?;
     check_name(name)?;
     ensure!(config.tls, "this cluster has no certificates; copy {}", config.path().display());
@@ -35,15 +41,14 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let is_new = !theirs.path().exists() && !theirs.tls_folder().exists();
     ensure!(is_new, "{} holds a configuration already; name a new folder", folder.display());
 
-    let authority_pem = load(&config)?.authority_pem;
-    let path = config.folder.join(AUTHORITY_KEY_FILE);
-    let key = fs::read_to_string(&path).with_context(|| {
-        format!("run this as root where `init` was run; it needs {}", path.display())
-    })?;
-    let credentials = Authority::restore(authority_pem, &key)
-        .and_then(|authority| issue(&authority, &config, name))
-        .and_then(|credentials| credentials.verify().map(|()| credentials))
-        .map_err(|_| anyhow!("{} is not this cluster's key; restore it", path.display()))?;
+    let (authority, serial) = (authority(&config)?, (!server).then(|| Serial(rand::random())));
+    let credentials = match serial {
+        Some(serial) => authority.issue_for(name, Role::Node(serial))?,
+        None => issue(&authority, &config, name)?,
+    };
+    let mut register = Register::open(&config)?;
+    register.add(name, serial);
+    register.save()?;
 
     ownership::create_folder(folder, 0o755)?;
     save(&credentials, &theirs)?;
@@ -58,15 +63,29 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     Ok(())
 }
 
+pub fn key_path(config: &Config) -> PathBuf {
+    config.folder.join(AUTHORITY_KEY_FILE)
+}
+
+pub fn authority(config: &Config) -> Result<Authority> {
+    let (authority_pem, path) = (load(config)?.authority_pem, key_path(config));
+    let key = fs::read_to_string(&path).with_context(|| {
+        format!("run this as root where `init` was run; it needs {}", path.display())
+    })?;
+    Authority::restore(authority_pem, &key)
+        .and_then(|authority| authority.issue("trial", &[])?.verify().map(|()| authority))
+        .map_err(|_| anyhow!("{} is not this cluster's key; restore it", path.display()))
+}
+
 /// Makes a new cluster's authority, and the certificate of the machine that keeps it.
 pub fn found_authority(config: &Config) -> Result<()> {
     let authority = Authority::generate()?;
     save(&issue(&authority, config, "glockworks")?, config)?;
-    create(config.folder.join(AUTHORITY_KEY_FILE), &authority.key_pem())
+    create(key_path(config), &authority.key_pem())
 }
 
-/// A certificate proves that a process belongs to the cluster, nothing more. Each is good for
-/// every role, so that a role can move to another machine together with its address.
+/// A server's certificate is good for every role, so that a role can move
+/// to another machine together with its address.
 fn issue(
     authority: &Authority,
     config: &Config,

@@ -169,6 +169,10 @@ pub struct Metrics {
     // journal entry covers the switch: journal/looking-into-a-stuck-farm.md says only how far the
     // dashboard was checked. See docs/watching.md.
     pub enabled: bool,
+    // This shows who loads the farm over time. It is off because anyone who reaches the port can then
+    // read it, and since each busy thread's name is looked up once a second. Turn it on where the
+    // ports are firewalled. See journal/who-is-hammering.md.
+    pub programs: bool,
     pub store_port: u16,
     pub master_port: u16,
     pub node_port: u16,
@@ -176,7 +180,13 @@ pub struct Metrics {
 
 impl Default for Metrics {
     fn default() -> Self {
-        Self { enabled: false, store_port: 7410, master_port: 7411, node_port: 7412 }
+        Self {
+            enabled: false,
+            programs: false,
+            store_port: 7410,
+            master_port: 7411,
+            node_port: 7412,
+        }
     }
 }
 
@@ -479,13 +489,9 @@ impl Config {
         Ok(Some(folder.join(format!("{name}.jsonl"))))
     }
 
-    /// Processes may be reading the file, so it is replaced in one step. It may hold the fence
-    /// agent's password.
+    /// The file may hold the fence agent's password.
     pub fn save(&self) -> Result<()> {
-        let draft = self.path().with_extension("new");
-        ownership::write_secret(&draft, &self.commented())
-            .and_then(|()| fs::rename(&draft, self.path()))
-            .with_context(|| format!("cannot write {}", self.path().display()))
+        ownership::replace_secret(&self.path(), &self.commented())
     }
 
     pub fn commented(&self) -> String {
@@ -514,6 +520,7 @@ impl Config {
             ),
             cuts_power = self.fence_agent.cuts_power,
             metrics = self.metrics.enabled,
+            program_metrics = self.metrics.programs,
             store_metrics = self.metrics.store_port,
             master_metrics = self.metrics.master_port,
             node_metrics = self.metrics.node_port,

@@ -17,6 +17,7 @@ mod orders;
 mod ownership;
 mod progress;
 mod repair;
+mod revoke;
 mod roles;
 mod size;
 mod snapshot;
@@ -60,6 +61,8 @@ enum Command {
     Init(init::Arguments),
     /// Issue a new machine's certificate, and write all that it needs to a folder
     Certify(certify::Arguments),
+    /// Shut a node's machine out for good, while the farm runs
+    Revoke(revoke::Arguments),
     /// Make an empty volume on the shared disk
     Format(volume::FormatArguments),
     /// Make the volume larger, while it is in use
@@ -138,6 +141,7 @@ fn run(command: &Command) -> Result<()> {
         Command::Fsck(arguments) => volume::fsck(arguments),
         Command::Init(arguments) => init::run(arguments),
         Command::Certify(arguments) => certify::run(arguments),
+        Command::Revoke(arguments) => revoke::run(arguments),
         Command::Format(arguments) => volume::format(arguments),
         Command::Grow(arguments) => grow::run(arguments),
         Command::Snapshot(command) => snapshot::run(command),

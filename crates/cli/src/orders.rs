@@ -103,11 +103,11 @@ pub fn drain(arguments: &DrainArguments) -> Result<()> {
 
 async fn current_view(wiring: &Wiring) -> Result<View> {
     let store = wiring.view_store()?;
-    let mut view = read_view(&store).await;
+    let mut view = read_view(&*store).await;
     // On a slow machine, setting up the connection can use up a whole attempt.
     for _ in 1..VIEW_ATTEMPTS {
         if view.is_err() {
-            view = read_view(&store).await;
+            view = read_view(&*store).await;
         }
     }
     let view = view.context("etcd is not running or has no quorum; see `glockworks status`")?;
@@ -122,7 +122,7 @@ async fn tell(wiring: &Wiring, master: SocketAddr, order: Order) -> Result<()> {
 async fn await_view(wiring: &Wiring, is_done: impl Fn(&View) -> bool) -> Option<()> {
     let store = wiring.view_store().ok()?;
     let watch = async {
-        while !read_view(&store).await.is_ok_and(|view| view.as_ref().is_some_and(&is_done)) {
+        while !read_view(&*store).await.is_ok_and(|view| view.as_ref().is_some_and(&is_done)) {
             sleep(POLL).await;
         }
     };

@@ -59,3 +59,11 @@ pub fn write_secret(path: &Path, text: &str) -> io::Result<()> {
     file.write_all(text.as_bytes())?;
     file.sync_all()
 }
+
+/// In one step, since processes may be reading the file.
+pub fn replace_secret(path: &Path, text: &str) -> Result<()> {
+    let draft = path.with_extension("new");
+    write_secret(&draft, text)
+        .and_then(|()| fs::rename(&draft, path))
+        .with_context(|| format!("cannot write {}", path.display()))
+}

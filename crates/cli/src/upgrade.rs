@@ -70,11 +70,11 @@ pub fn run(arguments: &Arguments) -> Result<()> {
 
 async fn upgrade_view(arguments: &Arguments, config: &Config, still_mounted: usize) -> Result<()> {
     let store = Wiring::new(config, None)?.view_store()?;
-    match read_view(&store).await {
+    match read_view(&*store).await {
         Ok(_) => println!("The view in etcd needs no change."),
         Err(StoreError::EarlierView) => {
             refuse_mounted(arguments, still_mounted)?;
-            replace_earlier_view(&store).await?;
+            replace_earlier_view(&*store).await?;
             println!("The view in etcd is replaced.");
         }
         Err(error) => bail!(error),

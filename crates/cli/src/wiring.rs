@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use glockworks_cluster::{
     ClusterStatus, CommandAgent, Environment, EtcdSettings, EtcdStore, EtcdTls, Hindsight,
-    MemberSettings, OpenDisk, Origin, survey,
+    MemberSettings, OpenDisk, Origin, RelayedStore, ViewStore, survey,
 };
 use glockworks_disk::{DeviceClient, Disk, DiskError, StoreClient};
 use glockworks_format::{VolumeError, check_cluster, read_geometry};
@@ -27,8 +27,19 @@ pub struct Wiring {
 }
 
 impl Wiring {
-    /// Every connection will come from `source`.
+    /// For a server, or a command that gives orders. Every connection will come from `source`.
     pub fn new(config: &Config, source: Option<IpAddr>) -> Result<Self> {
+        let wiring = Self::for_any_machine(config, source)?;
+        ensure!(
+            !wiring.is_only_a_node(),
+            "this machine has only a node's certificate; run this on a server, or give the machine \
+             one from `glockworks certify --server`"
+        );
+        Ok(wiring)
+    }
+
+    /// For a mount, or a command that only looks.
+    pub fn for_any_machine(config: &Config, source: Option<IpAddr>) -> Result<Self> {
         let credentials = credentials(config)?;
         let tls = credentials.as_ref().map(Tls::new).transpose()?;
         let transport = Transport { cluster_id: config.cluster_id, source, tls };
@@ -50,18 +61,36 @@ impl Wiring {
         Rc::new(TcpNetwork::new(self.transport.clone()))
     }
 
-    pub fn view_store(&self) -> Result<EtcdStore> {
-        self.view_store_at(&self.config.etcd.addresses)
+    pub fn view_store(&self) -> Result<Rc<dyn ViewStore>> {
+        Ok(match self.is_only_a_node() {
+            true => Rc::new(RelayedStore {
+                network: self.network(),
+                masters: self.config.masters.addresses.clone(),
+            }),
+            false => Rc::new(self.view_store_at(&self.config.etcd.addresses)?),
+        })
+    }
+
+    pub fn is_only_a_node(&self) -> bool {
+        self.credentials.as_ref().is_some_and(Credentials::is_for_a_node)
+    }
+
+    pub fn revoked_in_etcd(&self) -> Result<EtcdStore> {
+        self.in_etcd("revoked", &self.config.etcd.addresses)
     }
 
     pub fn view_store_at(&self, endpoints: &[SocketAddr]) -> Result<EtcdStore> {
+        self.in_etcd("view", endpoints)
+    }
+
+    fn in_etcd(&self, key: &str, endpoints: &[SocketAddr]) -> Result<EtcdStore> {
         let tls = self.credentials.clone().map(|credentials| {
             let Credentials { authority_pem, certificate_pem, key_pem } = credentials;
             EtcdTls { authority_pem, certificate_pem, key_pem, server_name: None }
         });
         Ok(EtcdStore::new(EtcdSettings {
             endpoints: endpoints.to_vec(),
-            key: format!("glockworks/{:032x}/view", self.config.cluster_id),
+            key: format!("glockworks/{:032x}/{key}", self.config.cluster_id),
             source: self.transport.source,
             tls,
         })?)
@@ -93,7 +122,7 @@ impl Wiring {
 
     pub async fn survey(&self, lock_limit: usize) -> Result<ClusterStatus> {
         let masters = &self.config.masters.addresses;
-        Ok(survey(&*self.network(), &self.view_store()?, masters, lock_limit).await)
+        Ok(survey(&*self.network(), &*self.view_store()?, masters, lock_limit).await)
     }
 
     /// Checks each new handle, since a device's path may lead elsewhere after a fencing.
@@ -120,7 +149,7 @@ impl Wiring {
 
         let mut environment = Environment::new(
             self.network(),
-            Rc::new(self.view_store()?),
+            self.view_store()?,
             open_disk,
             Rc::new(JournalRecovery),
         );

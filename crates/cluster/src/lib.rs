@@ -52,8 +52,8 @@ pub use orders::{Order, give_order};
 pub use sentry::{Remains, Sentry};
 pub use status::{ClusterStatus, MasterReport, ask_master_for_hosts, ask_member, inspect, survey};
 pub use store::{
-    EtcdSettings, EtcdStore, EtcdTls, MemoryStore, StoreError, StoreFuture, ViewStore, read_view,
-    replace_earlier_view,
+    EtcdSettings, EtcdStore, EtcdTls, MemoryStore, RelayedStore, StoreError, StoreFuture,
+    ViewStore, read_view, replace_earlier_view,
 };
 pub use timing::{Timing, TimingError};
 pub use trace::{ModeTrace, TraceEvent, TraceFile};

@@ -37,6 +37,8 @@ pub enum Opening {
     Order(Order),
     /// Answered with the `Duration` for which a lease may still rest on this master's word.
     Revoke(Revocation),
+    /// Answered with what the view store holds, as a `Result<Option<Bytes>, String>`.
+    ReadStore,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -84,6 +86,7 @@ pub enum ToMember {
     Probe(Bytes),
     /// Grants the plea of that time.
     Vouched(u64),
+    RevokedCertificates(Vec<glockworks_net::Serial>),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

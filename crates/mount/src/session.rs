@@ -1,5 +1,6 @@
 //! Serving the kernel's requests from one incarnation of the file system.
 
+mod accounting;
 mod attributes;
 mod extended;
 pub(crate) mod identify;
@@ -18,6 +19,7 @@ use glockworks_cluster::{RecordLocks, Silences};
 use glockworks_fs::interface::{Error, Operations};
 use glockworks_runtime::Instant;
 use nix::errno::Errno;
+use rustc_hash::FxHashMap;
 
 use crate::admission::deadlines::Deadlines;
 use crate::admission::serving::Serving;
@@ -39,6 +41,8 @@ pub struct Session<F> {
     pub cache: Rc<KernelCache>,
     /// When the log last said that an outsider was refused.
     last_complaint: Cell<Option<Instant>>,
+    /// By thread, until the next sweep.
+    program_names: RefCell<FxHashMap<u32, String>>,
 }
 
 rests_on!(Session<F>, names: Names<F>);
@@ -57,7 +61,12 @@ impl<F: Operations> Session<F> {
         let claims = Rc::clone(&cache.unsent_claims);
         let files = OpenFiles::new(serving, records, handles, claims, cache.clone());
         let names = Names::new(FileData::new(SizeGate::new(files, &cache)), walks);
-        Rc::new(Self { names, cache, last_complaint: Cell::new(None) })
+        Rc::new(Self {
+            names,
+            cache,
+            last_complaint: Cell::new(None),
+            program_names: RefCell::default(),
+        })
     }
 
     pub fn dispatch(self: &Rc<Self>, request: Request) {
@@ -70,7 +79,7 @@ impl<F: Operations> Session<F> {
         }
         let inode = self.cache.inode_of(request.header.node);
         let mut call = Call::new(request, inode, Rc::clone(&self.cache.machine));
-        self.observer.note_call(code, inode.0);
+        self.account_for(&call.request, inode.0);
         if call.is_from_outside() && !call.needs_no_caller() {
             return self.refuse_outsider(call);
         }
@@ -193,6 +202,7 @@ impl<F: Operations> Session<F> {
         self.fit_background_limit();
         self.handles.borrow_mut().barred.sweep();
         self.sweep_walks();
+        self.program_names.take();
     }
 
     /// Refuses new calls, lets the others end, takes back all pages, hides the ends of the open files

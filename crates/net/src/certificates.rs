@@ -10,10 +10,55 @@ use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
     Issuer, KeyPair, KeyUsagePurpose, SanType,
 };
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName};
+use serde::{Deserialize, Serialize};
 
 /// Every certificate carries this name, and it is the only one that our processes check: they ask
 /// whether a peer belongs to the cluster, not which address it was expected at.
 pub(crate) const MEMBER_NAME: &str = "glockworks";
+/// A node's certificate has a second name: its serial, and then this.
+const NODE_ENDING: &str = ".node.glockworks";
+
+pub(crate) fn member_name() -> ServerName<'static> {
+    ServerName::try_from(MEMBER_NAME).expect("the member name is a valid DNS name")
+}
+
+/// Tells one node's certificate from all others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Serial(pub u64);
+
+impl Serial {
+    /// `None` for a server's certificate.
+    pub(crate) fn of(certificate: &CertificateDer<'_>) -> Option<Self> {
+        let parsed = webpki::EndEntityCert::try_from(certificate).ok()?;
+        parsed.valid_dns_names().find_map(|name| name.strip_suffix(NODE_ENDING)?.parse().ok())
+    }
+}
+
+impl std::fmt::Display for Serial {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+impl std::str::FromStr for Serial {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        text.parse().map(Self)
+    }
+}
+
+/// What a certificate is good for.
+#[derive(Clone, Copy)]
+pub enum Role<'a> {
+    /// Mounting the volume, and looking at the cluster.
+    Node(Serial),
+    /// Everything. Only etcd and outside tools look at the addresses, and etcd wants those that its
+    /// peers connect *from* among them.
+    Server(&'a [IpAddr]),
+}
 
 #[derive(Debug, thiserror::Error)]
 pub enum CertificateError {
@@ -62,17 +107,27 @@ impl Authority {
         parameters
     }
 
-    /// Good for both accepting and making connections. Only etcd and outside tools look at
-    /// `addresses`, and etcd wants those that its peers connect *from* among them.
     pub fn issue(&self, name: &str, addresses: &[IpAddr]) -> Result<Credentials, CertificateError> {
+        self.issue_for(name, Role::Server(addresses))
+    }
+
+    pub fn issue_for(&self, name: &str, role: Role) -> Result<Credentials, CertificateError> {
         let mut parameters = CertificateParams::new([MEMBER_NAME.to_owned()])?;
         parameters.distinguished_name = common_name(name);
-        parameters.subject_alt_names.extend(addresses.iter().copied().map(SanType::IpAddress));
+        parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
+        let names = &mut parameters.subject_alt_names;
+        match role {
+            Role::Node(serial) => {
+                names.push(SanType::DnsName(format!("{serial}{NODE_ENDING}").try_into()?))
+            }
+            Role::Server(addresses) => {
+                names.extend(addresses.iter().copied().map(SanType::IpAddress));
+                parameters.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth);
+            }
+        }
         // TLS 1.3 has no use for the second, but QEMU refuses a certificate without it.
         parameters.key_usages =
             vec![KeyUsagePurpose::DigitalSignature, KeyUsagePurpose::KeyEncipherment];
-        parameters.extended_key_usages =
-            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         parameters.use_authority_key_identifier_extension = true;
         let key = generate_key()?;
         Ok(Credentials {
@@ -108,6 +163,11 @@ impl Credentials {
     pub const AUTHORITY_FILE: &str = "ca-cert.pem";
     pub const CERTIFICATE_FILE: &str = "client-cert.pem";
     pub const KEY_FILE: &str = "client-key.pem";
+
+    pub fn is_for_a_node(&self) -> bool {
+        let certificate = CertificateDer::from_pem_slice(self.certificate_pem.as_bytes());
+        certificate.is_ok_and(|certificate| Serial::of(&certificate).is_some())
+    }
 
     pub fn load(directory: &Path) -> Result<Self, CertificateError> {
         let read = |name| {

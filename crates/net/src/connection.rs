@@ -8,7 +8,7 @@ use futures::future::{LocalBoxFuture, poll_fn};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::{NetError, Reading};
+use crate::{NetError, Reading, Revoked};
 
 /// No encoded message may be longer. Sending or receiving a longer one ends the connection.
 pub const MAX_FRAME_BYTES: usize = 4 << 20;
@@ -37,6 +37,11 @@ pub trait Network {
         address: SocketAddr,
         service: Service,
     ) -> LocalBoxFuture<'static, Result<Connection, NetError>>;
+
+    /// `None` if it has no certificates.
+    fn revoked(&self) -> Option<&Revoked> {
+        None
+    }
 }
 
 /// Dropping it stops the listening, and leaves accepted connections open.
@@ -57,6 +62,10 @@ pub struct Connection {
 
 /// A network's side of a [`Sender`]. Dropping it delivers what is queued and then ends the stream.
 pub trait FrameSink {
+    fn is_to_a_node(&self) -> bool {
+        false
+    }
+
     /// Queues one frame: whatever `encode` appends to the buffer that it is given.
     fn send(&self, encode: &mut dyn FnMut(&mut Vec<u8>));
     /// Bytes that were queued and have not yet left this process.
@@ -85,6 +94,11 @@ pub struct Sender(Rc<dyn FrameSink>);
 impl Sender {
     pub fn new(sink: impl FrameSink + 'static) -> Self {
         Self(Rc::new(sink))
+    }
+
+    /// Whether the peer has only a node's certificate.
+    pub fn is_to_a_node(&self) -> bool {
+        self.0.is_to_a_node()
     }
 
     /// Never blocks or fails: a broken connection shows at the [`Receiver`]. All that is sent in

@@ -25,6 +25,10 @@ pub enum NetError {
     WrongVersion { ours: u16, theirs: u16 },
     #[error("the peer is not there for the {0:?} service; check the address")]
     WrongService(Service),
+    #[error(
+        "the peer has only a node's certificate; a server needs one from `glockworks certify --server`"
+    )]
+    NoServer,
     #[error("too many connections have not finished their handshake; is that address flooding us?")]
     Crowded,
     #[error("a frame of {0} bytes is over the limit")]
@@ -36,4 +40,9 @@ pub enum NetError {
     Malformed(#[from] postcard::Error),
     #[error("the peer has stopped reading, and too much is queued for it")]
     Backlogged,
+}
+
+/// Whether the peer has refused our certificate as revoked. The store's client keeps only an error's words.
+pub fn is_revocation(error: &impl ToString) -> bool {
+    error.to_string().contains(&format!("{:?}", rustls::AlertDescription::CertificateRevoked))
 }

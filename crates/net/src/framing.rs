@@ -128,6 +128,10 @@ impl FrameSink for Sink {
         self.0.outbox.queued_bytes()
     }
 
+    fn is_to_a_node(&self) -> bool {
+        self.0.stream.borrow().as_ref().is_none_or(|stream| stream.is_with_a_node())
+    }
+
     fn reading(&self) -> Option<Reading> {
         self.0.stream.borrow_mut().as_mut()?.socket().meter().read()
     }

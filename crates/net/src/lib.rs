@@ -13,22 +13,25 @@ mod hello;
 mod lobby;
 mod outbox;
 mod refusals;
+mod revoked;
 mod stream;
 mod tcp;
 mod tls;
 mod transport;
+mod verifier;
 
-pub use certificates::{Authority, CertificateError, Credentials};
+pub use certificates::{Authority, CertificateError, Credentials, Role, Serial};
 pub use connection::{
     Connection, FrameSink, FrameSource, Listener, MAX_FRAME_BYTES, Network, Receiver, Sender,
     Service,
 };
-pub use error::NetError;
+pub use error::{NetError, is_revocation};
 pub use glockworks_runtime::Reading;
 pub use hello::{FULL_SIZE_BYTES, PROTOCOL_VERSION, full_size_padding};
 pub use lobby::{Admission, Lobby, MOST_HANDSHAKES};
 pub use outbox::Outbox;
 pub use refusals::Refusals;
+pub use revoked::Revoked;
 pub use stream::{SharedStream, Stream};
 pub use tcp::TcpNetwork;
 pub use tls::Tls;

@@ -19,6 +19,11 @@ const SMALLEST_LUMP_BYTES: usize = 128 << 10;
 
 pub trait Duplex: AsyncBufRead + AsyncWrite + Unpin + Send {
     fn socket(&mut self) -> &mut Socket;
+
+    /// Whether the peer has only a node's certificate.
+    fn is_with_a_node(&self) -> bool {
+        false
+    }
 }
 
 /// Reads are buffered. Writes need a flush.

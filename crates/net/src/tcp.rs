@@ -10,7 +10,8 @@ use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 
 use crate::{
-    Connection, Listener, Lobby, NetError, Network, Service, Stream, Transport, framing, hello,
+    Connection, Listener, Lobby, NetError, Network, Revoked, Service, Stream, Transport, framing,
+    hello,
 };
 
 /// Generous, since a thousand nodes may all be shaking hands with one new master.
@@ -30,6 +31,10 @@ impl TcpNetwork {
 }
 
 impl Network for TcpNetwork {
+    fn revoked(&self) -> Option<&Revoked> {
+        self.transport.tls.as_ref().map(|tls| &tls.revoked)
+    }
+
     fn listen(&self, address: SocketAddr, service: Service) -> Result<Box<dyn Listener>, NetError> {
         let listener = TcpListener::from_std(Transport::bind(address)?)?;
         let address = listener.local_addr()?;
@@ -47,7 +52,11 @@ impl Network for TcpNetwork {
         let transport = self.transport.clone();
         Box::pin(async move {
             let socket = transport.dial(address).await?;
-            let securing = transport.secure_outgoing(socket, READ_BUFFER_BYTES);
+            let securing = async {
+                let stream = transport.secure_outgoing(socket, READ_BUFFER_BYTES).await?;
+                let is_impostor = service == Service::Locks && stream.is_with_a_node();
+                if is_impostor { Err(NetError::NoServer) } else { Ok(stream) }
+            };
             greet(securing, transport.cluster_id, service, address, service == Service::Calls).await
         })
     }

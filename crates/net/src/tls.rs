@@ -6,20 +6,21 @@ use rustls::client::danger::ServerCertVerifier;
 use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::WebPkiClientVerifier;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::sign::CertifiedKey;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
-use crate::certificates::MEMBER_NAME;
-use crate::{CertificateError, Credentials};
+use crate::certificates::{MEMBER_NAME, member_name};
+use crate::verifier::MemberVerifier;
+use crate::{CertificateError, Credentials, Revoked};
 
 /// Cheap to clone.
 #[derive(Clone, Debug)]
 pub struct Tls {
     pub(crate) client: Arc<ClientConfig>,
     pub(crate) server: Arc<ServerConfig>,
+    pub revoked: Revoked,
 }
 
 impl Tls {
@@ -44,14 +45,17 @@ impl Tls {
         // All peers share one name, so a ticket would nearly always be offered to the wrong one.
         client.resumption = Resumption::disabled();
 
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots, Arc::clone(&provider));
+        let (authorities, revoked) = (roots.subjects(), Revoked::default());
+        let usual =
+            WebPkiServerVerifier::builder_with_provider(roots, Arc::clone(&provider)).build()?;
+        let verifier = MemberVerifier { usual, authorities, revoked: revoked.clone() };
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&TLS13])?
-            .with_client_cert_verifier(verifier.build()?)
+            .with_client_cert_verifier(Arc::new(verifier))
             .with_single_cert(chain, key)?;
         server.send_tls13_tickets = 0;
 
-        Ok(Self { client: Arc::new(client), server: Arc::new(server) })
+        Ok(Self { client: Arc::new(client), server: Arc::new(server), revoked })
     }
 }
 
@@ -76,11 +80,10 @@ impl Credentials {
             .ok_or_else(|| flawed(Self::KEY_FILE, "holds no private key in PEM form"))?;
 
         let verifier = WebPkiServerVerifier::builder_with_provider(Arc::new(roots), provider);
-        let name = ServerName::try_from(MEMBER_NAME).expect("the member name is a valid DNS name");
         let verdict = verifier.build()?.verify_server_cert(
             &chain[0],
             &chain[1..],
-            &name,
+            &member_name(),
             &[],
             UnixTime::now(),
         );

@@ -5,14 +5,14 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use glockworks_runtime::{Socket, sleep, timeout};
-use rustls::pki_types::ServerName;
+use rustls::CommonState;
 use socket2::{Domain, SockRef, TcpKeepalive, Type};
 use tokio::io::BufReader;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::certificates::MEMBER_NAME;
-use crate::{NetError, Stream, Tls};
+use crate::certificates::member_name;
+use crate::{NetError, Serial, Stream, Tls};
 
 /// Short, because a fresh attempt notices a mended link sooner than TCP's own back-off does.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -82,11 +82,10 @@ impl Transport {
     ) -> Result<Stream, NetError> {
         let socket = buffered(socket, buffer_bytes)?;
         let Some(tls) = &self.tls else { return Ok(Box::new(socket)) };
-        let name = ServerName::try_from(MEMBER_NAME).expect("the member name is a valid DNS name");
         let connector = TlsConnector::from(tls.client.clone());
-        let mut stream = connector.connect(name, socket).await.map_err(NetError::Tls)?;
+        let mut stream = connector.connect(member_name(), socket).await.map_err(NetError::Tls)?;
         stream.get_mut().1.set_buffer_limit(None);
-        Ok(Box::new(stream))
+        Ok(guarded(tls, serial_of_peer(stream.get_ref().1), Box::new(stream)))
     }
 
     /// The server's side of [`Self::secure_outgoing`].
@@ -101,7 +100,18 @@ impl Transport {
         let mut stream = acceptor.accept(socket).await.map_err(NetError::Tls)?;
         // The default would cut a batch into writes of 64 KiB. The outbox bounds it instead.
         stream.get_mut().1.set_buffer_limit(None);
-        Ok(Box::new(stream))
+        Ok(guarded(tls, serial_of_peer(stream.get_ref().1), Box::new(stream)))
+    }
+}
+
+fn serial_of_peer(session: &CommonState) -> Option<Serial> {
+    Serial::of(session.peer_certificates()?.first()?)
+}
+
+fn guarded(tls: &Tls, serial: Option<Serial>, stream: Stream) -> Stream {
+    match serial {
+        Some(serial) => tls.revoked.guard(stream, serial),
+        None => stream,
     }
 }
 

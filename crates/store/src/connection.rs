@@ -87,6 +87,7 @@ impl Host {
             host: self,
             gate,
             history,
+            is_with_a_node: stream.is_with_a_node(),
             link: stream.socket().meter().clone(),
             outbox: Outbox::default(),
             open_bytes: Cell::new(0),
@@ -157,6 +158,7 @@ struct Connection {
     host: Host,
     gate: Arc<Gate>,
     history: History,
+    is_with_a_node: bool,
     link: Meter,
     outbox: Outbox,
     /// Memory held by requests that are not yet answered.
@@ -323,6 +325,9 @@ impl Connection {
                 let keys = export.access.keys().await;
                 gate.check()?;
                 return Ok(keys.iter().flat_map(|key| key.0.to_be_bytes()).collect());
+            }
+            command::GROW | command::HOLD if self.is_with_a_node => {
+                return Err(nbd::error::RESERVED);
             }
             command::GROW => export.grow(gate, offset).await?,
             command::HOLD => {

@@ -11,7 +11,7 @@ use futures::FutureExt;
 use futures::future::{join_all, select_ok};
 use glockworks_cluster::observer::Question;
 use glockworks_cluster::{
-    EtcdStore, Incarnation, MasterId, MasterReport, View, ask_master_for_hosts, ask_member,
+    Incarnation, MasterId, MasterReport, View, ViewStore, ask_master_for_hosts, ask_member,
     inspect, read_view,
 };
 use glockworks_net::Network;
@@ -28,13 +28,13 @@ const ETCD_HEAD_START: Duration = Duration::from_millis(400);
 
 pub struct Asker {
     network: Rc<dyn Network>,
-    etcd: EtcdStore,
+    etcd: Rc<dyn ViewStore>,
     masters: Vec<SocketAddr>,
 }
 
 impl Asker {
     pub fn new(config: &Config) -> Result<Self> {
-        let wiring = Wiring::new(config, None)?;
+        let wiring = Wiring::for_any_machine(config, None)?;
         let masters = config.masters.addresses.clone();
         Ok(Self { network: wiring.network(), etcd: wiring.view_store()?, masters })
     }
@@ -42,7 +42,7 @@ impl Asker {
     pub async fn view(&self) -> Result<View> {
         let refusal = Cell::new(None);
         let stored = async {
-            let read = read_view(&self.etcd).await;
+            let read = read_view(&*self.etcd).await;
             read.inspect_err(|error| refusal.set(Some(error.clone())))?
                 .context("no master has started")
         };

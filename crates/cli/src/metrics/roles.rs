@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use glockworks_cluster::observer::Histogram;
-use glockworks_cluster::observer::{Observer, Summary};
+use glockworks_cluster::observer::{Load, Observer, Programs, Summary};
 use glockworks_cluster::{MasterReport, View, inspect};
 use glockworks_runtime::timeout;
 use glockworks_store::{Store, Waits};
@@ -123,6 +123,8 @@ pub async fn node(page: &mut Page, observer: &Observer, wiring: &Wiring) {
         "late_renewals_total" totals.late_renewals, "Times that its lease ran out and came back.";
         "calls_in_progress" totals.calls_in_progress, "Programs' calls that are waiting.";
         "failed_calls_total" totals.failed_calls, "Calls that it answered with EIO.";
+        "read_bytes_total" totals.load.read_bytes, "Bytes that its kernel has asked to read.";
+        "written_bytes_total" totals.load.written_bytes, "Bytes that its kernel has written.";
         "calls_to_hosts_total" totals.calls_to_hosts, "Work sent to the hosts of hot inodes.";
         "calls_hosted_total" totals.calls_hosted, "Work done for other nodes.";
     }
@@ -134,6 +136,7 @@ pub async fn node(page: &mut Page, observer: &Observer, wiring: &Wiring) {
     for (operation, count) in calls {
         family.add(&[("operation", operation)], count);
     }
+    programs(page, &observer.programs());
     let help = "Waits for locks that were not cached, or not free.";
     let waits = (&totals.lock_waits.counts[..], totals.lock_waits.sum);
     page.histogram("glockworks_node_lock_wait_seconds", Histogram::BOUNDS, waits, help);
@@ -162,5 +165,22 @@ pub async fn node(page: &mut Page, observer: &Observer, wiring: &Wiring) {
             "inodes" usage.total_inodes, "Room for files.";
             "free_inodes" usage.free_inodes, "Room left for files.";
         }
+    }
+}
+
+fn programs(page: &mut Page, programs: &Programs) {
+    let mut add = |name: &str, help, count: fn(&Load) -> u64| {
+        let mut family = page.family(name, help);
+        for (program, load) in &programs.0 {
+            family.add(
+                &[("user", &program.user.to_string()), ("program", &program.command)],
+                count(load),
+            );
+        }
+    };
+    if !programs.0.is_empty() {
+        add("glockworks_program_calls_total", "Calls that reached the node.", |it| it.calls);
+        add("glockworks_program_read_bytes_total", "Bytes asked for.", |it| it.read_bytes);
+        add("glockworks_program_written_bytes_total", "Bytes written.", |it| it.written_bytes);
     }
 }

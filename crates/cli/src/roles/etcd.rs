@@ -28,7 +28,7 @@ pub struct Arguments {
 pub fn run(arguments: &Arguments) -> Result<()> {
     let config = arguments.config.load()?;
     let member = super::own_index("etcd members", &config.etcd.addresses, arguments.index)?;
-    crate::wiring::credentials(&config)?;
+    crate::wiring::Wiring::new(&config, None)?;
     super::check_free(config.etcd.addresses[member])?;
     crate::system::keep_new_files_private();
     crate::system::raise_priority();

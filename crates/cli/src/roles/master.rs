@@ -1,15 +1,13 @@
 //! `master`. It keeps nothing, so any signal is a safe way to stop it, and `SIGTERM` the smoothest.
 
-use std::rc::Rc;
-
 use anyhow::Result;
 use glockworks_cluster::{MasterSettings, run_master_until};
-use glockworks_runtime::block_on;
+use glockworks_runtime::{block_on, spawn};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::config::{ConfigArgument, HotPolicy};
-use crate::metrics;
 use crate::wiring::Wiring;
+use crate::{metrics, revoke};
 
 /// What a master needs, at most, to remember that one node holds one lock.
 const BYTES_PER_LOCK: u64 = 300;
@@ -41,8 +39,11 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     super::check_free(address)?;
     super::become_daemon(&name);
     block_on(async {
-        let store = Rc::new(wiring.view_store()?);
+        let store = wiring.view_store()?;
         let network = wiring.network();
+        if let Some(revoked) = network.revoked() {
+            spawn(revoke::list::follow(wiring.revoked_in_etcd()?, revoked.clone(), None));
+        }
         if config.metrics.enabled {
             let at = (address.ip(), config.metrics.master_port).into();
             let fill = async move |page: &mut _| metrics::master(page, &wiring, address).await;

@@ -81,7 +81,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let can_reach =
         address.is_ipv4() == server.is_ipv4() && (!address.is_loopback() || super::is_here(server));
     ensure!(can_reach, "{address} cannot reach the server at {server}; leave out --address");
-    let wiring = Wiring::new(&config, Some(address))?;
+    let wiring = Wiring::for_any_machine(&config, Some(address))?;
     super::become_daemon(&name);
 
     block_on(async {
@@ -93,6 +93,9 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         }
         if config.metrics.enabled {
             let observer = Rc::clone(&environment.observer);
+            if config.metrics.programs {
+                observer.always_count_programs();
+            }
             let fill = async move |page: &mut _| metrics::node(page, &observer, &wiring).await;
             metrics::serve((address, config.metrics.node_port).into(), "node", &name, fill);
         }

@@ -7,8 +7,10 @@ use glockworks_runtime::block_on;
 use glockworks_store::{Store, StoreError, StoreSettings};
 
 use crate::config::{Config, ConfigArgument};
-use crate::metrics;
 use crate::wiring::Wiring;
+use crate::{metrics, revoke};
+
+const REVOKED_FILE: &str = "revoked";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -28,12 +30,28 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let config = arguments.config.load()?;
     super::check_free(config.store()?.address)?;
     super::become_daemon("the store");
+    let settings = settings(&config)?;
+    let revoked = settings.transport.tls.as_ref().map(|tls| tls.revoked.clone());
+    let list = config.store_folder()?.join(REVOKED_FILE);
+    if let Some(revoked) = &revoked {
+        revoked.add(revoke::list::load(&list)?);
+    }
     let store = start(StoreSettings {
         create_bytes: arguments.create.then_some(config.store()?.size.0),
         lose_unflushed_writes: config.store()?.lose_unflushed,
         trace: config.trace_file("store")?,
-        ..settings(&config)?
+        ..settings
     })?;
+    if let Some(revoked) = revoked {
+        let own = config.clone();
+        let follow = async move || {
+            revoke::list::follow(Wiring::new(&own, None)?.revoked_in_etcd()?, revoked, Some(list))
+                .await;
+            anyhow::Ok(())
+        };
+        let complain = |error| tracing::error!(%error, "cannot learn of revoked certificates");
+        std::thread::spawn(move || block_on(follow()).map_err(complain));
+    }
     let own = config.clone();
     std::thread::spawn(move || block_on(crate::upgrade::complain_of_earlier_volume(own)));
     if !config.metrics.enabled {

@@ -25,10 +25,10 @@ pub async fn while_held(
     let disk = wiring.reach_disk().await?;
     let Some(store) = &config.store else {
         let view_store = wiring.view_store()?;
-        let hold = Hold::begin(&*wiring.network(), &view_store, disk, length).await?;
+        let hold = Hold::begin(&*wiring.network(), &*view_store, disk, length).await?;
         let began = now();
         take.await?;
-        hold.end(&view_store).await?;
+        hold.end(&*view_store).await?;
         return Ok(began.elapsed());
     };
     let client = StoreClient::new(wiring.transport.clone(), store.address);

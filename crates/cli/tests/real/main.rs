@@ -21,6 +21,7 @@ mod orders;
 mod permissions;
 mod publishers;
 mod rejoining;
+mod revoking;
 mod seeing;
 mod self_checks;
 mod sizes;

@@ -132,3 +132,39 @@ fn no_port_is_opened_for_metrics_unless_they_are_asked_for() {
     }
     farm.stop_and_check();
 }
+
+#[test]
+// needs: kind=busy cores=2 seconds=10
+fn top_and_the_metrics_name_the_user_and_the_program_behind_the_bytes() {
+    let farm = Farm::start("--nodes 0 --size 2G --metrics");
+    let config = fs::read_to_string(farm.path("cluster.toml")).unwrap();
+    fs::write(farm.path("cluster.toml"), config.replace("programs = false", "programs = true"))
+        .unwrap();
+    farm.up("--nodes 2").succeeds();
+    let start =
+        |node, script: &str| Job::start(crate::farm::shell(script).current_dir(farm.on(node, "")));
+    start(0, "chmod 777 . && head -c 1M /dev/urandom >frame && chmod 666 frame").succeeds();
+    // The kernel writes a mapping's pages back in nobody's name.
+    let tile = "import mmap, time\nf = open(\"frame\", \"r+b\"); m = mmap.mmap(f.fileno(), 0)\n\
+                while True: m[:65536] = bytes(65536); m.flush(); time.sleep(0.01)";
+    let as_user = |user| format!("exec setpriv --reuid {user} --regid {user} --clear-groups");
+    start(0, &format!("{} dd if=/dev/zero of=cache bs=64k count=48", as_user(1234))).succeeds();
+    let renderer = start(1, &format!("{} /usr/bin/python3 -c '{tile}'", as_user(4321)));
+
+    eventually("top names the renderer", seconds(30), || {
+        let frame = farm.run("top --json --sort bytes --interval 0.5").json();
+        let (first, node) = (&frame["programs"][0], &frame["nodes"][0]);
+        (&first["user"], &first["program"], &first["nodes"][0])
+            == (&4321.into(), &"python3".into(), &node["node"])
+            && first["written_bytes_per_s"].as_u64() >= Some(65536)
+            && first["written_bytes_per_s"] == node["written_bytes_per_s"]
+    });
+    drop(renderer);
+    let page = scrape(&format!("{}:7412", farm.ip("node-0")));
+    let line = r#"glockworks_program_written_bytes_total{user="1234",program="dd"} 3145728"#;
+    assert!(
+        page.contains(line) && page.contains("glockworks_node_written_bytes_total 4194304"),
+        "{page}"
+    );
+    farm.stop_and_check();
+}

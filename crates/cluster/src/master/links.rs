@@ -5,13 +5,14 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use glockworks_lock::Incarnation;
-use glockworks_net::{Connection, Sender, full_size_padding};
+use glockworks_net::{Connection, Revoked, Sender, Serial, full_size_padding};
 use glockworks_runtime::{now, random, sleep, timeout, yield_now};
 
 use super::{Evidence, Server, State};
 use crate::View;
 use crate::gauge::{Gauge, SlightDelay};
 use crate::protocol::{Echo, Opening, ToMaster, ToMember, Wish};
+use crate::store::bounded;
 use crate::timing::{ABANDONED, PROBING, PULSE};
 
 /// After this many messages with no pulse, the other connections get a turn. The pulse may be
@@ -31,6 +32,7 @@ pub struct Link {
     pub confirm: Option<u64>,
     /// Those that it has exchanged calls with through this master.
     relay_peers: BTreeSet<Incarnation>,
+    revocations_sent: usize,
 }
 
 impl Link {
@@ -45,6 +47,13 @@ impl Link {
         }
     }
 
+    fn tell_of(&mut self, revoked: &[Serial]) {
+        let news = &revoked[std::mem::replace(&mut self.revocations_sent, revoked.len())..];
+        if !news.is_empty() {
+            self.send(&ToMember::RevokedCertificates(news.to_vec()));
+        }
+    }
+
     pub fn dismiss(self) {
         self.send(&ToMember::Stranger);
     }
@@ -56,6 +65,12 @@ pub async fn serve(server: Rc<Server>, connection: Connection) {
     let (to, member, candidate, mark, is_on_trial) = match opening {
         Opening::Inspect { lock_limit } => return sender.send(&server.report(lock_limit)),
         Opening::Hosts(inodes) => return sender.send(&server.state.borrow().locks.hosts(&inodes)),
+        Opening::ReadStore => {
+            return sender.send(&bounded(server.store.read()).await.map_err(|it| it.to_string()));
+        }
+        Opening::Order(order) if sender.is_to_a_node() => {
+            return tracing::warn!(?order, %peer, "refused an order under a node's certificate");
+        }
         Opening::Order(order) => {
             tracing::warn!(?order, from = %peer, "an operator's order");
             server.take_order(order);
@@ -72,8 +87,14 @@ pub async fn serve(server: Rc<Server>, connection: Connection) {
         }
     };
     let token = random();
-    let mut link =
-        Link { token, sender, epoch: mark.epoch, confirm: None, relay_peers: BTreeSet::new() };
+    let mut link = Link {
+        token,
+        sender,
+        epoch: mark.epoch,
+        confirm: None,
+        relay_peers: BTreeSet::new(),
+        revocations_sent: 0,
+    };
     {
         let state = &mut *server.state.borrow_mut();
         if mark.era != state.view.era {
@@ -194,6 +215,8 @@ pub async fn watch(server: Rc<Server>) {
             let State { links, evidence, .. } = &mut *server.state.borrow_mut();
             let (now, probe) = (server.clock.now(), ToMember::Probe(Bytes::new()));
             if now >= next_round {
+                let revoked = server.network.revoked().map(Revoked::all).unwrap_or_default();
+                links.values_mut().for_each(|link| link.tell_of(&revoked));
                 (watched, next_round) = (links.keys().copied().collect(), now + PULSE);
             }
             watched.retain(|&member| {

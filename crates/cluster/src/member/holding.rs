@@ -14,6 +14,9 @@ const PATIENCE: Duration = Duration::from_secs(20);
 impl Core {
     pub(super) async fn hold_writes(&self, length: Duration, connection: Connection) {
         let Connection { sender, mut receiver, .. } = connection;
+        if sender.is_to_a_node() {
+            return tracing::warn!("refused a hold under a node's certificate");
+        }
         sender.send(&self.anchor.epoch().is_some());
         let Ok(Ok(true)) = timeout(PATIENCE, receiver.receive()).await else { return };
         let holding = async {

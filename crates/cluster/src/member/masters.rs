@@ -325,6 +325,11 @@ impl Core {
                 },
                 ToMember::Echo(echo) => self.note_echo(master, echo),
                 ToMember::Probe(_) => {}
+                ToMember::RevokedCertificates(serials) => {
+                    if let Some(revoked) = self.environment.network.revoked() {
+                        revoked.add(serials);
+                    }
+                }
                 ToMember::Vouched(asked) => {
                     self.note_vouching(master, Instant::from_nanoseconds(asked))
                 }

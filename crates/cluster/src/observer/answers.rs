@@ -51,6 +51,7 @@ pub struct Totals {
     pub late_renewals: u64,
     /// Indexed by [`Errand::operation`].
     pub calls: Vec<u64>,
+    pub load: Load,
     pub calls_in_progress: u64,
     /// Calls that gave `EIO`.
     pub failed_calls: u64,
@@ -138,11 +139,54 @@ pub struct Sample {
     pub calls_hosted: u64,
     /// The busiest.
     pub inodes: Vec<(u64, Activity)>,
+    pub programs: Programs,
+}
+
+/// What has been asked of a node. A read counts all that it asks for, even past a file's end.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Load {
+    pub calls: u64,
+    pub read_bytes: u64,
+    pub written_bytes: u64,
+}
+
+impl Load {
+    pub fn add(&mut self, more: Self) {
+        self.calls += more.calls;
+        self.read_bytes += more.read_bytes;
+        self.written_bytes += more.written_bytes;
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Program {
+    pub user: u32,
+    pub command: String,
+}
+
+impl Program {
+    pub const ENDED: &str = "(ended)";
+    const OTHERS: &str = "(others)";
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Programs(pub BTreeMap<Program, Load>);
+
+impl Programs {
+    /// Users name their own programs. Past this many, each user's further ones are counted together.
+    const MOST: usize = 256;
+
+    pub(super) fn add(&mut self, mut program: Program, load: Load) {
+        if self.0.len() >= Self::MOST && !self.0.contains_key(&program) {
+            program.command = Program::OTHERS.to_owned();
+        }
+        self.0.entry(program).or_default().add(load);
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Activity {
-    pub calls: u64,
+    pub load: Load,
     /// Locks given up because another node wanted them.
     pub handoffs: u64,
     /// Waits for a lock that have ended.
@@ -153,7 +197,7 @@ pub struct Activity {
 
 impl Activity {
     pub fn add(&mut self, more: Self) {
-        self.calls += more.calls;
+        self.load.add(more.load);
         self.handoffs += more.handoffs;
         self.waits += more.waits;
         self.waited += more.waited;
@@ -162,7 +206,7 @@ impl Activity {
 
     /// Orders inodes by how much trouble they are, and then by how much they are used.
     pub fn heat(&self) -> (Duration, u64, u64) {
-        (self.waited, self.handoffs, self.calls)
+        (self.waited, self.handoffs, self.load.calls)
     }
 }
 

@@ -19,8 +19,8 @@ use slab::Slab;
 
 pub use self::actor::Actor;
 pub use self::answers::{
-    Activity, Awaited, Errand, FencingProgress, Histogram, Identities, Process, Question, Sample,
-    Summary, Totals, Unknowns, Waiting, Waits,
+    Activity, Awaited, Errand, FencingProgress, Histogram, Identities, Load, Process, Program,
+    Programs, Question, Sample, Summary, Totals, Unknowns, Waiting, Waits,
 };
 
 const OPERATIONS: usize = 64;
@@ -37,6 +37,8 @@ pub struct Observer {
     errands: RefCell<Slab<Errand>>,
     /// One for each command that is watching.
     samples: RefCell<Slab<Tally>>,
+    /// Since the process started, if that is wanted.
+    programs: RefCell<Option<Programs>>,
     identifier: RefCell<Option<Identifier>>,
     summarizer: RefCell<Option<Summarizer>>,
 }
@@ -45,6 +47,7 @@ pub struct Observer {
 struct Tally {
     all: Activity,
     inodes: FxHashMap<u64, Activity>,
+    programs: Programs,
 }
 
 impl Default for Observer {
@@ -53,6 +56,7 @@ impl Default for Observer {
             totals: Totals { calls: vec![0; OPERATIONS], ..Totals::default() }.into(),
             errands: RefCell::default(),
             samples: RefCell::default(),
+            programs: RefCell::default(),
             identifier: RefCell::default(),
             summarizer: RefCell::default(),
         }
@@ -60,11 +64,30 @@ impl Default for Observer {
 }
 
 impl Observer {
-    pub fn note_call(&self, operation: u32, inode: u64) {
+    pub fn note_call(&self, operation: u32, inode: u64, load: Load) {
+        self.totals.borrow_mut().load.add(load);
         if let Some(count) = self.totals.borrow_mut().calls.get_mut(operation as usize) {
             *count += 1;
         }
-        self.tally(Some(inode), Activity { calls: 1, ..Activity::default() });
+        self.tally(Some(inode), Activity { load, ..Activity::default() });
+    }
+
+    pub fn always_count_programs(&self) {
+        self.programs.replace(Some(Programs::default()));
+    }
+
+    pub fn counts_programs(&self) -> bool {
+        self.is_sampling() || self.programs.borrow().is_some()
+    }
+
+    pub fn note_program(&self, program: Program, load: Load) {
+        let (mut always, mut samples) = (self.programs.borrow_mut(), self.samples.borrow_mut());
+        let sampled = samples.iter_mut().map(|(_, tally)| &mut tally.programs);
+        sampled.chain(&mut *always).for_each(|programs| programs.add(program.clone(), load));
+    }
+
+    pub fn programs(&self) -> Programs {
+        self.programs.borrow().clone().unwrap_or_default()
     }
 
     pub fn note_failed_call(&self) {
@@ -144,16 +167,26 @@ impl Observer {
         let key = self.samples.borrow_mut().insert(Tally::default());
         let watch = Watch { samples: &self.samples, key };
         sleep(length.min(LONGEST_SAMPLE)).await;
-        let Tally { all, inodes } = std::mem::take(&mut self.samples.borrow_mut()[watch.key]);
+        let Tally { all, inodes, programs } =
+            std::mem::take(&mut self.samples.borrow_mut()[watch.key]);
 
         // Half for the most awaited, and the rest for the most used: a hosted inode has no waits.
         let mut inodes: Vec<_> = inodes.into_iter().collect();
         inodes.sort_by_key(|(_, activity)| Reverse(activity.heat()));
         if let Some(rest) = inodes.get_mut(MOST_INODES_SAMPLED / 2..) {
-            rest.sort_by_key(|(_, activity)| Reverse(activity.calls));
+            rest.sort_by_key(|(_, activity)| Reverse(activity.load.calls));
+        }
+        if let Some(rest) = inodes.get_mut(MOST_INODES_SAMPLED * 3 / 4..) {
+            rest.sort_by_key(|(_, it)| Reverse(it.load.read_bytes + it.load.written_bytes));
         }
         inodes.truncate(MOST_INODES_SAMPLED);
-        Sample { took: began.elapsed(), all, calls_hosted: hosted() - hosted_before, inodes }
+        Sample {
+            took: began.elapsed(),
+            all,
+            calls_hosted: hosted() - hosted_before,
+            inodes,
+            programs,
+        }
     }
 
     pub(crate) async fn identify(&self, unknowns: Unknowns) -> Identities {

@@ -3,6 +3,7 @@
 mod etcd;
 mod memory;
 mod patch;
+mod relayed;
 
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
@@ -10,6 +11,7 @@ use glockworks_runtime::{random, timeout};
 
 pub use etcd::{EtcdSettings, EtcdStore, EtcdTls};
 pub use memory::MemoryStore;
+pub use relayed::RelayedStore;
 
 use crate::timing::ATTEMPT;
 use crate::{Era, View};
@@ -84,7 +86,7 @@ pub(crate) async fn swap_view(
     bounded(store.swap(expected.map(encode), encode(view))).await
 }
 
-async fn bounded<T>(request: StoreFuture<T>) -> Result<T, StoreError> {
+pub(crate) async fn bounded<T>(request: StoreFuture<T>) -> Result<T, StoreError> {
     timeout(ATTEMPT, request).await.map_err(|_| StoreError::late())?
 }
 

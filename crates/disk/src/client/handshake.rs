@@ -73,6 +73,9 @@ pub async fn attach(
         }
     }
     let mut stream = transport.secure_outgoing(socket, READ_BUFFER_BYTES).await?;
+    if stream.is_with_a_node() {
+        return Err(unreachable_store(&NetError::NoServer.to_string()));
+    }
     nbd::write_option(&mut stream, option::ATTACH, &nbd::padded(&attach)).await?;
     match nbd::read_option_reply(&mut stream).await? {
         (option_reply::ATTACH, data) => {

@@ -76,7 +76,7 @@ impl Request {
         self.is_release() || self.is_write_back() || self.pages_to_fill().is_some()
     }
 
-    fn is_release(&self) -> bool {
+    pub fn is_release(&self) -> bool {
         matches!(self.header.opcode, opcode::RELEASE | opcode::RELEASEDIR)
     }
 

@@ -219,6 +219,10 @@ impl Handles {
         theirs.filter(|handle| handle.access == Access::Both).map(|handle| handle.inode).collect()
     }
 
+    pub fn opener_of(&self, handle: u64) -> Option<Opener> {
+        Some(self.handles.get(&handle)?.opener)
+    }
+
     pub fn set_astray(&mut self, handle: u64, is_astray: bool) {
         self.handles.entry(handle).and_modify(|handle| handle.is_astray = is_astray);
     }

@@ -115,7 +115,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
 }
 
 async fn gather(config: &Config) -> Result<Status> {
-    let (wiring, asker) = (&Wiring::new(config, None)?, Asker::new(config)?);
+    let (wiring, asker) = (&Wiring::for_any_machine(config, None)?, Asker::new(config)?);
     let etcd = config.etcd.addresses.iter().enumerate().map(async |(index, &address)| {
         let read = async {
             let member = wiring.view_store_at(&[address])?;
@@ -123,7 +123,11 @@ async fn gather(config: &Config) -> Result<Status> {
             member.check_alarms().await?;
             Ok(String::new())
         };
-        Process::new(format!("etcd-{index}"), address, ask(read).await)
+        let state = match wiring.is_only_a_node() {
+            true => (State::Elsewhere, "only a server can ask it".into()),
+            false => ask(read).await,
+        };
+        Process::new(format!("etcd-{index}"), address, state)
     });
     let (mut space, mut headroom) = (None, None);
     let store = ask(async {

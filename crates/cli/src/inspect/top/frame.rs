@@ -9,6 +9,7 @@ use futures::future::join;
 use glockworks_cluster::Incarnation;
 use glockworks_cluster::observer::{Activity, Question, Sample};
 use glockworks_runtime::sleep;
+use nix::unistd::User;
 use serde::Serialize;
 
 use crate::inspect::asking::Asker;
@@ -26,6 +27,7 @@ pub enum Order {
     Waits,
     Handoffs,
     Calls,
+    Bytes,
 }
 
 #[derive(Serialize)]
@@ -34,6 +36,7 @@ pub struct Frame {
     pub total: Rates,
     pub paths: Vec<PathRow>,
     pub nodes: Vec<NodeRow>,
+    pub programs: Vec<ProgramRow>,
     pub stuck: Vec<Contended>,
     pub warnings: Vec<String>,
 }
@@ -42,6 +45,8 @@ pub struct Frame {
 pub struct Rates {
     /// Those that reached a node. The kernel answers many more from its caches.
     pub calls_per_s: u64,
+    pub read_bytes_per_s: u64,
+    pub written_bytes_per_s: u64,
     pub handoffs_per_s: u64,
     pub waits_per_s: u64,
     /// All waits for locks that ended, added up.
@@ -69,6 +74,17 @@ pub struct NodeRow {
     pub rates: Rates,
 }
 
+#[derive(Serialize)]
+pub struct ProgramRow {
+    pub program: String,
+    pub user: u32,
+    /// As this machine knows it.
+    pub user_name: Option<String>,
+    pub nodes: Vec<String>,
+    #[serde(flatten)]
+    pub rates: Rates,
+}
+
 fn per_second(count: u64, took: Duration) -> u64 {
     (count as f64 / took.as_secs_f64()).ceil() as u64
 }
@@ -76,7 +92,9 @@ fn per_second(count: u64, took: Duration) -> u64 {
 impl Rates {
     fn new(activity: Activity, took: Duration) -> Self {
         Self {
-            calls_per_s: per_second(activity.calls, took),
+            calls_per_s: per_second(activity.load.calls, took),
+            read_bytes_per_s: per_second(activity.load.read_bytes, took),
+            written_bytes_per_s: per_second(activity.load.written_bytes, took),
             handoffs_per_s: per_second(activity.handoffs, took),
             waits_per_s: per_second(activity.waits, took),
             waited_ms_per_s: per_second(milliseconds(activity.waited), took),
@@ -89,6 +107,7 @@ impl Rates {
             Order::Waits => self.waited_ms_per_s,
             Order::Handoffs => self.handoffs_per_s,
             Order::Calls => self.calls_per_s,
+            Order::Bytes => self.read_bytes_per_s + self.written_bytes_per_s,
         };
         Reverse((first, self.calls_per_s))
     }
@@ -106,7 +125,13 @@ impl Frame {
 
         let mut total = Activity::default();
         let mut inodes = BTreeMap::<u64, (Activity, Vec<Incarnation>)>::new();
+        let mut programs = BTreeMap::<_, (Activity, Vec<String>)>::new();
         for (&node, sample) in &samples {
+            for (program, &load) in &sample.programs.0 {
+                let (sum, nodes) = programs.entry(program).or_default();
+                sum.load.add(load);
+                nodes.push(snapshot.node_name(node));
+            }
             total.add(sample.all);
             for &(inode, activity) in &sample.inodes {
                 let (sum, users) = inodes.entry(inode).or_default();
@@ -118,7 +143,7 @@ impl Frame {
         let mut ranked: Vec<_> =
             inodes.iter().map(|(&inode, &(sum, _))| (inode, Rates::new(sum, took))).collect();
         let mut hottest = BTreeMap::new();
-        for order in [Order::Waits, Order::Handoffs, Order::Calls] {
+        for order in [Order::Waits, Order::Handoffs, Order::Calls, Order::Bytes] {
             ranked.sort_by_key(|(_, rates)| rates.rank(order));
             hottest.extend(ranked.iter().take(MOST_PATHS).copied());
         }
@@ -140,7 +165,15 @@ impl Frame {
             calls_in_progress: snapshot.nodes.get(&node).map_or(0, |waits| waits.errands.len()),
             rates: Rates::new(sample.all, took),
         });
+        let programs = programs.into_iter().map(|(program, (sum, nodes))| ProgramRow {
+            program: program.command.clone(),
+            user: program.user,
+            user_name: User::from_uid(program.user.into()).ok().flatten().map(|user| user.name),
+            nodes,
+            rates: Rates::new(sum, took),
+        });
         Ok(Self {
+            programs: programs.collect(),
             seconds: took.as_secs_f64(),
             total: Rates::new(total, took),
             paths: paths.collect(),
@@ -152,6 +185,7 @@ impl Frame {
 
     pub fn sort(&mut self, order: Order) {
         self.paths.sort_by_key(|row| row.rates.rank(order));
+        self.programs.sort_by_key(|row| row.rates.rank(order));
         self.nodes.sort_by_cached_key(|row| (row.rates.rank(order), natural_order(&row.node)));
     }
 }

@@ -51,6 +51,7 @@ pub fn run(config: Config, interval: Duration, mut order: Order) -> Result<()> {
             KeyCode::Char('w') => order = Order::Waits,
             KeyCode::Char('h') => order = Order::Handoffs,
             KeyCode::Char('c') => order = Order::Calls,
+            KeyCode::Char('b') => order = Order::Bytes,
             _ => {}
         }
     }
@@ -111,8 +112,8 @@ fn draw(frame: &mut Result<Frame, String>, order: Order) -> io::Result<()> {
     lines.resize(room, (Tone::Plain, String::new()));
     let choice = |of, name: &str| if of == order { format!("[{name}]") } else { name.to_owned() };
     let (waits, handoffs) = (choice(Order::Waits, "w)aits"), choice(Order::Handoffs, "h)andoffs"));
-    let calls = choice(Order::Calls, "c)alls");
-    lines.push((Tone::Plain, format!("Sort by {waits} {handoffs} {calls}    q)uit")));
+    let (calls, bytes) = (choice(Order::Calls, "c)alls"), choice(Order::Bytes, "b)ytes"));
+    lines.push((Tone::Plain, format!("Sort by {waits} {handoffs} {calls} {bytes}    q)uit")));
 
     let mut screen = Vec::new();
     for (row, (tone, line)) in (0..).zip(lines) {
@@ -143,7 +144,9 @@ pub fn lay_out(frame: &Frame, height: usize) -> Vec<(Tone, String)> {
     }
 
     // Each table also takes a blank line and a heading.
-    let room = height.saturating_sub(lines.len() + 4);
+    let room = height.saturating_sub(lines.len() + 6);
+    let programs = &frame.programs[..frame.programs.len().min(room / 3)];
+    let room = room - programs.len();
     let node_rows = nodes.min((room / 3).max(room.saturating_sub(frame.paths.len())));
     let paths = &frame.paths[..frame.paths.len().min(room - node_rows)];
     // The name comes last, as it is what a narrow terminal can best afford to cut short.
@@ -159,11 +162,42 @@ pub fn lay_out(frame: &Frame, height: usize) -> Vec<(Tone, String)> {
     let rows = frame.nodes[..node_rows].iter().map(|row| {
         let [calls, handoffs, _, waited, longest] = cells(row.rates);
         let (hosted, busy) = (HumanCount(row.hosted_calls_per_s), row.calls_in_progress);
-        [calls, handoffs, waited, longest, hosted.to_string(), busy.to_string(), row.node.clone()]
+        let [read, written] = sizes(row.rates);
+        [
+            calls,
+            read,
+            written,
+            handoffs,
+            waited,
+            longest,
+            hosted.to_string(),
+            busy.to_string(),
+            row.node.clone(),
+        ]
     });
-    let heading =
-        [">CALLS/S", ">HANDOFFS", ">WAITED/S", ">LONGEST", ">HOSTED/S", ">IN CALL", "NODE"];
+    let heading = [
+        ">CALLS/S",
+        ">READ",
+        ">WROTE",
+        ">HANDOFFS",
+        ">WAITED/S",
+        ">LONGEST",
+        ">HOSTED",
+        ">BUSY",
+        "NODE",
+    ];
     add_table(&mut lines, table(heading, rows));
+
+    let rows = programs.iter().map(|row| {
+        let ([calls, ..], [read, written]) = (cells(row.rates), sizes(row.rates));
+        let nodes = match &row.nodes[..] {
+            [only] => only.clone(),
+            several => format!("{} nodes", several.len()),
+        };
+        let user = row.user_name.clone().unwrap_or(row.user.to_string());
+        [calls, read, written, user, row.program.clone(), nodes]
+    });
+    add_table(&mut lines, table([">CALLS/S", ">READ", ">WROTE", "USER", "PROGRAM", "ON"], rows));
     lines
 }
 
@@ -171,6 +205,15 @@ fn add_table(lines: &mut Vec<(Tone, String)>, table: Vec<String>) {
     lines.push((Tone::Plain, String::new()));
     let tones = std::iter::once(Tone::Heading).chain(std::iter::repeat(Tone::Plain));
     lines.extend(tones.zip(table));
+}
+
+/// In a second, and short enough for a narrow column.
+fn sizes(rates: Rates) -> [String; 2] {
+    [rates.read_bytes_per_s, rates.written_bytes_per_s].map(|bytes| match bytes {
+        0 => "0".to_owned(),
+        1..10_000_000 => format!("{}K", bytes.div_ceil(1 << 10)),
+        _ => format!("{}M", bytes >> 20),
+    })
 }
 
 fn cells(rates: Rates) -> [String; 5] {
