@@ -104,6 +104,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Writing through the cache](writing-through-the-cache.md)
 
 **Running it**
+- [A certificate for a node](a-certificate-for-a-node.md): keeping a node's key out of etcd and the operator's chair, and revoking it
 - [A hostile user](a-hostile-user.md)
 - [A short queue in the kernel](a-short-queue-in-the-kernel.md)
 - [Attacking as an ordinary user](attacking-as-an-ordinary-user.md): a second attack, by somebody who wrote none of the code
@@ -114,6 +115,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Mounting from fstab](mounting-from-fstab.md)
 - [What a request leaves out](what-a-request-leaves-out.md): `RWF_APPEND`, and reads into mappings
 - [What an ordinary user could do](what-an-ordinary-user-could-do.md)
+- [Who is hammering the storage](who-is-hammering.md): calls and bytes for each user and program
 
 **Speed**
 - [A busy host goes first](a-busy-host-goes-first.md)
