@@ -15,7 +15,7 @@ The simulator found it at b8222f7, with the `growth` seed 355220763. The script 
 
 This is by reading, and agrees with the seed's timeline. The first program's answer, which says that the name stands for the file, is still awaited: `forget_name` drops only answers that say that a name is missing.
 When the directory's lock is recalled, each awaited answer is recorded afresh, and the old answer replaced the newer record that the name is missing.
-The name [lapses](../../crates/mount/src/names/lapses.rs), and `see_past` lets a walk through if every lapsed name is still right. By the record this one was, but the kernel had it as missing.
+The name [lapses](../../crates/mount/src/metadata/lapses.rs), and `see_past` lets a walk through if every lapsed name is still right. By the record this one was, but the kernel had it as missing.
 
 Without the first program's lookup, the script showed nothing in 90 trials.
 

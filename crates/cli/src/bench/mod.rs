@@ -1,5 +1,6 @@
 //! Benchmarks that check their own answers.
 
+mod crowd;
 pub mod locks;
 pub mod measure;
 mod populate;
@@ -12,6 +13,10 @@ use anyhow::{Context, Result, ensure};
 
 #[derive(clap::Subcommand)]
 pub enum Bench {
+    /// Append lines to one log from several mounts, and check it
+    Append(crowd::Arguments),
+    /// Create files in one directory from several mounts, and check it
+    Hotdir(crowd::Arguments),
     /// Drive the masters with real lock clients, and check that no two ever conflict
     Locks(locks::Arguments),
     /// Fill a volume with a studio-like tree of many small files
@@ -24,6 +29,8 @@ pub enum Bench {
 
 pub fn run(bench: &Bench) -> Result<()> {
     match bench {
+        Bench::Append(arguments) => crowd::run(crowd::Work::Append, arguments),
+        Bench::Hotdir(arguments) => crowd::run(crowd::Work::Create, arguments),
         Bench::Locks(arguments) => locks::run(arguments),
         Bench::Populate(arguments) => populate::run(arguments),
         Bench::Render(arguments) => render::run(arguments),

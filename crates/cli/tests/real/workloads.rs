@@ -184,3 +184,15 @@ fn populate_makes_one_large_directory_and_few_files_that_need_a_block() {
     assert_eq!(sh("find . -type f -size +343c | wc -l", &farm, 0).succeeds(), "15\n");
     assert_eq!(farm.stop_and_check()["files"], 5000);
 }
+
+#[test]
+// needs: cores=2 seconds=10
+fn a_crowd_leaves_every_name_in_a_directory_and_every_line_in_a_log() {
+    let farm = Farm::start("--nodes 3");
+    for work in ["hotdir", "append"] {
+        let mut command = glockworks(&format!("bench {work} --json --seconds 1"));
+        let report = Job::start(command.args((0..3).map(|node| farm.on(node, "")))).json();
+        assert!(report["right"] == true && report["per_s"].as_f64() > Some(0.0));
+    }
+    farm.stop_and_check();
+}
