@@ -34,7 +34,7 @@ fn mount(machine: &Config, name: &str) -> Job {
 }
 
 #[test]
-// needs: kind=waits cores=2 seconds=10
+// needs: kind=busy cores=2 seconds=10
 fn a_nodes_certificate_may_look_but_not_serve_or_give_orders() {
     let farm = Farm::start("--nodes 1 --size 1G");
     let machine = certify(&farm, "render-07", "seven");
