@@ -125,8 +125,9 @@ impl Work {
                 describes(it, inode, geometry)
             }
             (Self::Meet(_) | Self::Watch(_), Answer::EarlyMet(it, tail)) => {
-                describes(it, inode, geometry) && tail.end() <= Some(SIZE_MAX)
+                describes(it, inode, geometry) && tail.is_well_formed()
             }
+            (_, Answer::EarlyOffset(_, tail)) if !tail.is_well_formed() => false,
             (Self::Commit, Answer::Done) => true,
             (Self::ExtendedAttribute(_), Answer::Bytes(value)) => {
                 value.len() <= extended_attributes::VALUE_BYTES_MAX
@@ -177,6 +178,25 @@ mod tests {
 
     use super::*;
     use crate::interface::Listed;
+
+    #[test]
+    fn a_tail_may_hold_no_empty_append() {
+        let geometry = Geometry::plan(1, 1 << 30, 512, Layout::default()).unwrap();
+        let admits = |piece: &[u8]| {
+            let tail =
+                postcard::to_stdvec(&(1_u64, vec![(0_u64, piece, 1_u64, (0_u32, 1_u64))])).unwrap();
+            let answer = Answer::EarlyOffset(0, postcard::from_bytes(&tail).unwrap());
+            let append = Work::Append {
+                data: "a".into(),
+                only_at: None,
+                drop_privileges: false,
+                serial: None,
+            };
+            append.admits(&Ok(answer), InodeId(geometry.root_inode()), &geometry)
+        };
+        assert!(admits(b"a"));
+        assert!(!admits(b""));
+    }
 
     #[test]
     fn a_listing_may_hold_names_that_share_a_hash_but_must_move_on() {

@@ -26,6 +26,7 @@ use tokio::sync::Mutex;
 
 use super::Serial;
 use crate::signal::Signal;
+use crate::volume::file::SIZE_MAX;
 
 /// Each early answer carries up to this much.
 const MOST_PIECES: usize = 16;
@@ -82,6 +83,11 @@ impl Piece {
 impl Tail {
     pub(crate) fn end(&self) -> Option<u64> {
         self.pieces.last().map(Piece::end)
+    }
+
+    /// A keeper would wait without end, and without yielding, for the commit of an empty piece.
+    pub(super) fn is_well_formed(&self) -> bool {
+        self.pieces.iter().all(|piece| !piece.data.is_empty() && piece.end() <= SIZE_MAX)
     }
 
     fn drop_up_to(&mut self, size: u64) {
