@@ -41,10 +41,13 @@ impl<F: Operations> FileData<F> {
         };
         self.merge_late_stores(inode, bytes.clone()).await?;
         self.drop_privileges(call).await?;
-        in_time(self.cache.recall_short_catch(inode, self.cache.size_bounds(inode).floor)).await?;
         let admit_size = async || match keep_size {
             true => Ok(()),
-            false => self.admit_allocation(inode, bytes.end, thread).await,
+            false => {
+                in_time(self.cache.recall_short_catch(inode, self.cache.size_bounds(inode).floor))
+                    .await?;
+                self.admit_allocation(inode, bytes.end, thread).await
+            }
         };
         let Some(hold) = self.filesystem.change_space(inode, bytes.clone(), change).await? else {
             admit_size().await?;
