@@ -398,7 +398,7 @@ impl Operations for Filesystem {
     fn give_back_pages(&self, inode: InodeId, done: &Range<u64>, in_use: &[Range<u64>]) {
         if let Some(deferred) = self.node().inodes.get(inode).and_then(|state| state.deferred()) {
             deferred.guesses.start_afresh(done);
-            deferred.pages.release_around(&self.node().member, inode, done, in_use);
+            deferred.pages.release_around(&*self.node().member, inode, done, in_use);
         }
     }
 

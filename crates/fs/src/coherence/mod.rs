@@ -1,6 +1,9 @@
 //! Taking the locks of inodes and their pages, and giving them up when another node asks.
 
 mod cacheable;
+#[cfg(test)]
+mod checks;
+mod glocks;
 mod in_use;
 mod name_timeouts;
 mod notes;
@@ -8,10 +11,10 @@ mod recalls;
 mod recent;
 mod refused;
 mod size_hold;
+pub(crate) mod spans;
 mod state;
 mod zones;
 
-use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -31,13 +34,6 @@ pub(crate) const ALL_PAGES: std::ops::Range<u64> = 0..u64::MAX;
 /// A call that waits while it keeps a contended lock stops that lock's whole queue. So it gets a
 /// longer head start than any call has by its age.
 const HOLDERS_HEAD_START: Duration = Duration::from_secs(15);
-/// As many as the kernel reads around a fault.
-pub(crate) const SPAN_PAGES: u64 = 32;
-
-pub(crate) fn span_of(page: u64) -> Range<u64> {
-    let first = page - page % SPAN_PAGES;
-    first..first + SPAN_PAGES
-}
 
 /// A local holder of an inode's lock.
 pub(crate) struct Held {

@@ -5,12 +5,13 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use glockworks_cluster::{Holder, Kind, LockId, Mode};
+use glockworks_cluster::{Holder, Kind, LockId, Member, Mode};
 use glockworks_format::Inode;
 use glockworks_runtime::{Instant, now, timeout};
 use rustc_hash::FxHashMap;
 
 use super::Locks;
+use super::glocks::Glocks;
 use super::notes::Notes;
 use super::recalls::NOTICEABLE;
 use super::refused::RefusedPages;
@@ -197,7 +198,7 @@ impl Locks {
             lock_of(Kind::Inode, inode),
             LockId::new(Kind::Page, inode.0, pages.start),
             LockId::new(Kind::Zone, inode.0, pages.start),
-            LockId::new(Kind::Span, inode.0, super::span_of(pages.start).start),
+            LockId::new(Kind::Span, inode.0, Member::span_of(pages.start).start),
         ];
         let mut recalled = self.upper.recall_pages(inode, pages, writable_only);
         let follow = async {

@@ -15,9 +15,10 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use futures::future::{join_all, try_join_all};
-use glockworks_cluster::{Kind, LockId, Member, Mode, Request, Wait};
+use glockworks_cluster::{Kind, LockId, Mode, Request, Wait};
 use rangemap::RangeSet;
 
+use super::glocks::Glocks;
 use crate::interface::{InodeId, PAGE_BYTES};
 use crate::node::{lock_of, patient};
 use crate::setback::Attempt;
@@ -33,6 +34,11 @@ pub(crate) struct ZoneState {
 }
 
 impl ZoneState {
+    #[cfg(test)]
+    pub(super) fn contents(&self) -> impl std::hash::Hash {
+        (self.kept.borrow().clone(), self.uncleared.borrow().clone())
+    }
+
     pub(crate) fn keeps_any(&self) -> bool {
         !self.kept.borrow().is_empty()
     }
@@ -41,26 +47,26 @@ impl ZoneState {
         self.uncleared.take();
     }
 
-    pub(crate) fn zones<'a>(
+    pub(crate) fn zones<'a, G>(
         &'a self,
-        member: &'a Member,
+        member: &'a G,
         inode: InodeId,
         zone_pages: u64,
-    ) -> Zones<'a> {
+    ) -> Zones<'a, G> {
         Zones { state: self, member, inode, zone_pages }
     }
 }
 
 /// One file's zones. A file gets shorter only after it has been cleared, so where its size is
 /// needed, any from the present tenure will do.
-pub(crate) struct Zones<'a> {
+pub(crate) struct Zones<'a, G> {
     state: &'a ZoneState,
-    member: &'a Member,
+    member: &'a G,
     inode: InodeId,
     zone_pages: u64,
 }
 
-impl Zones<'_> {
+impl<G: Glocks> Zones<'_, G> {
     pub(crate) fn are_clear(&self, pages: &Range<u64>) -> bool {
         let uncleared = self.state.uncleared.borrow();
         pages.is_empty() || uncleared.as_ref().is_some_and(|it| !it.overlaps(&self.around(pages)))
@@ -74,7 +80,7 @@ impl Zones<'_> {
         let pass_through = async |zone| {
             let lock = self.lock(zone);
             drop(self.member.acquire(lock, patient(Mode::Exclusive)).await?);
-            drop(self.member.release(lock));
+            self.member.give_back(lock);
             uncleared.borrow_mut().iter_mut().for_each(|it| it.remove(zone..zone + 1));
             self.member.note_progress(lock_of(Kind::Inode, self.inode), zone);
             Attempt::Ok(())

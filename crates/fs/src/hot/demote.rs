@@ -153,14 +153,14 @@ impl Demoting {
         let state = self.inodes.pin(inode);
         let is_covered =
             matches!(state.mode(), Mode::Shared | Mode::Exclusive) && !state.is_demoting();
-        let zones = state.zones.zones(&self.member, inode, self.settings.zone_pages);
+        let zones = state.zones.zones(&*self.member, inode, self.settings.zone_pages);
         if let Some(pages) = zones.stop_keeping(first_page).filter(|_| !is_covered) {
             self.recall_pages(&state, pages, false).await;
         }
     }
 
     async fn recall_all_but_kept_zones(&self, state: &InodeState) {
-        let zones = state.zones.zones(&self.member, state.id, self.settings.zone_pages);
+        let zones = state.zones.zones(&*self.member, state.id, self.settings.zone_pages);
         // A lock that is evicted must not leave others behind.
         if matches!(state.mode(), Mode::Shared | Mode::Exclusive)
             && state.opens.get() > 0
@@ -206,7 +206,7 @@ impl Demoting {
             // In this order, because sending the last pages may make this node the host.
             deferred.outbox.drain().await;
             deferred.tails.flush().await;
-            deferred.pages.release(&self.member, inode);
+            deferred.pages.release(&*self.member, inode);
             self.member.release(lock_of(Kind::Host, inode)).await;
         }
         self.tell_own_kernel(&state).await;

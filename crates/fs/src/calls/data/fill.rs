@@ -53,7 +53,7 @@ impl Data {
         let Some(deferred) = held.deferred() else {
             return self.read_pages(&held, pages, mode, None).await;
         };
-        let taker = deferred.pages.taker(&self.member, inode, (mode, Purpose::Fill));
+        let taker = deferred.pages.taker(&*self.member, inode, (mode, Purpose::Fill));
         let (guesses, count) = (&deferred.guesses, pages.end - pages.start);
         let wanted = match count {
             1 => guesses.pages_for_fault(pages.start),

@@ -120,9 +120,9 @@ impl Data {
         let upper_tenures = || upper_locks.map(|lock| self.member.tenure(lock));
         let tenures_before = upper_tenures();
         let held = self.acquire_inode(inode, request_to_fill(mode)).await?;
-        let mut _pages = HeldPages::default();
+        let mut _pages = HeldPages::NONE;
         if let Some(deferred) = held.deferred() {
-            let taker = deferred.pages.taker(&self.member, inode, (mode, Purpose::Fill));
+            let taker = deferred.pages.taker(&*self.member, inode, (mode, Purpose::Fill));
             _pages = taker.take(page..page + 2).await?;
         }
         let data = self.read_pages(&held, page..page + 1, mode, None).await?;

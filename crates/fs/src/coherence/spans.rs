@@ -1,0 +1,402 @@
+//! The locks on the pages of a deferred inode, under which its data is cached and changed.
+//!
+//! They have two levels. A node may use a page if it has
+//!
+//! - the lock of the page's *span* exclusively, which makes the span *whole*; or
+//! - that lock shared, and the page's own.
+//!
+//! A long run of pages is tried for as whole spans, which costs a few locks and not one for each
+//! page. Nobody ever waits to make a span whole, so it is only called back to be shared. Its holder
+//! then *splits* it: it takes the locks of the pages that it has used, and so keeps them. Nodes that
+//! share no page therefore never flush each other.
+//!
+//! Waits go in the order of the pages, with each span before its own. All that a call tries for
+//! travels in one message.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use futures::future::join_all;
+use glockworks_cluster::{Holder, Kind, LockError, LockId, Member, Mode, Request, Wait};
+use glockworks_runtime::now;
+use rangemap::RangeSet;
+
+use super::ALL_PAGES;
+use super::glocks::Glocks;
+use crate::interface::{InodeId, Result};
+use crate::node::{lock_of, patient};
+
+/// A program that maps, writes and syncs one tile keeps its spans for about this many round trips,
+/// however busy the farm is. To wait for that costs far less than to share them page by page.
+const TRIPS_IN_A_PAUSE: u32 = 8;
+const LONGEST_PAUSE: Duration = Duration::from_millis(200);
+const MOST_PAUSES: u32 = 3;
+
+/// Cuts a run at the edges of spans.
+fn parts_of<G: Glocks>(pages: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    let part_from =
+        move |page| (page < pages.end).then(|| page..G::span_of(page).end.min(pages.end));
+    std::iter::successors(part_from(pages.start), move |part| part_from(part.end))
+}
+
+/// For a call that needs an `earlier` page as well as a run. It must not take one span twice,
+/// since it would wait for itself.
+pub(crate) fn runs_to_lock(
+    earlier: Option<u64>,
+    run: Range<u64>,
+) -> impl Iterator<Item = Range<u64>> {
+    let near = earlier.filter(|page| Member::span_of(run.start).contains(page));
+    let apart = earlier.filter(|_| near.is_none()).map(|page| page..page + 1);
+    apart.into_iter().chain(Some(near.map_or(run.start, |page| page.min(run.start))..run.end))
+}
+
+fn if_granted<H>(answer: std::result::Result<H, LockError>) -> Result<Option<H>> {
+    match answer {
+        Err(LockError::WouldBlock { .. }) => Ok(None),
+        answer => Ok(Some(answer?)),
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct PageLocks {
+    /// The pages that have locks of their own.
+    single: RefCell<BTreeSet<u64>>,
+    /// The pages that have been used as parts of whole spans.
+    covered: RefCell<RangeSet<u64>>,
+    /// By their first pages.
+    spans: RefCell<BTreeMap<u64, Purpose>>,
+    /// Pages whose demotes began in this turn of the event loop.
+    leaving: RefCell<Vec<u64>>,
+    has_filled: Cell<bool>,
+    has_lingering_reads: Cell<bool>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Purpose {
+    Read,
+    Write,
+    /// To hand the pages to the upper cache.
+    Fill,
+}
+
+/// Local holders that cover a run of pages.
+pub(crate) struct HeldPages<H = Holder> {
+    count: u64,
+    holders: Vec<H>,
+    /// The run ends at a span that is whole on another node.
+    meets_a_whole_span: bool,
+}
+
+impl<H> HeldPages<H> {
+    pub(crate) const NONE: Self = Self { count: 0, holders: Vec::new(), meets_a_whole_span: false };
+
+    pub(crate) fn into_holders(self) -> Vec<H> {
+        self.holders
+    }
+
+    pub(crate) fn count(&self) -> u64 {
+        self.count
+    }
+
+    fn append(&mut self, mut next: Self) {
+        self.count += next.count;
+        self.meets_a_whole_span = next.meets_a_whole_span;
+        self.holders.append(&mut next.holders);
+    }
+}
+
+impl PageLocks {
+    /// In some mode.
+    pub(crate) fn has_all(&self, pages: Range<u64>) -> bool {
+        let single = self.single.borrow();
+        self.covered.borrow().gaps(&pages).flatten().all(|page| single.contains(&page))
+    }
+
+    pub(crate) fn taker<'a, G>(
+        &'a self,
+        member: &'a G,
+        inode: InodeId,
+        (mode, purpose): (Mode, Purpose),
+    ) -> Taker<'a, G> {
+        self.has_filled.update(|has_filled| has_filled || purpose == Purpose::Fill);
+        Taker { locks: self, member, inode, mode, purpose }
+    }
+
+    pub(crate) fn release(&self, member: &impl Glocks, inode: InodeId) {
+        self.release_spans(member, inode, |_, _| true);
+        self.release_single(member, inode, ALL_PAGES);
+    }
+
+    /// Gives back the spans that were taken for fills of the pages that are `done` with, and not for
+    /// any that are `in_use`.
+    pub(crate) fn release_around<G: Glocks>(
+        &self,
+        member: &G,
+        inode: InodeId,
+        done: &Range<u64>,
+        in_use: &[Range<u64>],
+    ) {
+        self.release_spans(member, inode, |first, purpose| {
+            // A fill takes the next window's spans too.
+            let reaches = |run: &Range<u64>| {
+                (G::span_of(run.start).start..run.end + G::SPAN_PAGES).contains(&first)
+            };
+            purpose == Purpose::Fill && reaches(done) && !in_use.iter().any(reaches)
+        });
+    }
+
+    /// Returns whether any page has been taken for a fill since this was last called.
+    pub(crate) fn take_fills(&self) -> bool {
+        self.has_filled.take()
+    }
+
+    /// Returns whether [`Self::release_reads`] has yet to be arranged.
+    pub(crate) fn note_read(&self) -> bool {
+        !self.has_lingering_reads.replace(true)
+    }
+
+    pub(crate) fn release_reads(&self, member: &impl Glocks, inode: InodeId) {
+        self.has_lingering_reads.set(false);
+        self.release_spans(member, inode, |_, purpose| purpose == Purpose::Read);
+    }
+
+    /// Returns whether it is now among those that [`Self::take_leaving`] gives.
+    pub(crate) fn note_demote_of_page(&self, page: u64, to: Mode) -> bool {
+        let leaves = to == Mode::Unlocked && self.single.borrow_mut().remove(&page);
+        self.leaving.borrow_mut().extend(leaves.then_some(page));
+        leaves
+    }
+
+    pub(crate) fn take_leaving(&self) -> RangeSet<u64> {
+        self.leaving.take().into_iter().map(|page| page..page + 1).collect()
+    }
+
+    /// Splits the span that starts at `first`, or else has all of its pages given up.
+    pub(crate) async fn demote_span<G: Glocks>(
+        &self,
+        member: &G,
+        inode: InodeId,
+        (first, to): (u64, Mode),
+        surrender: impl AsyncFnOnce(Range<u64>),
+    ) {
+        let span = G::span_of(first);
+        let is_kept = |page: &u64| to == Mode::Shared && self.covered.borrow().contains(page);
+        let kept = Vec::from_iter(span.clone().filter(is_kept));
+        self.covered.borrow_mut().remove(span.clone());
+        if to == Mode::Shared {
+            let taker = self.taker(member, inode, (Mode::Exclusive, Purpose::Write));
+            let keep = async |page| taker.wait_for(page, true).await.is_ok();
+            if !join_all(kept.into_iter().map(keep)).await.contains(&false) {
+                return;
+            }
+        } else {
+            self.spans.borrow_mut().remove(&first);
+        }
+        surrender(span.clone()).await;
+        self.release_single(member, inode, span);
+    }
+
+    #[cfg(test)]
+    pub(super) fn contents(&self) -> impl std::hash::Hash {
+        (self.single.borrow().clone(), self.covered.borrow().clone(), self.spans.borrow().clone())
+    }
+
+    fn release_spans(
+        &self,
+        member: &impl Glocks,
+        inode: InodeId,
+        goes: impl Fn(u64, Purpose) -> bool,
+    ) {
+        for (first, _) in
+            self.spans.borrow_mut().extract_if(.., |&first, purpose| goes(first, *purpose))
+        {
+            member.give_back(LockId::new(Kind::Span, inode.0, first));
+        }
+    }
+
+    fn release_single(&self, member: &impl Glocks, inode: InodeId, pages: Range<u64>) {
+        for page in self.single.borrow_mut().extract_if(pages, |_| true) {
+            member.give_back(LockId::new(Kind::Page, inode.0, page));
+        }
+    }
+}
+
+/// Takes pages of one file, in one mode. Its user holds the inode's lock.
+pub(crate) struct Taker<'a, G> {
+    locks: &'a PageLocks,
+    member: &'a G,
+    inode: InodeId,
+    mode: Mode,
+    purpose: Purpose,
+}
+
+impl<G: Glocks> Taker<'_, G> {
+    /// Takes every one of `pages`.
+    pub(crate) async fn take(&self, pages: Range<u64>) -> Result<HeldPages<G::Holder>> {
+        let mut held = HeldPages::NONE;
+        loop {
+            let rest = pages.start + held.count..pages.end;
+            if self.is_worth_a_try(&rest) {
+                // The nudge has all their holders let go at once, not one after another.
+                held.append(self.try_for(rest, Wait::TryAndNudge).await?);
+            }
+            let next = pages.start + held.count;
+            if next >= pages.end {
+                return Ok(held);
+            }
+            held.append(
+                self.wait_for(next, held.count > 0 && next != G::span_of(next).start).await?,
+            );
+            // Many short waits in a row keep the first pages for long, and none is itself an excuse.
+            let locks = held.holders.iter().map(G::lock_of);
+            let earlier = locks.filter(|lock| lock.index < next);
+            for lock in earlier.chain([lock_of(Kind::Inode, self.inode)]) {
+                self.member.note_progress(lock, next);
+            }
+        }
+    }
+
+    /// Takes the first of `pages`, and as many of the next as their holders give up meanwhile. It
+    /// waits holding no page, or a row of neighbours would each wait for all those after it.
+    pub(crate) async fn claim(&self, pages: Range<u64>) -> Result<HeldPages<G::Holder>> {
+        if self.is_worth_a_try(&pages) {
+            let held = self.try_for(pages.clone(), Wait::TryAndNudge).await?;
+            if held.count > 0 {
+                return Ok(held);
+            }
+        }
+        let mut held = self.wait_for(pages.start, false).await?;
+        held.append(self.try_for(pages.start + 1..pages.end, Wait::Try).await?);
+        Ok(held)
+    }
+
+    /// Asks for all of `pages` without waiting for any holder, and takes those that come before
+    /// the first refusal.
+    pub(crate) async fn try_for(
+        &self,
+        pages: Range<u64>,
+        how: Wait,
+    ) -> Result<HeldPages<G::Holder>> {
+        let is_long = self.mode == Mode::Exclusive && pages.start + G::SPAN_PAGES <= pages.end;
+        let tries = parts_of::<G>(pages.clone()).map(|part| self.try_for_part(part, is_long, how));
+        let mut held = HeldPages::NONE;
+        for (part, taken) in parts_of::<G>(pages.clone()).zip(join_all(Vec::from_iter(tries)).await)
+        {
+            held.append(taken?);
+            if pages.start + held.count < part.end {
+                break;
+            }
+        }
+        Ok(held)
+    }
+
+    /// As a try, but gives a neighbour who is in the way of the first `needed` time to finish.
+    pub(crate) async fn try_patiently(
+        &self,
+        pages: Range<u64>,
+        needed: u64,
+    ) -> Result<HeldPages<G::Holder>> {
+        for _ in 0..MOST_PAUSES {
+            let spans = parts_of::<G>(pages.clone()).map(|part| self.span_lock(part.start));
+            let new =
+                Vec::from_iter(spans.filter(|&it| self.member.cached_mode(it) == Mode::Unlocked));
+            let (asked, held) = (now(), self.try_for(pages.clone(), Wait::Try).await?);
+            if held.count >= needed || !held.meets_a_whole_span {
+                return Ok(held);
+            }
+            drop(held);
+            // Or the next neighbour would wait for this one.
+            new.into_iter().for_each(|span| self.member.give_back(span));
+            self.member.pause(LONGEST_PAUSE.min(asked.elapsed() * TRIPS_IN_A_PAUSE)).await;
+        }
+        self.try_for(pages, Wait::Try).await
+    }
+
+    /// One page is best queued for at once, unless its span would have to be asked for first.
+    fn is_worth_a_try(&self, pages: &Range<u64>) -> bool {
+        pages.start + 1 < pages.end
+            || self.member.cached_mode(self.span_lock(pages.start)) != Mode::Shared
+    }
+
+    async fn try_for_part(
+        &self,
+        part: Range<u64>,
+        is_long: bool,
+        how: Wait,
+    ) -> Result<HeldPages<G::Holder>> {
+        let span = self.span_lock(part.start);
+        let try_for_span = |mode| self.member.acquire(span, Request::new(mode, Wait::Try));
+        let cached = self.member.cached_mode(span);
+        let mut shared = None;
+        if cached == Mode::Exclusive || cached == Mode::Unlocked && is_long {
+            if let Some(whole) = if_granted(try_for_span(Mode::Exclusive).await)? {
+                self.locks.covered.borrow_mut().insert(part.clone());
+                let holders = vec![self.note(span, whole)];
+                return Ok(HeldPages {
+                    count: part.end - part.start,
+                    holders,
+                    meets_a_whole_span: false,
+                });
+            }
+            // If it is whole somewhere, the locks of its pages would be of no use.
+            let Some(holder) = if_granted(try_for_span(Mode::Shared).await)? else {
+                return Ok(HeldPages {
+                    meets_a_whole_span: cached == Mode::Unlocked,
+                    ..HeldPages::NONE
+                });
+            };
+            shared = Some(holder);
+        }
+        let asked_span = shared.is_none().then(|| try_for_span(Mode::Shared));
+        let request = Request::new(self.mode, how);
+        let locks = part.map(|page| self.page_lock(page));
+        let asked = Vec::from_iter(locks.map(|lock| (lock, self.member.acquire(lock, request))));
+        if let Some(answer) = asked_span {
+            shared = if_granted(answer.await)?;
+        }
+        let mut is_unbroken = shared.is_some();
+        let mut held = HeldPages {
+            count: 0,
+            holders: Vec::from_iter(shared.map(|it| self.note(span, it))),
+            meets_a_whole_span: false,
+        };
+        for (lock, answer) in asked {
+            let holder = if_granted(answer.await)?.map(|it| self.note(lock, it));
+            is_unbroken &= holder.is_some();
+            held.count += u64::from(is_unbroken);
+            held.holders.extend(holder.filter(|_| is_unbroken));
+        }
+        Ok(if held.count > 0 { held } else { HeldPages::NONE })
+    }
+
+    /// A second holder of the span would queue behind a demote that is waiting for the first.
+    async fn wait_for(&self, page: u64, holds_its_span: bool) -> Result<HeldPages<G::Holder>> {
+        let span = (!holds_its_span).then(|| (self.span_lock(page), Mode::Shared));
+        let mut holders = Vec::new();
+        for (lock, mode) in span.into_iter().chain([(self.page_lock(page), self.mode)]) {
+            holders.push(self.note(lock, self.member.acquire(lock, patient(mode)).await?));
+        }
+        Ok(HeldPages { count: 1, holders, meets_a_whole_span: false })
+    }
+
+    fn note(&self, LockId { kind, index, .. }: LockId, holder: G::Holder) -> G::Holder {
+        if kind == Kind::Span {
+            let mut spans = self.locks.spans.borrow_mut();
+            let purpose = spans.entry(index).or_insert(self.purpose);
+            *purpose = self.purpose.max(*purpose);
+        } else {
+            self.locks.single.borrow_mut().insert(index);
+        }
+        holder
+    }
+
+    fn span_lock(&self, page: u64) -> LockId {
+        LockId::new(Kind::Span, self.inode.0, G::span_of(page).start)
+    }
+
+    fn page_lock(&self, page: u64) -> LockId {
+        LockId::new(Kind::Page, self.inode.0, page)
+    }
+}
