@@ -284,6 +284,22 @@ pub trait Frame: Send {
     /// How much of it lay within the file when it was found. No more can be seen.
     fn length(&self) -> usize;
 
-    /// What it holds now. This never blocks.
-    fn contents(&self) -> io::Result<Vec<u8>>;
+    /// What it has held at some moment since `view` was made. This never blocks.
+    fn contents<'a>(&self, view: &'a mut View) -> io::Result<&'a [u8]>;
+}
+
+/// A copy of some frames that lie together, which spares each a read. It must not outlive a poll.
+#[derive(Default)]
+pub struct View {
+    /// How many frames are likely to be asked for in a row.
+    pub run: usize,
+    /// Where `bytes` came from, in the machine's own terms.
+    pub origin: (usize, usize),
+    pub bytes: Vec<u8>,
+}
+
+impl View {
+    pub fn for_pages(pages: &Range<u64>) -> Self {
+        Self { run: pages.end.saturating_sub(pages.start).clamp(1, 16) as usize, ..Self::default() }
+    }
 }

@@ -7,7 +7,7 @@
 
 use std::cell::Cell;
 use std::fs::File;
-use std::io::{self, PipeReader, PipeWriter, Read, pipe};
+use std::io::{self, PipeReader, PipeWriter, pipe};
 use std::ops::Range;
 use std::os::fd::BorrowedFd;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
@@ -15,8 +15,9 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use glockworks_fs::interface::PAGE_BYTES;
 use nix::errno::Errno;
 use nix::fcntl::{PosixFadviseAdvice, SpliceFFlags, posix_fadvise, splice, tee};
+use rustix::buffer::spare_capacity;
 
-use crate::machine::Frame;
+use crate::machine::{Frame, View};
 
 const AT_ONCE: SpliceFFlags = SpliceFFlags::SPLICE_F_NONBLOCK;
 const PAGE: usize = PAGE_BYTES as usize;
@@ -42,19 +43,23 @@ struct Window {
     entrance: PipeWriter,
     /// Takes the pages ahead of the wanted one, which are not copied then.
     sink: File,
-    /// What is left in it: these bytes of this shelf. They are the pages themselves, and so never old.
-    rest: (Weak<Shelf>, Range<usize>),
 }
 
 impl Window {
     fn new() -> io::Result<Self> {
         let (shown, entrance) = pipe()?;
         let sink = File::options().write(true).open("/dev/null")?;
-        Ok(Self { shown, entrance, sink, rest: Default::default() })
+        Ok(Self { shown, entrance, sink })
     }
 
-    fn skip(&mut self, length: usize) -> io::Result<()> {
-        if length > 0 && splice(&self.shown, None, &self.sink, None, length, AT_ONCE)? < length {
+    /// Adds what the shelf has of `bytes` to `copy`, which has room. The window is empty again after a success.
+    fn show(&self, shelf: &Shelf, bytes: Range<usize>, copy: &mut Vec<u8>) -> io::Result<()> {
+        let shown = tee(&shelf.pages, &self.entrance, bytes.end, AT_ONCE)?;
+        let skip = || splice(&self.shown, None, &self.sink, None, bytes.start, AT_ONCE);
+        if shown <= bytes.start
+            || bytes.start > 0 && skip()? < bytes.start
+            || bytes.start + rustix::io::read(&self.shown, spare_capacity(copy))? < shown
+        {
             return Err(Errno::EIO.into());
         }
         Ok(())
@@ -149,26 +154,20 @@ impl Frame for ShelvedPage {
         self.bytes.len()
     }
 
-    fn contents(&self) -> io::Result<Vec<u8>> {
-        let mut shelves = lock(&SHELVES);
-        // After a failure it may not be empty, so it is not put back.
-        let mut window = shelves.window.take().map_or_else(Window::new, Ok)?;
-        let Range { start, end } = self.bytes;
-        // Frames are compared in order, so most are next in the window already.
-        let (shelf, mut rest) = std::mem::take(&mut window.rest);
-        if shelf.as_ptr() != Arc::as_ptr(&self.shelf) || start < rest.start || end > rest.end {
-            window.skip(rest.len())?;
-            rest = 0..tee(&self.shelf.pages, &window.entrance, i32::MAX as usize, AT_ONCE)?;
+    fn contents<'a>(&self, view: &'a mut View) -> io::Result<&'a [u8]> {
+        let (shelf, Range { start, end }) = (Arc::as_ptr(&self.shelf).addr(), self.bytes.clone());
+        let (viewed, first) = view.origin;
+        if viewed != shelf || start < first || end > first + view.bytes.len() {
+            let mut shelves = lock(&SHELVES);
+            // After a failure it may not be empty, so it is not put back.
+            let window = shelves.window.take().map_or_else(Window::new, Ok)?;
+            view.origin = (shelf, start);
+            view.bytes.clear();
+            view.bytes.reserve(view.run * PAGE);
+            window.show(&self.shelf, start..start + view.run * PAGE, &mut view.bytes)?;
+            shelves.window = Some(window);
         }
-        if rest.end < end {
-            return Err(Errno::EIO.into());
-        }
-        window.skip(start - rest.start)?;
-        window.rest = (Arc::downgrade(&self.shelf), end..rest.end);
-        let mut bytes = vec![0; end - start];
-        window.shown.read_exact(&mut bytes)?;
-        shelves.window = Some(window);
-        Ok(bytes)
+        Ok(view.bytes.get(start - view.origin.1..end - view.origin.1).ok_or(Errno::EIO)?)
     }
 }
 
@@ -187,7 +186,12 @@ mod tests {
         assert_eq!((frames.len(), frames[40].length()), (41, 100));
         for (page, frame) in (0..).zip(&frames) {
             file.write_all_at(&[page], u64::from(page) * PAGE_BYTES).unwrap();
-            assert_eq!(frame.contents().unwrap()[..2], [page, 0xff]);
+            assert_eq!(frame.contents(&mut View::for_pages(&(0..1))).unwrap()[..2], [page, 0xff]);
+        }
+        let view = &mut View::for_pages(&(0..7));
+        for page in (0..41).chain((0..41).rev()) {
+            let bytes = frames[page].contents(view).unwrap();
+            assert_eq!((usize::from(bytes[0]), bytes.len()), (page, frames[page].length()));
         }
     }
 }

@@ -32,7 +32,7 @@ use crate::barriers::own_calls::Purpose;
 use crate::callers::call::Outcome;
 use crate::callers::intents::{Pins, may_have_pinned};
 use crate::linux::blocking::Lane;
-use crate::machine::{Frame, OwnFile};
+use crate::machine::{Frame, OwnFile, View};
 
 pub const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 
@@ -278,7 +278,8 @@ impl<F: Operations> FileData<F> {
             if index > 0 {
                 yield_now().await;
             }
-            differences.extend(some.iter().filter_map(|&id| self.retained().difference(id)));
+            let view = &mut View::for_pages(&(0..some.len() as u64));
+            differences.extend(some.iter().filter_map(|&id| self.retained().difference(id, view)));
         }
         differences
     }
@@ -327,7 +328,7 @@ impl<F: Operations> FileData<F> {
         let recall = |id: FrameId| self.cache.recall_pages(id.inode, id.page..id.page + 1, false);
         for it in differences {
             in_time(recall(it.id)).await?;
-            if self.retained().difference(it.id).is_some() {
+            if self.retained().difference(it.id, &mut View::for_pages(&(0..1))).is_some() {
                 return Err(Errno::EIO.into());
             }
         }

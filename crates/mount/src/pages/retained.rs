@@ -21,9 +21,10 @@ use glockworks_fs::interface::{InodeId, PAGE_BYTES};
 use glockworks_runtime::{Instant, now};
 use rangemap::RangeSet;
 
+use super::backlog::ALL_PAGES;
 use super::catches::Catches;
 use super::merging::LateStore;
-use crate::machine::Frame;
+use crate::machine::{Frame, View};
 
 const PAGE: usize = PAGE_BYTES as usize;
 /// A smaller limit would be reached by one write-back, and a greater one take too many descriptors.
@@ -81,10 +82,11 @@ struct Absence {
 
 impl Entry {
     /// `None` if the frame is as it was written. One that cannot be read has lost everything.
-    fn difference(&self) -> Option<Option<Vec<u8>>> {
-        let Ok(mut stored) = self.frame.as_ref()?.contents() else { return Some(None) };
+    fn difference(&self, view: &mut View) -> Option<Option<Vec<u8>>> {
+        let Ok(stored) = self.frame.as_ref()?.contents(view) else { return Some(None) };
         let known = stored.len().min(self.written.len());
-        stored.truncate(known);
+        let mut stored =
+            Some(&stored[..known]).filter(|it| **it != self.written[..known])?.to_vec();
         stored.extend(&self.written[known..]);
         for bytes in self.excused.iter() {
             stored[bytes.clone()].copy_from_slice(&self.written[bytes.clone()]);
@@ -92,8 +94,8 @@ impl Entry {
         (stored != self.written).then_some(Some(stored))
     }
 
-    fn late_store(&self, page: u64) -> Option<LateStore> {
-        let stored = self.difference()?.map(|frame| {
+    fn late_store(&self, page: u64, view: &mut View) -> Option<LateStore> {
+        let stored = self.difference(view)?.map(|frame| {
             let places = (0..frame.len()).filter(|&at| frame[at] != self.written[at]).collect();
             (frame, places)
         });
@@ -246,7 +248,9 @@ impl Retained {
 
     /// Whether any has a late store that needs [`Self::note_return`] first.
     pub fn awaits_a_return(&mut self, inode: InodeId, pages: &Range<u64>) -> bool {
-        self.among(inode, pages).any(|(_, it)| it.absence.is_some() && it.difference().is_some())
+        let view = &mut View::for_pages(pages);
+        self.among(inode, pages)
+            .any(|(_, it)| it.absence.is_some() && it.difference(view).is_some())
     }
 
     /// The pages' lock was here when the number `locked` was drawn, and `turn` was read after that.
@@ -285,9 +289,10 @@ impl Retained {
 
     /// For a fill, which must merge the result or report its loss. A page's oldest come first.
     pub fn take_late_stores(&mut self, inode: InodeId, pages: &Range<u64>) -> Vec<LateStore> {
+        let view = &mut View::for_pages(pages);
         let take = |(page, entry): (u64, &mut Entry)| {
             entry.merges += 1;
-            entry.late_store(page).inspect(|store| entry.note_taken(store))
+            entry.late_store(page, view).inspect(|store| entry.note_taken(store))
         };
         self.among(inode, pages).filter_map(take).collect()
     }
@@ -302,9 +307,9 @@ impl Retained {
         let last = self.frames_among(inode, pages).nth(COMPARED_AT_ONCE);
         let some = pages.start..last.map_or(pages.end, |id| id.page + 1);
         pages.start = some.end;
-        let mut writes = Vec::new();
+        let (mut writes, view) = (Vec::new(), &mut View::for_pages(&some));
         for (page, entry) in self.among(inode, &some).filter(|(_, it)| !it.is_overtaken()) {
-            let Some(store) = entry.late_store(page) else { continue };
+            let Some(store) = entry.late_store(page, view) else { continue };
             let Some(runs) = store.as_writes() else { continue };
             let place = |(at, run)| (page * PAGE_BYTES + at as u64, Bytes::copy_from_slice(run));
             writes.extend(runs.into_iter().map(place));
@@ -322,8 +327,8 @@ impl Retained {
     }
 
     /// That is a late store, or an ordinary one to a frame that is still cached.
-    pub fn difference(&self, id: FrameId) -> Option<Difference> {
-        let entry = self.frames.get(&id).filter(|entry| entry.difference().is_some())?;
+    pub fn difference(&self, id: FrameId, view: &mut View) -> Option<Difference> {
+        let entry = self.frames.get(&id).filter(|entry| entry.difference(view).is_some())?;
         Some(Difference { id, merges: entry.merges })
     }
 
@@ -371,17 +376,19 @@ impl Retained {
     /// nothing. `suspected_since` gives the first search that saw a call that may still pin a page.
     /// A frame that differs stays until [`Self::let_go`].
     pub fn end_search(&mut self, suspected_since: impl Fn(InodeId, u64) -> Option<u64>) {
+        let view = &mut View::for_pages(&ALL_PAGES);
         self.frames.retain(|id, entry| {
             let second_look = entry.searches_before + 2;
             entry.is_unpinned |= second_look <= self.searches
                 && suspected_since(id.inode, id.page).is_none_or(|first| first > second_look);
-            !entry.is_unpinned || entry.difference().is_some()
+            !entry.is_unpinned || entry.difference(view).is_some()
         });
     }
 
     /// For a node that is stopping, to whose files no more can be stored.
     pub fn keep_only_late_stores(&mut self) {
-        self.frames.retain(|_, entry| entry.difference().is_some());
+        let view = &mut View::for_pages(&ALL_PAGES);
+        self.frames.retain(|_, entry| entry.difference(view).is_some());
     }
 
     pub fn unpinned(&self, inode: InodeId) -> Vec<FrameId> {
@@ -446,8 +453,8 @@ mod tests {
             self.0.len()
         }
 
-        fn contents(&self) -> std::io::Result<Vec<u8>> {
-            Ok(self.0.to_vec())
+        fn contents<'a>(&self, _: &'a mut View) -> std::io::Result<&'a [u8]> {
+            Ok(self.0)
         }
     }
 

@@ -6,7 +6,7 @@ use std::cell::RefCell;
 use std::io;
 use std::rc::Rc;
 
-use glockworks_mount::machine::Frame;
+use glockworks_mount::machine::{Frame, View};
 use slab::Slab;
 
 use super::pages::Page;
@@ -29,8 +29,10 @@ impl Frame for Reference {
         self.length
     }
 
-    fn contents(&self) -> io::Result<Vec<u8>> {
-        Ok(PAGES.with_borrow(|pages| pages[self.place].data.borrow()[..self.length].to_vec()))
+    fn contents<'a>(&self, view: &'a mut View) -> io::Result<&'a [u8]> {
+        view.bytes =
+            PAGES.with_borrow(|pages| pages[self.place].data.borrow()[..self.length].to_vec());
+        Ok(&view.bytes)
     }
 }
 
