@@ -68,6 +68,9 @@ pub(crate) fn start_serving(node: &Rc<Reaper>) {
                 (Some(node), Ok(Message::SendStores(inode))) => {
                     return encode(&node.send_stores(inode).await);
                 }
+                (Some(node), Ok(Message::ReportStores(inode))) => {
+                    return encode(&node.upper.may_store(inode));
+                }
                 (Some(node), Ok(Message::ReportCloses(target))) => {
                     node.report_closes(target).await;
                     return Bytes::new();

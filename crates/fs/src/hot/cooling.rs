@@ -3,13 +3,15 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use futures::future::join_all;
 use glockworks_cluster::rivalry::{HOT_WINDOW, Rivalry, Use};
 use glockworks_cluster::{Deferral, Incarnation, Mode};
 use glockworks_runtime::{Instant, now};
 
 use super::Hosts;
-use crate::interface::InodeId;
+use crate::coherence::InodeState;
 use crate::node::patient;
+use crate::peers::messages::Message;
 
 /// An inode that is hardly used costs nothing as it is, and ending its deferral calls every node.
 const COOL_AFTER_CALLS: u32 = 64;
@@ -18,11 +20,13 @@ pub(super) struct Activity {
     rivalry: Cell<Rivalry>,
     /// When a call last had a rival, and how many have followed.
     calm: Cell<(Instant, u32)>,
+    /// The latest caller, and when another was last followed by it.
+    lone: Cell<Option<(Incarnation, Instant)>>,
 }
 
 impl Activity {
     pub(super) fn new() -> Self {
-        Self { rivalry: Cell::default(), calm: Cell::new((now(), 0)) }
+        Self { rivalry: Cell::default(), calm: Cell::new((now(), 0)), lone: Cell::default() }
     }
 
     /// For a change that needs the inode hosted, however few nodes use it.
@@ -35,6 +39,7 @@ impl Activity {
         let (mut rivalry, (since, calls)) = (self.rivalry.get(), self.calm.get());
         let has_a_rival = rivalry.note(caller, kind);
         self.rivalry.set(rivalry);
+        self.lone.update(|lone| lone.filter(|it| it.0 == caller).or_else(|| Some((caller, now()))));
         let has_cooled = !has_a_rival && calls >= COOL_AFTER_CALLS && since.elapsed() >= HOT_WINDOW;
         self.calm.set(if has_a_rival || has_cooled { (now(), 0) } else { (since, calls + 1) });
         has_cooled
@@ -42,9 +47,21 @@ impl Activity {
 }
 
 impl Hosts {
-    pub(super) fn end_deferral(self: &Rc<Self>, inode: InodeId) {
-        let node = Rc::clone(self);
+    /// Stores to a mapping make no calls. If they go on beside another node's, the next would only make
+    /// the file hot again, at the cost of all its pages.
+    pub(super) fn end_deferral(self: &Rc<Self>, state: &InodeState, activity: &Activity) {
+        let lone = activity.lone.get().filter(|it| it.1.elapsed() >= HOT_WINDOW).map(|it| it.0);
+        let storers = self.watchers(state).storers.borrow().clone();
+        let storers = storers.into_iter().filter(move |&(it, word)| word > 0 && Some(it) != lone);
+        let (node, inode) = (Rc::clone(self), state.id);
         self.tasks.spawn(async move {
+            let ask = async |(to, _)| match to == node.member.incarnation() {
+                true => node.upper.may_store(inode),
+                false => node.tell(to, inode, Message::ReportStores(inode)).await == Some(true),
+            };
+            if join_all(storers.map(ask)).await.contains(&true) {
+                return;
+            }
             let request = patient(Mode::Shared).with_deferral(Deferral::Cool);
             drop(node.acquire_inode(inode, request).await);
         });

@@ -86,7 +86,7 @@ impl Hosts {
             deferred.activity.note_shared_use();
         }
         if deferred.activity.has_cooled(caller, work.kind_of_use()) {
-            self.end_deferral(state.id);
+            self.end_deferral(state, &deferred.activity);
         }
         let site = Site::hosted(self, state, &deferred, tenure, (caller, until), stay);
         site.collect_tails(&deferred, tenure).await?;

@@ -88,6 +88,7 @@ impl Message<Work> {
             | Self::Durable { inode, .. }
             | Self::Shrunk(inode)
             | Self::SendStores(inode)
+            | Self::ReportStores(inode)
             | Self::Removing(inode)
             | Self::Removed(inode) => is_inode(*inode, geometry),
             Self::ReportCloses(target) => is_inode(InodeId(target.file), geometry),

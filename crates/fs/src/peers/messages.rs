@@ -60,6 +60,8 @@ pub(crate) enum Message<W> {
     Count(Vec<InodeId>),
     /// For a storer, which answers whether it still is one.
     SendStores(InodeId),
+    /// The same, but it sends nothing.
+    ReportStores(InodeId),
     Recall(Recall),
 }
 
