@@ -9,7 +9,7 @@ def main():
     view, reader = mmap.mmap(file, SIZE), os.open(f"{M[1]}/frame", os.O_RDONLY | os.O_DIRECT)
     def is_hot():   # A new handle then bypasses the cache.
         with open(f"{M[1]}/frame", "rb", 0) as new:
-            new.read(1); counts = (ctypes.c_uint64 * 5)()
+            os.pread(new.fileno(), 1, 2 * SIZE - PAGE); counts = (ctypes.c_uint64 * 5)()
             assert libc.syscall(CACHESTAT, new.fileno(), bytes(16), counts, 0) == 0
             return not counts[0]
     def work(seconds):
