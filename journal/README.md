@@ -153,6 +153,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Bugs found by the audit](bugs-found-by-the-audit.md)
 - [Bugs found by the simulator](bugs-found-by-the-simulator.md)
 - [Changes to tests, checked by someone else](changes-to-tests.md): a closed record
+- [Checking spans and zones](checking-spans-and-zones.md)
 - [Checking the lock machines](checking-the-lock-machines.md)
 - [Checking the SAN from outside](checking-the-san-from-outside.md)
 - [Fuzzing without coverage](fuzzing-without-coverage.md)
@@ -477,6 +478,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A passing failure of reads left a node giving `ENOSPC`](bugs/read-outage-leaves-enospc.md)
 - [A passing failure of reads made a healthy node call the right disk old](bugs/read-outage-makes-disk-look-old.md)
 - [A user who could only read made other users' calls give `EIO`](bugs/reader-fails-others-calls.md)
+- [A reader had another node's mapping emptied every 2 s](bugs/reader-keeps-emptying-mapping.md)
 - [A starved thread held up appends though it was in no read](bugs/reader-outside-a-read-holds-up-appends.md)
 - [A file's readers passed its host lock round for ever, and were fenced](bugs/readers-pass-host-lock-round.md)
 - [A zeroing that is refused has still extended the file](bugs/refused-zeroing-grows-file.md)
