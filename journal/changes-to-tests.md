@@ -1066,3 +1066,10 @@ Not yet read by anyone else. The layers' test has [a new order](a-type-for-each-
 
 **It is weaker, and a second reader has yet to check it.** Its load is the same, and it still fails for any silent wipe, and for any alarm for which the kernel dropped no dirty page.
 An alarm for [a page that was dropped between its fault and its store](detaining-a-late-fault.md) is now shown by `punch-before-store-raises-false-alarm`, on the same load. That script belongs to an open bug, and so fails no run.
+## Access control lists
+
+| Change | As strict? |
+|---|---|
+| The model of the kernel asks for access lists, and the agreement test's scripts have lists and one more call. | Stricter. Seeds with several users now run with other timings. |
+| `audit races` has three more moves, so a seed draws another pair than it did. | Stricter. |
+| P67 no longer says that lists and `O_TMPFILE` are refused, or that NFS cannot be exported. P160 to P163 are new. | Stronger promises. |

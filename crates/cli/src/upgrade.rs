@@ -175,8 +175,9 @@ async fn renew_features(
         println!("The volume has format {FORMAT_VERSION}, and needs no change.");
     } else if users > 0 {
         println!(
-            "The volume works as it is, but its hot directories are slower than a new one's. To \
-             change that, run this again once all {users} of its nodes have unmounted cleanly."
+            "The volume works as it is, but takes no access control lists, and its hot directories \
+             may be slower than a new one's. To change that, run this again once all {users} of its \
+             nodes have unmounted cleanly."
         );
     } else {
         let work = async { Ok(Features::renew(disk).await?) };

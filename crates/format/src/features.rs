@@ -9,7 +9,7 @@ use crate::{ToolKey, VolumeError, read_geometry, superblock};
 pub(crate) const UNFINISHED_UPGRADE: u64 = 1;
 
 /// Every incompatible bit that this program knows.
-const KNOWN_INCOMPATIBLE: u64 = UNFINISHED_UPGRADE | Features::INTENTS;
+const KNOWN_INCOMPATIBLE: u64 = UNFINISHED_UPGRADE | Features::OF_A_NEW_VOLUME.incompatible;
 
 /// Set a feature's bit, durably, before anything that needs it is written.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -24,7 +24,14 @@ pub struct Features {
 impl Features {
     /// An incompatible bit: slots may hold [`crate::intents`], and directories [`crate::claimants`].
     pub const INTENTS: u64 = 2;
-    pub const OF_A_NEW_VOLUME: Self = Self { compatible: 0, incompatible: Self::INTENTS };
+    /// An incompatible bit: inodes may have [`crate::access_lists`], which an earlier program would ignore.
+    pub const ACCESS_LISTS: u64 = 4;
+    pub const OF_A_NEW_VOLUME: Self =
+        Self { compatible: 0, incompatible: Self::INTENTS | Self::ACCESS_LISTS };
+
+    pub fn has_access_lists(self) -> bool {
+        self.incompatible & Self::ACCESS_LISTS != 0
+    }
 
     pub fn has_intents(self) -> bool {
         self.incompatible & Self::INTENTS != 0

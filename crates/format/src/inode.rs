@@ -5,11 +5,13 @@
 use zerocopy::little_endian::{I64, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
+use crate::access_lists::Lists;
 use crate::block::{Check, require, view, view_mut};
 use crate::{Geometry, Header, tree};
 
 pub(crate) const SECTOR_NUMBER_BITS: u32 = 41;
-pub(crate) const GENERATION_MAX: u32 = (1 << (64 - SECTOR_NUMBER_BITS)) - 1;
+/// For a new inode, whose id must fit in a signed number. Before release 0.4.0 there was one bit more.
+pub(crate) const GENERATION_MAX: u32 = (1 << (63 - SECTOR_NUMBER_BITS)) - 1;
 
 pub(crate) fn id(generation: u32, sector_number: u64) -> u64 {
     u64::from(generation) << SECTOR_NUMBER_BITS | sector_number
@@ -115,6 +117,20 @@ impl Inode {
     /// A flag: no node has ever set out to take a name from the inode, unless it died doing so.
     /// It is set only on a volume with intents, which no program that would fail to clear it can open.
     pub const HAS_EVERY_NAME: u32 = 64;
+    /// A flag: the file was made without a name and has never had one, so it may still be given one.
+    pub const NEVER_NAMED: u32 = 128;
+    /// The bits of `flags` from here up are the inode's [`Lists`].
+    const LISTS_SHIFT: u32 = u32::BITS - Lists::BITS;
+
+    pub fn lists(&self) -> Lists {
+        Lists(self.flags.get() >> Self::LISTS_SHIFT)
+    }
+
+    pub fn set_lists(&mut self, lists: Lists) {
+        self.flags.set(
+            self.flags.get() & !(u32::MAX << Self::LISTS_SHIFT) | lists.0 << Self::LISTS_SHIFT,
+        );
+    }
 
     pub fn has_flag(&self, flag: u32) -> bool {
         self.flags.get() & flag != 0

@@ -11,7 +11,7 @@ use crate::journal::Ring;
 use crate::tool_claim::TOOL_AREA;
 use crate::volume::write_durably;
 use crate::{
-    BLOCK_BYTES, CLUSTER_AREA, FileType, Geometry, GroupHeader, GroupMap, Inode, Layout,
+    BLOCK_BYTES, CLUSTER_AREA, Features, FileType, Geometry, GroupHeader, GroupMap, Inode, Layout,
     LayoutError, SUPERBLOCK_BYTES, SuperblockError, Time, read_superblock, seal, superblock,
 };
 
@@ -28,6 +28,7 @@ pub struct MkfsOptions {
     pub force: bool,
     /// Leave the cluster's area as it is, for a cluster that remembers how far its ledger has come.
     pub keeps_ledger: bool,
+    pub without_access_lists: bool,
     pub layout: Layout,
     /// No other cluster will use the volume.
     pub cluster_id: u128,
@@ -70,7 +71,10 @@ async fn has_blank_ends(disk: &dyn Disk) -> Result<bool, DiskError> {
 pub async fn mkfs(disk: &dyn Disk, options: MkfsOptions) -> Result<Geometry, MkfsError> {
     let plan =
         Geometry::plan(random(), disk.size_bytes(), disk.sector_bytes() as u32, options.layout)?;
-    let geometry = Geometry { cluster_id: options.cluster_id, ..plan };
+    let left_out = if options.without_access_lists { Features::ACCESS_LISTS } else { 0 };
+    let incompatible = plan.features.incompatible & !left_out;
+    let features = Features { incompatible, ..plan.features };
+    let geometry = Geometry { cluster_id: options.cluster_id, features, ..plan };
     if options.force {
         superblock::write(disk, vec![0; SUPERBLOCK_BYTES]).await?;
     } else {

@@ -15,7 +15,7 @@ use glockworks_format::{Geometry, VolumeError, fence_tools, read_geometry, repla
 use glockworks_runtime::{Tasks, beat, random, timeout};
 
 use crate::Settings;
-use crate::access::{Credentials, Protection, Rights};
+use crate::access::{Credentials, ListKind, Permissions, Protection, Rights};
 use crate::calls::Calls;
 use crate::calls::attributes::Audience;
 use crate::calls::data::Data;
@@ -234,9 +234,31 @@ macro_rules! call {
     }};
 }
 
+impl Filesystem {
+    async fn change_extended(
+        &self,
+        caller: &Credentials,
+        inode: InodeId,
+        name: &[u8],
+        value: Option<&[u8]>,
+        mode: ExtendedAttributeMode,
+    ) -> Result<()> {
+        let Some(kind) = ListKind::named(name) else {
+            return call!(self.node.change_extended_attribute(caller, inode, name, value, mode));
+        };
+        let node = self.node();
+        let change = async || node.change_list(caller, inode, kind, value).await;
+        Deadline::current().governs(Box::pin(async { node.call(change).await?.tell().await })).await
+    }
+}
+
 impl Operations for Filesystem {
     fn root(&self) -> InodeId {
         InodeId(self.node().geometry.root_inode())
+    }
+
+    fn takes_lists(&self) -> bool {
+        self.node().geometry.features().has_access_lists()
     }
 
     async fn lookup(
@@ -297,9 +319,24 @@ impl Operations for Filesystem {
         call!(self.node.await_watchers(inode, size))
     }
 
+    async fn attributes_by_handle(&self, inode: InodeId) -> Result<Cacheable<Attributes>> {
+        let storage = &self.node().storage;
+        let is_in_a_table = || storage.latest_geometry().group_of_inode(inode.0).is_some();
+        if !is_in_a_table() {
+            self.node().call(async || Ok(storage.notice_growth().await?)).await?;
+        }
+        if is_in_a_table() { self.attributes(inode).await } else { Err(Error::Stale) }
+    }
+
     async fn protection(&self, inode: InodeId) -> Result<Protection> {
         let node = self.node();
         node.call(async || node.protection(&*node.lock(inode, Mode::Shared).await?).await).await
+    }
+
+    async fn permissions(&self, caller: &Credentials, inode: InodeId) -> Result<Permissions> {
+        let node = self.node();
+        node.call(async || node.permissions(caller, &*node.lock(inode, Mode::Shared).await?).await)
+            .await
     }
 
     async fn set_attributes(
@@ -310,13 +347,11 @@ impl Operations for Filesystem {
     ) -> Result<Cacheable<Attributes>> {
         // All three steps share it, even if the caller has set none.
         let deadline = Deadline::current();
-        let (attributes, mut untold) = call!(self.node.set_attributes(caller, inode, changes))?;
+        let (attributes, untold) = call!(self.node.set_attributes(caller, inode, changes))?;
         if matches!(untold.audience, Audience::Nobody) {
             return Ok(attributes);
         }
-        let announce = async { call!(self.node.announce(inode, &untold.audience)) };
-        deadline.governs(Box::pin(announce)).await?;
-        untold.audience = Audience::Nobody;
+        deadline.governs(Box::pin(untold.tell())).await?;
         // The lock has been away meanwhile, so the size may be out of date.
         match deadline.governs(Box::pin(self.attributes(inode))).await {
             Err(Error::Stale) => Ok(Cacheable { keep_for: Duration::ZERO, ..attributes }),
@@ -337,6 +372,15 @@ impl Operations for Filesystem {
         open: bool,
     ) -> Result<Entry> {
         call!(self.names.create(caller, directory, name, &new, open))
+    }
+
+    async fn create_unnamed(
+        &self,
+        caller: &Credentials,
+        directory: InodeId,
+        new: NewInode,
+    ) -> Result<Attributes> {
+        call!(self.names.create_unnamed(caller, directory, &new))
     }
 
     async fn link(
@@ -482,7 +526,10 @@ impl Operations for Filesystem {
         inode: InodeId,
         name: &[u8],
     ) -> Result<Bytes> {
-        call!(self.node.extended_attribute(caller, inode, name))
+        match ListKind::named(name) {
+            Some(kind) => call!(self.node.show_list(inode, kind)),
+            None => call!(self.node.extended_attribute(caller, inode, name)),
+        }
     }
 
     async fn extended_attribute_names(&self, inode: InodeId) -> Result<Vec<Bytes>> {
@@ -497,7 +544,7 @@ impl Operations for Filesystem {
         value: &[u8],
         mode: ExtendedAttributeMode,
     ) -> Result<()> {
-        call!(self.node.change_extended_attribute(caller, inode, name, Some(value), mode))
+        self.change_extended(caller, inode, name, Some(value), mode).await
     }
 
     async fn remove_extended_attribute(
@@ -506,13 +553,7 @@ impl Operations for Filesystem {
         inode: InodeId,
         name: &[u8],
     ) -> Result<()> {
-        call!(self.node.change_extended_attribute(
-            caller,
-            inode,
-            name,
-            None,
-            ExtendedAttributeMode::Set
-        ))
+        self.change_extended(caller, inode, name, None, ExtendedAttributeMode::Set).await
     }
 
     async fn usage(&self) -> Result<Usage> {

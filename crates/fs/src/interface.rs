@@ -16,7 +16,7 @@ use glockworks_cluster::{Incarnation, Keeper};
 use glockworks_runtime::Instant;
 use serde::{Deserialize, Serialize};
 
-use crate::access::{Credentials, Protection, Rights};
+use crate::access::{Credentials, Lists, Permissions, Protection, Rights};
 
 pub use glockworks_cluster::Deadline;
 
@@ -39,6 +39,7 @@ pub struct Attributes {
     pub parent: Option<InodeId>,
     /// File type and permission bits, as in `st_mode`.
     pub mode: u32,
+    pub lists: Lists,
     /// It is a file that has an execute bit, or has had one.
     pub may_be_running: bool,
     /// See [`glockworks_format::Inode::HAS_EVERY_NAME`].
@@ -71,10 +72,12 @@ pub struct Cacheable<T> {
 /// What a name stands for. The outer `keep_for` is the name's, the inner one the attributes'.
 pub type Entry = Cacheable<Cacheable<Attributes>>;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct NewInode {
-    /// File type and permission bits, with the umask already applied.
+    /// File type and permission bits.
     pub mode: u32,
+    /// Is taken from `mode`, unless the directory has a default list.
+    pub umask: u32,
     pub user: u32,
     pub group: u32,
     pub device: u32,
@@ -272,6 +275,8 @@ pub enum Error {
     Fenced,
     #[error("another node has changed the end of the file; try again")]
     Misplaced,
+    #[error("the volume takes no access control lists; unmount and run `glockworks upgrade`")]
+    NoLists,
 }
 
 impl Error {
@@ -292,6 +297,7 @@ impl Error {
             Self::PastTheEnd => libc::ENXIO,
             Self::NoSpace => libc::ENOSPC,
             Self::Stale | Self::Unexpected => libc::ESTALE,
+            Self::NoLists => libc::EOPNOTSUPP,
             Self::Misplaced => libc::EAGAIN,
             Self::OnePageAtATime | Self::Damaged(_) | Self::Unavailable(_) | Self::Fenced => {
                 libc::EIO
@@ -316,7 +322,7 @@ pub trait UpperCache {
     /// All of this node's changes to `inode` are durable. Comes before a sync on any node confirms them.
     fn note_durable(&self, _inode: InodeId) {}
 
-    /// Another node has changed the owners or the mode of `inode`, and holds no lock on it. Ends when
+    /// Another node has changed the owners, mode or lists of `inode`, and holds no lock on it. Ends when
     /// no older ones can be used, even unchecked. It may make calls to learn the new ones.
     fn renew_protection(&self, inode: InodeId) -> LocalBoxFuture<'static, ()>;
 
@@ -437,6 +443,11 @@ pub trait UpperCache {
 pub trait Operations: 'static {
     fn root(&self) -> InodeId;
 
+    /// Whether the volume can have access control lists.
+    fn takes_lists(&self) -> bool {
+        false
+    }
+
     /// A missing name is an answer like any other, and can be cached. If an inode's attributes may not
     /// be kept at all, its times and size may be old: no older than this node has seen them, but not
     /// fit to be shown.
@@ -464,6 +475,11 @@ pub trait Operations: 'static {
 
     /// A file's size is less than an earlier call through this node has shown only if it has shrunk.
     async fn attributes(&self, inode: InodeId) -> Result<Cacheable<Attributes>>;
+
+    /// As [`Self::attributes`], for an id from a file handle, which may be any number at all.
+    async fn attributes_by_handle(&self, inode: InodeId) -> Result<Cacheable<Attributes>> {
+        self.attributes(inode).await
+    }
 
     /// Whether every node that has the file open is known to have at least this size. A hot file's
     /// attributes can show one that only this node has been told of so far.
@@ -494,6 +510,11 @@ pub trait Operations: 'static {
     /// The owners and the mode. Unlike the other attributes, they seldom need a hot inode's host.
     async fn protection(&self, inode: InodeId) -> Result<Protection>;
 
+    /// The same, with the access list if a verdict on this caller depends on it.
+    async fn permissions(&self, _caller: &Credentials, inode: InodeId) -> Result<Permissions> {
+        self.protection(inode).await.map(Permissions::from)
+    }
+
     /// A change of size recalls no pages from this node's own upper cache, which must drop those
     /// past the new end by itself. It can wait for any recall, so those must not wait for it.
     async fn set_attributes(
@@ -518,6 +539,14 @@ pub trait Operations: 'static {
         new: NewInode,
         open: bool,
     ) -> Result<Entry>;
+
+    /// Makes a file that has no name until it is linked, and opens it. It inherits from `directory`.
+    async fn create_unnamed(
+        &self,
+        caller: &Credentials,
+        directory: InodeId,
+        new: NewInode,
+    ) -> Result<Attributes>;
 
     async fn link(
         &self,
@@ -650,6 +679,7 @@ pub trait Operations: 'static {
 
     async fn extended_attribute_names(&self, inode: InodeId) -> Result<Vec<Bytes>>;
 
+    /// An access list sets the mode too. Like new owners, it is announced to every node.
     async fn set_extended_attribute(
         &self,
         caller: &Credentials,

@@ -87,6 +87,11 @@ pub trait Machine {
         user
     }
 
+    /// Whether the thread is one of the daemon's. Only a kernel that opens file handles gives cause to ask.
+    fn is_our_thread(&self, _thread: u32) -> bool {
+        false
+    }
+
     /// The time since boot, which all processes share.
     fn uptime(&self) -> Duration;
 
@@ -248,6 +253,7 @@ pub trait OwnFile {
     fn cached_size(&self) -> Blocking<'_, io::Result<u64>>;
 
     /// The owners and the mode that the kernel has, which cost no request.
+    /// It cannot show the lists.
     fn cached_protection(&self) -> Blocking<'_, io::Result<Protection>>;
 
     /// Sets the access time. This takes the kernel's lock on the inode exclusively, and sends one

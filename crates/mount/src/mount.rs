@@ -61,6 +61,8 @@ pub struct Mount {
     pub(crate) leftovers: Rc<Leftovers>,
     own_mount: OwnMount,
     service: Service,
+    /// Whether the kernel judges by access control lists, which only its handshake can settle.
+    heeds_lists: bool,
     dirty_bytes: u64,
     /// The connection of a dead mount, which stays until this one is ready to take its place.
     predecessor: Option<u64>,
@@ -103,10 +105,11 @@ impl Mount {
         );
         let leftovers = Rc::new(leftovers.await.map_err(failed)?);
         mount_table::mount_privately("fusectl").map_err(MountError::Controls)?;
+        let place = mount_point.clone();
         let Fit { loop_device, writes_from_copies, shortfalls, refusal_leaves_entry } =
-            blocking::start(requirements::check).await?;
+            blocking::start(move || requirements::check(&place)).await?;
         let (rings, loop_device) = match loop_device {
-            Some(empty) => (None, empty),
+            Some(plain) => (None, plain),
             None => {
                 let started = Rings::start(device.clone(), &mount_point);
                 let (rings, loop_device) = started.map_err(Unfit::LoopDevice)?;
@@ -141,6 +144,7 @@ impl Mount {
             leftovers,
             own_mount,
             service,
+            heeds_lists: false,
             dirty_bytes: buffer_bytes,
             predecessor,
             loop_device: Some(loop_device),
@@ -179,7 +183,13 @@ impl Mount {
         membership: &impl Membership,
         stop: impl Future<Output = ()>,
     ) -> Result<Ended, MountError> {
+        if self.served.is_some() && self.heeds_lists != filesystem.takes_lists() {
+            let _has_served_nothing = membership.leave().await;
+            let source = io::Error::other("the volume was upgraded meanwhile; mount it again");
+            return Err(MountError::Mount { path: self.mount_point.clone(), source });
+        }
         if self.served.is_none() {
+            self.heeds_lists = filesystem.takes_lists();
             let served = self.mount(membership).await;
             if served.is_err() {
                 // To vanish would cost the machine its power.
@@ -254,7 +264,7 @@ impl Mount {
         )?;
         match unattached {
             Some(root) => drop(ScopeGuard::into_inner(root)),
-            None => self.service.shake_hands(self.writes_from_copies).await?,
+            None => self.service.shake_hands(self.writes_from_copies, self.heeds_lists).await?,
         }
         let connection = served.connection;
         self.leftovers.note_mount(connection)?;
@@ -278,7 +288,7 @@ impl Mount {
         let root = mount_table::make(self.device.as_raw_fd(), &self.source, writable, loop_device)?;
         let mut switch = abort_switch::open(mount_table::number_of(&root)?)?;
         let root = scopeguard::guard(root, move |_root| _ = switch.write_all(b"1"));
-        self.service.shake_hands(self.writes_from_copies).await?;
+        self.service.shake_hands(self.writes_from_copies, self.heeds_lists).await?;
         // Its copy of the alarm's descriptor would keep the file system from becoming read-only.
         self.service.cache.link.started().await;
         let lay = alarm::lay_tripwire(&self.device, root.try_clone()?);

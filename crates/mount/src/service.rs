@@ -112,12 +112,16 @@ impl Service {
     }
 
     /// Answers the first request of a new mount.
-    pub async fn shake_hands(&self, writes_from_copies: bool) -> Result<(), Errno> {
+    pub async fn shake_hands(
+        &self,
+        writes_from_copies: bool,
+        heeds_lists: bool,
+    ) -> Result<(), Errno> {
         let machine = &*self.cache.machine;
         let first = machine.requests().next().await.ok_or(Errno::ENODEV)??;
         let unique = first.header.unique;
         let send = |reply: &[u8]| machine.reply(unique, reply, &[]);
-        self.cache.kernel.set(handshake::answer(send, first, writes_from_copies)?);
+        self.cache.kernel.set(handshake::answer(send, first, writes_from_copies, heeds_lists)?);
         Ok(())
     }
 

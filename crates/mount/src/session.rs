@@ -91,6 +91,11 @@ impl<F: Operations> Session<F> {
         }
         let notice = self.cache.take_notice(&call.request, inode);
         self.cache.note_landings(&call.request, inode);
+        // Our own threads use handles to reach only what the kernel has.
+        let is_by_handle = call.request.is_for_a_file_handle();
+        if is_by_handle && call.machine.is_our_thread(call.thread()) {
+            return call.fail(Errno::ESTALE);
+        }
         let purpose = self.cache.own_calls.purpose(call.thread(), inode);
         let is_ours = purpose.is_some();
         if purpose.is_some_and(|purpose| self.answer_at_once(&mut call, purpose)) {
@@ -108,7 +113,7 @@ impl<F: Operations> Session<F> {
         if self.refuse_stand_in(&mut call) {
             return;
         }
-        let opens = matches!(code, opcode::OPEN | opcode::CREATE);
+        let opens = matches!(code, opcode::OPEN | opcode::CREATE | opcode::TMPFILE);
         if opens && !self.handles.borrow().has_room_for(call.account()) {
             return call.fail(Errno::ENFILE);
         }
@@ -149,6 +154,7 @@ impl<F: Operations> Session<F> {
         }
         match code {
             opcode::GETATTR | opcode::SETATTR if is_ours => start!(refresh),
+            opcode::LOOKUP if is_by_handle => start!(look_up_by_handle),
             opcode::LOOKUP => start!(look_up_with_care),
             opcode::MKNOD | opcode::MKDIR | opcode::SYMLINK => start!(make_node),
             opcode::LINK => start!(link),
@@ -168,6 +174,7 @@ impl<F: Operations> Session<F> {
 
             opcode::OPEN => start!(open),
             opcode::CREATE => start!(create),
+            opcode::TMPFILE => start!(create_unnamed),
             opcode::FLUSH => start!(flush),
             opcode::RELEASE => start!(release),
             opcode::OPENDIR => start!(open_directory),

@@ -54,6 +54,8 @@ pub enum Subject {
     Permissions,
     /// The same, on the checks that the kernel makes alone, with users who are often starved.
     Verdicts,
+    /// Races between users, while access lists change.
+    Lists,
     /// The length of system calls, beside a hostile user and through long outages.
     Waits,
     /// The same, with longer queues in the kernel, a slow disk and more kinds of outage.
@@ -78,6 +80,7 @@ impl Subject {
             Self::Moves => "moves",
             Self::Permissions => "permissions",
             Self::Verdicts => "verdicts",
+            Self::Lists => "lists",
             Self::Waits => "waits",
             Self::Queues => "queues",
         }
@@ -110,6 +113,7 @@ impl Subject {
             Self::Names => world::run(seed, replay, detail, races::simulate(Theme::Names)),
             Self::Moves => world::run(seed, replay, detail, races::simulate(Theme::Moves)),
             Self::Verdicts => world::run(seed, replay, detail, races::simulate(Theme::Verdicts)),
+            Self::Lists => world::run(seed, replay, detail, races::simulate(Theme::Lists)),
             Self::Waits => world::run(seed, replay, detail, races::waits::simulate()),
             Self::Queues => world::run(seed, replay, detail, races::queues::simulate()),
             Self::Permissions => {

@@ -61,6 +61,14 @@ fn starved_users_are_never_judged_by_an_old_mode_or_owner() {
 }
 
 #[test]
+fn nobody_is_judged_by_an_old_access_list() {
+    let tally = common::run_seeds(Subject::Lists, 0..100);
+    for what in ["calls that only a list allowed", "scenes judged", "threads starved"] {
+        assert!(tally.get(what) > 0, "the seeds had no {what}");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     common::check_replay(Subject::Files, 1);
     common::check_replay(Subject::Mounts, 1);

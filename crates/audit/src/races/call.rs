@@ -173,6 +173,10 @@ pub enum Call {
     Lstat(Path),
     Access(Path, i32),
     Chmod(On, u32),
+    /// Sets an access list with this mode, in which one user has these rights.
+    SetList(On, u32, (User, u32)),
+    /// Sets a default list that gives these rights to one user, and all rights to the rest.
+    SetDefaultList(On, (User, u32)),
     Chown(On, User),
     Chgrp(On, User),
     /// Seconds after 1970, or the present time.
@@ -216,6 +220,8 @@ impl Call {
             Truncate(on, _)
             | Stat(on)
             | Chmod(on, _)
+            | SetList(on, ..)
+            | SetDefaultList(on, _)
             | Chown(on, _)
             | Chgrp(on, _)
             | Utimes(on, _)
@@ -390,6 +396,12 @@ impl fmt::Display for Call {
             Stat(on) => of("stat", on, String::new()),
             Lstat(path) => format!("lstat({path})"),
             Access(path, wanted) => format!("access({path}, {wanted})"),
+            SetList(on, mode, (user, rights)) => {
+                of("setfacl", on, format!(", {mode:o}, u:{user}:{rights}"))
+            }
+            SetDefaultList(on, (user, rights)) => {
+                of("setfacl", on, format!(", d:u:{user}:{rights}"))
+            }
             Chmod(on, mode) => of("chmod", on, format!(", {mode:o}")),
             Chown(on, user) => of("chown", on, format!(", {user}, -1")),
             Chgrp(on, group) => of("chown", on, format!(", -1, {group}")),

@@ -114,6 +114,7 @@ fn topic(call: &Call) -> Option<Topic> {
         }
         SeekEnd(_) | SeekData(..) | Fsync(_) | Msync(_) | Map(_) | Unmap(_) => Topic::Data,
         Become { .. } | Access(..) | Chmod(..) | Chown(..) | Chgrp(..) => Topic::Rights,
+        SetList(..) | SetDefaultList(..) => Topic::Rights,
         Utimes(..) => Topic::Times,
         GetXattr(_) | ListXattr(_) | SetXattr(..) | RemoveXattr(_) => Topic::Attributes,
         Lock(..) | TestLock(_) | Close(_) => Topic::Locks,

@@ -163,6 +163,11 @@ fn give_away(draw: &mut Draw, on: On, call: fn(On, User) -> Call) -> Play {
     just([call(on.clone(), draw.one_of(&USERS))]).undone_by(call(on, draw.one_of(&USERS)))
 }
 
+fn restrict(draw: &mut Draw, call: impl Fn((User, u32)) -> Call) -> Play {
+    let user = draw.one_of(&USERS[1..]);
+    just([call((user, draw.one_of(&[0, 5])))]).undone_by(call((user, 7)))
+}
+
 fn lock(draw: &mut Draw, family: Family) -> Play {
     let choices =
         [(ReadWrite, Hold::Exclusive), (ReadWrite, Hold::Shared), (ReadOnly, Hold::Shared)];
@@ -241,6 +246,9 @@ pub const MOVES: &[Move] = moves![
     "chmod-then-append" => |_| then_busy(chmod(named("/a/f"), 0o600, 0o666), [Append(Appending, 0), Append(Appending, 0)]),
     "chmod-then-create" => |_| then_busy(chmod(named("/a/d"), 0o700, 0o777), [Mknod(path("/a/d/n")), Unlink(path("/a/d/n"))]),
     "chmod-directory" => |d| chmod(d.directory(), d.one_of(&[0o700, 0o755, 0o1777]), 0o777),
+    "setfacl" => |d| { let file = d.file(); restrict(d, |entry| SetList(file.clone(), 0o666, entry)) },
+    "setfacl-directory" => |d| { let directory = d.directory(); restrict(d, |entry| SetList(directory.clone(), 0o777, entry)) },
+    "setfacl-default" => |d| { let directory = d.directory(); restrict(d, |entry| SetDefaultList(directory.clone(), entry)) },
     "chown" => |d| { let file = d.file(); give_away(d, file, Chown) },
     "chgrp" => |d| { let file = d.file(); give_away(d, file, Chgrp) },
     "chown-directory" => |d| { let directory = d.directory(); give_away(d, directory, Chown) },

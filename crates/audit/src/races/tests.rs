@@ -143,6 +143,14 @@ fn a_chmod_binds_every_later_open() {
 }
 
 #[test]
+fn a_list_binds_every_later_open() {
+    let open = || Open(path("/a/f"), O_RDONLY, Fresh);
+    let barred = History::new().then(0, SetList(FILE, 0o666, (USER, 0)), OK);
+    barred.then(2, open(), Reply::Error(EACCES)).is_legal();
+    barred.then(2, open(), OK).is_illegal();
+}
+
+#[test]
 fn a_change_that_would_change_nothing_at_first_may_take_effect_last() {
     let both = History::new().then(0, Chmod(FILE, 0o600), OK).during(1, 1, Chmod(FILE, 0o666), OK);
     both.then(0, Stat(FILE), file_with(|_| ())).is_legal();

@@ -5,6 +5,7 @@ use std::fmt::Display;
 use glockworks_disk::DiskError;
 
 use super::{Checker, Met, ProblemClass};
+use crate::access_lists::{AccessList, ListKind};
 use crate::extended_attributes::{self, CHUNK_MASK, Head};
 use crate::unsure_links::{self, UnsureLink};
 use crate::{FileType, Inode, ItemKind, Key, VALUE_BYTES_MAX, extents, items};
@@ -18,6 +19,9 @@ struct Tally<'a, 'disk> {
     inline_bytes: u64,
     /// The key of the chunk that an extended attribute needs next, and the bytes that it lacks.
     attribute: (u64, usize),
+    /// The chunks of each kind of list, joined, and the kind of the attribute that is being read.
+    lists: [Vec<u8>; 2],
+    list_being_read: Option<ListKind>,
     unsure_links: Vec<UnsureLink>,
     has_claimants: bool,
 }
@@ -37,6 +41,8 @@ impl Checker<'_> {
             mapped_end: 0,
             inline_bytes: 0,
             attribute: (0, 0),
+            lists: Default::default(),
+            list_being_read: None,
             unsure_links: Vec::new(),
             has_claimants: false,
         };
@@ -135,6 +141,10 @@ impl Tally<'_, '_> {
             let volume = self.checker.geometry.volume_id();
             self.attribute =
                 (extended_attributes::first_number(volume, head.name), head.stored_bytes);
+            self.list_being_read = ListKind::named(head.name);
+        }
+        if let Some(kind) = self.list_being_read {
+            self.lists[kind as usize].extend_from_slice(chunk);
         }
         let (expected, lacking) = self.attribute;
         self.require(
@@ -148,8 +158,27 @@ impl Tally<'_, '_> {
         self.require(self.attribute.1 == 0, "an extended attribute is cut short");
     }
 
+    fn check_list(&self, kind: ListKind) {
+        let stored = &self.lists[kind as usize];
+        self.require(
+            self.inode.lists().has(kind) != stored.is_empty(),
+            "its flags disagree with its access control lists",
+        );
+        if let Some((_, value)) = extended_attributes::decode(stored) {
+            self.require(
+                AccessList::decode(value).is_some(),
+                "an access control list is malformed",
+            );
+            self.require(
+                kind.suits(self.inode) && self.checker.geometry.features().has_access_lists(),
+                "has a stray access control list",
+            );
+        }
+    }
+
     fn compare_with_fields(&self, nodes: u64) {
         self.require_whole_attribute();
+        ListKind::BOTH.into_iter().for_each(|kind| self.check_list(kind));
         let (counted, owned) = (self.inode.blocks.get(), self.data_blocks.saturating_add(nodes));
         self.require(counted == owned, format_args!("counts {counted} blocks but has {owned}"));
         let is_directory = self.inode.file_type() == Some(FileType::Directory);

@@ -2,6 +2,7 @@
 //!
 //! Decoders trust their input, because [`check`] has seen every item that came from the disk.
 
+pub mod access_lists;
 pub mod claimants;
 pub mod directory;
 pub mod extended_attributes;

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use glockworks_disk::DiskError;
 
 use super::RepairError;
+use crate::access_lists::{AccessList, ListKind};
 use crate::claimants::{self, Claimant};
 use crate::directory::{self, Target};
 use crate::extended_attributes::{self, CHUNK_MASK};
@@ -204,8 +205,27 @@ impl<'a> Sifter<'a> {
         }
     }
 
+    /// A list may have barred anybody, so an inode that loses one is closed to all but its owner.
+    fn sift_list(&mut self, kind: ListKind) {
+        let contents = &mut self.contents;
+        let (lists, value) = (contents.inode().lists(), contents.attributes.get(kind.name()));
+        let is_sound = value.is_some_and(|value| AccessList::decode(value).is_some())
+            && kind.suits(contents.inode())
+            && self.geometry.features().has_access_lists();
+        if is_sound && !lists.has(kind) {
+            contents.mend("flag its access control list");
+        } else if !is_sound
+            && (contents.attributes.remove(kind.name()).is_some() || lists.has(kind))
+        {
+            contents.lose("close it to all but its owner, since an access control list is lost");
+            contents.inode_mut().mode &= !0o077;
+        }
+        contents.inode_mut().set_lists(lists.with(kind, is_sound));
+    }
+
     pub(crate) fn finish(mut self) -> Contents {
         self.end_attribute();
+        ListKind::BOTH.into_iter().for_each(|kind| self.sift_list(kind));
         let mut contents = self.contents;
         let inode = *contents.inode();
         let inline = contents.inline.len() as u64;

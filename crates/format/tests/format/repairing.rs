@@ -8,6 +8,7 @@ use std::rc::Rc;
 use futures::FutureExt;
 use futures::executor::block_on;
 use glockworks_disk::{Disk, MemoryDisk};
+use glockworks_format::access_lists::{AccessList, ListKind, Lists, Tag};
 use glockworks_format::extents::Extent;
 use glockworks_format::*;
 
@@ -649,4 +650,26 @@ fn a_repair_takes_intents_in_wherever_it_is_cut_short() {
     let expected = Listing::from_iter(before.iter().map(renamed));
     assert_ne!(expected, before);
     can_be_cut_short(&sample, |loses, after| assert_eq!((loses, &after), (false, &expected)));
+}
+
+#[test]
+fn a_repair_never_lets_in_somebody_whom_a_list_barred() {
+    let entries = [Tag::Owner, Tag::OwningGroup, Tag::Mask, Tag::Others].map(|tag| (tag, None, 4));
+    let (list, kind) = (AccessList::new(&entries).unwrap().encode(), ListKind::Access);
+    for (value, is_flagged) in [(None, true), (Some(&list[..20]), true), (Some(&list[..]), false)] {
+        let Outcome { sample, loses, .. } = repaired(|it| {
+            if let Some(value) = value {
+                extended_attributes::set(&mut it.volume, it.frame, kind.name(), value)
+                    .unwrap()
+                    .unwrap();
+            }
+            let inode = it.frame.inode_mut(&mut it.volume).unwrap();
+            inode.set_lists(Lists::default().with(kind, is_flagged));
+            inode.mode |= 0o044;
+            vec![]
+        });
+        let inode = *sample.frame.inode(&mut Volume::open(&sample.volume.disk)).unwrap();
+        let is_closed = inode.mode.get() & 0o077 == 0;
+        assert_eq!([loses, is_closed, !inode.lists().has(kind)], [is_flagged; 3]);
+    }
 }

@@ -12,13 +12,17 @@ mod rules;
 #[cfg(test)]
 mod tests;
 
+use std::ops::Deref;
+use std::rc::Rc;
+
+pub use glockworks_format::access_lists::{AccessList, ListKind, Lists, Tag};
 use serde::{Deserialize, Serialize};
 
 pub use self::credentials::{Capabilities, Credentials, Details, Namespace};
 pub use self::rules::Rights;
 use crate::interface::{Attributes, InodeId};
 
-/// All that the rules need to know about an inode.
+/// While this stays the same, so does every verdict on the inode.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Protection {
     pub inode: InodeId,
@@ -26,6 +30,29 @@ pub struct Protection {
     pub mode: u32,
     pub user: u32,
     pub group: u32,
+    pub lists: Lists,
+}
+
+/// All that the rules need to know about an inode.
+#[derive(Clone, Debug)]
+pub struct Permissions {
+    protection: Protection,
+    /// The access list, if it has been read. A rule that needs one which has not is undecided.
+    pub(crate) list: Option<Rc<AccessList>>,
+}
+
+impl From<Protection> for Permissions {
+    fn from(protection: Protection) -> Self {
+        Self { protection, list: None }
+    }
+}
+
+impl Deref for Permissions {
+    type Target = Protection;
+
+    fn deref(&self) -> &Protection {
+        &self.protection
+    }
 }
 
 impl Protection {
@@ -40,7 +67,7 @@ impl Protection {
 }
 
 impl From<&Attributes> for Protection {
-    fn from(&Attributes { inode, mode, user, group, .. }: &Attributes) -> Self {
-        Self { inode, mode, user, group }
+    fn from(&Attributes { inode, mode, user, group, lists, .. }: &Attributes) -> Self {
+        Self { inode, mode, user, group, lists }
     }
 }

@@ -1,14 +1,13 @@
 //! The rules of access, as Linux has them. They are pure: nothing here reads, locks or waits.
 //!
 //! Each rule asks first what the request alone can answer, so that it fails with
-//! [`Error::Undecided`] as seldom as it can. Permission bits are read only by `mode_grants`, which
-//! is where access control lists would go.
+//! [`Error::Undecided`] as seldom as it can.
 
 use std::ops::BitOr;
 
-use libc::{S_IFMT, S_IFREG, S_ISGID, S_ISUID, S_ISVTX, S_IWGRP, S_IWOTH, S_IXGRP};
+use libc::{S_IFMT, S_IFREG, S_IRWXG, S_ISGID, S_ISUID, S_ISVTX, S_IWGRP, S_IWOTH, S_IXGRP};
 
-use super::{Capabilities, Credentials, Protection};
+use super::{Capabilities, Credentials, ListKind, Permissions, Protection, Tag};
 use crate::interface::{AttributeChanges, Error, NewInode, NewTime, Result};
 
 const EXECUTABLE_BY_ANYONE: u32 = 0o111;
@@ -40,21 +39,21 @@ impl BitOr for Rights {
 }
 
 impl Credentials {
-    pub fn may_access(&self, file: &Protection, wanted: Rights) -> Result<()> {
+    pub fn may_access(&self, file: &Permissions, wanted: Rights) -> Result<()> {
         self.require(file, Error::Denied, || self.has_rights(file, wanted))
     }
 
-    pub fn may_search(&self, directory: &Protection) -> Result<()> {
+    pub fn may_search(&self, directory: &Permissions) -> Result<()> {
         self.may_access(directory, Rights::EXECUTE)
     }
 
-    pub fn may_change_names(&self, directory: &Protection) -> Result<()> {
+    pub fn may_change_names(&self, directory: &Permissions) -> Result<()> {
         self.may_access(directory, Rights::WRITE | Rights::EXECUTE)
     }
 
     /// For an unlink, for the source of a rename, and for what a rename replaces. The kernel's
     /// verdict on the sticky bit never stands, because it may have been about another child.
-    pub fn may_remove(&self, directory: &Protection, child: &Protection) -> Result<()> {
+    pub fn may_remove(&self, directory: &Permissions, child: &Protection) -> Result<()> {
         self.may_change_names(directory)?;
         let is_allowed = directory.mode & S_ISVTX == 0
             || self.is_root()
@@ -64,12 +63,12 @@ impl Credentials {
     }
 
     /// A directory that gets a new parent has its `..` rewritten.
-    pub fn may_move_elsewhere(&self, child: &Protection) -> Result<()> {
+    pub fn may_move_elsewhere(&self, child: &Permissions) -> Result<()> {
         if child.is_directory() { self.may_access(child, Rights::WRITE) } else { Ok(()) }
     }
 
     /// A link would let a user keep hold of a file that is not theirs to use.
-    pub fn may_link(&self, file: &Protection) -> Result<()> {
+    pub fn may_link(&self, file: &Permissions) -> Result<()> {
         let is_harmless =
             file.mode & (S_IFMT | S_ISUID) == S_IFREG && file.mode & RUNS_AS_GROUP != RUNS_AS_GROUP;
         self.require(file, Error::NotPermitted, || {
@@ -96,7 +95,7 @@ impl Credentials {
 
     /// For reading or changing an extended attribute. Outside `user.`, the caller needs a capability
     /// that has nothing to do with the inode, so the kernel's verdict cannot be out of date.
-    pub fn may_use_extended(&self, file: &Protection, name: &[u8], wanted: Rights) -> Result<()> {
+    pub fn may_use_extended(&self, file: &Permissions, name: &[u8], wanted: Rights) -> Result<()> {
         if !name.starts_with(b"user.") {
             return Ok(());
         }
@@ -106,8 +105,15 @@ impl Credentials {
         self.may_access(file, wanted)
     }
 
+    /// Returns the bits of the mode that may stay once an access list has been set.
+    pub fn may_set_list(&self, file: &Protection) -> Result<u32> {
+        self.require(file, Error::NotPermitted, || self.acts_as_owner(file))?;
+        let loses_bit = file.mode & S_ISGID != 0 && !self.speaks_for(file.group, file)?;
+        Ok(if loses_bit { !S_ISGID } else { u32::MAX })
+    }
+
     /// Returns the inode to make, which may not run as a group that its maker is not in.
-    pub fn may_create(&self, directory: &Protection, new: &NewInode) -> Result<NewInode> {
+    pub fn may_create(&self, directory: &Permissions, new: &NewInode) -> Result<NewInode> {
         self.may_change_names(directory)?;
         let loses_bit = new.mode & RUNS_AS_GROUP == RUNS_AS_GROUP
             && new.mode & S_IFMT != libc::S_IFDIR
@@ -119,7 +125,7 @@ impl Credentials {
     /// Returns the changes to make. They differ from those asked for only in the set-id bits.
     pub fn may_change(
         &self,
-        file: &Protection,
+        file: &Permissions,
         asked: AttributeChanges,
     ) -> Result<AttributeChanges> {
         self.may_change_owners(file, &asked)?;
@@ -192,8 +198,12 @@ impl Credentials {
         Ok(self.is_in(group)? == Some(true) || self.has_over(file, Capabilities::FSETID)?)
     }
 
-    fn has_rights(&self, file: &Protection, wanted: Rights) -> Result<bool> {
-        if self.mode_grants(file, wanted)? {
+    fn has_rights(&self, file: &Permissions, wanted: Rights) -> Result<bool> {
+        let is_granted = match self.is_judged_by_list(file) {
+            true => self.list_grants(file, wanted)?,
+            false => self.mode_grants(file, wanted)?,
+        };
+        if is_granted {
             return Ok(true);
         }
         let only_looks = match file.is_directory() {
@@ -219,6 +229,47 @@ impl Credentials {
         })
     }
 
+    /// Whether any rule will read the file's access list.
+    pub(crate) fn needs_list(&self, file: &Protection) -> bool {
+        self.is_judged_by_list(file) && !self.is_exempt(file)
+    }
+
+    /// The owner's rights are in the mode. And Linux does not look at a list whose mask is empty.
+    fn is_judged_by_list(&self, file: &Protection) -> bool {
+        file.lists.has(ListKind::Access) && self.user != file.user && file.mode & S_IRWXG != 0
+    }
+
+    /// The user's own entry decides. Without one, those of the user's groups do, of which a single one
+    /// must give all that is wanted. Only a user who matches no entry is among the others.
+    fn list_grants(&self, file: &Permissions, wanted: Rights) -> Result<bool> {
+        let list = file.list.as_ref().ok_or(Error::Undecided)?;
+        let grants = |(_, rights): (u32, u32)| wanted.are_among(rights & file.mode >> 3);
+        if let Some(own) = list.entries(Tag::User).find(|&(user, _)| user == self.user) {
+            return Ok(grants(own));
+        }
+        let owning = list.entries(Tag::OwningGroup).map(|(_, rights)| (file.group, rights));
+        let groups = owning.chain(list.entries(Tag::Group));
+        let mut as_another = wanted.are_among(file.mode);
+        if groups.clone().any(|entry| entry.0 == self.group && grants(entry))
+            || as_another && groups.clone().all(grants)
+        {
+            return Ok(true);
+        }
+        for entry in groups {
+            match (self.is_in(entry.0)?, grants(entry)) {
+                (Some(true), true) => return Ok(true),
+                (Some(true) | None, false) => as_another = false,
+                (Some(false), _) | (None, true) => {}
+            }
+        }
+        Ok(as_another)
+    }
+
+    /// Whether no rule that the kernel applies too need be applied again.
+    fn is_exempt(&self, file: &Protection) -> bool {
+        self.is_root() || self.has_passed(file)
+    }
+
     fn has_passed(&self, file: &Protection) -> bool {
         self.passed.contains(file)
     }
@@ -230,6 +281,6 @@ impl Credentials {
         refusal: Error,
         is_allowed: impl FnOnce() -> Result<bool>,
     ) -> Result<()> {
-        if self.is_root() || self.has_passed(file) || is_allowed()? { Ok(()) } else { Err(refusal) }
+        if self.is_exempt(file) || is_allowed()? { Ok(()) } else { Err(refusal) }
     }
 }

@@ -8,8 +8,8 @@ use crate::interface::{AttributeChanges, Error, NewInode, NewTime};
 const USER: u32 = 1000;
 const CREW: u32 = 50;
 
-fn inode(mode: u32, user: u32, group: u32) -> Protection {
-    Protection { inode: InodeId(7), mode, user, group }
+fn inode(mode: u32, user: u32, group: u32) -> Permissions {
+    Protection { inode: InodeId(7), mode, user, group, lists: Lists::default() }.into()
 }
 
 fn with(details: Details) -> Credentials {
@@ -47,9 +47,9 @@ fn a_caller_whose_groups_are_unknown_is_neither_a_member_nor_a_stranger() {
 #[test]
 fn the_kernels_verdict_stands_only_for_what_it_judged() {
     let (directory, mut caller) = (inode(S_IFDIR | 0o1770, 0, CREW), with(Details::assumed(USER)));
-    caller.passed.push(directory);
+    caller.passed.push(*directory);
     assert_eq!(caller.may_change_names(&directory), Ok(()));
-    let regrouped = Protection { group: 0, ..directory };
+    let regrouped = Protection { group: 0, ..*directory }.into();
     assert_eq!(caller.may_change_names(&regrouped), Err(Error::Denied));
     assert_eq!(caller.may_remove(&directory, &inode(S_IFREG, USER, 0)), Ok(()));
     assert_eq!(caller.may_remove(&directory, &inode(S_IFREG, 0, 0)), Err(Error::NotPermitted));
@@ -113,8 +113,50 @@ fn a_planted_file_is_refused_as_the_machines_setting_says_even_to_root() {
 #[test]
 fn a_new_program_cannot_run_as_an_inherited_group_that_its_maker_is_not_in() {
     let mode = S_IFREG | 0o2755;
-    let new =
-        NewInode { mode, user: USER, group: USER, device: 0, link_target: Default::default() };
+    let new = NewInode { mode, user: USER, group: USER, ..NewInode::default() };
     let made = |group| with(ordinary()).may_create(&inode(S_IFDIR | 0o2777, 0, group), &new);
     assert_eq!([CREW, 0].map(|group| made(group).unwrap().mode), [mode, S_IFREG | 0o755]);
+}
+
+/// A file of root's and of group 0, whose owning group gets nothing.
+fn listed(mode: u32, named: &[(Tag, Option<u32>, u16)]) -> Permissions {
+    let mut entries = named.to_vec();
+    entries
+        .extend([Tag::Owner, Tag::OwningGroup, Tag::Mask, Tag::Others].map(|tag| (tag, None, 0)));
+    entries.sort_by_key(|entry| entry.0 as u16);
+    let lists = Lists::default().with(ListKind::Access, true);
+    let protection = Protection { lists, ..*inode(S_IFREG | mode, 0, 0) };
+    Permissions { protection, list: Some(Rc::new(AccessList::new(&entries).unwrap())) }
+}
+
+#[test]
+fn a_users_entry_comes_before_the_groups_and_the_mask_limits_both() {
+    let (own, crew) = (|rights| (Tag::User, Some(USER), rights), (Tag::Group, Some(CREW), 6));
+    let write = |file| with(ordinary()).may_access(&file, Rights::WRITE).is_ok();
+    assert!(write(listed(0o660, &[crew])) && write(listed(0o660, &[own(2)])));
+    assert!(!write(listed(0o666, &[own(4), crew])));
+    assert!(!write(listed(0o646, &[crew])) && !write(listed(0o646, &[own(6)])));
+}
+
+#[test]
+fn the_rights_of_two_groups_do_not_add_up() {
+    let file = listed(0o666, &[(Tag::Group, Some(CREW), 4), (Tag::Group, Some(USER), 2)]);
+    let may = |rights| with(ordinary()).may_access(&file, rights).is_ok();
+    assert!(may(Rights::READ) && may(Rights::WRITE) && !may(Rights::READ | Rights::WRITE));
+}
+
+#[test]
+fn nobody_is_let_in_for_want_of_their_groups_or_of_the_list() {
+    let file = listed(0o644, &[(Tag::Group, Some(CREW + 1), 0)]);
+    assert_eq!(with(ordinary()).may_access(&file, Rights::READ), Ok(()));
+    assert_eq!(with(Details::assumed(USER)).may_access(&file, Rights::READ), Err(Error::Denied));
+    assert_eq!(with(ordinary()).may_access(&(*file).into(), Rights::READ), Err(Error::Undecided));
+}
+
+#[test]
+fn the_kernels_verdict_does_not_outlast_the_list_that_it_went_by() {
+    let (mut file, mut caller) = (listed(0o644, &[(Tag::User, Some(USER), 0)]), with(ordinary()));
+    caller.passed.push(*file);
+    file.protection.lists = file.lists.restamped(0);
+    assert_eq!(caller.may_access(&file, Rights::READ), Err(Error::Denied));
 }

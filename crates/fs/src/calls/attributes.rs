@@ -13,7 +13,8 @@ use crate::access::{Credentials, Rights};
 use crate::coherence::{ALL_PAGES, Held, InodeState};
 use crate::hot::{Work, answer};
 use crate::interface::{
-    AttributeChanges, Attributes, Cacheable, Error, ExtendedAttributeMode, InodeId, SizeHold,
+    AttributeChanges, Attributes, Cacheable, Error, ExtendedAttributeMode, InodeId, Result,
+    SizeHold,
 };
 use crate::node::patient;
 use crate::setback::{Attempt, Setback};
@@ -40,6 +41,20 @@ pub(crate) struct Untold {
     node: Rc<Calls>,
     inode: InodeId,
     pub(crate) audience: Audience,
+}
+
+impl Untold {
+    pub(super) fn new(node: &Rc<Calls>, inode: InodeId, audience: Audience) -> Self {
+        Self { node: Rc::clone(node), inode, audience }
+    }
+
+    /// Call with no lock held.
+    pub(crate) async fn tell(mut self) -> Result<()> {
+        let Self { node, inode, audience } = &self;
+        node.call(async || node.announce(*inode, audience).await).await?;
+        self.audience = Audience::Nobody;
+        Ok(())
+    }
 }
 
 impl Drop for Untold {
@@ -97,10 +112,10 @@ impl Calls {
         inode: InodeId,
         asked: AttributeChanges,
     ) -> Attempt<(Cacheable<Attributes>, Untold)> {
-        let untold = |audience| Untold { node: Rc::clone(self), inode, audience };
+        let untold = |audience| Untold::new(self, inode, audience);
         let resizes = asked.size.is_some();
         let mut held = self.lock(inode, Mode::Exclusive).await?;
-        let mut before = self.protection(&held.state).await?;
+        let mut before = self.permissions(caller, &held.state).await?;
         let mut changes = caller.may_change(&before, asked)?;
         if held.state.is_deferred() {
             match self.change_at_host(&held.state, changes).await {
@@ -116,7 +131,7 @@ impl Calls {
             }
             drop(held);
             held = self.lock_exactly(inode, Mode::Exclusive).await?;
-            before = self.protection(&held.state).await?;
+            before = self.permissions(caller, &held.state).await?;
             changes = caller.may_change(&before, asked)?;
         }
         if sets_a_date(&changes) && !resizes {

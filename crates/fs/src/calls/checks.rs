@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use super::Calls;
-use crate::access::{Credentials, Protection};
+use crate::access::{Credentials, ListKind, Permissions, Protection};
 use crate::coherence::InodeState;
 use crate::interface::{Attributes, Result};
 use crate::setback::Attempt;
@@ -15,6 +15,19 @@ impl Calls {
     /// the answer may still show set-id bits that a write has cleared since.
     pub(crate) async fn protection(self: &Rc<Self>, state: &InodeState) -> Attempt<Protection> {
         Ok(Protection::from(&self.seen_under_lock(state).await?))
+    }
+
+    /// As [`Self::protection`], with the access list if a verdict on `caller` may depend on it.
+    pub(crate) async fn permissions(
+        self: &Rc<Self>,
+        caller: &Credentials,
+        state: &InodeState,
+    ) -> Attempt<Permissions> {
+        let mut file = Permissions::from(self.protection(state).await?);
+        if caller.needs_list(&file) {
+            file.list = self.stored_list(state, &file, ListKind::Access).await?;
+        }
+        Ok(file)
     }
 
     /// Only what no host changes is sure to be current.
@@ -34,9 +47,13 @@ impl Calls {
         self: &Rc<Self>,
         caller: &Credentials,
         state: &InodeState,
-        rule: impl FnOnce(&Credentials, &Protection) -> Result<()>,
+        rule: impl FnOnce(&Credentials, &Permissions) -> Result<()>,
     ) -> Attempt<()> {
-        if caller.is_root() { Ok(()) } else { Ok(rule(caller, &self.protection(state).await?)?) }
+        if caller.is_root() {
+            Ok(())
+        } else {
+            Ok(rule(caller, &self.permissions(caller, state).await?)?)
+        }
     }
 
     /// Checks that `caller` may take a name for `child` out of `directory`.
@@ -49,6 +66,7 @@ impl Calls {
         if caller.is_root() {
             return Ok(());
         }
-        Ok(caller.may_remove(&self.protection(directory).await?, &self.protection(child).await?)?)
+        let directory = self.permissions(caller, directory).await?;
+        Ok(caller.may_remove(&directory, &self.protection(child).await?)?)
     }
 }

@@ -1,5 +1,6 @@
 //! The calls themselves. Each takes its locks, and then works here or at a hot inode's host.
 
+pub(crate) mod access_lists;
 pub(crate) mod attributes;
 mod checks;
 pub(crate) mod data;

@@ -4,8 +4,10 @@
 //! makes a file shorter. Those all end the deferral. So one description serves for as long as the
 //! deferral lasts, wherever the times and the exact size do not matter.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
+use std::rc::Rc;
 
+use crate::access::{AccessList, ListKind};
 use crate::interface::Attributes;
 
 #[derive(Default)]
@@ -14,6 +16,7 @@ pub(crate) struct LastSeen {
     size: Cell<u64>,
     /// The greatest size in a host's description, which it gives only once every watcher has it.
     described_size: Cell<u64>,
+    lists: [OnceCell<Rc<AccessList>>; 2],
 }
 
 impl LastSeen {
@@ -41,6 +44,11 @@ impl LastSeen {
         self.note_data_up_to(attributes.size);
         self.described_size.update(|size| size.max(attributes.size));
         Attributes { size: self.size.get(), ..attributes }
+    }
+
+    /// The place for a list that the host has been asked for.
+    pub(crate) fn list(&self, kind: ListKind) -> &OnceCell<Rc<AccessList>> {
+        &self.lists[kind as usize]
     }
 
     pub(crate) fn size(&self) -> u64 {

@@ -5,6 +5,8 @@
 //! and a node keeps no lock for all that its kernel remembers. So such a change is announced to all
 //! nodes before it returns. It waits until each has answered or is out, as a recall does. A node that
 //! was out renews what its programs have open when it is back.
+//!
+//! The same goes for access control lists, of which `getxattr` shows the kernel's copy however old it is.
 
 use std::time::Duration;
 
@@ -14,7 +16,7 @@ use glockworks_runtime::sleep;
 
 use super::Peers;
 use super::messages::Message;
-use crate::access::Protection;
+use crate::access::{ListKind, Protection};
 use crate::interface::{Error, InodeId};
 use crate::setback::Attempt;
 
@@ -25,8 +27,10 @@ const SPECIAL_BITS: u32 = libc::S_ISUID | libc::S_ISGID | libc::S_ISVTX;
 impl Protection {
     /// Whether `new` differs in anything that the kernel uses without asking for it afresh.
     pub(crate) fn must_announce(&self, new: &Self) -> bool {
-        (self.user, self.group) != (new.user, new.group)
-            || self.mode != new.mode && (self.mode | new.mode) & SPECIAL_BITS != 0
+        let mode_is_kept =
+            (self.mode | new.mode) & SPECIAL_BITS != 0 || new.lists.has(ListKind::Access);
+        (self.user, self.group, self.lists) != (new.user, new.group, new.lists)
+            || self.mode != new.mode && mode_is_kept
     }
 }
 

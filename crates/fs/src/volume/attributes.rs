@@ -29,6 +29,11 @@ pub(crate) fn drop_privileges(inode: &mut Inode) {
     inode.mode &= !(libc::S_ISUID | if executable_by_group { libc::S_ISGID } else { 0 });
 }
 
+pub(crate) fn set_permissions(inode: &mut Inode, permissions: u32) {
+    inode.set_flag(Inode::WAS_EXECUTABLE, may_be_running(inode));
+    inode.mode.set(inode.mode.get() & libc::S_IFMT | permissions & !libc::S_IFMT);
+}
+
 pub(crate) fn is_directory(inode: &Inode) -> bool {
     inode.file_type() == Some(FileType::Directory)
 }
@@ -45,6 +50,7 @@ pub(crate) fn attributes_of(inode: &Inode) -> Attributes {
         inode: InodeId(inode.id()),
         parent: is_directory(inode).then(|| InodeId(inode.parent.get())),
         mode: inode.mode.get(),
+        lists: inode.lists(),
         may_be_running: may_be_running(inode),
         has_every_name: inode.has_flag(Inode::HAS_EVERY_NAME),
         links: inode.links.get(),
@@ -118,8 +124,7 @@ pub(crate) fn apply(
         drop_privileges(stored);
     }
     if let Some(permissions) = changes.permissions {
-        stored.set_flag(Inode::WAS_EXECUTABLE, may_be_running(stored));
-        stored.mode.set(stored.mode.get() & libc::S_IFMT | permissions & !libc::S_IFMT);
+        set_permissions(stored, permissions);
     }
     stored.user.set(changes.user.unwrap_or(stored.user.get()));
     stored.group.set(changes.group.unwrap_or(stored.group.get()));

@@ -17,6 +17,7 @@ mod effort;
 pub(crate) mod entries;
 pub(crate) mod file;
 pub(crate) mod growth;
+pub(crate) mod lists;
 mod patient;
 pub(crate) mod reaping;
 pub(crate) mod shape;

@@ -112,7 +112,7 @@ impl<F: Operations> Serving<F> {
     /// cannot drop. It must not undo a newer mode or owner.
     pub(crate) fn take_newest_protection(&self, attributes: &mut Attributes) {
         if let Some((newest, _)) = self.cache.protections.borrow().get(attributes.inode) {
-            attributes.mode = newest.mode;
+            (attributes.mode, attributes.lists) = (newest.mode, newest.lists);
             (attributes.user, attributes.group) = (newest.user, newest.group);
         }
     }

@@ -78,12 +78,13 @@ impl Call {
         Errand { number: unique, thread, operation, inode: self.inode.0, name }
     }
 
-    pub fn new_inode(&self, mode: u32) -> NewInode {
+    pub fn new_inode(&self, mode: u32, umask: u32) -> NewInode {
         let header = &self.request.header;
         NewInode {
             mode,
             user: header.user,
             group: header.group,
+            umask,
             device: 0,
             link_target: Bytes::new(),
         }

@@ -51,6 +51,7 @@ pub mod opcode {
     pub const RENAME2: u32 = 45;
     pub const LSEEK: u32 = 46;
     pub const SYNCFS: u32 = 50;
+    pub const TMPFILE: u32 = 51;
 
     /// The system call that an operator would know it by.
     pub fn name(opcode: u32) -> &'static str {
@@ -59,7 +60,7 @@ pub mod opcode {
             GETATTR => "stat",
             SETATTR => "setattr",
             READLINK => "readlink",
-            SYMLINK | MKNOD | MKDIR | LINK | CREATE => "create",
+            SYMLINK | MKNOD | MKDIR | LINK | CREATE | TMPFILE => "create",
             UNLINK | RMDIR => "remove",
             RENAME | RENAME2 => "rename",
             OPEN | OPENDIR => "open",
@@ -86,13 +87,17 @@ pub mod notification {
 pub mod capability {
     pub const ASYNC_READ: u64 = 1 << 0;
     pub const POSIX_LOCKS: u64 = 1 << 1;
+    pub const FILE_HANDLES: u64 = 1 << 4;
     pub const BIG_WRITES: u64 = 1 << 5;
+    /// The umask is ours to apply, since a default list takes its place.
+    pub const LEAVE_UMASK: u64 = 1 << 6;
     pub const FLOCK_LOCKS: u64 = 1 << 10;
     pub const AUTO_INVALIDATE_DATA: u64 = 1 << 12;
     pub const PARALLEL_DIRECTORY_OPERATIONS: u64 = 1 << 18;
     /// The first of the two versions. With the second, the kernel would remember which files have
     /// no privileges to lose, and stop giving the notice that `session::truncates` depends on.
     pub const DROP_PRIVILEGES: u64 = 1 << 19;
+    pub const ACCESS_LISTS: u64 = 1 << 20;
     pub const MAX_PAGES: u64 = 1 << 22;
     pub const CACHE_SYMLINKS: u64 = 1 << 23;
     pub const EXTENDED_INIT: u64 = 1 << 30;

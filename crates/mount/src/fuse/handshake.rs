@@ -12,11 +12,13 @@ use super::request::Request;
 const WANTED: u64 = capability::ASYNC_READ
     | capability::POSIX_LOCKS
     | capability::FLOCK_LOCKS
+    | capability::FILE_HANDLES
     | capability::BIG_WRITES
     | capability::MAX_PAGES
     | capability::PARALLEL_DIRECTORY_OPERATIONS
     | capability::CACHE_SYMLINKS
     | capability::DROP_PRIVILEGES
+    | capability::LEAVE_UMASK
     | capability::EXTENDED_INIT
     | capability::MAP_DIRECT_HANDLES
     // Makes a cached `read` check the attributes' timeout, which ends with the lease.
@@ -41,6 +43,7 @@ pub fn answer(
     send: impl FnOnce(&[u8]) -> Result<(), Errno>,
     mut request: Request,
     writes_from_copies: bool,
+    heeds_lists: bool,
 ) -> Result<Kernel, Errno> {
     let init: InitIn = request.take()?;
     if request.header.opcode != abi::opcode::INIT || init.major != abi::MAJOR_VERSION {
@@ -50,7 +53,7 @@ pub fn answer(
     if offered & capability::EXTENDED_INIT != 0 {
         offered |= u64::from(request.take::<u32>()?) << 32;
     }
-    let agreed = offered & WANTED;
+    let agreed = offered & (WANTED | if heeds_lists { capability::ACCESS_LISTS } else { 0 });
     let reply = InitOut {
         major: abi::MAJOR_VERSION,
         minor: abi::MINOR_VERSION,

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use bytes::{Buf, Bytes};
+use glockworks_fs::access::ListKind;
 use glockworks_fs::interface::PAGE_BYTES;
 use glockworks_runtime::{Instant, now};
 use nix::errno::Errno;
@@ -71,6 +72,17 @@ impl Request {
             && self.peek().is_ok_and(|set: abi::SetAttributesIn| set.valid & abi::change::SIZE != 0)
     }
 
+    /// Whether this is from the opening of a file handle. A walk never asks about these two names.
+    pub fn is_for_a_file_handle(&self) -> bool {
+        self.header.opcode == opcode::LOOKUP && matches!(&*self.body, b".\0" | b"..\0")
+    }
+
+    /// For a `GETXATTR` from which nothing has been taken.
+    pub fn asks_for_a_list(&self) -> bool {
+        let name = self.body.get(size_of::<abi::GetExtendedAttributeIn>()..);
+        name.and_then(|name| ListKind::named(name.strip_suffix(&[0])?)).is_some()
+    }
+
     /// Whether this may count against the kernel's [`crate::linux::background::BackgroundLimit`].
     pub fn may_be_in_background(&self) -> bool {
         self.is_release() || self.is_write_back() || self.pages_to_fill().is_some()
@@ -89,7 +101,7 @@ impl Request {
             RENAME | RENAME2 | LINK => [node, self.peek().ok()],
             OPEN if self.peek().is_ok_and(truncates) => [node, None],
             WRITE if !self.is_write_back() => [node, None],
-            MKNOD | MKDIR | SYMLINK | CREATE | UNLINK | RMDIR => [node, None],
+            MKNOD | MKDIR | SYMLINK | CREATE | TMPFILE | UNLINK | RMDIR => [node, None],
             SETATTR | SETXATTR | REMOVEXATTR | FALLOCATE => [node, None],
             _ => [None; 2],
         }

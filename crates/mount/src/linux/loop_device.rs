@@ -1,12 +1,12 @@
 //! A block device to mount on.
 //!
 //! The kernel passes `syncfs` on only to FUSE mounts of the kind that has a block device. It never reads
-//! or writes that device, so an empty one will do. Before Linux 6.18 it must be a [bell](super::bell).
+//! or writes that device, so a tiny one will do. Before Linux 6.18 it must be a [bell](super::bell).
 
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
 use linux_raw_sys::loop_device::{
@@ -22,13 +22,23 @@ use super::mount_table::mount_privately;
 
 /// Each failed attempt means that another program has taken a device, as nodes do that start together.
 const ATTEMPTS: usize = 4096;
+/// `blkid` finds a UUID only in a format that it knows. Nothing mounts or assembles dm-verity's unasked.
+const LABEL: &[u8; 16] = b"verity\0\0\x01\0\0\0\x01\0\0\0";
+const LABELLED_BYTES: u64 = 64 << 10;
 
 /// The kernel frees it once this is dropped and nothing is mounted on it, however we end.
 pub struct LoopDevice(File);
 
 impl LoopDevice {
-    pub fn empty() -> io::Result<Self> {
-        Self::over(&memfd_create("glockworks", MFdFlags::MFD_CLOEXEC)?.into())
+    /// It holds nothing but a UUID, which is the same for every mount at that place. NFS-Ganesha puts
+    /// that into its clients' handles, and without one the device's number, which a restart changes.
+    pub fn labelled_for(mount_point: &Path) -> io::Result<Self> {
+        let mix = |sum: u128, &byte| sum.wrapping_mul(257).wrapping_add(u128::from(byte));
+        let uuid = mount_point.as_os_str().as_encoded_bytes().iter().fold(u128::MAX / 7, mix);
+        let contents = File::from(memfd_create("glockworks", MFdFlags::MFD_CLOEXEC)?);
+        contents.write_all_at(&[*LABEL, uuid.to_be_bytes()].concat(), 0)?;
+        contents.set_len(LABELLED_BYTES)?;
+        Self::over(&contents)
     }
 
     pub fn over(contents: &File) -> io::Result<Self> {

@@ -122,6 +122,10 @@ impl Machine for Linux {
         self.subordinates.account_of(user)
     }
 
+    fn is_our_thread(&self, thread: u32) -> bool {
+        procfs::is_our_thread(thread)
+    }
+
     fn uptime(&self) -> Duration {
         ClockId::CLOCK_BOOTTIME.now().expect("Linux always has this clock").into()
     }
@@ -367,7 +371,13 @@ impl OwnFile for Opened {
             let how = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
             let it = statx(self, "", how, StatxFlags::BASIC_STATS)?;
             let (inode, mode) = (InodeId(it.stx_ino), it.stx_mode.into());
-            Ok(Protection { inode, mode, user: it.stx_uid, group: it.stx_gid })
+            Ok(Protection {
+                inode,
+                mode,
+                user: it.stx_uid,
+                group: it.stx_gid,
+                lists: Default::default(),
+            })
         })
     }
 

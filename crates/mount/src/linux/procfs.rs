@@ -175,6 +175,11 @@ pub fn threads_of(process: u32) -> Vec<u32> {
     numbers_in(&format!("{process}/task")).unwrap_or_default()
 }
 
+pub fn is_our_thread(thread: u32) -> bool {
+    let path = format!("self/task/{thread}");
+    mount().is_ok_and(|mount| statx(mount, path, AtFlags::empty(), StatxFlags::empty()).is_ok())
+}
+
 pub fn descriptors_of(thread: u32) -> Vec<u32> {
     numbers_in(&format!("{thread}/task/{thread}/fdinfo")).unwrap_or_default()
 }

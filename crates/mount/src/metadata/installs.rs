@@ -1,4 +1,4 @@
-//! Making sure that the kernel has an inode's new owners and mode.
+//! Making sure that the kernel has an inode's new owners, mode and lists.
 //!
 //! Some of the kernel's verdicts never lead to a request, so they cannot be checked again: `access`,
 //! `chdir`, opening a FIFO, a walk through a cached name, and every refusal. It asks for the
@@ -84,9 +84,12 @@ impl MetadataCache {
         while self.protections.borrow_mut().begin_install(inode) {
             self.names.outwait_descriptions(inode).await;
             let began = last_ended.unwrap_or_else(now);
+            // The kernel drops its lists before it asks, so it can have none older than these.
+            let shown = self.protections.borrow().get(inode);
+            let lists = shown.map(|(shown, _)| shown.lists).unwrap_or_default();
             let ask = async move |file: &dyn OwnFile| {
                 file.fresh_size().await?;
-                Ok(Protection { inode, ..file.cached_protection().await? })
+                Ok(Protection { inode, lists, ..file.cached_protection().await? })
             };
             let asked = self.through_own_mount(inode, Purpose::Refresh, ask).await;
             (last_ended, spent) = (Some(now()), spent + began.elapsed().min(LONGEST_TRY));

@@ -1,10 +1,10 @@
-//! The owners and the mode that the kernel has for each inode in its cache.
+//! The owners, the mode and the lists that the kernel has for each inode in its cache.
 //!
 //! The kernel judges permissions by its own copy of these. It can keep that copy for as long as it
 //! keeps the inode, whatever timeout we gave, so a record here lasts until the kernel forgets the
 //! inode. That costs about a thirtieth of the memory that the kernel spends on it.
 
-use glockworks_fs::access::Protection;
+use glockworks_fs::access::{ListKind, Lists, Protection};
 use glockworks_fs::interface::InodeId;
 use rustc_hash::FxHashMap;
 
@@ -21,6 +21,7 @@ struct Record {
     user: u32,
     group: u32,
     mode: u16,
+    lists: Lists,
     history: History,
     certainty: Certainty,
     /// It has lost a name, or a call has set out to take one. So it may be freed at its last close.
@@ -50,19 +51,21 @@ pub enum History {
 
 impl Record {
     fn protection(&self, inode: InodeId) -> Protection {
-        Protection { inode, mode: self.mode.into(), user: self.user, group: self.group }
+        let Self { mode, user, group, lists, .. } = *self;
+        Protection { inode, mode: mode.into(), user, group, lists }
     }
 }
 
 impl Protections {
     /// Call for every reply that shows attributes, with what a difference would mean.
     pub fn show(&mut self, shown: Protection, if_different: History) {
-        let Protection { inode, user, group, .. } = shown;
+        let Protection { inode, user, group, lists, .. } = shown;
         let first = Record {
             lookups: 0,
             user,
             group,
             mode: shown.mode as u16,
+            lists,
             history: History::Steady,
             certainty: Certainty::Certain,
             may_lack_a_name: false,
@@ -71,6 +74,7 @@ impl Protections {
         let record = self.records.entry(inode).or_insert(first);
         if record.protection(inode) != shown {
             (record.user, record.group, record.mode) = (user, group, first.mode);
+            record.lists = lists;
             record.history = record.history.max(if_different);
             if if_different == History::ChangedElsewhere || record.certainty != Certainty::Certain {
                 record.certainty = Certainty::Doubtful;
@@ -84,6 +88,12 @@ impl Protections {
             record.certainty == Certainty::Certain
                 && record.protection(protection.inode) == protection
         })
+    }
+
+    /// Whether the inode had no such list when the kernel last learnt of it, with no word of a change since.
+    pub fn is_sure_to_lack(&self, inode: InodeId, kind: ListKind) -> bool {
+        let record = self.records.get(&inode);
+        record.is_some_and(|it| it.certainty == Certainty::Certain && !it.lists.has(kind))
     }
 
     /// Call for every reply that gives the kernel a name for the inode, after [`Self::show`].
@@ -173,7 +183,7 @@ mod tests {
     const INODE: InodeId = InodeId(7);
 
     fn with_mode(mode: u32) -> Protection {
-        Protection { inode: INODE, mode, user: 0, group: 0 }
+        Protection { inode: INODE, mode, user: 0, group: 0, lists: Lists::default() }
     }
 
     fn look_up(protections: &mut Protections, mode: u32) {

@@ -335,7 +335,8 @@ impl<F: Operations> Names<F> {
         mode: Protection,
     ) -> Outcome<bool> {
         let caller = Credentials::new(call.request.header.user, call.request.header.group);
-        let may_refuse = mode.mode & libc::S_ISVTX != 0 || caller.may_change_names(&mode).is_err();
+        let may_refuse =
+            mode.mode & libc::S_ISVTX != 0 || caller.may_change_names(&mode.into()).is_err();
         let names = if may_refuse { self.names_to_be_judged(call) } else { Vec::new() };
         if names.is_empty() || call.second_pass().is_some() {
             return Ok(false);

@@ -327,13 +327,18 @@ impl<F: Operations> Names<F> {
     }
 
     pub(crate) async fn make_node(&self, call: &mut Call) -> Outcome {
-        let (mode, device) = match call.request.header.opcode {
-            opcode::MKNOD => call.request.take().map(|it: MakeNodeIn| (it.mode, it.device))?,
-            opcode::MKDIR => (call.request.take::<MakeDirectoryIn>()?.mode | libc::S_IFDIR, 0),
-            _ => (libc::S_IFLNK | 0o777, 0),
+        let (mode, umask, device) = match call.request.header.opcode {
+            opcode::MKNOD => {
+                call.request.take().map(|it: MakeNodeIn| (it.mode, it.umask, it.device))?
+            }
+            opcode::MKDIR => call
+                .request
+                .take()
+                .map(|it: MakeDirectoryIn| (it.mode | libc::S_IFDIR, it.umask, 0))?,
+            _ => (libc::S_IFLNK | 0o777, 0, 0),
         };
         let name = call.request.take_name()?;
-        let mut new = NewInode { device, ..call.new_inode(mode) };
+        let mut new = NewInode { device, ..call.new_inode(mode, umask) };
         if call.request.header.opcode == opcode::SYMLINK {
             new.link_target = call.request.take_name()?;
         }

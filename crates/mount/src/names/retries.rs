@@ -32,7 +32,7 @@ const RETRY_WINDOW: Duration = Duration::from_secs(3);
 const LONG_SILENCE: Duration = Duration::from_millis(500);
 /// Enough for the paths of one call. A thread that has moved on soon stops paying.
 const MOST_PINS: u32 = 8;
-const MOST_STEPS: u32 = 128;
+const MOST_STEPS: u32 = 192;
 /// A thread that has run, and has sent nothing for this long, has left its call.
 const NEXT_STEP: Duration = Duration::from_millis(10);
 

@@ -80,7 +80,7 @@ impl<F: Operations> FileData<F> {
         let changes = AttributeChanges { drop_privileges: true, ..AttributeChanges::default() };
         let drop_if_any = async |caller: &Credentials| {
             let file = self.filesystem.protection(call.inode).await?;
-            if caller.may_change(&file, changes)?.drop_privileges {
+            if caller.may_change(&file.into(), changes)?.drop_privileges {
                 self.change_attributes(caller, call.inode, changes).await?;
                 self.cache.names.attributes_changed(call.inode);
             }

@@ -1,7 +1,12 @@
-//! Extended attributes.
+//! Extended attributes, and the access control lists that travel as such.
+//!
+//! The kernel asks for a list when it judges anybody but the owner, and keeps the answer until it next
+//! asks for the inode's attributes or checks its name. A change of lists is a change of the inode's
+//! protection, so [`super::installs`] rids every kernel of the old ones.
 
 use bytes::Bytes;
-use glockworks_fs::interface::{ExtendedAttributeMode, Operations};
+use glockworks_fs::access::{Credentials, ListKind};
+use glockworks_fs::interface::{Error, ExtendedAttributeMode, Operations};
 use nix::errno::Errno;
 
 use crate::admission::deadlines::in_time;
@@ -12,12 +17,13 @@ use crate::session::Session;
 
 const CAPABILITIES: &[u8] = b"security.capability";
 
-/// Access control lists and file capabilities would be stored but not enforced.
-/// `otherwise` is the error for the latter.
+/// File capabilities would be stored but not enforced. `otherwise` is the error for them.
 fn take_supported_name(call: &mut Call, otherwise: Errno) -> Result<Bytes, Errno> {
     let name = call.request.take_name()?;
     let namespaces: [&[u8]; 3] = [b"user.", b"trusted.", b"security."];
-    if !namespaces.iter().any(|namespace| name.starts_with(namespace)) {
+    if !namespaces.iter().any(|namespace| name.starts_with(namespace))
+        && ListKind::named(&name).is_none()
+    {
         return Err(Errno::EOPNOTSUPP);
     }
     if name == CAPABILITIES { Err(otherwise) } else { Ok(name) }
@@ -45,6 +51,11 @@ impl<F: Operations> Session<F> {
             return call.reply(&LengthOut { length: 1, padding: 0 });
         }
         let name = take_supported_name(call, Errno::ENODATA)?;
+        // Most of these requests end here, so they take no lock.
+        let lacks = |kind| self.cache.protections.borrow().is_sure_to_lack(call.inode, kind);
+        if ListKind::named(&name).is_some_and(lacks) {
+            return Err(Errno::ENODATA.into());
+        }
         let get =
             async |caller: &_| self.filesystem.extended_attribute(caller, call.inode, &name).await;
         let value = self.on_behalf_of(call, &[call.inode], get).await?;
@@ -77,7 +88,7 @@ impl<F: Operations> Session<F> {
                 .set_extended_attribute(caller, call.inode, &name, &call.request.body, mode)
                 .await
         };
-        self.on_behalf_of(call, &[call.inode], set).await?;
+        self.change_extended(call, &name, set).await?;
         call.reply(&())
     }
 
@@ -92,7 +103,25 @@ impl<F: Operations> Session<F> {
         let remove = async |caller: &_| {
             self.filesystem.remove_extended_attribute(caller, call.inode, &name).await
         };
-        self.on_behalf_of(call, &[call.inode], remove).await?;
+        self.change_extended(call, &name, remove).await?;
         call.reply(&())
+    }
+
+    /// A list can change the mode, which the reply does not carry. So can a call that has failed.
+    async fn change_extended(
+        &self,
+        call: &Call,
+        name: &[u8],
+        change: impl AsyncFn(&Credentials) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let outcome = self.on_behalf_of(call, &[call.inode], change).await;
+        if ListKind::named(name).is_some() {
+            let now = Box::pin(self.filesystem.protection(call.inode)).await;
+            if !now.is_ok_and(|now| self.cache.protections.borrow().is_in_place(now)) {
+                self.cache.protections.borrow_mut().doubt(call.inode);
+            }
+            self.cache.names.attributes_changed(call.inode);
+        }
+        outcome
     }
 }

@@ -59,13 +59,14 @@ impl<F: Operations> Session<F> {
     }
 
     pub(crate) async fn create(self: &Rc<Self>, call: &mut Call) -> Outcome {
-        let CreateIn { flags, mode, .. } = call.request.take()?;
+        let CreateIn { flags, mode, umask, .. } = call.request.take()?;
         let name = call.request.take_name()?;
         // The count of recalls, if the lock of a new file was here at that time.
         let mut locked_at = None;
-        let (entry, opened, watch) = loop {
+        let made = loop {
             let make = async |caller: &_| {
-                self.filesystem.create(caller, call.inode, &name, call.new_inode(mode), true).await
+                let new = call.new_inode(mode, umask);
+                self.filesystem.create(caller, call.inode, &name, new, true).await
             };
             let made = self.on_behalf_of(call, &[call.inode], make).await;
             match self.note_change(call, &[(call.inode, &name)], made) {
@@ -83,6 +84,30 @@ impl<F: Operations> Session<F> {
                 break found;
             }
         };
+        self.hand_out_made(call, flags, made, locked_at).await
+    }
+
+    /// For `O_TMPFILE`.
+    pub(crate) async fn create_unnamed(self: &Rc<Self>, call: &mut Call) -> Outcome {
+        let CreateIn { flags, mode, umask, .. } = call.request.take()?;
+        let make = async |caller: &_| {
+            self.filesystem.create_unnamed(caller, call.inode, call.new_inode(mode, umask)).await
+        };
+        let file = self.on_behalf_of(call, &[call.inode], make).await?;
+        let watch = self.watch_size(file.inode, flags);
+        self.admit_new(&file, call.thread());
+        let (entry, opened) =
+            (self.entry(call, &file, Duration::ZERO), Opened { contended: false, size: 0 });
+        self.hand_out_made(call, flags, (entry, opened, watch), None).await
+    }
+
+    async fn hand_out_made(
+        self: &Rc<Self>,
+        call: &mut Call,
+        flags: u32,
+        (entry, opened, watch): (EntryOut, Opened, SizeWatch),
+        locked_at: Option<u64>,
+    ) -> Outcome {
         let inode = InodeId(entry.stat.inode);
         let handle = self.make_handle(call, inode, flags, opened, watch).await?;
         // The entry must not wait, and a file that is still empty cannot be run.
@@ -206,7 +231,8 @@ impl<F: Operations> Session<F> {
         // Root is spared the lock, because threads of our own open the mount point on their way.
         if call.request.header.user != 0 {
             let may_list = async |caller: &Credentials| {
-                caller.may_access(&self.filesystem.protection(call.inode).await?, Rights::READ)
+                let directory = self.filesystem.permissions(caller, call.inode).await?;
+                caller.may_access(&directory, Rights::READ)
             };
             self.on_behalf_of(call, &[call.inode], may_list).await?;
         }

@@ -33,6 +33,8 @@ impl<F: Operations> Session<F> {
             (opcode::LOOKUP, _) if let Some((_, Purpose::Plant)) = aim => {
                 call.deliver(Decoy::entry().as_bytes(), &[]);
             }
+            // The kernel then goes by the mode and by our capabilities, and keeps nothing.
+            (opcode::GETXATTR, _) if call.request.asks_for_a_list() => call.fail(Errno::EAGAIN),
             (_, Purpose::Plant) => call.fail(Errno::EOPNOTSUPP),
             (opcode::GETATTR, Purpose::Discard) => call.fail(Errno::ESTALE),
             (opcode::GETATTR, Purpose::Lower(attributes)) => {
@@ -47,8 +49,10 @@ impl<F: Operations> Session<F> {
             ) => {
                 // This makes the kernel disregard the reply, except for the file's type.
                 let _not_cached = self.cache.machine.invalidate_attributes(node);
-                let is_directory =
-                    node == abi::ROOT_NODE || self.cache.names.tree.borrow().has(call.inode);
+                let shown = self.cache.protections.borrow().get(call.inode);
+                let is_directory = node == abi::ROOT_NODE
+                    || self.cache.names.tree.borrow().has(call.inode)
+                    || shown.is_some_and(|(it, _)| it.mode & libc::S_IFMT == libc::S_IFDIR);
                 let mode = if is_directory { libc::S_IFDIR } else { libc::S_IFREG };
                 let stat = Stat { mode, ..Stat::default() };
                 call.deliver(attributes_out(stat, Duration::ZERO).as_bytes(), &[]);

@@ -75,6 +75,7 @@ impl Volume {
             mode,
             may_be_running: false,
             has_every_name: false,
+            lists: Default::default(),
             links: 1,
             user,
             group,
@@ -314,7 +315,7 @@ impl Operations for Node {
             timeout(Duration::from_secs(5), recall).await.or(Err(no_answer()))?;
         }
         let _held = self.lock(inode, true).await?;
-        caller.may_change(&Protection::from(&self.stat(inode).value), changes)?;
+        caller.may_change(&Protection::from(&self.stat(inode).value).into(), changes)?;
         self.0.volume.with(inode, |it| changes.size.map(|size| it.data.resize(size as usize, 0)));
         self.0.volume.with(inode, |it| changes.user.map(|user| it.attributes.user = user));
         if changes.size == Some(SIZE_IN_DOUBT) {
@@ -484,6 +485,10 @@ impl Operations for Node {
 
     fn take_losses(&self) -> Vec<(InodeId, Error)> {
         Vec::new()
+    }
+
+    async fn create_unnamed(&self, _: &Credentials, _: InodeId, _: NewInode) -> Result<Attributes> {
+        Err(Error::Invalid)
     }
 
     async fn link(

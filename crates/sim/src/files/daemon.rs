@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use glockworks_cluster::Member;
 use glockworks_fs::Filesystem;
-use glockworks_fs::interface::UpperCache;
+use glockworks_fs::interface::{Operations, UpperCache};
 use glockworks_mount::{Ended, Incarnation, Service};
 
 use super::translator::Exposure;
@@ -83,7 +83,10 @@ impl Daemon {
     ) -> Option<Self> {
         let incarnation = Incarnation { member, filesystem: filesystem.clone() };
         if !std::mem::replace(&mut self.is_connected, true) {
-            let agreed = self.service.shake_hands(self.kernel.writes_from_copies()).await;
+            let agreed = self
+                .service
+                .shake_hands(self.kernel.writes_from_copies(), filesystem.takes_lists())
+                .await;
             agreed.expect("the model's handshake is valid");
             self.service.connect(&incarnation, "/".as_ref(), 0).await;
         }

@@ -115,6 +115,7 @@ impl Thread {
             self.cut_pages(inode, new..u64::MAX).await;
             self.invalidate_pages(inode, 0..u64::MAX).await;
         }
+        inode.list.forget();
         Ok(())
     }
 }

@@ -14,6 +14,7 @@ use zerocopy::IntoBytes;
 
 use super::connection::parse;
 use super::dentries::Dentry;
+use super::lists::CachedList;
 use super::lock::{Held, Lock, Mode};
 use super::pages::Pages;
 use super::{Kernel, Result, Thread};
@@ -38,6 +39,7 @@ pub struct Inode {
     lookups: Cell<u64>,
     pub lock: Lock,
     pub stat: Cell<Stat>,
+    pub list: CachedList,
     valid_until: Cell<Instant>,
     stale_parts: Cell<u8>,
     /// The kernel's count of changes to inodes, as of the last change to this one.
@@ -154,6 +156,7 @@ impl Kernel {
             lookups: Cell::new(1),
             lock: Lock::default(),
             stat: Cell::new(stat),
+            list: CachedList::default(),
             valid_until: Cell::default(),
             stale_parts: Cell::new(part::ALL),
             version: Cell::new(0),
@@ -226,6 +229,7 @@ impl Thread {
         let flags = if handle.is_some() { GETATTR_HAS_HANDLE } else { 0 };
         let request = GetAttributesIn { flags, padding: 0, handle: handle.unwrap_or(0) };
         let asked = self.kernel.asking();
+        inode.list.forget();
         let reply = self.ask(opcode::GETATTR, inode.node, &[request.as_bytes()]).await?;
         let AttributesOut { keep_seconds, keep_nanoseconds, stat, .. } = parse(&reply);
         assert_eq!(stat.mode & libc::S_IFMT, inode.file_type(), "an inode has changed its type");

@@ -56,6 +56,7 @@ impl Kernel {
         inode.inspect(|inode| {
             inode.note_change();
             inode.mark_stale(part::ALL);
+            inode.list.forget();
         })
     }
 }
@@ -378,7 +379,7 @@ impl OwnFile for Opened {
         let inode = Rc::clone(&self.inode);
         Box::pin(self.thread.enter(async move |_| {
             let abi::Stat { inode, mode, user, group, .. } = inode.stat.get();
-            Ok(Protection { inode: InodeId(inode), mode, user, group })
+            Ok(Protection { inode: InodeId(inode), mode, user, group, lists: Default::default() })
         }))
     }
 

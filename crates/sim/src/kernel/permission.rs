@@ -2,6 +2,8 @@
 
 use std::rc::Rc;
 
+use glockworks_fs::access::{AccessList, Tag};
+use glockworks_mount::abi::Stat;
 use nix::errno::Errno;
 
 use super::inode::{Inode, part};
@@ -15,17 +17,41 @@ impl Thread {
     /// Asks for attributes that have run out, and once more before it refuses. Either way it then
     /// goes by the cached ones, which are as they were if the reply was dropped.
     pub(super) async fn check_access(&self, inode: &Rc<Inode>, wanted: u32) -> Result {
-        if !self.kernel.is_fresh(inode, part::OWNERSHIP) || !self.is_granted(inode, wanted) {
-            self.within("fuse_permission", self.fetch_attributes(inode, None)).await?;
+        let is_fresh = self.kernel.is_fresh(inode, part::OWNERSHIP);
+        if is_fresh && self.is_granted(inode, wanted).await? {
+            return Ok(());
         }
-        if self.is_granted(inode, wanted) { Ok(()) } else { Err(Errno::EACCES) }
+        self.within("fuse_permission", self.fetch_attributes(inode, None)).await?;
+        if self.is_granted(inode, wanted).await? { Ok(()) } else { Err(Errno::EACCES) }
     }
 
-    fn is_granted(&self, inode: &Inode, wanted: u32) -> bool {
+    /// The mode is read before the list is asked for. Privileges count only after both.
+    async fn is_granted(&self, inode: &Inode, wanted: u32) -> Result<bool> {
         let stat = inode.stat.get();
-        let shift =
-            [stat.user == self.user(), stat.group == self.group()].iter().position(|&is| is);
-        self.is_privileged() || stat.mode >> (6 - 3 * shift.unwrap_or(2)) & wanted == wanted
+        let list = match stat.user != self.user() && stat.mode & libc::S_IRWXG != 0 {
+            true => self.within("fuse_permission", Box::pin(self.access_list(inode))).await,
+            false => Ok(None),
+        };
+        let rights = match list {
+            Ok(Some(list)) => self.rights_in(&list, inode.stat.get()),
+            Ok(None) | Err(Errno::EAGAIN) => {
+                let class = [stat.user == self.user(), stat.group == self.group()];
+                stat.mode >> (6 - 3 * class.iter().position(|&is| is).unwrap_or(2))
+            }
+            Err(error) => return Err(error),
+        };
+        Ok(self.is_privileged() || rights & wanted == wanted)
+    }
+
+    fn rights_in(&self, list: &AccessList, stat: Stat) -> u32 {
+        let mode = list.imposed_on(0);
+        let own = list.entries(Tag::User).find(|&(user, _)| user == self.user());
+        let group = list.entries(Tag::OwningGroup).find(|_| stat.group == self.group());
+        match own.or(group) {
+            _ if stat.user == self.user() => mode >> 6,
+            Some((_, rights)) => rights & mode >> 3,
+            None => mode,
+        }
     }
 
     /// Goes by the last owner that the kernel has seen, however long ago.

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::dentries::Dentry;
 use super::file::File;
 use super::inode::part;
+use super::lists::list_with;
 use super::mapping::Mapping;
 use super::permission::{SEARCH, WRITE};
 use super::walk::{Path, walk_and_work};
@@ -33,6 +34,9 @@ pub enum Call {
     RemoveDirectory(String),
     Rename(String, String, u32),
     SetMode(String, u32),
+    /// With the arguments of [`list_with`].
+    SetList(String, u32, u32, u16),
+    RemoveList(String),
     /// Sets the group to the same number.
     SetOwner(String, u32),
     SetTimes(String, i64),
@@ -71,6 +75,8 @@ impl Call {
             Self::Unlink(_) | Self::RemoveDirectory(_) => libc::SYS_unlinkat,
             Self::Rename(..) => libc::SYS_renameat2,
             Self::SetMode(..) => libc::SYS_fchmodat,
+            Self::SetList(..) => libc::SYS_setxattr,
+            Self::RemoveList(_) => libc::SYS_removexattr,
             Self::SetOwner(..) => libc::SYS_fchownat,
             Self::SetTimes(..) => libc::SYS_utimensat,
             Self::TruncatePath(..) => libc::SYS_truncate,
@@ -198,6 +204,10 @@ impl State {
         let change = async |path, wanted: SetAttributesIn| {
             self.at(path, async |dentry| thread.change_attributes(&dentry, &wanted).await).await
         };
+        let set_list = async |path, list: Option<Bytes>| {
+            self.at(path, async |it| thread.set_access_list(&*it.inode()?, list.clone()).await)
+                .await
+        };
         let nothing = SetAttributesIn::default();
         match *call {
             Call::ChangeDirectory(ref path) => self.change_directory(path).await?,
@@ -222,6 +232,10 @@ impl State {
             Call::SetMode(ref path, mode) => {
                 change(path, SetAttributesIn { valid: change::MODE, mode, ..nothing }).await?;
             }
+            Call::SetList(ref path, mode, user, rights) => {
+                set_list(path, Some(list_with(mode, user, rights).into())).await?;
+            }
+            Call::RemoveList(ref path) => set_list(path, None).await?,
             Call::SetOwner(ref path, user) => {
                 let valid = change::USER | change::GROUP;
                 change(path, SetAttributesIn { valid, user, group: user, ..nothing }).await?;

@@ -39,6 +39,16 @@ impl Thread {
         new: Option<(&Bytes, i32)>,
     ) -> Result {
         let _locked = self.lock(inode).await;
+        self.send_extended(inode, name, new).await
+    }
+
+    /// Call with the inode locked.
+    pub(super) async fn send_extended(
+        &self,
+        inode: &Inode,
+        name: &[u8],
+        new: Option<(&Bytes, i32)>,
+    ) -> Result {
         match new {
             Some((value, flags)) => {
                 let request =

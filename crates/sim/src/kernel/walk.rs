@@ -117,6 +117,7 @@ impl Thread {
             let asked = kernel.asking();
             match self.within("fuse_dentry_revalidate", self.ask_for_name(place)).await {
                 Ok(entry) if entry.node == inode.node => {
+                    inode.list.forget();
                     self.take_in_entry(&entry, Some(asked)).await;
                     self.start_timeout(&dentry, &entry);
                     return Ok(Some(dentry));

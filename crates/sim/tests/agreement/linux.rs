@@ -10,9 +10,10 @@ use std::process::{Child, Command, Stdio};
 use std::rc::Rc;
 use std::sync::{Arc, Mutex};
 
+use glockworks_fs::access::ListKind;
 use glockworks_mount::linux::{Linux, blocking};
 use glockworks_mount::{Device, connection_at};
-use glockworks_sim::kernel::{Answer, Call, Status};
+use glockworks_sim::kernel::{Answer, Call, Status, list_with};
 use memmap2::{MmapOptions, MmapRaw};
 use nix::errno::Errno;
 use nix::mount::{MntFlags, MsFlags, mount, umount2};
@@ -119,6 +120,13 @@ impl Program {
                 fs::renameat_with(CWD, self.path(from), CWD, self.path(to), flags)?;
             }
             Call::SetMode(ref path, mode) => fs::chmod(self.path(path), mode.into())?,
+            Call::SetList(ref path, mode, user, rights) => {
+                let (name, list) = (ListKind::Access.name(), list_with(mode, user, rights));
+                fs::setxattr(self.path(path), name, &list, fs::XattrFlags::empty())?;
+            }
+            Call::RemoveList(ref path) => {
+                fs::removexattr(self.path(path), ListKind::Access.name())?
+            }
             Call::SetOwner(ref path, user) => {
                 unistd::chown(&*self.path(path), Some(user.into()), Some(user.into()))
                     .map_err(from_nix)?;

@@ -12,6 +12,7 @@ use futures::StreamExt;
 use glockworks_mount::Request;
 use glockworks_mount::abi::*;
 use glockworks_mount::machine::Machine;
+use glockworks_sim::kernel::list_with;
 use glockworks_sim::world::Dice;
 use nix::errno::Errno;
 use rustc_hash::FxBuildHasher;
@@ -28,6 +29,7 @@ const CAPABILITIES: u64 = capability::ASYNC_READ
     | capability::AUTO_INVALIDATE_DATA
     | capability::PARALLEL_DIRECTORY_OPERATIONS
     | capability::DROP_PRIVILEGES
+    | capability::ACCESS_LISTS
     | capability::EXTENDED_INIT
     | capability::MAP_DIRECT_HANDLES;
 
@@ -92,6 +94,11 @@ impl Puppet {
 
     fn answer(&self, mut request: Request) -> Result<Vec<u8>, Errno> {
         let InHeader { opcode, node, .. } = request.header;
+        if opcode == opcode::GETXATTR && request.asks_for_a_list() {
+            let rights = self.fact((node, "list")).pick(&[None, None, None, Some(0), Some(7)]);
+            self.record(format!("    the list of {node} gives user 1 {rights:?}"));
+            return Ok(list_with(self.stat(node).mode, 1, rights.ok_or(Errno::ENODATA)?));
+        }
         // A machine's security modules may ask for other attributes.
         if opcode == opcode::GETXATTR && !request.body.ends_with(b"security.capability\0") {
             return Err(Errno::ENODATA);

@@ -119,7 +119,7 @@ fn choose_for_names(dice: &Dice, is_sticky: bool) -> Call {
     let [file, other_file] = [0; 2].map(|_| start().to_owned() + dice.pick(&["x", "y"]));
     let any = dice.pick(&[&directory, &file]).clone();
     let flags = dice.pick(&[0, 0, libc::RENAME_NOREPLACE, libc::RENAME_EXCHANGE]);
-    match dice.below(18) {
+    match dice.below(19) {
         0 => Call::ChangeDirectory(directory),
         1 => Call::List(directory),
         2 => Call::MakeDirectory(directory, 0o777),
@@ -136,6 +136,7 @@ fn choose_for_names(dice: &Dice, is_sticky: bool) -> Call {
         14 if !is_sticky => Call::OpenAndClose(file, O_CREAT | O_RDWR, 0o644),
         15 => Call::OpenAndClose(file, O_RDONLY, 0),
         16 => Call::Stat(dice.pick(&[".", "a/.."]).into()),
+        17 => Call::SetList(any, 0o775, 1, 0),
         _ => Call::Stat(any),
     }
 }

@@ -51,6 +51,23 @@ impl Steps<'_> {
         })
     }
 
+    /// With no mode, it is the default list that is set.
+    pub fn set_list(&mut self, on: &On, mode: Option<u32>, entry: (User, u32)) -> Step {
+        let (id, user) = (self.find(on)?, self.user);
+        fail_if(self.in_namespace && entry.0 != user, EINVAL)?;
+        self.locked(id, |inode| {
+            fail_if(mode.is_none() && !inode.is_directory(), EACCES)?;
+            fail_if(!inode.obeys(user), EPERM)?;
+            match mode {
+                Some(mode) => {
+                    (inode.mode, inode.listed) = (inode.mode & !0o777 | mode, Some(entry))
+                }
+                None => inode.listed_by_default = Some(entry),
+            }
+            Ok(())
+        })
+    }
+
     pub fn chown(&mut self, on: &On, owner: User) -> Step {
         let (id, user) = (self.find(on)?, self.user);
         fail_if(self.in_namespace && owner != user, EINVAL)?;

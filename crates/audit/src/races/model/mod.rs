@@ -134,6 +134,8 @@ impl Steps<'_> {
             Stat(on) => self.find(on).and_then(|id| self.stat(id)),
             Lstat(path) => self.resolve(path, false).and_then(|id| self.stat(id)),
             Access(path, wanted) => self.access(path, *wanted as u32),
+            SetList(on, mode, entry) => self.set_list(on, Some(*mode), *entry),
+            SetDefaultList(on, entry) => self.set_list(on, None, *entry),
             Chmod(on, mode) => self.chmod(on, *mode),
             Chown(on, owner) => self.chown(on, *owner),
             Chgrp(on, group) => self.chgrp(on, *group),

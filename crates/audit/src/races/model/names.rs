@@ -75,6 +75,9 @@ impl Steps<'_> {
             Ok(())
         })?;
         self.act(|world| {
+            let inherited = world.inode(directory).listed_by_default;
+            inode.listed = inherited.filter(|_| !inode.is_symlink());
+            inode.listed_by_default = inherited.filter(|_| is_directory);
             world.add(id, inode);
             set_entry(world, directory, name, Some(id));
             world.release(racer);

@@ -64,6 +64,9 @@ pub struct Inode {
     pub mode: u32,
     pub owner: User,
     pub group: User,
+    /// The one user that its access list names, and their rights. And the same for its default list.
+    pub listed: Option<(User, u32)>,
+    pub listed_by_default: Option<(User, u32)>,
     pub links: Shifting<u32>,
     pub modified: Shifting<Time>,
     pub attribute: Option<u8>,
@@ -89,6 +92,8 @@ impl Inode {
             mode,
             owner,
             group: owner,
+            listed: None,
+            listed_by_default: None,
             links: Shifting::new(if mode & libc::S_IFMT == libc::S_IFDIR { 2 } else { 1 }),
             modified: Shifting::new(Time::Recent),
             attribute: None,
@@ -116,12 +121,14 @@ impl Inode {
     }
 
     pub fn allows(&self, user: User, wanted: u32) -> bool {
-        let shift = match user {
-            _ if user == self.owner => 6,
-            _ if user == self.group => 3,
-            _ => 0,
+        let mask = self.mode >> 3 & 7;
+        let rights = match self.listed {
+            _ if user == self.owner => self.mode >> 6,
+            Some((listed, rights)) if listed == user && mask != 0 => rights & mask,
+            _ if user == self.group => mask,
+            _ => self.mode,
         };
-        user == ROOT || self.mode >> shift & wanted == wanted
+        user == ROOT || rights & wanted == wanted
     }
 
     pub fn obeys(&self, user: User) -> bool {

@@ -199,6 +199,12 @@ impl System {
                 let by_path = |path| fs::set_permissions(path, mode());
                 self.on(on, by_path, |file| file.set_permissions(mode()))?;
             }
+            SetList(on, mode, entry) => {
+                self.set_list(on, "system.posix_acl_access", *mode, *entry)?
+            }
+            SetDefaultList(on, entry) => {
+                self.set_list(on, "system.posix_acl_default", 0o777, *entry)?
+            }
             Chown(on, owner) => self.chown(on, Some(*owner), None)?,
             Chgrp(on, group) => self.chown(on, None, Some(*group))?,
             Utimes(on, time) => {
@@ -242,6 +248,21 @@ impl System {
             _ => unreachable!("{call} has an answer"),
         }
         Ok(())
+    }
+
+    fn set_list(
+        &self,
+        on: &On,
+        name: &str,
+        mode: u32,
+        (user, rights): (u32, u32),
+    ) -> io::Result<()> {
+        // The tags are those of the owner, a user, the owning group, the mask and the others.
+        let entries = [(1, mode >> 6), (2, rights), (4, 7), (16, mode >> 3), (32, mode)];
+        let words = entries.into_iter().flat_map(|(tag, rights)| [(rights & 7) << 16 | tag, user]);
+        let list: Vec<_> = [2].into_iter().chain(words).flat_map(u32::to_le_bytes).collect();
+        let by_path = |path| raw::setxattr(path, name, &list, XattrFlags::empty());
+        self.on(on, by_path, |file| raw::fsetxattr(file, name, &list, XattrFlags::empty()))
     }
 
     fn chown(&self, on: &On, owner: Option<User>, group: Option<User>) -> io::Result<()> {

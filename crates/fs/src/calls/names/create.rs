@@ -7,7 +7,7 @@ use glockworks_cluster::{Deferral, Mode};
 use glockworks_format::{FileType, Inode, inline};
 
 use super::{Names, links};
-use crate::access::Credentials;
+use crate::access::{Credentials, ListKind};
 use crate::coherence::{InodeState, LockSet};
 use crate::hot::{Claimed, Work};
 use crate::interface::{Attributes, Entry, Error, InodeId, NewInode};
@@ -15,15 +15,17 @@ use crate::setback::{Attempt, Setback};
 use crate::volume::attributes::{attributes_of, is_directory, now, require_sure, touch};
 use crate::volume::claimed::NameChange;
 use crate::volume::entries::{self, Child, check_name};
+use crate::volume::lists::Heir;
 use crate::volume::{Step, Transaction, View, space};
 
 /// Makes an inode whose count does not yet include its name.
 fn make_inode(
     change: &mut Transaction,
     inode: InodeId,
-    new: &NewInode,
+    heir: &Heir,
     parent: &Attributes,
 ) -> Step<()> {
+    let new = &heir.inode;
     if !space::claim_inode(change, inode)? {
         return Err(Setback::Changed.into());
     }
@@ -38,7 +40,19 @@ fn make_inode(
     if !new.link_target.is_empty() {
         inline::write(change, change.tree(inode), &new.link_target)?;
     }
-    Ok(())
+    heir.store_lists(change, inode)
+}
+
+/// What `caller` gets for asking to make `new` in a directory whose lock it holds, or the refusal.
+async fn judge(
+    node: &Rc<Names>,
+    caller: &Credentials,
+    directory: &InodeState,
+    new: &NewInode,
+) -> Attempt<Result<Heir, Error>> {
+    let above = node.permissions(caller, directory).await?;
+    let default = node.stored_list(directory, &above, ListKind::Default).await?;
+    Ok(caller.may_create(&above, new).map(|new| Heir::new(new, default)))
 }
 
 fn set_attributes(stored: &mut Inode, new: &NewInode, parent: &Attributes) {
@@ -74,7 +88,9 @@ fn add_name(
 fn prepare_to_link(change: &mut Transaction, inode: InodeId) -> Step<()> {
     match require_sure(change, inode)? {
         stored if is_directory(&stored) => Err(Error::NotPermitted.into()),
-        stored if stored.links == 0 => Err(Error::NotFound.into()),
+        stored if stored.links == 0 && !stored.has_flag(Inode::NEVER_NAMED) => {
+            Err(Error::NotFound.into())
+        }
         stored if stored.links == u32::MAX => Err(Error::TooManyLinks.into()),
         _ => {
             change.inode_mut(inode)?.changed = now();
@@ -107,7 +123,7 @@ impl Names {
         let held = self.lock_exactly(inode, Mode::Exclusive).await?;
         let directory = self.lock(parent, Mode::Exclusive).await?;
         held.only_here.set(true);
-        let new = &match caller.may_create(&self.protection(&directory).await?, new) {
+        let new = &match judge(self, caller, &directory, new).await? {
             Ok(new) => new,
             Err(refusal) => {
                 self.return_unused_inode(inode);
@@ -134,6 +150,38 @@ impl Names {
         Ok(self.cacheable_name(&directory, self.cacheable(&held, attributes)))
     }
 
+    /// The file is an orphan from the start, so it is freed at its last close, or after a crash.
+    pub(crate) async fn create_unnamed(
+        self: &Rc<Self>,
+        caller: &Credentials,
+        parent: InodeId,
+        new: &NewInode,
+    ) -> Attempt<Attributes> {
+        if FileType::of_mode(new.mode) != Some(FileType::Regular) {
+            return Err(Error::Invalid.into());
+        }
+        let directory = self.lock(parent, Mode::Shared).await?;
+        let new = judge(self, caller, &directory, new).await??;
+        let above = self.seen_under_lock(&directory).await?;
+        drop(directory);
+        let inode = self.next_inode().await?;
+        let held = self.lock_exactly(inode, Mode::Exclusive).await?;
+        held.only_here.set(true);
+        let made = self.transact(|change| {
+            make_inode(change, inode, &new, &above)?;
+            change.inode_mut(inode)?.set_flag(Inode::NEVER_NAMED, true);
+            links::list_as_orphan(change, inode)?;
+            Ok(attributes_of(&change.inode(inode)?))
+        });
+        let attributes = made.await.inspect_err(|setback| {
+            if matches!(setback, Setback::Failed(_)) {
+                self.return_unused_inode(inode);
+            }
+        })?;
+        held.opens.update(|opens| opens + 1);
+        Ok(attributes)
+    }
+
     /// A caller who may search the directory learns that the name exists, rather than that it may
     /// not be made. `O_CREAT` then opens the file.
     async fn explain_refusal(
@@ -156,13 +204,13 @@ impl Names {
         parent: &InodeState,
         name: &[u8],
         inode: InodeId,
-        new: &NewInode,
+        new: &Heir,
     ) -> Attempt<Attributes> {
         let above = match parent.deferred().and_then(|deferred| deferred.last_seen.get()) {
             Some(seen) => seen,
             None => self.sketch(parent).await?,
         };
-        let child = Child { inode, file_type: new.mode & libc::S_IFMT };
+        let child = Child { inode, file_type: new.inode.mode & libc::S_IFMT };
         let make = |change: &mut Transaction| {
             make_inode(change, inode, new, &above)?;
             let made = change.inode_mut(inode)?;
@@ -207,8 +255,8 @@ impl Names {
         let mut locks = LockSet::default();
         self.lock_more(&mut locks, [(parent, Deferral::Accept), (inode, Deferral::Refuse)]).await?;
         let directory = locks.get(parent);
-        let (file, above) =
-            (self.protection(locks.get(inode)).await?, self.protection(directory).await?);
+        let file = self.permissions(caller, locks.get(inode)).await?;
+        let above = self.permissions(caller, directory).await?;
         if let Err(refusal) = caller.may_link(&file).and_then(|()| caller.may_change_names(&above))
         {
             return Err(self.explain_refusal(caller, directory, name, refusal).await?.into());
@@ -220,6 +268,7 @@ impl Names {
         let link = |change: &mut Transaction| {
             require_vacant(change, parent, name)?;
             prepare_to_link(change, inode)?;
+            links::note_name(change, inode)?;
             add_name(change, (parent, name), inode)
         };
         let attributes = match hosted {

@@ -21,9 +21,18 @@ use crate::volume::entries::{self, Child};
 use crate::volume::{Owner, Step, Transaction, View};
 
 /// Has the reaper look at the inode, here or after a crash.
-fn list_as_orphan(change: &mut Transaction, inode: InodeId) -> Step<()> {
+pub(super) fn list_as_orphan(change: &mut Transaction, inode: InodeId) -> Step<()> {
     change.space.note_litter();
     ORPHANS.add(change, change.slot_tree(), inode.0)
+}
+
+/// Call when a link gives the inode a name, which may be its first.
+pub(super) fn note_name(change: &mut Transaction, inode: InodeId) -> Step<()> {
+    if change.inode(inode)?.has_flag(Inode::NEVER_NAMED) {
+        change.inode_mut(inode)?.set_flag(Inode::NEVER_NAMED, false);
+        ORPHANS.remove(change, change.slot_tree(), inode.0)?;
+    }
+    Ok(())
 }
 
 fn orphan_if_nameless(change: &mut Transaction, inode: InodeId) -> Step<()> {
@@ -85,6 +94,9 @@ fn make_sure(change: &mut Transaction, inode: InodeId, is_named: bool) -> Step<(
     let stored = change.inode_mut(inode)?;
     stored.set_flag(Inode::UNSURE, false);
     stored.links += u32::from(is_named);
+    if is_named {
+        note_name(change, inode)?;
+    }
     ORPHANS.remove(change, change.slot_tree(), inode.0)?;
     orphan_if_nameless(change, inode)
 }

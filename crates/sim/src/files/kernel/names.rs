@@ -66,7 +66,7 @@ impl Kernel {
     ) -> Result<Answer> {
         let (user, group) = (FIRST_OWNERSHIP.user, FIRST_OWNERSHIP.group);
         let mode = file_type | FIRST_OWNERSHIP.permissions;
-        let new = NewInode { mode, user, group, device: 0, link_target };
+        let new = NewInode { mode, user, group, link_target, ..NewInode::default() };
         let (call, changes_before) =
             (Call::create(at.clone(), file_type), self.local_changes.get());
         let creation =

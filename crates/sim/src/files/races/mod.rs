@@ -4,6 +4,7 @@
 //! processor. There are no faults, so the [`judge`] asks for exactly what one machine would do.
 
 mod judge;
+mod lists;
 pub mod queues;
 mod reference;
 mod scenes;

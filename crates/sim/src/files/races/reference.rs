@@ -30,6 +30,8 @@ struct Inode {
     number: Option<u64>,
     mode: u32,
     user: u32,
+    /// The one user that its access list names, and their rights.
+    listed: Option<(u32, u32)>,
     names: u32,
     parent: usize,
     entries: BTreeMap<String, usize>,
@@ -95,7 +97,9 @@ fn plan(call: &Call) -> (Vec<(&str, bool)>, Vec<Step<'_>>) {
         Call::Stat(path) | Call::SetMode(path, _) | Call::SetOwner(path, _) => {
             (vec![(path, true)], vec![Act])
         }
-        Call::SetTimes(path, _) => (vec![(path, true)], vec![Act]),
+        Call::SetTimes(path, _) | Call::SetList(path, ..) | Call::RemoveList(path) => {
+            (vec![(path, true)], vec![Act])
+        }
         Call::ChangeDirectory(path) => (vec![(path, true)], vec![Search(0), Act]),
         Call::List(path) => (vec![(path, true)], vec![Permit(READ), BeginListing, GoOnListing]),
         Call::MakeDirectory(path, _) | Call::Unlink(path) | Call::RemoveDirectory(path) => {
@@ -125,7 +129,13 @@ impl Inode {
     }
 
     fn grants(&self, user: u32, wanted: u32) -> bool {
-        user == 0 || self.mode >> if user == self.user { 6 } else { 0 } & wanted == wanted
+        let mask = self.mode >> 3 & 7;
+        let rights = match self.listed {
+            _ if user == self.user => self.mode >> 6,
+            Some((listed, rights)) if listed == user && mask != 0 => rights & mask,
+            _ => self.mode,
+        };
+        user == 0 || rights & wanted == wanted
     }
 
     fn is_owned_by(&self, user: u32) -> bool {
@@ -244,7 +254,9 @@ impl System {
                 self.reasons_not_to_remove(user, at[0], names[0], Some(true))
             }
             Call::Rename(.., flags) => self.reasons_not_to_rename(user, at, names, flags),
-            Call::SetMode(..) | Call::SetTimes(..) => vec![(!inode.is_owned_by(user), EPERM)],
+            Call::SetMode(..) | Call::SetTimes(..) | Call::SetList(..) | Call::RemoveList(_) => {
+                vec![(!inode.is_owned_by(user), EPERM)]
+            }
             Call::SetOwner(_, new) => vec![(user != 0 && [inode.user, new] != [user; 2], EPERM)],
             Call::Load(offset) | Call::Store(offset, _) => {
                 let is_beyond = offset >= inode.size.next_multiple_of(PAGE_BYTES);
@@ -398,6 +410,12 @@ impl System {
             Call::SetMode(_, mode) => {
                 self.inode(id).mode = self.inodes[id].mode & libc::S_IFMT | mode
             }
+            Call::SetList(_, mode, user, rights) => {
+                let inode = self.inode(id);
+                (inode.mode, inode.listed) =
+                    (inode.mode & !0o777 | mode, Some((user, rights.into())));
+            }
+            Call::RemoveList(_) => self.inode(id).listed = None,
             Call::SetOwner(_, user) => self.inode(id).user = user,
             Call::MakeDirectory(_, mode) => {
                 _ = self.create(id, names[0], S_IFDIR | mode, event.user)

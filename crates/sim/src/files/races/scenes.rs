@@ -26,6 +26,8 @@ pub enum Theme {
     Permissions,
     /// Starved users meet the checks that the kernel makes alone, while modes and owners change.
     Verdicts,
+    /// A user is let in and shut out by access lists.
+    Lists,
 }
 
 impl Theme {
@@ -34,6 +36,7 @@ impl Theme {
         _ = stage.call(&host, Call::MakeDirectory(stage.top.clone(), 0o777)).await;
         match self {
             Self::Sizes | Self::Growth => Sizes::play(self, stage, &host).await,
+            Self::Lists => super::lists::play(stage).await,
             Self::Verdicts => super::verdicts::play(stage).await,
             _ => play_with_names(self, stage, &host).await,
         }

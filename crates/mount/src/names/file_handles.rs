@@ -1,0 +1,49 @@
+//! File handles, such as an NFS server gives to its clients.
+//!
+//! A handle holds an inode's id, which is the same on every node for the inode's whole life. If the
+//! kernel does not have that inode, it looks up `.` in it. It must then give a directory its place in
+//! the tree: it looks up `..`, lists that to learn the name, and looks the name up.
+
+use std::time::Duration;
+
+use glockworks_fs::interface::{Error, InodeId, Operations, Result};
+use glockworks_runtime::{sleep, spawn};
+
+use super::Names;
+use crate::callers::call::{Call, Outcome};
+
+const LOOK_AGAIN: Duration = Duration::from_millis(1);
+
+impl<F: Operations> Names<F> {
+    pub(crate) async fn look_up_by_handle(&self, call: &mut Call) -> Outcome {
+        let mut found = match &*call.request.take_name()? {
+            b"." => self.filesystem.attributes_by_handle(call.inode).await?,
+            _ => self.filesystem.attributes(self.keep_in_place(call.inode).await?).await?,
+        };
+        if found.value.links == 0 {
+            return Err(Error::Stale.into());
+        }
+        self.admit_unseen(&mut found.value);
+        self.drop_reply_if_count_is_falling(found.value.inode);
+        call.reply(&self.entry(call, &found.value, Duration::ZERO))
+    }
+
+    /// Returns the parent. The kernel calls a handle stale if the name has changed between its three
+    /// steps, so other nodes are held off until it has found the name, or has given the directory up.
+    async fn keep_in_place(&self, directory: InodeId) -> Result<InodeId> {
+        let kept = self.filesystem.keep_tree().await?;
+        let parent = self.filesystem.attributes(directory).await?.value.parent;
+        let parent = parent.ok_or(Error::NotDirectory)?;
+        self.filesystem.keep_names(&kept, parent).await?;
+        let cache = self.cache.clone();
+        spawn(async move {
+            while !kept.has_ended()
+                && !cache.names.tree.borrow().has(directory)
+                && cache.protections.borrow().lookups(directory).is_some()
+            {
+                sleep(LOOK_AGAIN).await;
+            }
+        });
+        Ok(parent)
+    }
+}
