@@ -1073,3 +1073,9 @@ An alarm for [a page that was dropped between its fault and its store](detaining
 | The model of the kernel asks for access lists, and the agreement test's scripts have lists and one more call. | Stricter. Seeds with several users now run with other timings. |
 | `audit races` has three more moves, so a seed draws another pair than it did. | Stricter. |
 | P67 no longer says that lists and `O_TMPFILE` are refused, or that NFS cannot be exported. P160 to P163 are new. | Stronger promises. |
+
+## Configuration as people type it
+
+| Change | As strict? |
+|---|---|
+| Six rows of `bad_input`, and one of `size`, required `1.5T`, `40 T`, a machine's name, or a port's presence or absence to be refused. | Those are now accepted. Each row has a near miss in its place, such as `1,5T` or `127.0.0.010`. |

@@ -12,6 +12,7 @@ use glockworks_cluster::{AgentOptions, AgentSettings, Timing};
 use glockworks_disk::Fencing;
 use serde::{Deserialize, Serialize};
 
+use crate::address;
 use crate::ownership;
 use crate::size::Size;
 use crate::snapshot::settings::SnapshotsTable;
@@ -49,6 +50,9 @@ pub struct Config {
     /// Where the file is. The certificates are beside it.
     #[serde(skip)]
     pub folder: PathBuf,
+    /// How the operator wrote each address that is not written in full.
+    #[serde(skip)]
+    pub spellings: BTreeMap<SocketAddr, String>,
     #[serde(deserialize_with = "from_hexadecimal")]
     pub cluster_id: u128,
     // This is on by default. `no_tls` in init.rs says what doing without it gains, and when to.
@@ -74,12 +78,14 @@ pub struct Config {
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Etcd {
+    #[serde(deserialize_with = "address::list::<_, ETCD_PORT>")]
     pub addresses: Vec<SocketAddr>,
 }
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Store {
+    #[serde(deserialize_with = "address::one::<_, STORE_PORT>")]
     pub address: SocketAddr,
     #[serde(default = "beside_the_file")]
     pub folder: PathBuf,
@@ -133,6 +139,7 @@ impl Default for FenceAgent {
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Masters {
+    #[serde(deserialize_with = "address::list::<_, MASTER_PORT>")]
     pub addresses: Vec<SocketAddr>,
     pub memory: Size,
     pub hot_policy: HotPolicy,
@@ -228,9 +235,6 @@ fn from_hexadecimal<'a, D: serde::Deserializer<'a>>(deserializer: D) -> Result<u
 /// What to do about one of the parser's complaints.
 fn advice(complaint: &str) -> &'static str {
     match complaint {
-        _ if complaint.contains("socket address") => {
-            "write an IP address and a port, such as \"192.0.2.1:7400\", not a machine's name"
-        }
         _ if complaint.ends_with("expected a string") => "put the value in quotes",
         _ if complaint.ends_with("expected a sequence") => "put even a list of one in brackets",
         _ if complaint.starts_with("missing field") => "add it, as `man 5 glockworks` shows",
@@ -264,6 +268,7 @@ impl Config {
     pub fn new(folder: &Path, etcd: Vec<SocketAddr>, masters: Vec<SocketAddr>) -> Self {
         Self {
             folder: folder.to_owned(),
+            spellings: BTreeMap::new(),
             cluster_id: rand::random(),
             tls: true,
             etcd: Etcd { addresses: etcd },
@@ -309,15 +314,44 @@ impl Config {
         ownership::require_trusted(&real_path)?;
         ownership::require_trusted_ancestors(&real_path)?;
         ownership::require_trusted_ancestors(path)?;
-        let text = fs::read_to_string(&real_path).map_err(unreadable)?;
-        let mut config: Self = toml::from_str(&text).map_err(|error| {
-            let before = &text[..error.span().map_or(0, |span| span.start)];
-            let line = before.matches('\n').count() + 1;
+        let bytes = fs::read(&real_path).map_err(unreadable)?;
+        let line_at = |offset| bytes[..offset].split(|&byte| byte == b'\n').count();
+        let text = str::from_utf8(&bytes).map_err(|error| {
+            anyhow!(
+                "{name}, line {}: this is not UTF-8; save the file as that",
+                line_at(error.valid_up_to())
+            )
+        })?;
+        let mut config: Self = toml::from_str(text).map_err(|error| {
+            let line = line_at(error.span().map_or(0, |span| span.start));
             anyhow!("{name}, line {line}: {}; {}", error.message(), advice(error.message()))
         })?;
         config.folder = folder.to_owned();
+        let file: toml::Table = text.parse()?;
+        let listed = |table: &str| {
+            file[table].get("addresses").and_then(toml::Value::as_array).into_iter().flatten()
+        };
+        let store = file.get("store").and_then(|store| store.get("address"));
+        config.spell(
+            listed("etcd").chain(listed("masters")).chain(store).filter_map(toml::Value::as_str),
+        );
         config.validate().with_context(|| name.to_string())?;
         Ok(config)
+    }
+
+    fn servers(&self) -> impl Iterator<Item = SocketAddr> {
+        let listed = self.etcd.addresses.iter().chain(&self.masters.addresses);
+        listed.copied().chain(self.store.iter().map(|store| store.address))
+    }
+
+    /// Takes what was typed for etcd's members, the masters and the store, in that order.
+    pub fn spell<'a>(&mut self, typed: impl Iterator<Item = &'a str>) {
+        let pairs = self.servers().zip(typed.map(str::to_owned));
+        self.spellings = pairs.filter(|(address, typed)| address.to_string() != *typed).collect();
+    }
+
+    fn spelling(&self, address: &SocketAddr) -> String {
+        self.spellings.get(address).map_or_else(|| address.to_string(), |it| it.trim().to_owned())
     }
 
     pub fn validate(&self) -> Result<()> {
@@ -344,9 +378,8 @@ impl Config {
     }
 
     fn validate_addresses(&self) -> Result<()> {
-        let servers = self.etcd.addresses.iter().chain(&self.masters.addresses);
         let mut seen = BTreeSet::new();
-        for address in servers.chain(self.store.iter().map(|store| &store.address)) {
+        for address in self.servers() {
             let ip = address.ip();
             let is_nowhere = ip.is_unspecified() || ip.is_multicast() || ip == Ipv4Addr::BROADCAST;
             ensure!(
@@ -496,7 +529,7 @@ impl Config {
 
     pub fn commented(&self) -> String {
         let list = |addresses: &[SocketAddr]| {
-            toml::Value::from(addresses.iter().map(ToString::to_string).collect::<Vec<_>>())
+            toml::Value::from(addresses.iter().map(|it| self.spelling(it)).collect::<Vec<_>>())
         };
         let mut text = format!(
             include_str!("cluster.toml.template"),
@@ -543,7 +576,7 @@ impl Config {
         let store = self.store.iter().map(|Store { address, folder, size, lose_unflushed }| {
             format!(
                 include_str!("store.toml.template"),
-                address = address,
+                address = self.spelling(address),
                 folder = toml::Value::from(&*folder.to_string_lossy()),
                 size = size,
                 lose_unflushed = lose_unflushed

@@ -1,12 +1,12 @@
 //! `init`: the configuration and certificates of a new cluster.
 
-use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use glockworks_disk::Fencing;
 
-use crate::config::{Ceph, Config, Device, ETCD_PORT, MASTER_PORT, STORE_PORT, Store, ip_address};
+use crate::address::Address;
+use crate::config::{Ceph, Config, Device, ETCD_PORT, MASTER_PORT, STORE_PORT, Store};
 use crate::size::Size;
 use crate::{certify, ownership};
 
@@ -15,10 +15,10 @@ pub struct Arguments {
     /// Where to write cluster.toml, this machine's certificate and the authority's key
     #[arg(value_name = "DIR")]
     folder: PathBuf,
-    /// The machine that has the block store
-    #[arg(long, value_name = "IP", value_parser = ip_address)]
+    /// The machine that has the block store: its name or IP address, with a port if that is not the usual one
+    #[arg(long, value_name = "MACHINE")]
     #[arg(required_unless_present_any = ["device", "ceph"])]
-    store: Option<IpAddr>,
+    store: Option<Address<STORE_PORT>>,
     /// Where that machine keeps the volume [default: DIR/store]
     #[arg(long, value_name = "FOLDER")]
     store_folder: Option<PathBuf>,
@@ -36,13 +36,11 @@ pub struct Arguments {
     #[arg(long, value_name = "NAME", requires = "ceph", default_value = "glockworks")]
     ceph_user: String,
     /// The machines that run masters
-    #[arg(long, value_name = "IPS", value_delimiter = ',', required = true)]
-    #[arg(value_parser = ip_address)]
-    masters: Vec<IpAddr>,
+    #[arg(long, value_name = "MACHINES", value_delimiter = ',', required = true)]
+    masters: Vec<Address<MASTER_PORT>>,
     /// The machines that run etcd
-    #[arg(long, value_name = "IPS", value_delimiter = ',', required = true)]
-    #[arg(value_parser = ip_address)]
-    etcd: Vec<IpAddr>,
+    #[arg(long, value_name = "MACHINES", value_delimiter = ',', required = true)]
+    etcd: Vec<Address<ETCD_PORT>>,
     /// The program that cuts a failed machine's power, or "none". No node mounts until one is chosen
     #[arg(long, value_name = "PROGRAM")]
     fence_agent: Option<String>,
@@ -72,9 +70,11 @@ fn pool_and_image(text: &str) -> Result<(String, String), &'static str> {
 pub fn run(arguments: &Arguments) -> Result<()> {
     let Arguments { folder, store, store_folder, device, masters, etcd, size, no_tls, .. } =
         arguments;
-    let at = |ips: &[IpAddr], port| ips.iter().map(|&ip| SocketAddr::new(ip, port)).collect();
-    let mut config = Config::new(folder, at(etcd, ETCD_PORT), at(masters, MASTER_PORT));
-    config.store = store.map(|ip| Store { size: *size, ..Store::at((ip, STORE_PORT).into()) });
+    let members = etcd.iter().map(|it| it.socket).collect();
+    let mut config = Config::new(folder, members, masters.iter().map(|it| it.socket).collect());
+    config.store = store.as_ref().map(|it| Store { size: *size, ..Store::at(it.socket) });
+    let typed = etcd.iter().map(|it| &*it.typed).chain(masters.iter().map(|it| &*it.typed));
+    config.spell(typed.chain(store.iter().map(|it| &*it.typed)));
     config.device = device.clone().map(|path| Device { path, fencing: Fencing::Reservations });
     if let (Some(store), Some(folder)) = (&mut config.store, store_folder) {
         store.folder = std::path::absolute(folder)?;

@@ -1,5 +1,6 @@
 //! `glockworks`: every role of a cluster, the operator's commands and the benchmarks.
 
+mod address;
 mod bench;
 mod certify;
 mod claim;

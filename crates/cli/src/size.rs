@@ -1,4 +1,4 @@
-//! Numbers of bytes as people write them: `256M`, `1T`.
+//! Numbers of bytes as people write them: `256M`, `1.5T`, `40 TB`.
 
 use std::fmt;
 use std::str::FromStr;
@@ -12,7 +12,7 @@ const UNITS: [char; 5] = ['K', 'M', 'G', 'T', 'P'];
 pub struct Size(pub u64);
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("write a size as a whole number and a unit, such as 256M, 40G or 1T")]
+#[error("write a size as a number and a unit, such as 256M, 40G or 1.5T")]
 pub struct BadSize;
 
 fn unit_bytes(position: usize) -> u64 {
@@ -23,14 +23,20 @@ impl FromStr for Size {
     type Err = BadSize;
 
     fn from_str(text: &str) -> Result<Self, BadSize> {
-        let text = text.to_ascii_uppercase();
+        let text = text.trim().to_ascii_uppercase();
         let text = text.strip_suffix("IB").or_else(|| text.strip_suffix('B')).unwrap_or(&text);
         let (digits, unit) = match UNITS.iter().position(|&unit| text.ends_with(unit)) {
             Some(position) => (&text[..text.len() - 1], unit_bytes(position)),
             None => (text, 1),
         };
-        let count: u64 = digits.parse().map_err(|_| BadSize)?;
-        count.checked_mul(unit).map(Self).ok_or(BadSize)
+        let digits = digits.trim_end();
+        let (whole, decimals) = digits.split_once('.').filter(|_| unit > 1).unwrap_or((digits, ""));
+        let count: u64 = format!("{whole}{decimals}").parse().map_err(|_| BadSize)?;
+        let divisor = 10_u128.checked_pow(decimals.len() as u32).ok_or(BadSize)?;
+        let bytes =
+            u64::try_from(u128::from(count) * u128::from(unit) / divisor).or(Err(BadSize))?;
+        // A volume's size must be in whole M, which 1.1T is not.
+        Ok(Self(if unit > 1 << 20 { bytes >> 20 << 20 } else { bytes }))
     }
 }
 
@@ -63,11 +69,18 @@ mod tests {
             assert_eq!(text.parse::<Size>().unwrap().to_string(), text);
         }
         assert_eq!("2gib".parse(), Ok(Size(2 << 30)));
+        for (text, meant) in
+            [("1.5T", "1536G"), (" 40 TB", "40T"), ("1.1G", "1126M"), ("0.5m", "512K")]
+        {
+            assert_eq!(text.parse::<Size>().unwrap().to_string(), meant);
+        }
     }
 
     #[test]
     fn nonsense_and_overflow_are_refused() {
-        for text in ["", "T", "-1G", "1.5T", "12Q", "99999999P", "1é"] {
+        for text in
+            ["", "T", "-1G", "1,5T", "1.5", "1.2.3G", "1 5T", ".T", "12Q", "99999999P", "1é"]
+        {
             assert_eq!(text.parse::<Size>(), Err(BadSize), "{text}");
         }
     }

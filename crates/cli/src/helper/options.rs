@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail};
 use glockworks_mount::Restrictions;
 
 pub const HELP: &str = "\
-Separated by commas. Mounts are always nosuid, nodev and noatime.
+Separated by commas. Mounts are always nosuid, nodev and noatime. relatime, lazytime, user_xattr and acl are accepted, and change nothing.
 
 ro, rw, noexec, exec: as for any file system. remount changes them.
 
@@ -68,6 +68,8 @@ impl Options {
                 // True of every mount already.
                 ("" | "defaults" | "async" | "nosuid" | "nodev" | "noatime" | "nodiratime", "") => {
                 }
+                // These come with lines that were written for other file systems.
+                ("relatime" | "norelatime" | "lazytime" | "user_xattr" | "acl", "") => {}
                 // For mount(8) and systemd.
                 ("_netdev" | "nofail" | "auto" | "noauto" | "nouser" | "comment", _) => {}
                 _ if word.starts_with(['x', 'X']) && word[1..].starts_with('-') => {}
@@ -75,10 +77,7 @@ impl Options {
                 ("user_id" | "group_id" | "blksize", _) => {}
                 ("default_permissions" | "allow_other", _) => {}
                 _ if sloppy => {}
-                (
-                    "suid" | "dev" | "atime" | "relatime" | "strictatime" | "sync" | "dirsync",
-                    "",
-                ) => {
+                ("suid" | "dev" | "atime" | "strictatime" | "sync" | "dirsync", "") => {
                     bail!("a volume cannot be mounted with `{word}`; leave it out")
                 }
                 _ => bail!("`{word}` is not a mount option; `man mount.glockworks` lists them"),

@@ -18,7 +18,7 @@ use glockworks_net::Network;
 use glockworks_runtime::{sleep, timeout};
 use serde::de::DeserializeOwned;
 
-use super::why_no_view;
+use super::{Misfit, why_no_view};
 use crate::config::Config;
 use crate::wiring::Wiring;
 
@@ -40,7 +40,7 @@ impl Asker {
     }
 
     pub async fn view(&self) -> Result<View> {
-        let refusal = Cell::new(None);
+        let (refusal, misfit) = (Cell::new(None), &Cell::new(None));
         let stored = async {
             let read = read_view(&*self.etcd).await;
             read.inspect_err(|error| refusal.set(Some(error.clone())))?
@@ -49,13 +49,18 @@ impl Asker {
         let copies = self.masters.iter().map(|&address| {
             async move {
                 sleep(ETCD_HEAD_START).await;
-                Ok(inspect(&*self.network, address, 0).await?.view)
+                let note =
+                    |error: &_| misfit.set(misfit.take().or(Misfit::shown_by(address, error)));
+                Ok(inspect(&*self.network, address, 0).await.inspect_err(note)?.view)
             }
             .boxed_local()
         });
         let first = select_ok(copies.chain([stored.boxed_local()]));
         let found = timeout(ETCD_HEAD_START + PATIENCE, first).await;
-        Ok(found.ok().and_then(Result::ok).with_context(|| why_no_view(refusal.take().as_ref()))?.0)
+        match (found.ok().and_then(Result::ok), misfit.take()) {
+            (None, Some(misfit)) => Err(misfit.into()),
+            (found, _) => Ok(found.with_context(|| why_no_view(refusal.take().as_ref()))?.0),
+        }
     }
 
     pub async fn member<Answer: DeserializeOwned>(

@@ -15,9 +15,12 @@ mod tests;
 mod text;
 pub mod top;
 
+use std::io::ErrorKind;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use glockworks_cluster::StoreError;
+use glockworks_net::NetError;
 
 use anyhow::Result;
 
@@ -40,5 +43,30 @@ fn why_no_view(error: Option<&StoreError>) -> String {
             "neither etcd nor any master answers, so the cluster is not running".into()
         }
         Some(undecodable) => undecodable.to_string(),
+    }
+}
+
+/// A master is there, but will not talk to this machine.
+#[derive(Debug, thiserror::Error)]
+#[error("the master at {master} is running, but this machine does not fit it: {reason}")]
+struct Misfit {
+    master: SocketAddr,
+    reason: String,
+}
+
+impl Misfit {
+    fn shown_by(master: SocketAddr, error: &NetError) -> Option<Self> {
+        const TLS: &str = "the handshake failed; compare `tls` in cluster.toml with its own, and \
+                           check that this machine's certificate is from its `glockworks certify`";
+        let reason = match error {
+            NetError::WrongCluster { ours, theirs } => format!(
+                "its cluster_id is {theirs:032x}, not {ours:032x}; copy its cluster.toml here"
+            ),
+            NetError::WrongVersion { .. } => error.to_string(),
+            NetError::Tls(_) | NetError::Stranger => TLS.into(),
+            NetError::Broken(error) if error.kind() != ErrorKind::TimedOut => TLS.into(),
+            _ => return None,
+        };
+        Some(Self { master, reason })
     }
 }

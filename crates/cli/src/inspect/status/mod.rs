@@ -19,7 +19,7 @@ use serde::Serialize;
 use self::processes::{Process, State};
 use super::asking::Asker;
 use super::text::{milliseconds, span, table};
-use super::{STUCK, why_no_view};
+use super::{Misfit, STUCK, why_no_view};
 use crate::config::{Config, ConfigArgument};
 use crate::wiring::Wiring;
 use crate::wording::some_of;
@@ -51,6 +51,8 @@ struct Status {
     epoch: Option<u64>,
     #[serde(skip)]
     view_error: Option<StoreError>,
+    #[serde(skip)]
+    misfit: Option<String>,
     store: Process,
     etcd: Vec<Process>,
     masters: Vec<Process>,
@@ -139,14 +141,16 @@ async fn gather(config: &Config) -> Result<Status> {
         Ok(format!("a volume of {}", HumanBytes(volume.volume_bytes())))
     });
     let summaries = async {
-        let view = asker.view().await.ok()?;
-        Some((asker.members::<Summary>(&view, |_| Some(Question::Summary)).await, view))
+        let view = asker.view().await?;
+        anyhow::Ok((asker.members::<Summary>(&view, |_| Some(Question::Summary)).await, view))
     };
     let ceph = async { timeout(PATIENCE, config.ceph_client()?.review()).await.ok()?.ok() };
     let (store, ceph, etcd, survey, asked) =
         join5(store, ceph, join_all(etcd), wiring.survey(0), summaries).await;
     let survey = survey?;
-    let (summaries, asked) = asked.map_or_else(Default::default, |(all, view)| (all, Some(view)));
+    let misfit = asked.as_ref().err().filter(|it| it.is::<Misfit>()).map(ToString::to_string);
+    let (summaries, asked) =
+        asked.ok().map_or_else(Default::default, |(all, view)| (all, Some(view)));
     let headroom = headroom.map(|(headroom, volume)| match &survey.view {
         Some(view) => glockworks_fs::usable_headroom(headroom, view, &volume),
         None => headroom,
@@ -166,6 +170,7 @@ async fn gather(config: &Config) -> Result<Status> {
             (None, Some(_)) => Process::new("device", None, store),
         },
         view_error: survey.store_error.clone(),
+        misfit,
         etcd,
         masters: processes::masters(&survey),
         nodes: processes::nodes(config, &survey, asked.as_ref(), &summaries),
@@ -246,7 +251,10 @@ impl Status {
 
     fn problems(&self) -> Vec<String> {
         if self.epoch.is_none() {
-            return vec![format!("Stopped: {}", why_no_view(self.view_error.as_ref()))];
+            return vec![match &self.misfit {
+                Some(misfit) => format!("Refused: {misfit}"),
+                None => format!("Stopped: {}", why_no_view(self.view_error.as_ref())),
+            }];
         }
         let mut problems = Vec::new();
         let unwell = self.all().filter(|it| !matches!(it.state, State::Up | State::Elsewhere));
