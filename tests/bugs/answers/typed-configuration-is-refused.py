@@ -14,7 +14,8 @@ serve("store"), serve("etcd"), serve("master", "--index", "0"), serve("master", 
 subprocess.run(["mount.glockworks", DIR, "/run/farm", "-o", "rw,relatime,acl,user_xattr"], executable=BIN, check=True)
 gw("grow", "--config", DIR, "--size", "2.1 GB").check_returncode()
 until(lambda: os.statvfs("/run/farm").f_blocks * 4096 > 1.5 * 2**30)
-wrong = [line for line in ['address = "nas"', '["boss", "192.0.2.3"]', '["boss:7500"]', 'size = "2150M"'] if line not in open(DIR + "/cluster.toml").read()]
+gw("certify", "--config", DIR, "render-07", "/dev/shm/render-07").check_returncode()
+wrong = [line for line in ['address = "nas"', '["boss", "192.0.2.3"]', '["boss:7500"]', 'size = "1536M"'] if line not in open("/dev/shm/render-07/cluster.toml").read()]
 for n, (mistake, advice) in enumerate([("cp ../other/tls/* tls", "certificate"), ("sed -i 's/^tls = .*/tls = false/' cluster.toml", "`tls`"),
                                        ("sed -i 's/^cluster_id = .*/cluster_id = \"1\"/' cluster.toml", "cluster_id")]):
     sh(f"mkdir /dev/shm/{n} && cd /dev/shm/{n} && cp -a {DIR}/cluster.toml {DIR}/tls . && {mistake}")

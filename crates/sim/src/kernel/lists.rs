@@ -44,7 +44,8 @@ impl Thread {
         match &mut *inode.list.0.borrow_mut() {
             State::Known(list) => return Ok(list.clone()),
             // The root is made before the handshake, as an inode whose list is never kept.
-            _ if inode.node == ROOT_NODE && self.kernel.release >= (7, 3) => {}
+            // That was seen on Linux 7.3, and we do not know which release began it.
+            _ if inode.node == ROOT_NODE && self.kernel.release >= (6, 18) => {}
             state @ State::Unknown => *state = State::AskedBy(self.id),
             State::AskedBy(_) => {}
         }
