@@ -46,6 +46,12 @@ I had guessed one question after each `GETATTR` or check of a name, which is the
 
 So it is a real trade, and a volume has a bit for it. It is on for a new volume, because the other default lets people read what was closed to them.
 
+## What the tests found
+
+- Seed 37 of the simulator's `lists`: while a change was being announced, its own node refused a user an open, and then let that user `chdir` by the old list. A node that does not have the inode takes no lock, so nothing
+  had recalled the attributes. They are now dropped as the change takes effect, for a `chown` too.
+- The test of the kernel's model against Linux showed the top folder's oddity by itself: 387 of 400 scripts differed until the model had it.
+
 ## What is left
 
 Linux reads the mode, and then asks for the list. If the list is removed in between, it judges by the old mode alone. A local file system has the same two steps, closer together.

@@ -45,6 +45,10 @@ pub(crate) struct Untold {
 
 impl Untold {
     pub(super) fn new(node: &Rc<Calls>, inode: InodeId, audience: Audience) -> Self {
+        // The call will not return for a while, and this node's kernel must not go on by the old rights.
+        if matches!(audience, Audience::Everybody) {
+            node.upper.refresh_attributes(inode);
+        }
         Self { node: Rc::clone(node), inode, audience }
     }
 

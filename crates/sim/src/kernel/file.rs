@@ -169,6 +169,7 @@ impl Thread {
             // The kernel goes on to truncate as it would any file, but tells the daemon nothing.
             self.ask_for_capabilities(&inode).await;
             let _locked = self.lock(&inode).await;
+            inode.list.forget();
             inode.set_size(0);
             self.cut_pages(&inode, 0..u64::MAX).await;
         }
