@@ -25,6 +25,16 @@ Eight ran out of time, and six of them were run again with 720 s. 074, 127 and 3
 They were then watched for a minute beside 5eb8357, with 416. The counts of files in 027, 204 and 416 grew at the same rate on both builds, so those are slow and not stuck. The watch told nothing about 707, which keeps its count steady.
 438 had run out of time at 5eb8357 too.
 
+## With lists, unnamed files and handles
+
+The 26 generic tests that ask for those were run from xfstests 51346b3c, through the mount helper, on two clusters whose `fsck` was then clean. This rig made no volumes and killed no nodes.
+
+| | Tests |
+|---|---|
+| Pass | 004, 053, 099, 105, 237, 307, 318, 319, 375, 389, 426, 444, 467, 477, 529, 697, 756, 777 |
+| Fail | 531, since the rig could not raise its limit on open files. 633, as before, since mounts are `nosuid` |
+| Skip themselves | 026 knows no limit for FUSE, 077 and 449 make a volume of a given size, 509 and 530 crash one, and 689 needs mapped ids |
+
 ## What was ours
 
 | Found by | What | Now |
