@@ -76,10 +76,12 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [A bell for sync](a-bell-for-sync.md)
 - [A FUSE layer of our own, on the node's one thread](a-fuse-layer-of-our-own.md)
 - [A second pass that cannot lose](a-second-pass-that-cannot-lose.md)
+- [Access control lists](access-control-lists.md)
 - [Checking permissions again](checking-permissions-again.md)
 - [Detaining a late fault](detaining-a-late-fault.md)
 - [Directories that move](directories-that-move.md)
 - [Exact times in a hot directory](exact-times-in-a-hot-directory.md)
+- [File handles that last](handles-that-last.md)
 - [Hearing of syncfs](hearing-of-syncfs.md)
 - [Late replies and old modes](late-replies-and-old-modes.md)
 - [Names that change during a call](names-that-change-during-a-call.md)
