@@ -32,3 +32,12 @@ def is_readable_after_crash_with_bad_block(address):
     print(f"node 1 got {found} after {time.time() - began:.1f} s", *logged("recovery failed")[-1:])
     assert found in (b"synced", "EIO") and (found == "EIO" or logged("a sector cannot be read"))
     return found != "EIO"
+
+
+def stops_replay(address):
+    """Crashes node 0, which has saved `file`, while that block is bad."""
+    start_store_with_bad_block(address)
+    save(M[0] + "/other", b"x"), os.kill(pid("node-0"), signal.SIGKILL)
+    found = attempt(lambda: open(M[1] + "/file", "rb").read()); print(found, *logged("recovery failed")[-1:])
+    assert found == b"synced" or found == "EIO" and logged("recovery failed")
+    return found == "EIO"

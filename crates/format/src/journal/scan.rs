@@ -162,8 +162,11 @@ impl Backlog {
         let spans = std::iter::from_fn(move || {
             let (&start, first) = patches.next()?;
             let (mut span, mut length) = (vec![first], first.block_bytes);
-            while let Some((_, patch)) = patches.next_if(|(address, _)| {
-                **address == start + length as u64 && length < SPAN_BYTES_MAX
+            // A block that the journal has whole is not read, not even for its neighbour's sake.
+            while let Some((_, patch)) = patches.next_if(|(address, patch)| {
+                **address == start + length as u64
+                    && length < SPAN_BYTES_MAX
+                    && patch.fresh == first.fresh
             }) {
                 span.push(patch);
                 length += patch.block_bytes;

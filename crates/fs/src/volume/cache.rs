@@ -261,7 +261,15 @@ impl Cache {
     }
 
     /// Ends the gathering of one commit, and starts the next.
-    pub(super) fn seal(&mut self, record: &mut RecordBuilder) -> Vec<Sealed> {
+    ///
+    /// Until the record has `spare_bytes`, the first change that a replay may need of each block gives
+    /// all of it. That replay then needs no read of the block, which the disk might fail.
+    pub(super) fn seal(
+        &mut self,
+        record: &mut RecordBuilder,
+        placing: &BTreeSet<u64>,
+        spare_bytes: usize,
+    ) -> Vec<Sealed> {
         self.gathering += 1;
         self.gathered_bytes = 0;
         let seal_block = |address| {
@@ -273,7 +281,9 @@ impl Cache {
             let mut image = BytesMut::from(std::mem::take(&mut block.current));
             seal(&mut image);
             block.current = image.freeze();
-            record.change(address, block.sealed.as_deref(), &block.current);
+            let is_first = block.unplaced_since.is_none() || placing.contains(&address);
+            let is_whole = is_first && record.len() < spare_bytes;
+            record.change(address, block.sealed.as_deref().filter(|_| !is_whole), &block.current);
             block.sealed = Some(block.current.clone());
             Sealed(address, block.sealed.clone())
         };
@@ -434,7 +444,8 @@ mod tests {
         let leaf = Place { address: 4096, kind: BlockKind::TreeNode, owner: file.0 };
         let image = |byte| Bytes::from(vec![byte; 512]);
         let commit = |cache: &mut Cache| {
-            let (number, changes) = (cache.gathering(), cache.seal(&mut RecordBuilder::new()));
+            let (number, changes) =
+                (cache.gathering(), cache.seal(&mut RecordBuilder::new(), &BTreeSet::new(), 0));
             cache.note_durable(number, changes);
         };
         [inode, leaf].into_iter().for_each(|place| cache.insert_clean(place, image(0)));
