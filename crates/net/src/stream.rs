@@ -8,7 +8,6 @@ use std::task::{Context, Poll};
 use bytes::BufMut;
 use glockworks_runtime::Socket;
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncReadExt, AsyncWrite, BufReader, ReadBuf};
-use tokio_rustls::{client, server};
 
 /// More than TLS can have taken from the socket while it still has nothing to hand on.
 const PARTIAL_RECORD_BYTES: usize = 32 << 10;
@@ -32,18 +31,6 @@ pub type Stream = Box<dyn Duplex>;
 impl Duplex for BufReader<Socket> {
     fn socket(&mut self) -> &mut Socket {
         self.get_mut()
-    }
-}
-
-impl Duplex for client::TlsStream<BufReader<Socket>> {
-    fn socket(&mut self) -> &mut Socket {
-        self.get_mut().0.get_mut()
-    }
-}
-
-impl Duplex for server::TlsStream<BufReader<Socket>> {
-    fn socket(&mut self) -> &mut Socket {
-        self.get_mut().0.get_mut()
     }
 }
 

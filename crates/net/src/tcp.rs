@@ -16,7 +16,7 @@ use crate::{
 
 /// Generous, since a thousand nodes may all be shaking hands with one new master.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// TLS reads this much at a time, and so passes the buffer by: one copy and one cold page fewer.
+/// Without TLS, each connection has a buffer of its own.
 const READ_BUFFER_BYTES: usize = 4 << 10;
 
 /// Use it only inside `glockworks_runtime::block_on`.

@@ -54,6 +54,8 @@ impl Tls {
             .with_client_cert_verifier(Arc::new(verifier))
             .with_single_cert(chain, key)?;
         server.send_tls13_tickets = 0;
+        // For `crate::records`.
+        (client.enable_secret_extraction, server.enable_secret_extraction) = (true, true);
 
         Ok(Self { client: Arc::new(client), server: Arc::new(server), revoked })
     }

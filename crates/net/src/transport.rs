@@ -5,14 +5,16 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use glockworks_runtime::{Socket, sleep, timeout};
-use rustls::CommonState;
+use rustls::client::UnbufferedClientConnection;
+use rustls::server::UnbufferedServerConnection;
 use socket2::{Domain, SockRef, TcpKeepalive, Type};
 use tokio::io::BufReader;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::certificates::member_name;
-use crate::{NetError, Serial, Stream, Tls};
+use crate::handshake::{Side, shake_hands};
+use crate::records::refusal;
+use crate::{NetError, Stream, Tls};
 
 /// Short, because a fresh attempt notices a mended link sooner than TCP's own back-off does.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -73,19 +75,15 @@ impl Transport {
             .map_err(|source| NetError::Connect { address, source })
     }
 
-    /// Runs the client's side of the handshake, if TLS is on. rustls reads 4 KiB at a time, so a
-    /// buffer of `buffer_bytes` goes between it and the socket.
+    /// Runs the client's side of the handshake, if TLS is on. One read of the socket can then take
+    /// `buffer_bytes`.
     pub async fn secure_outgoing(
         &self,
         socket: TcpStream,
         buffer_bytes: usize,
     ) -> Result<Stream, NetError> {
-        let socket = buffered(socket, buffer_bytes)?;
-        let Some(tls) = &self.tls else { return Ok(Box::new(socket)) };
-        let connector = TlsConnector::from(tls.client.clone());
-        let mut stream = connector.connect(member_name(), socket).await.map_err(NetError::Tls)?;
-        stream.get_mut().1.set_buffer_limit(None);
-        Ok(guarded(tls, serial_of_peer(stream.get_ref().1), Box::new(stream)))
+        let side = |tls: &Tls| UnbufferedClientConnection::new(tls.client.clone(), member_name());
+        self.secure(side, socket, buffer_bytes).await
     }
 
     /// The server's side of [`Self::secure_outgoing`].
@@ -94,30 +92,29 @@ impl Transport {
         socket: TcpStream,
         buffer_bytes: usize,
     ) -> Result<Stream, NetError> {
-        let socket = buffered(socket, buffer_bytes)?;
-        let Some(tls) = &self.tls else { return Ok(Box::new(socket)) };
-        let acceptor = TlsAcceptor::from(tls.server.clone());
-        let mut stream = acceptor.accept(socket).await.map_err(NetError::Tls)?;
-        // The default would cut a batch into writes of 64 KiB. The outbox bounds it instead.
-        stream.get_mut().1.set_buffer_limit(None);
-        Ok(guarded(tls, serial_of_peer(stream.get_ref().1), Box::new(stream)))
+        let side = |tls: &Tls| UnbufferedServerConnection::new(tls.server.clone());
+        self.secure(side, socket, buffer_bytes).await
     }
-}
 
-fn serial_of_peer(session: &CommonState) -> Option<Serial> {
-    Serial::of(session.peer_certificates()?.first()?)
-}
-
-fn guarded(tls: &Tls, serial: Option<Serial>, stream: Stream) -> Stream {
-    match serial {
-        Some(serial) => tls.revoked.guard(stream, serial),
-        None => stream,
+    async fn secure<S: Side>(
+        &self,
+        side: impl FnOnce(&Tls) -> Result<S, rustls::Error>,
+        socket: TcpStream,
+        buffer_bytes: usize,
+    ) -> Result<Stream, NetError> {
+        // It moves from the side thread's loop, which connected it, to whichever loop polls it.
+        let socket = Socket::new(socket.into_std()?)?;
+        let Some(tls) = &self.tls else {
+            return Ok(Box::new(BufReader::with_capacity(buffer_bytes, socket)));
+        };
+        let side = side(tls).map_err(refusal).map_err(NetError::Tls)?;
+        Ok(
+            match Box::pin(shake_hands(side, socket, buffer_bytes)).await.map_err(NetError::Tls)? {
+                (stream, Some(serial)) => tls.revoked.guard(Box::new(stream), serial),
+                (stream, None) => Box::new(stream),
+            },
+        )
     }
-}
-
-/// Moves a socket from the side thread's loop, which connected it, to whichever loop polls it.
-fn buffered(socket: TcpStream, buffer_bytes: usize) -> io::Result<BufReader<Socket>> {
-    Ok(BufReader::with_capacity(buffer_bytes, Socket::new(socket.into_std()?)?))
 }
 
 fn tune(socket: TcpStream) -> io::Result<TcpStream> {
