@@ -55,14 +55,22 @@ pub(super) async fn read_once_asleep(
     file: &'static str,
     patience: Patience,
 ) -> Result<Option<Vec<u8>>, Unseen> {
-    // The supervisor may have failed the request, and its thread may then be waiting for another.
-    if !Deadline::current().has_passed()
-        && let Some(text) = glance_while_waiting(machine, thread, file)
-        && is_of_a_sleeper(file, &text)
-    {
-        return Ok(Some(text));
+    match glance_at_sleeper(machine, thread, file) {
+        None => Box::pin(read_on_a_worker(machine, thread, file, patience)).await,
+        text => Ok(text),
     }
-    Box::pin(read_on_a_worker(machine, thread, file, patience)).await
+}
+
+pub(super) fn glance_at_sleeper(
+    machine: &dyn Machine,
+    thread: u32,
+    file: &'static str,
+) -> Option<Vec<u8>> {
+    // The supervisor may have failed the request, and its thread may then be waiting for another.
+    if Deadline::current().has_passed() {
+        return None;
+    }
+    glance_while_waiting(machine, thread, file).filter(|text| is_of_a_sleeper(file, text))
 }
 
 fn is_of_a_sleeper(file: &str, text: &[u8]) -> bool {

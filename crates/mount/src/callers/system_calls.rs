@@ -3,7 +3,7 @@
 use glockworks_fs::interface::Error;
 
 use super::call::Call;
-use super::glances::{Patience, read_on_a_worker, read_once_asleep};
+use super::glances::{Patience, glance_at_sleeper, is_seen_in, read_on_a_worker, read_once_asleep};
 use crate::machine::{Machine, Unseen};
 
 /// What a thread is doing, where its requests would be the same for calls that need different answers.
@@ -86,6 +86,17 @@ impl Call {
     pub async fn system_call(&self) -> Result<SystemCall, Error> {
         let text = read_once_asleep(&*self.machine, self.thread(), "syscall", Patience::Brief);
         SystemCall::from_file(text.await)
+    }
+
+    /// For a request for attributes: whether no program is going to see them.
+    pub async fn only_checks_permission(&self) -> bool {
+        let is_no_stat = |call: SystemCall| !call.may_be(SystemCall::Stat);
+        let glanced = glance_at_sleeper(&*self.machine, self.thread(), "syscall");
+        // The stack costs twice as much. But it needs no wait for the thread to leave the run queue,
+        // and a `stat` that is only passing through is spared the host.
+        glanced.as_deref().and_then(SystemCall::parse).is_some_and(is_no_stat)
+            || is_seen_in(&*self.machine, self.thread(), "fuse_permission")
+            || glanced.is_none() && self.system_call().await.is_ok_and(is_no_stat)
     }
 
     /// As [`Self::system_call`], but `Other` for a thread that is seen to be still on its way along

@@ -115,8 +115,7 @@ impl<F: Operations> Session<F> {
     /// Every walk through a hot directory asks for its attributes, and only a `stat` needs the host.
     async fn read_attributes(&self, call: &Call) -> Result<Cacheable<Attributes>> {
         let outline = || self.filesystem.outline(call.inode);
-        let is_only_a_check = outline().is_some()
-            && call.system_call().await.is_ok_and(|it| !it.may_be(SystemCall::Stat));
+        let is_only_a_check = outline().is_some() && call.only_checks_permission().await;
         let read = async || match outline().filter(|_| is_only_a_check) {
             Some(value) => Ok(Cacheable { value, keep_for: Duration::ZERO }),
             None => self.filesystem.attributes(call.inode).await,
