@@ -190,13 +190,20 @@ impl Service {
         session.take_size_reviews();
         let (link, rings) = (self.cache.link.clone(), self.rings.clone());
         let silences = || membership.silences();
+        // One arm for all of these, since each costs every request a look at cold memory.
+        let chores = async {
+            tokio::select! {
+                biased;
+                never = when_woken(keep_house(&session, &link, membership)) => match never {},
+                never = when_woken(session.keep_deadlines(&silences)) => match never {},
+                never = when_woken(ringing::answer(&session, rings.as_deref())) => match never {},
+                never = when_woken(session.follow_moves()) => match never {},
+                never = when_woken(session.tend_retained_pages()) => match never {},
+            }
+        };
         let outcome = tokio::select! {
             biased;
-            never = when_woken(keep_house(&session, &link, membership)) => match never {},
-            never = when_woken(session.keep_deadlines(&silences)) => match never {},
-            never = when_woken(ringing::answer(&session, rings.as_deref())) => match never {},
-            never = when_woken(session.follow_moves()) => match never {},
-            never = when_woken(session.tend_retained_pages()) => match never {},
+            outcome = when_woken(Box::pin(chores)) => outcome,
             outcome = self.serve_until(&session, membership, stop, detach) => outcome,
         };
         self.walks = session.abandon();
@@ -227,11 +234,20 @@ impl Service {
         let link = &self.cache.link;
         let mut serving = pin!(serve_requests(reader, session, link, membership));
         let (mut unmounted, mut outcome) = (false, Ok(Ended::Stopped));
+        let end = async {
+            tokio::select! {
+                biased;
+                () = membership.fenced() => Ok(Ended::Fenced),
+                () = stop => Ok(Ended::Stopped),
+                () = link.gone() => Err(MountError::SupervisorGone),
+            }
+        };
         tokio::select! {
             biased;
-            () = when_woken(membership.fenced()) => return Ok(Ended::Fenced),
-            () = when_woken(stop) => {}
-            () = when_woken(link.gone()) => outcome = Err(MountError::SupervisorGone),
+            end = when_woken(Box::pin(end)) => match end {
+                Ok(Ended::Fenced) => return end,
+                _ => outcome = end,
+            },
             () = &mut serving => unmounted = true,
         }
 

@@ -1,7 +1,6 @@
 //! `/dev/fuse`: requests in, replies and notifications out.
 
 use std::fs::File;
-use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
@@ -9,12 +8,14 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::task::{Context, Poll, ready};
 
 use bytes::{Bytes, BytesMut};
 use glockworks_fs::interface::PAGE_BYTES;
 use glockworks_runtime::Source;
 use nix::errno::Errno;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use smallvec::SmallVec;
 use zerocopy::IntoBytes;
 
 use super::abi::{self, InvalidateEntry, InvalidateInode, OutHeader, Store, notification};
@@ -22,6 +23,8 @@ use super::doorstep::Doorstep;
 use super::request::Request;
 
 pub const BUFFER_BYTES: usize = abi::LARGEST_WRITE_BYTES + 4096;
+/// The kernel pins a page for each part of a message, which costs more than joining this much.
+const SHORT_MESSAGE_BYTES: usize = 256;
 
 /// The traits in [`crate::machine`] say what each message does, and which can block.
 #[derive(Clone)]
@@ -129,7 +132,14 @@ impl Device {
         let length = size_of::<OutHeader>() + parts.iter().map(|part| part.len()).sum::<usize>();
         let header = OutHeader { length: length as u32, error, unique };
         let slices = [header.as_bytes(), parts[0], parts[1], parts[2]].map(IoSlice::new);
-        nix::sys::uio::writev(self, &slices).map(drop).map_err(|error| self.note(error))
+        let written = if length <= SHORT_MESSAGE_BYTES {
+            let mut message = SmallVec::<[u8; SHORT_MESSAGE_BYTES]>::new();
+            slices.iter().for_each(|slice| message.extend_from_slice(slice));
+            rustix::io::write(self, &message)
+        } else {
+            rustix::io::writev(self, &slices)
+        };
+        written.map(drop).map_err(|error| self.note(Errno::from_raw(error.raw_os_error())))
     }
 }
 
@@ -167,23 +177,23 @@ impl Reader {
         }
     }
 
-    /// Cancel-safe. Fails with `ENODEV` once the file system is unmounted.
-    pub async fn next(&mut self) -> Result<Request, Errno> {
+    /// Fails with `ENODEV` once the file system is unmounted.
+    pub fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<Result<Request, Errno>> {
         let mut read =
             |device: &Device| Ok(read_into(device, self.doorstep.as_ref(), &mut self.buffer)?);
-        while let Err(error) = poll_fn(|context| self.device.poll_read(context, &mut read)).await {
+        while let Err(error) = ready!(self.device.poll_read(context, &mut read)) {
             match error.raw_os_error().map_or(Errno::EIO, Errno::from_raw) {
                 // The caller was killed while we read its request.
                 Errno::ENOENT => {}
-                error => return Err(self.device.get_ref().note(error)),
+                error => return Poll::Ready(Err(self.device.get_ref().note(error))),
             }
         }
         // A request that nearly fills the buffer takes it along, which saves copying it.
-        Request::parse(if self.buffer.len() > BUFFER_BYTES / 4 * 3 {
+        Poll::Ready(Request::parse(if self.buffer.len() > BUFFER_BYTES / 4 * 3 {
             std::mem::replace(&mut self.buffer, BytesMut::with_capacity(BUFFER_BYTES)).freeze()
         } else {
             Bytes::copy_from_slice(&self.buffer)
-        })
+        }))
     }
 }
 

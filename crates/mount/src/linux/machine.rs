@@ -7,9 +7,9 @@ use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
+use std::task::{Poll, ready};
 use std::time::Duration;
 
-use futures::StreamExt;
 use glockworks_fs::access::Protection;
 use glockworks_fs::interface::{InodeId, PAGE_BYTES};
 use nix::errno::Errno;
@@ -73,17 +73,17 @@ impl Linux {
 
 impl Machine for Linux {
     fn requests(&self) -> Requests {
-        let next = async |mut reader: Reader| {
-            Some((
-                reader.next().await.inspect(|it| crowding::note_caller(it.header.thread)),
-                reader,
-            ))
-        };
         let device = self.device.clone();
-        let is_the_alarms = move |request: &_| super::alarm::takes(&device, request);
-        futures::stream::unfold(Reader::new(self.device.clone(), self.doorstep.clone()), next)
-            .filter(move |next| std::future::ready(!next.as_ref().is_ok_and(&is_the_alarms)))
-            .boxed_local()
+        let mut reader = Reader::new(self.device.clone(), self.doorstep.clone());
+        Box::pin(futures::stream::poll_fn(move |context| {
+            loop {
+                let request = ready!(reader.poll_next(context))?;
+                crowding::note_caller(request.header.thread);
+                if !super::alarm::takes(&device, &request) {
+                    return Poll::Ready(Some(Ok(request)));
+                }
+            }
+        }))
     }
 
     fn reply(&self, unique: u64, first: &[u8], second: &[u8]) -> Result<(), Errno> {
