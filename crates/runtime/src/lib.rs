@@ -26,7 +26,7 @@ pub use allocator::Allocator;
 pub use event_loop::{BusyTime, Source, block_on, next_turn, try_block_on, wake_last};
 pub use meter::{Meter, Reading};
 pub use socket::Socket;
-pub use tasks::{Tasks, spawn, yield_now};
+pub use tasks::{Seat, Tasks, spawn, yield_now};
 pub use time::{
     BEAT, Instant, TimedOut, beat, next_beat, now, sleep, sleep_until, timeout, timeout_at,
     wall_clock,

@@ -36,6 +36,21 @@ pub async fn yield_now() {
     .await;
 }
 
+/// The place of a task that may never be needed. Its work is first polled by the running task, and
+/// if it has to wait, it is [resumed](Tasks::resume) before that task's next `await`.
+pub struct Seat(Option<event_loop::Reservation>);
+
+impl Seat {
+    /// The simulator has no such places, and polls the work once more instead.
+    pub fn reserve() -> Self {
+        Self(simulation().is_none().then(event_loop::Reservation::make))
+    }
+
+    pub fn waker(&self) -> Waker {
+        self.0.as_ref().map_or_else(|| Waker::noop().clone(), |it| it.waker())
+    }
+}
+
 /// Tasks that must not outlive their owner, such as those of one incarnation of a node.
 #[derive(Default)]
 pub struct Tasks {
@@ -52,9 +67,19 @@ struct Group {
 impl Tasks {
     /// Does nothing once the group is stopped.
     pub fn spawn(&self, task: impl Future<Output = ()> + 'static) {
+        self.resume(Seat(None), task);
+    }
+
+    /// As [`Self::spawn`], for a task that need not be polled until the waker of its `seat` is woken.
+    pub fn resume(&self, seat: Seat, task: impl Future<Output = ()> + 'static) {
         if !self.group.stopped.get() {
-            let key = self.group.wakers.borrow_mut().insert(None);
-            spawn(Grouped { task, group: Rc::clone(&self.group), key, has_waited: false });
+            let key = self.group.wakers.borrow_mut().insert(seat.0.as_ref().map(|it| it.waker()));
+            let (group, has_waited) = (Rc::clone(&self.group), seat.0.is_some());
+            let task = Box::pin(Grouped { task, group, key, has_waited });
+            match seat.0 {
+                Some(reservation) => reservation.fill(task),
+                None => spawn_boxed(task),
+            }
         }
     }
 

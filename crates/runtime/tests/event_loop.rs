@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use glockworks_runtime::{
-    Socket, Tasks, block_on, next_turn, now, sleep, sleep_until, spawn, timeout, wake_last,
+    Seat, Socket, Tasks, block_on, next_turn, now, sleep, sleep_until, spawn, timeout, wake_last,
     yield_now,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -198,4 +198,30 @@ fn a_stopped_group_and_an_ended_loop_drop_their_tasks() {
         assert!(ended.await.is_err());
     });
     assert_eq!(dropped.try_recv(), Err(oneshot::error::TryRecvError::Closed));
+}
+
+#[test]
+fn a_resumed_task_runs_only_once_its_seat_is_woken_and_ends_with_its_group() {
+    block_on(async {
+        let (tasks, ran) = (Tasks::default(), Rc::new(RefCell::new(Vec::new())));
+        let resume = |seat, name| {
+            let ran = Rc::clone(&ran);
+            tasks.resume(seat, async move { ran.borrow_mut().push(name) });
+        };
+        // Its wake must not go to whoever sits there next.
+        Seat::reserve().waker().wake();
+        let [early, late, never] = [(); 3].map(|()| Seat::reserve());
+        let late_waker = late.waker();
+        early.waker().wake();
+        resume(early, "early");
+        resume(late, "late");
+        resume(never, "never");
+        next_turn().await;
+        assert_eq!(*ran.borrow(), ["early"]);
+        late_waker.wake();
+        next_turn().await;
+        tasks.stop();
+        next_turn().await;
+        assert_eq!(Rc::into_inner(ran).unwrap().into_inner(), ["early", "late"]);
+    });
 }

@@ -2,13 +2,13 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
-use std::task::{Context, Waker};
+use std::task::Context;
 use std::time::Duration;
 
 use futures::FutureExt;
 use glockworks_cluster::observer::{Actor, Errand, Observer};
 use glockworks_fs::interface::{Attributes, Deadline, Operations};
-use glockworks_runtime::{Tasks, sleep};
+use glockworks_runtime::{Seat, Tasks, sleep};
 
 use super::deadlines::{Deadlines, Timing};
 use super::shares::Shares;
@@ -69,11 +69,12 @@ impl<F: Operations> Serving<F> {
         let actor = errand.as_ref().map_or(Actor::Node, |errand| Actor::Call(errand.number));
         let deadline = timing.as_ref().map_or_else(Deadline::fresh, |it| it.deadline.clone());
         let mut work = deadline.governs(Box::pin(work));
-        if actor.does(|| work.poll_unpin(&mut Context::from_waker(Waker::noop()))).is_pending() {
+        let seat = Seat::reserve();
+        if actor.does(|| work.poll_unpin(&mut Context::from_waker(&seat.waker()))).is_pending() {
             let (session, listed) = (Rc::clone(self), errand.map(|it| self.observer.park(it)));
             timing.iter_mut().for_each(Timing::park);
             self.parked_count.update(|count| count + 1);
-            self.parked.spawn(async move {
+            self.parked.resume(seat, async move {
                 actor.awaits(work).await;
                 drop((listed, timing));
                 session.parked_count.update(|count| count - 1);

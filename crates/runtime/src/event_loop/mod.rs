@@ -28,9 +28,9 @@ use rustix::buffer::spare_capacity;
 use rustix::event::Timespec;
 use rustix::event::epoll::{self, CreateFlags, Event, EventData, EventFlags};
 
-pub(crate) use self::scheduler::spawn;
 pub use self::scheduler::wake_last;
 use self::scheduler::{Lane, MAIN};
+pub(crate) use self::scheduler::{Reservation, spawn};
 pub use self::sources::Source;
 pub(crate) use self::timers::Timer;
 

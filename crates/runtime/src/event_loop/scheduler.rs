@@ -49,13 +49,17 @@ impl Scheduler {
         Self { slots: Vec::new(), vacant: Vec::new(), lanes: [VecDeque::new(), VecDeque::new()] };
 
     fn admit(&mut self, future: Option<LocalBoxFuture<'static, ()>>) {
-        let slot = Slot { future, state: State::Queued };
+        let task = self.occupy(Slot { future, state: State::Queued });
+        self.lanes[Lane::Ready as usize].push_back(task);
+    }
+
+    fn occupy(&mut self, slot: Slot) -> TaskId {
         let task = self.vacant.pop().unwrap_or(self.slots.len() as TaskId);
         match self.slots.get_mut(task as usize) {
             Some(vacant) => *vacant = slot,
             None => self.slots.push(slot),
         }
-        self.lanes[Lane::Ready as usize].push_back(task);
+        task
     }
 
     /// A slot that is still queued is freed when its turn comes, or its next task would jump the queue.
@@ -86,6 +90,31 @@ pub fn spawn(future: LocalBoxFuture<'static, ()>) {
         assert!(!scheduler.slots.is_empty(), "tasks can only be spawned inside `block_on`");
         scheduler.admit(Some(future));
     });
+}
+
+/// A slot that has no future yet. It must be filled or dropped before the running task returns.
+pub struct Reservation(TaskId);
+
+impl Reservation {
+    pub fn make() -> Self {
+        let slot = Slot { future: None, state: State::Unwoken };
+        Self(SCHEDULER.with_borrow_mut(|scheduler| scheduler.occupy(slot)))
+    }
+
+    pub fn waker(&self) -> Waker {
+        wakers::for_task(self.0)
+    }
+
+    pub fn fill(self, future: LocalBoxFuture<'static, ()>) {
+        SCHEDULER.with_borrow_mut(|it| it.slots[self.0 as usize].future = Some(future));
+        std::mem::forget(self);
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        SCHEDULER.with_borrow_mut(|scheduler| scheduler.free(self.0));
+    }
 }
 
 pub fn wake(task: TaskId, lane: Lane) {
