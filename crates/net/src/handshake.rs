@@ -21,7 +21,8 @@ use crate::secured::Secured;
 const MOST_UNPROCESSED_BYTES: usize = 128 << 10;
 
 /// What a client and a server both do, for which rustls has no trait.
-pub trait Side: Deref<Target = UnbufferedConnectionCommon<Self::Data>> {
+#[expect(dead_code, reason = "a trial")]
+pub trait Side: Send + 'static + Deref<Target = UnbufferedConnectionCommon<Self::Data>> {
     type Data: Send + 'static;
 
     fn process<'c, 'i>(&'c mut self, bytes: &'i mut [u8]) -> UnbufferedStatus<'c, 'i, Self::Data>;
@@ -71,11 +72,7 @@ pub async fn shake_hands(
         sent?;
         if is_done {
             let serial = side.peer_certificates().and_then(|chain| Serial::of(chain.first()?));
-            let (secrets, schedule) = side.finish().map_err(refusal)?;
-            return Ok((
-                Secured::new(socket, Records::new(secrets, schedule), buffer_bytes),
-                serial,
-            ));
+            return Ok((Secured::new(socket, Box::new(side) as Records, buffer_bytes), serial));
         }
         let start = incoming.len();
         if start > MOST_UNPROCESSED_BYTES {
@@ -113,7 +110,7 @@ fn advance(
     }
 }
 
-fn encode<Data>(mut record: EncodeTlsData<'_, Data>, outgoing: &mut Vec<u8>) {
+pub fn encode<Data>(mut record: EncodeTlsData<'_, Data>, outgoing: &mut Vec<u8>) {
     let start = outgoing.len();
     while let Err(EncodeError::InsufficientSize(room)) = record.encode(&mut outgoing[start..]) {
         outgoing.resize(start + room.required_size, 0);
