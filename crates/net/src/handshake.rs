@@ -1,33 +1,29 @@
-//! The TLS handshake, which is all rustls's. It ends by handing the traffic keys to [`crate::records`].
+//! Carrying rustls's handshake over a socket.
 
 use std::io;
 use std::ops::Deref;
 
 use glockworks_runtime::Socket;
+use rustls::InvalidMessage;
 use rustls::client::{ClientConnectionData, UnbufferedClientConnection};
-use rustls::kernel::KernelConnection;
 use rustls::server::{ServerConnectionData, UnbufferedServerConnection};
 use rustls::unbuffered::{
     ConnectionState, EncodeError, EncodeTlsData, UnbufferedConnectionCommon, UnbufferedStatus,
 };
-use rustls::{Error, ExtractedSecrets, InvalidMessage};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::Serial;
-use crate::records::{HEADER_BYTES, Records, record_bytes, refusal};
+use crate::records::{HEADER_BYTES, record_bytes, refusal};
 use crate::secured::Secured;
 
 /// Twice the longest message that rustls takes. It does not count the headers of their records.
 const MOST_UNPROCESSED_BYTES: usize = 128 << 10;
 
 /// What a client and a server both do, for which rustls has no trait.
-#[expect(dead_code, reason = "a trial")]
 pub trait Side: Send + 'static + Deref<Target = UnbufferedConnectionCommon<Self::Data>> {
-    type Data: Send + 'static;
+    type Data;
 
     fn process<'c, 'i>(&'c mut self, bytes: &'i mut [u8]) -> UnbufferedStatus<'c, 'i, Self::Data>;
-
-    fn finish(self) -> Result<(ExtractedSecrets, KernelConnection<Self::Data>), Error>;
 }
 
 macro_rules! side {
@@ -40,10 +36,6 @@ macro_rules! side {
                 bytes: &'i mut [u8],
             ) -> UnbufferedStatus<'c, 'i, $data> {
                 self.process_tls_records(bytes)
-            }
-
-            fn finish(self) -> Result<(ExtractedSecrets, KernelConnection<$data>), Error> {
-                self.dangerous_into_kernel_connection()
             }
         }
     };
@@ -72,7 +64,7 @@ pub async fn shake_hands(
         sent?;
         if is_done {
             let serial = side.peer_certificates().and_then(|chain| Serial::of(chain.first()?));
-            return Ok((Secured::new(socket, Box::new(side) as Records, buffer_bytes), serial));
+            return Ok((Secured::new(socket, Box::new(side), buffer_bytes), serial));
         }
         let start = incoming.len();
         if start > MOST_UNPROCESSED_BYTES {
@@ -110,7 +102,7 @@ fn advance(
     }
 }
 
-pub fn encode<Data>(mut record: EncodeTlsData<'_, Data>, outgoing: &mut Vec<u8>) {
+fn encode<Data>(mut record: EncodeTlsData<'_, Data>, outgoing: &mut Vec<u8>) {
     let start = outgoing.len();
     while let Err(EncodeError::InsufficientSize(room)) = record.encode(&mut outgoing[start..]) {
         outgoing.resize(start + room.required_size, 0);

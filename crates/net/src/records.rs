@@ -1,33 +1,39 @@
-//! The records of an established connection, through rustls's unbuffered interface.
+//! Sealing and opening the records of an established connection, in buffers that are not rustls's.
 
 use std::cell::RefCell;
 use std::io::{self, IoSlice};
 
-use rustls::Error;
-use rustls::unbuffered::ConnectionState;
+use rustls::unbuffered::{ConnectionState, EncryptError, UnbufferedStatus};
+use rustls::{Error, InvalidMessage};
 
-use crate::handshake::{Side, encode};
+use crate::handshake::Side;
 
 pub const HEADER_BYTES: usize = 5;
-pub const LONGEST_RECORD_BYTES: usize = HEADER_BYTES + (1 << 14) + 17;
+/// RFC 8446, section 5.2.
+pub const LONGEST_RECORD_BYTES: usize = HEADER_BYTES + (1 << 14) + 256;
 
 thread_local! {
+    /// rustls would give each piece a record of its own.
     static JOINED: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
 }
 
 pub enum Content {
-    Data(usize),
+    Data,
     End,
 }
 
-pub type Records = Box<dyn Sealer>;
+/// It is of no further use after a failure.
+pub trait Records: Send {
+    /// Appends the records for the first `length` bytes of `pieces`.
+    fn seal(&mut self, pieces: &[IoSlice], length: usize, sealed: &mut Vec<u8>) -> io::Result<()>;
 
-pub trait Sealer: Send {
-    fn seal(&mut self, pieces: &[IoSlice], length: usize, sealed: &mut Vec<u8>);
-    fn seal_end(&mut self, sealed: &mut Vec<u8>);
-    fn open(&mut self, record: &mut [u8]) -> Result<Content, Error>;
+    fn seal_end(&mut self, sealed: &mut Vec<u8>) -> io::Result<()>;
+
+    /// Appends what one whole record holds, which may be nothing.
+    fn open(&mut self, record: &mut [u8], data: &mut Vec<u8>) -> Result<Content, Error>;
 }
 
+/// The length of the whole record.
 pub fn record_bytes(&[.., high, low]: &[u8; HEADER_BYTES]) -> usize {
     HEADER_BYTES + usize::from(u16::from_be_bytes([high, low]))
 }
@@ -36,49 +42,63 @@ pub fn refusal(error: impl Into<Error>) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, error.into())
 }
 
-fn write(side: &mut impl Side, data: Option<&[u8]>, sealed: &mut Vec<u8>) {
-    loop {
-        match side.process(&mut []).state {
-            Ok(ConnectionState::EncodeTlsData(record)) => encode(record, sealed),
-            Ok(ConnectionState::TransmitTlsData(flight)) => flight.done(),
-            Ok(ConnectionState::WriteTraffic(mut traffic)) => {
-                let (start, length) = (sealed.len(), data.map_or(0, <[u8]>::len));
-                sealed.resize(start + length + length / 512 + 96, 0);
-                let written = match data {
-                    Some(data) => traffic.encrypt(data, &mut sealed[start..]),
-                    None => traffic.queue_close_notify(&mut sealed[start..]),
-                };
-                return sealed.truncate(start + written.expect("there is room"));
-            }
-            _ => return,
-        }
-    }
-}
-
-impl<S: Side + Send> Sealer for S {
-    fn seal(&mut self, pieces: &[IoSlice], length: usize, sealed: &mut Vec<u8>) {
+impl<S: Side> Records for S {
+    fn seal(&mut self, pieces: &[IoSlice], length: usize, sealed: &mut Vec<u8>) -> io::Result<()> {
         if let [only] = pieces {
-            return write(self, Some(&only[..length]), sealed);
+            return seal(self, Some(&only[..length]), sealed);
         }
         JOINED.with_borrow_mut(|joined| {
             joined.clear();
-            pieces.iter().for_each(|piece| joined.extend_from_slice(piece));
-            write(self, Some(&joined[..length]), sealed);
-        });
-    }
-
-    fn seal_end(&mut self, sealed: &mut Vec<u8>) {
-        write(self, None, sealed);
-    }
-
-    fn open(&mut self, record: &mut [u8]) -> Result<Content, Error> {
-        Ok(match self.process(record).state? {
-            // rustls hands out a copy. That it has also left the bytes in place is not promised.
-            ConnectionState::ReadTraffic(mut traffic) => {
-                Content::Data(traffic.next_record().transpose()?.map_or(0, |it| it.payload.len()))
+            for piece in pieces {
+                joined.extend_from_slice(&piece[..piece.len().min(length - joined.len())]);
             }
-            ConnectionState::PeerClosed | ConnectionState::Closed => Content::End,
-            _ => Content::Data(0),
+            seal(self, Some(joined), sealed)
         })
+    }
+
+    fn seal_end(&mut self, sealed: &mut Vec<u8>) -> io::Result<()> {
+        seal(self, None, sealed)
+    }
+
+    fn open(&mut self, record: &mut [u8], data: &mut Vec<u8>) -> Result<Content, Error> {
+        let UnbufferedStatus { mut discard, state } = self.process(record);
+        match state? {
+            ConnectionState::ReadTraffic(mut traffic) => {
+                while let Some(opened) = traffic.next_record().transpose()? {
+                    data.extend_from_slice(opened.payload);
+                    discard += opened.discard;
+                }
+            }
+            ConnectionState::PeerClosed | ConnectionState::Closed => return Ok(Content::End),
+            // Such as a change of key.
+            ConnectionState::WriteTraffic(_) => {}
+            _ => return Err(InvalidMessage::InvalidContentType.into()),
+        }
+        // Only a ticket is long enough to need two records, and our servers send none.
+        if discard != record.len() {
+            return Err(InvalidMessage::MessageTooShort.into());
+        }
+        Ok(Content::Data)
+    }
+}
+
+/// `None` is the end of the stream.
+fn seal(side: &mut impl Side, data: Option<&[u8]>, sealed: &mut Vec<u8>) -> io::Result<()> {
+    let Ok(ConnectionState::WriteTraffic(mut traffic)) = side.process(&mut []).state else {
+        return Err(io::ErrorKind::BrokenPipe.into());
+    };
+    // Too little only if a change of key is due.
+    let (start, mut room) = (sealed.len(), data.map_or(0, |it| it.len() + it.len() / 512) + 32);
+    loop {
+        sealed.resize(start + room, 0);
+        let written = match data {
+            Some(data) => traffic.encrypt(data, &mut sealed[start..]),
+            None => traffic.queue_close_notify(&mut sealed[start..]),
+        };
+        sealed.truncate(start + written.as_ref().unwrap_or(&0));
+        match written {
+            Err(EncryptError::InsufficientSize(needed)) => room = needed.required_size,
+            written => return written.map(drop).map_err(io::Error::other),
+        }
     }
 }

@@ -1,7 +1,8 @@
 //! A socket whose bytes go in TLS [`Records`].
 //!
 //! A process has hundreds of connections, and each is idle between two messages. So they borrow their
-//! thread's buffers, which are in the processor's cache, and keep one only while it holds something.
+//! thread's buffers, which are in the processor's cache, and keep one only while it holds something
+//! (journal/records-in-shared-buffers.md).
 
 use std::cell::{Cell, RefCell};
 use std::io::{self, IoSlice};
@@ -23,17 +24,19 @@ const LONGEST_WRITE_BYTES: usize = 512 << 10;
 
 thread_local! {
     static SPARE_INCOMING: RefCell<SmallVec<[Box<[u8]>; MOST_SPARE_BUFFERS]>> = RefCell::default();
+    static SPARE_OPENED: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
     static SPARE_OUTGOING: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
 }
 
 pub struct Secured {
     socket: Socket,
-    records: Records,
-    /// Empty, or `buffer_bytes` long. Outside the two ranges it has other connections' bytes.
+    records: Box<dyn Records>,
+    /// Empty, or `buffer_bytes` long. Outside `unopened` it has other connections' bytes.
     incoming: Box<[u8]>,
     buffer_bytes: usize,
-    opened: Range<usize>,
     unopened: Range<usize>,
+    opened: Vec<u8>,
+    read_bytes: usize,
     /// Why there is no more to read.
     end: Option<Result<(), Box<Error>>>,
     outgoing: Vec<u8>,
@@ -42,19 +45,24 @@ pub struct Secured {
 }
 
 impl Secured {
-    pub fn new(socket: Socket, records: Records, buffer_bytes: usize) -> Self {
+    pub fn new(socket: Socket, records: Box<dyn Records>, buffer_bytes: usize) -> Self {
         Self {
             socket,
             records,
             incoming: Box::default(),
             buffer_bytes: buffer_bytes.max(2 * LONGEST_RECORD_BYTES),
-            opened: 0..0,
             unopened: 0..0,
+            opened: Vec::new(),
+            read_bytes: 0,
             end: None,
             outgoing: Vec::new(),
             sent_bytes: 0,
             has_sealed_end: false,
         }
+    }
+
+    fn check(&self) -> io::Result<()> {
+        self.end.clone().unwrap_or(Ok(())).map_err(|error| refusal(*error))
     }
 
     /// Returns false if no whole record has come.
@@ -65,16 +73,17 @@ impl Secured {
             return Err(Error::PeerSentOversizedRecord);
         }
         let Some(record) = unopened.get_mut(..length) else { return Ok(false) };
-        let start = self.unopened.start + HEADER_BYTES;
-        match self.records.open(record)? {
-            Content::Data(bytes) => self.opened = start..start + bytes,
-            Content::End => self.end = Some(Ok(())),
+        self.opened = SPARE_OPENED.take();
+        if let Content::End =
+            self.records.open(record, &mut self.opened).inspect_err(|_| self.opened.clear())?
+        {
+            self.end = Some(Ok(()));
         }
         self.unopened.start += length;
+        self.give_back_if_empty();
         Ok(true)
     }
 
-    /// Call only when all that was opened has been read.
     fn poll_receive(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         if self.incoming.is_empty() {
             let spare = SPARE_INCOMING.with_borrow_mut(|spares| {
@@ -84,7 +93,7 @@ impl Secured {
             self.incoming = spare.unwrap_or_else(|| vec![0; self.buffer_bytes].into());
         } else if self.unopened.start > self.buffer_bytes / 2 {
             self.incoming.copy_within(self.unopened.clone(), 0);
-            (self.opened, self.unopened) = (0..0, 0..self.unopened.len());
+            self.unopened = 0..self.unopened.len();
         }
         let mut room = ReadBuf::new(&mut self.incoming[self.unopened.end..]);
         let outcome = Pin::new(&mut self.socket).poll_read(context, &mut room);
@@ -96,8 +105,8 @@ impl Secured {
     }
 
     fn give_back_if_empty(&mut self) {
-        if self.opened.is_empty() && self.unopened.is_empty() && !self.incoming.is_empty() {
-            (self.opened, self.unopened) = (0..0, 0..0);
+        if self.unopened.is_empty() && !self.incoming.is_empty() {
+            self.unopened = 0..0;
             SPARE_INCOMING.with_borrow_mut(|spares| {
                 if spares.len() == MOST_SPARE_BUFFERS {
                     spares.remove(0);
@@ -131,8 +140,8 @@ impl AsyncBufRead for Secured {
     fn poll_fill_buf(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<&[u8]>> {
         let this = self.get_mut();
         while this.opened.is_empty() {
-            if let Some(end) = this.end.clone() {
-                return Poll::Ready(end.map(|()| &[][..]).map_err(|error| refusal(*error)));
+            if this.end.is_some() {
+                return Poll::Ready(this.check().map(|()| &[][..]));
             }
             match this.open_record() {
                 Ok(true) => {}
@@ -140,12 +149,16 @@ impl AsyncBufRead for Secured {
                 Err(error) => this.end = Some(Err(error.into())),
             }
         }
-        Poll::Ready(Ok(&this.incoming[this.opened.clone()]))
+        Poll::Ready(Ok(&this.opened[this.read_bytes..]))
     }
 
     fn consume(mut self: Pin<&mut Self>, bytes: usize) {
-        self.opened.start += bytes;
-        self.give_back_if_empty();
+        self.read_bytes += bytes;
+        if self.read_bytes == self.opened.len() {
+            self.read_bytes = 0;
+            self.opened.clear();
+            SPARE_OPENED.set(std::mem::take(&mut self.opened));
+        }
     }
 }
 
@@ -179,9 +192,10 @@ impl AsyncWrite for Secured {
     ) -> Poll<io::Result<usize>> {
         let this = self.get_mut();
         ready!(this.poll_send(context))?;
+        this.check()?;
         let length = pieces.iter().map(|piece| piece.len()).sum::<usize>().min(LONGEST_WRITE_BYTES);
         this.outgoing = SPARE_OUTGOING.take();
-        this.records.seal(pieces, length, &mut this.outgoing);
+        this.records.seal(pieces, length, &mut this.outgoing)?;
         let _a_flush_sends_the_rest = this.poll_send(context)?;
         Poll::Ready(Ok(length))
     }
@@ -197,7 +211,8 @@ impl AsyncWrite for Secured {
     fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         let this = self.get_mut();
         if !std::mem::replace(&mut this.has_sealed_end, true) {
-            this.records.seal_end(&mut this.outgoing);
+            this.check()?;
+            this.records.seal_end(&mut this.outgoing)?;
         }
         ready!(this.poll_send(context))?;
         Pin::new(&mut this.socket).poll_shutdown(context)

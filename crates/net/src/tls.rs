@@ -9,7 +9,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::sign::CertifiedKey;
 use rustls::version::TLS13;
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{ClientConfig, RootCertStore, ServerConfig, SupportedCipherSuite};
 
 use crate::certificates::{MEMBER_NAME, member_name};
 use crate::verifier::MemberVerifier;
@@ -25,6 +25,14 @@ pub struct Tls {
 
 impl Tls {
     pub fn new(credentials: &Credentials) -> Result<Self, CertificateError> {
+        // Every byte read from the disk is encrypted and decrypted, so take the cheapest suite.
+        Self::with_suite(credentials, aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256)
+    }
+
+    pub(crate) fn with_suite(
+        credentials: &Credentials,
+        suite: SupportedCipherSuite,
+    ) -> Result<Self, CertificateError> {
         let mut roots = RootCertStore::empty();
         for authority in certificates(&credentials.authority_pem)? {
             roots.add(authority)?;
@@ -32,9 +40,8 @@ impl Tls {
         let roots = Arc::new(roots);
         let chain = certificates(&credentials.certificate_pem)?;
         let key = PrivateKeyDer::from_pem_slice(credentials.key_pem.as_bytes())?;
-        // Every byte read from the disk is encrypted and decrypted, so take the cheapest suite.
         let provider = Arc::new(CryptoProvider {
-            cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
+            cipher_suites: vec![suite],
             ..aws_lc_rs::default_provider()
         });
 
@@ -54,8 +61,6 @@ impl Tls {
             .with_client_cert_verifier(Arc::new(verifier))
             .with_single_cert(chain, key)?;
         server.send_tls13_tickets = 0;
-        // For `crate::records`.
-        (client.enable_secret_extraction, server.enable_secret_extraction) = (true, true);
 
         Ok(Self { client: Arc::new(client), server: Arc::new(server), revoked })
     }
