@@ -139,6 +139,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Hot means several writers](hot-means-several-writers.md): one writer that others watch
 - [Looks from the event loop](looks-from-the-event-loop.md)
 - [Moves between directories: one host for both](moves-between-hot-directories.md)
+- [TLS records in shared buffers](records-in-shared-buffers.md): rustls works in buffers that a thread's connections share; records of our own gained 2.5% more, and were left
 - [Round trips on separate machines](round-trips-on-separate-machines.md)
 - [Searching only our own callers](searching-only-our-own-callers.md)
 - [Spans of pages, which split where nodes meet](spans-of-pages.md)
