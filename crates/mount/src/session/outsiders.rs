@@ -22,9 +22,10 @@ impl Call {
     /// Whether the answer can be right whoever asks. The kernel sends some of these in nobody's name,
     /// or from a thread of its own, and to refuse others would lose data or keep locks.
     pub fn needs_no_caller(&self) -> bool {
-        use opcode::{DESTROY, FSYNC, FSYNCDIR, STATFS, SYNCFS};
+        use opcode::{DESTROY, FSYNC, FSYNCDIR, GETXATTR, STATFS, SYNCFS};
         self.request.may_be_in_background()
             || self.request.drops_locks()
+            || self.request.header.opcode == GETXATTR && self.request.asks_for_a_list()
             || matches!(self.request.header.opcode, FSYNC | FSYNCDIR | SYNCFS | STATFS | DESTROY)
     }
 }
