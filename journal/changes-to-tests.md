@@ -1079,3 +1079,15 @@ An alarm for [a page that was dropped between its fault and its store](detaining
 | Change | As strict? |
 |---|---|
 | Six rows of `bad_input`, and one of `size`, required `1.5T`, `40 T`, a machine's name, or a port's presence or absence to be refused. | Those are now accepted. Each row has a near miss in its place, such as `1,5T` or `127.0.0.010`. |
+
+## Mappings on Linux 6.1
+
+Not yet read by anyone else.
+
+| Change | Is it as strict? |
+|---|---|
+| Every guest test runs on 6.1 too, so the check for `ENODEV` has gone. | Stricter. |
+| `share appends` accepts `EAGAIN` for `RWF_APPEND`, and no longer `EOPNOTSUPP`. | Yes. |
+| The detached case of `guest/losses` became `guest/detached`, which is expected to fail on 6.12. | No: [its fix was taken out](bugs/old-kernels-detached-syncfs.md). |
+| Half of the simulator's old kernels are 6.1. On old kernels a `read` can fill pages, so a punch beside one may give `EBUSY`, as it may beside a load. | Weaker for 6.12, which gets the same allowance. |
+| The model reclaims no page for whose lock a thread waits, since that thread has a reference on Linux. | It drops slightly fewer pages. Before, one seed of 1,200 gave a false `EIO` that ended with this change. |

@@ -4,46 +4,54 @@ topic = "kernel"
 
 # Writing through the cache
 
-**This was built, and then [taken out](#why-it-was-taken-out).**
-
-**Where a handle that bypasses the page cache cannot be mapped, one that is opened with `O_RDWR` uses the cache.** A read of our own shows whether a write has its last page locked, and appends through such a handle are refused.
+**Where a handle that bypasses the page cache cannot be mapped, one that is opened with `O_RDWR` uses the cache. Each write through it takes the whole file's lock before the kernel copies a byte.**
 
 ## The problem
 
 Linux 6.1 and RHEL 9.5 lack `FUSE_DIRECT_IO_ALLOW_MMAP`, and an open does not say whether a mapping will follow. Plain cached handles gave `EIO` in a trial, and 78 of 79 direct reads beside them were stale.
 
-A cached write is copied before we hear of it. If it covers part of a page that was not cached, that page stays locked until the answer, and a recall must go round it. If the page was cached, a recall must drop it.
-The request does not say which, and our record may list a page that the kernel has dropped.
+A cached write is copied before we hear of it. A page that it fills becomes valid with no request. If it covers part of a page that was not cached, that page stays invalid and locked until our answer, and the request ends there.
+But first the kernel removes the file's capabilities, which is [a truncate's notice](notice-of-a-truncate.md), and changes no attribute. That change is our chance.
 
 ## The options
 
-The figures are from the simulator's `old-sizes`, and from 3 s of `share mixture` on 6.1.
+The figures are from the simulator's `old-sizes`.
 
 | Option | Result |
 |---|---|
-| Always go round the page | 47 seeds of 600 fail. |
-| Hold fills back from the write's notice until its answer, so that no page is cached (c75c6698) | A fill that is held has its page locked, and the writer may need that page. It stood for 200 ms, and 5 seeds of 600 gave `EAGAIN` or `EIO`. 77 changes. |
-| Ask `mincore`, as the trial did | By reading, unmapping waits for writeback with the daemon's memory locked. |
-| Read the page on a thread of ours, and see whether that blocks (555ec60f) | Chosen. None of 1,000 seeds failed, and later [4 of 2,348](bugs/old-kernels-write-meets-truncate.md). 338 changes. |
+| No lock. Recall the write's pages when its request comes, and always go round the last | 47 seeds of 600 fail. |
+| The same, with fills held back until the answer (c75c6698) | A held fill has its page locked, and the writer may need that. 5 seeds of 600 gave `EAGAIN` or `EIO`. |
+| Ask `mincore` whether the last page is valid, as the trial did | By reading, unmapping waits for writeback with the daemon's memory locked. |
+| Read that page on a thread of ours, and see whether it blocks (b9f54ef7) | About one seed in 1,000 [undid another node's change](bugs/old-kernels-write-is-not-atomic.md), and as many [met a truncate](bugs/old-kernels-write-meets-truncate.md). c27a177c took it out. |
+| Take only the pages' locks first | Not built. The range is not known for `splice` or a ring, and the size would still move. |
+| Make the write ourselves at the notice, from the caller's memory | Not built. The kernel's copy still follows, and would undo what came between. |
+| Take the file's lock first | Chosen. |
 
-Each write gives [a truncate's notice](notice-of-a-truncate.md), which empties the file's cache. So the look is needed only if a fill has come since.
-The simulator found two deadlocks in its first form. A read past the kernel's size never blocks, so a notification takes its place there. And the write waited for an install of attributes, which waited for the write's page.
+The lock is the hold that a punch already uses, so this node's fills borrow it, and nothing under it waits for another node. The copy is then no worse than a store to a mapping.
+Other nodes see a write of many pieces whole, and the size is put right before the kernel stops accepting sizes.
+
+Fills are held back again, but one is let through once `wchan` shows the writer waiting for a page. That proves that the last page has not been copied yet, so it needs no recall, and the read of our own has gone.
+
+**The cost** is that each such write takes four requests in place of one, empties the file's cache on its node, and ends a hot file's deferral for the moment. The main job makes none.
+
+## What more writes found
+
+`old-sizes` passed 3,000 seeds at once, but its writes are few and have eight bytes. `old-writes` has many, of up to three pages, and found these.
+
+| Seeds | Symptom | Cause and cure |
+|---|---|---|
+| 1 of 300 | A false `EIO` at a close | A page that the copy makes has no fill, so it was taken for the retained frame before it. The write now says that those have gone. |
+| 3 of 2,000 | A program read the new bytes, and `stat` then gave the old size | A `stat` now waits for the piece. |
+| 1 of 2,000 | A healthy node was fenced | The change of no attribute waited for a cut, that for a fill, and that for the write. Fills are now held back only from that change's reply. |
+
+## Appends
+
+The kernel chooses an append's offset before the notice, and would copy it over another node's bytes. So `O_APPEND` at the open gives a handle that bypasses the cache.
+An append by `RWF_APPEND`, or after `F_SETFL`, is exact if the kernel can have had only the true size. Otherwise it gets `EAGAIN` before its copy. When the trial allowed them all, 4 of 85 records were torn.
 
 ## The trial's five stale reads
 
 Its `mixed` check saw five, which ended when it stopped going round a page that another thread was reading. **We have not reproduced them.** A stale read needs a recall to go round a page that is valid, or becomes so, and by reading, `mincore` allows that in two ways.
-It calls a page invalid while another thread's read of it is unanswered, which is the race that the trial closed. It does so too after the answer, until a reader that asked for one page has run. Both are closed here:
-a read that is unanswered or that comes later ends the going round, and the file's readers must have run before the look. Taking out only the check for an unanswered read failed none of 600 seeds.
+It calls a page invalid while another thread's read of it is unanswered, and also after the answer, until a reader that asked for one page has run. Now a recall goes round a page only if we have not handed it out, and none is handed out while a piece lands.
 
-## Appends
-
-The kernel ends a request at a page that it keeps locked, so an append that crosses a page's end comes in two. When the trial allowed that, 4 of 85 records were torn.
-So `O_APPEND` at the open gives a handle that bypasses the cache and cannot be mapped shared. Once `F_SETFL` has set it on a cached handle, writes get `EOPNOTSUPP`, and so does an `RWF_APPEND` that reaches a page's end.
-
-Other writes are cut there too, and show on their own node before they are done. That is [an open bug](bugs/old-kernels-write-is-not-atomic.md).
-
-## Why it was taken out
-
-It ran the main job rightly on Linux 6.1, and b9f54ef7 has all of it. But it made every `O_RDWR` write there weaker than in the last release, for programs that map nothing too:
-such a write could undo another node's change, and give `EIO` beside a truncate. A clear `ENODEV` is better than that.
-To bring it back, first take the pages' locks before the kernel's copy, and see `old-sizes` pass some thousands of seeds on 6.1.
+[Some cases](bugs/old-kernels-write-shows-early.md) stay inexact on the writer's own node.

@@ -1,15 +1,12 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**A call waits until a frozen daemon wakes** before Linux 6.9. Use Linux 6.18 or newer."
-cannot_show = "It needs a kernel before Linux 6.9."
+status = "fixed"
 +++
 
 # A call waits until a frozen daemon wakes
 
 ## How it shows
 
-A call waits until a frozen daemon wakes before Linux 6.9. Use Linux 6.18 or newer.
+Before Linux 6.9, a call that a frozen daemon had read waited until it woke.
 
 ## The cause
 
@@ -22,8 +19,10 @@ The background is in [The supervisor](../the-supervisor.md).
 The kernel numbers its requests in order, so another process can answer one that it has never seen. A trial, on Linux 7.3, froze a daemon as it read a request, and sent `EIO` for every number up to 20,000 through a copy of its device.
 A `mkdir` then ended in 0.02 s. But the daemon made the directory when it woke. And the numbers do not tell a call from a writeback: that was failed too, so `msync` gave `EIO` for a store that the daemon went on to write.
 
-The fix that is left to try is for the daemon to list every call that it has read, as it lists writebacks, so that the supervisor can answer just those.
+## The fix
+
+On such a kernel the daemon lists each call that it has read, as it lists writebacks. The supervisor fails those, and the one on the doorstep, when it would have had them sent again.
 
 ## The test
 
-No test on one machine can show it. It needs a kernel before Linux 6.9.
+[`frozen.sh`](../../tests/guest/frozen.sh), which failed on Linux 6.1 before the fix, and the simulator's `old-mounts`.

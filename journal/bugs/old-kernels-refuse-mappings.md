@@ -1,11 +1,8 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**Shared writable mappings are refused** before Linux 6.6, and so on RHEL 9.5. Use a newer kernel; `status` names such nodes."
-no_test_yet = "A test of the guests cannot be expected to fail. `guest/sharing` checks that Linux 6.1 gives `ENODEV`."
+status = "fixed"
 +++
 
-# Shared writable mappings are refused before Linux 6.6
+# Shared writable mappings were refused on older kernels
 
 ## How it showed
 
@@ -18,7 +15,7 @@ Before 6.6 the kernel cannot map [a handle that bypasses the page cache](../a-lo
 
 ## The fix
 
-[A bell](../a-bell-for-sync.md) and [a wait for copies](../waiting-for-copies.md) cure the first two. [Cached handles](../writing-through-the-cache.md) cured the third, but gave wrong answers, and were taken out.
+[A bell](../a-bell-for-sync.md) and [a wait for copies](../waiting-for-copies.md) cure the first two. [Cached handles](../writing-through-the-cache.md) cure the third.
 
 ## The test
 

@@ -16,10 +16,6 @@ By reading, such a program can also see a write that then fails. Two nodes' over
 
 The kernel [copies the write into its cache](../writing-through-the-cache.md) before it sends the request. If the page is dirty, a recall meanwhile carries the bytes into the file.
 
-## What is left to try
-
-Take the pages' locks at the write's notice, and keep them until it is done. The notice does not name the bytes, so they would have to be looked up in the caller.
-
 ## The fix
 
-Writes through the cache were [taken out](../writing-through-the-cache.md#why-it-was-taken-out) before any release had them.
+No release had it. A write now [takes the file's lock](../writing-through-the-cache.md), and puts the size right, before its copy. [A little](old-kernels-write-shows-early.md) is left.

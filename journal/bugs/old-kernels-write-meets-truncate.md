@@ -15,4 +15,4 @@ In the other a fill waited for a cut, which the kernel ignored again and again. 
 
 ## The fix
 
-Writes through the cache were [taken out](../writing-through-the-cache.md#why-it-was-taken-out) before any release had them.
+No release had it. A write now [takes the file's lock](../writing-through-the-cache.md), and puts the size right, before its copy. [A little](old-kernels-write-shows-early.md) is left.

@@ -27,12 +27,10 @@ int main(int count, char **words) {
     int file = open_on(0, name, O_RDWR | O_CREAT | O_TRUNC);
     MUST(ftruncate(file, PAGES * PAGE)), MUST(syncfs(file));
     for (int caller = 0; caller < 3 && IS("crowd"); caller++) IN_A_CHILD(while (!*has_ended) syncfs(tops[caller]));
-    volatile long *stores = getenv("NO_MAPPINGS") ? NULL : map(file);
+    volatile long *stores = map(file);
     MUST(pwrite(file, &(long){PAGES + 1}, sizeof(long), PAGES * PAGE));
     /* A dirty page would fail a dead mount's syncs by itself. */
-    for (long page = 0; page < PAGES && !IS("dead"); page++)
-        if (stores) stores[page * WORDS] = page + 1;
-        else MUST(pwrite(file, &(long){page + 1}, sizeof(long), page * PAGE));
+    for (long page = 0; page < PAGES && !IS("dead"); page++) stores[page * WORDS] = page + 1;
 
     if (IS("syncfs") || IS("crowd")) MUST(syncfs(file));
     if (IS("sync")) sync();

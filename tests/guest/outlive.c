@@ -23,16 +23,24 @@ int main(int count, char **words) {
         CHECK(system(words[2]) == 0 && syncfs(top) == -1);
         return syncfs(top) == 0 && puts("BUG SHOWN");
     }
-    /* Three take turns, and the others then overlap. */
     volatile long *turn = map(-1);
+    if (!strcmp(words[1], "detached")) {
+        CHECK(system(words[2]) == 0);
+        MUST(chdir("farm/mnt/0")), MUST(umount2(".", MNT_DETACH));
+        for (int job = 1; job <= 2 * JOBS; job++) IN_A_CHILD(
+            while (!turn[0]) usleep(10000);
+            if (sync_through_a_new_handle() == 0) turn[1] = 1);
+        CHECK(sync_through_a_new_handle() == -1);
+        turn[0] = 1, await_children();
+        return turn[1] && puts("BUG SHOWN");
+    }
+    /* Three take turns, and the others then overlap. */
     for (int job = 1; job <= JOBS; job++) IN_A_CHILD(
         while (*turn < (job < 4 ? job : 4)) usleep(10000);
-        char place[40];
-        snprintf(place, sizeof place, "/proc/%d/cwd", getppid()), MUST(chdir(place));
+        MUST(chdir("farm/mnt/0"));
         be_told(job < 4));
     CHECK(system(words[2]) == 0);
     MUST(chdir("farm/mnt/0"));
-    if (!strcmp(words[1], "detached")) MUST(umount2(".", MNT_DETACH));
     for (int status; ++*turn < 4;) CHECK(wait(&status) > 0 && status == 0);
     await_children();
     /* A program that began afterwards is owed nothing. */

@@ -81,7 +81,7 @@ static void appends(void) {
         while (now() < end) {
             for (int word = 0; word < RECORD; word++) record[word] = done[own] * 4 + own;
             long written = pwritev2(file, &(struct iovec){record, sizeof record}, 1, 0, RWF_APPEND);
-            if (own >= 2 && written < 0 && errno == EOPNOTSUPP) continue;
+            if (own >= 2 && written < 0 && errno == EAGAIN) continue;
             CHECK(MUST(written) == sizeof record);
             done[own]++;
         });
@@ -104,15 +104,9 @@ static void privileges(void) {
     CHECK((status.st_mode & 07777) == 0777);
 }
 
-/* Before Linux 6.6. */
-static void refusal(void) {
-    CHECK(mmap(NULL, PAGE, PROT_WRITE, MAP_SHARED, open_on(0, name, O_RDWR), 0) == MAP_FAILED && errno == ENODEV);
-}
-
 int main(int count, char **words) {
     static const struct { const char *name; void (*run)(void); } cases[] = {
-        {"additions", additions}, {"mixture", mixture}, {"bypass", bypass}, {"appends", appends}, {"privileges", privileges},
-        {"refusal", refusal}};
+        {"additions", additions}, {"mixture", mixture}, {"bypass", bypass}, {"appends", appends}, {"privileges", privileges}};
     CHECK(count == 3);
     name = words[1], done = map(-1);
     int file = open_on(0, name, O_WRONLY | O_CREAT | O_TRUNC);

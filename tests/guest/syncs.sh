@@ -10,9 +10,7 @@ restart() { umount -l farm/mnt/0 2>/dev/null || true; glockworks up farm >/dev/n
 hear_of_the_crash() { sync -f farm/mnt/0 2>/dev/null || true; }
 
 glockworks up farm --nodes 2 --masters 1 --size 8G --no-tls --lose-unflushed
-msync=msync
-if glockworks status --config farm | grep -q "mappings of uncached handles"; then export NO_MAPPINGS=1 msync=; fi
-for case in syncfs sync $msync fsync crowd umount frozen dead; do
+for case in syncfs sync msync fsync crowd umount frozen dead; do
     echo "confirm $case"
     hear_of_the_crash
     confirm $case "$(daemon)"

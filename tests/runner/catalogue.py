@@ -63,11 +63,11 @@ def audit_runs(programs):
 
 
 def guests(programs):
-    """Each runs on both of Debian 12's kernels, in an emulated machine, but 6.1 has no shared writable mappings."""
+    """Each runs on both of Debian 12's kernels, in an emulated machine."""
     folder = PROJECT / "tests/guest"
     failing = {name for bug in journal.bugs() if bug.is_known_issue for name in bug.keys.get("guests", [])}
     for path in sorted(folder.glob("*.sh")):
-        for version in ["6.12"] if "\n# It maps files" in path.read_text() else ["6.1", "6.12"]:
+        for version in ["6.1", "6.12"]:
             name = f"{path.stem}/{version}"
             judge = by_verdict(must_show=True, may_show=False) if name in failing else by_status
             yield Test(f"guest/{name}", [folder / "boot", version, programs / "glockworks", path], Place(path).needs(), judge=judge)

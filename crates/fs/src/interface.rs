@@ -173,6 +173,9 @@ pub enum WriteAt {
     ExactEnd(u64),
     /// This offset, as for a store to a mapping: bytes that lie past the end are dropped.
     Within(u64),
+    /// This offset, for bytes that the upper cache has already, so nothing is recalled. The caller has a
+    /// writable [hold](Operations::hold_size), and has emptied that cache under it.
+    Copied(u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

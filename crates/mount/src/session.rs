@@ -80,6 +80,10 @@ impl<F: Operations> Session<F> {
         let inode = self.cache.inode_of(request.header.node);
         let mut call = Call::new(request, inode, Rc::clone(&self.cache.machine));
         self.account_for(&call.request, inode.0);
+        if !self.cache.kernel.get().resends && !call.request.is_write_back() {
+            call.listing =
+                Some(self.cache.link.list_call(inode.0, call.request.header.unique).into());
+        }
         if call.is_from_outside() && !call.needs_no_caller() {
             return self.refuse_outsider(call);
         }
@@ -95,6 +99,9 @@ impl<F: Operations> Session<F> {
         let is_by_handle = call.request.is_for_a_file_handle();
         if is_by_handle && call.machine.is_our_thread(call.thread()) {
             return call.fail(Errno::ESTALE);
+        }
+        if !self.cache.kernel.get().maps_direct_handles {
+            self.cache.follow_cached_write(&call.request, inode);
         }
         let purpose = self.cache.own_calls.purpose(call.thread(), inode);
         let is_ours = purpose.is_some();
@@ -185,6 +192,7 @@ impl<F: Operations> Session<F> {
             }
             opcode::READ => start!(read),
             opcode::WRITE if call.request.is_write_back() => start!(write_back),
+            opcode::WRITE if call.request.is_cached_write() => start!(write_through_cache),
             opcode::WRITE => start!(write),
             opcode::FSYNC | opcode::FSYNCDIR => start!(sync),
             opcode::SYNCFS => start!(sync_all),

@@ -32,7 +32,7 @@ pub enum Subject {
     Files,
     /// The same, through real mounts and supervisors.
     Mounts,
-    /// The same, on Linux 6.12.
+    /// The same, on Linux 6.1 and 6.12.
     OldMounts,
     /// As `files`, followed by damage to the volume and its repair.
     Repair,
@@ -42,8 +42,10 @@ pub enum Subject {
     Snapshots,
     /// Races on one file's size and pages, through real mounts.
     Sizes,
-    /// The same, on Linux 6.12.
+    /// The same, on Linux 6.1 and 6.12.
     OldSizes,
+    /// As `old-sizes`, with many writes, some of them long.
+    OldWrites,
     /// As `sizes`, with `sendfile` near the file's end
     Growth,
     /// Races on a few names of files.
@@ -71,6 +73,7 @@ impl Subject {
             Self::Mounts => "mounts",
             Self::OldMounts => "old-mounts",
             Self::OldSizes => "old-sizes",
+            Self::OldWrites => "old-writes",
             Self::Repair => "repair",
             Self::Decay => "decay",
             Self::Snapshots => "snapshots",
@@ -104,6 +107,12 @@ impl Subject {
                 replay,
                 detail,
                 races::simulate_under(Upper::OldMount, Theme::Sizes),
+            ),
+            Self::OldWrites => world::run(
+                seed,
+                replay,
+                detail,
+                races::simulate_under(Upper::OldMount, Theme::Writes),
             ),
             Self::Repair => world::run(seed, replay, detail, files::repair::simulate()),
             Self::Decay => world::run(seed, replay, detail, files::decay::simulate()),

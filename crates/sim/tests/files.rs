@@ -35,7 +35,9 @@ fn files_match_the_model_under_faults_through_real_mounts() {
 
 #[test]
 fn old_kernels_give_the_same_answers() {
-    for (subject, seeds) in [(Subject::OldSizes, 0..60), (Subject::OldMounts, 0..4)] {
+    for (subject, seeds) in
+        [(Subject::OldSizes, 0..60), (Subject::OldWrites, 0..30), (Subject::OldMounts, 0..4)]
+    {
         assert!(common::run_seeds(subject, seeds).get("pages written back") > 0);
     }
 }

@@ -12,6 +12,7 @@ use zerocopy::{Immutable, IntoBytes};
 use crate::fuse::abi::{InHeader, opcode};
 use crate::fuse::request::Request;
 use crate::machine::Machine;
+use crate::supervisor::Listing;
 
 /// Fails with `EIO` if it is dropped unanswered, as all are when the node is fenced.
 pub struct Call {
@@ -22,6 +23,8 @@ pub struct Call {
     pub machine: Rc<dyn Machine>,
     /// Runs just before a reply that is no error.
     pub before_reply: Option<Box<dyn FnOnce()>>,
+    /// Where the supervisor has no other way to fail it.
+    pub listing: Option<Box<Listing>>,
     is_owed: bool,
 }
 
@@ -47,7 +50,15 @@ impl From<Errno> for Failure {
 
 impl Call {
     pub fn new(request: Request, inode: InodeId, machine: Rc<dyn Machine>) -> Self {
-        Self { request, inode, pass: None, machine, before_reply: None, is_owed: true }
+        Self {
+            request,
+            inode,
+            pass: None,
+            machine,
+            before_reply: None,
+            listing: None,
+            is_owed: true,
+        }
     }
 
     pub fn thread(&self) -> u32 {

@@ -12,6 +12,8 @@ use crate::machine::Worker;
 pub const LOADING: &str = "load_elf_binary";
 /// An `io_uring` has a thread do its work here, at the end of any call.
 pub const WORKING_FOR_A_RING: &str = "task_work_run";
+/// The end of the names of the functions that write to a file.
+pub const WRITING: &str = "_write_iter";
 /// Unlike other waits for a transfer, this one is interruptible.
 pub const WAITING_FOR_FUSE: &str = "request_wait_answer";
 

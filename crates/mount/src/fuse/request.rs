@@ -66,6 +66,20 @@ impl Request {
             .is_some_and(|write| write.transfer_flags & abi::WRITE_FROM_CACHE != 0)
     }
 
+    /// Whether this carries bytes that the kernel has just copied into its page cache.
+    pub fn is_cached_write(&self) -> bool {
+        let kinds = abi::WRITE_HAS_OWNER | abi::WRITE_FROM_CACHE;
+        self.transfer(opcode::WRITE).is_some_and(|write| write.transfer_flags & kinds == 0)
+    }
+
+    /// Whether its thread has the kernel's lock on the file to itself.
+    pub fn holds_the_files_lock(&self) -> bool {
+        use opcode::{FALLOCATE, FSYNC, LSEEK, REMOVEXATTR, SETATTR, SETXATTR, WRITE};
+        let code = self.header.opcode;
+        matches!(code, SETATTR | FALLOCATE | FSYNC | LSEEK | SETXATTR | REMOVEXATTR | WRITE)
+            && !self.is_write_back()
+    }
+
     /// Whether this changes a file's size. The kernel writes none of its pages back meanwhile.
     pub fn is_truncate(&self) -> bool {
         self.header.opcode == opcode::SETATTR
@@ -128,6 +142,6 @@ impl Request {
     }
 }
 
-fn pages_under(offset: u64, length: u64) -> Range<u64> {
+pub fn pages_under(offset: u64, length: u64) -> Range<u64> {
     offset / PAGE_BYTES..(offset + length).div_ceil(PAGE_BYTES)
 }

@@ -34,6 +34,7 @@ pub struct Write {
     pub data: Bytes,
     pub handle_appends: bool,
     pub is_direct: bool,
+    pub is_cached: bool,
     pub drop_privileges: bool,
 }
 
@@ -51,6 +52,9 @@ impl<F: Operations> FileData<F> {
     pub(super) async fn place_write(&self, call: &Call, write: &Write) -> Outcome<Placed> {
         let (inode, thread, offset) = (call.inode, call.thread(), write.offset);
         let previous = self.handles.borrow_mut().replace_append(inode, None);
+        if write.is_cached {
+            return Ok(Box::pin(self.write_at(inode, WriteAt::Copied(offset), write)).await?);
+        }
         let mut previous = previous.filter(|it| (it.thread, it.next) == (thread, offset));
         let may_be_the_end = offset >= HIDDEN_END || self.cache.ends().contains(inode, offset);
         let length = write.data.len() as u64;

@@ -18,6 +18,7 @@ use tokio::sync::oneshot;
 
 use super::cache::PageCache;
 use super::recalls::Which;
+use super::retained::FrameId;
 use crate::barriers::own_calls::Purpose;
 use crate::machine::{Frame, Lane, OwnFile};
 
@@ -53,6 +54,11 @@ impl Catches {
     ) -> impl Future<Output = Option<Rc<dyn Frame>>> + use<> {
         let catch = self.latest.get(&(inode, page)).cloned();
         async move { catch?.frames.await.ok()?.get(&page).cloned() }
+    }
+
+    /// Whether a catch of the page was tried.
+    pub fn has(&self, id: FrameId) -> bool {
+        self.latest.contains_key(&(id.inode, id.page))
     }
 
     /// For a recall, which must not win the race for pages that have just been filled.

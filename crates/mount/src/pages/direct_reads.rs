@@ -80,6 +80,11 @@ impl<F: Operations> FileData<F> {
         self.merge_late_stores(call.inode, offset..offset + u64::from(length)).await?;
         let pages = offset / PAGE_BYTES..(offset + u64::from(length)).div_ceil(PAGE_BYTES);
         let kernel = self.cache.kernel.get();
+        if !kernel.maps_direct_handles {
+            in_time(Box::pin(self.cache.outwait_copy(call.inode))).await?;
+            // Such a kernel writes nothing back for a direct read.
+            in_time(self.cache.recall_pages(call.inode, pages.clone(), true)).await?;
+        }
         in_time(self.cache.backlog.landed(call.inode, &pages)).await?;
         let data = match flags & libc::O_DIRECT as u32 {
             0 => self.filesystem.read_and_keep(call.inode, offset, length).await?,

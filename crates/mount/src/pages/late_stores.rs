@@ -120,6 +120,13 @@ impl<F: Operations> FileData<F> {
                 Ok(Some(frame)) if self.retained().is_served_by(id, &*frame) => {
                     self.attach_frame(id, Some(frame));
                 }
+                // A write has made the page, and covers all of it. A store that it overlaps counts as earlier.
+                Ok(None)
+                    if self.cache.cached_writes.has(id.inode)
+                        && !self.retained().catches.has(id) =>
+                {
+                    self.retained().attach(id, None);
+                }
                 _ => missed.push(id),
             }
         }

@@ -3,6 +3,7 @@
 mod appends;
 pub(crate) mod backlog;
 pub(crate) mod cache;
+mod cached_writes;
 mod catches;
 pub(crate) mod copies;
 mod direct_reads;

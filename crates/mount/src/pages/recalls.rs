@@ -259,6 +259,28 @@ impl PageCache {
         }
     }
 
+    /// The kernel may have made these pages valid by itself.
+    pub fn note_unfilled_pages(&self, inode: InodeId, run: Range<u64>, writable: bool) {
+        if !run.is_empty() {
+            self.change_pages(inode, |pages| {
+                let listing = pages.listing.get_or_insert_with(|| self.link.list_file(inode.0));
+                listing.extend_to(run.end);
+                if writable { &mut pages.writable } else { &mut pages.read_only }.insert(run);
+            });
+        }
+    }
+
+    /// Tells the retained frames what a fill of each absent page would.
+    pub fn note_frames_gone(&self, inode: InodeId) {
+        self.change_pages(inode, |pages| {
+            let leaving = pages.pieces.iter().map(|it| &it.pages);
+            let present = pages.writable.iter().chain(&pages.unanswered_reads).chain(leaving);
+            for gone in without(0..u64::MAX, &Vec::from_iter(present.cloned())) {
+                self.retained.borrow_mut().note_fill(inode, &gone);
+            }
+        });
+    }
+
     /// Whether reads keep getting in the way of a recall of the file's pages.
     pub fn is_recall_hampered(&self, inode: InodeId) -> bool {
         let is_hampered = |pages: &Pages| pages.pieces.iter().any(|it| it.cuts >= PROMPT_CUTS);

@@ -33,6 +33,9 @@ impl<F: Operations> FileData<F> {
         let mut read = self.cache.read_arrived(inode, pages.clone());
         self.check_handle(handle).await?;
         self.judge_programs(inode).await?;
+        if self.cache.cached_writes.has(inode) {
+            Box::pin(self.wait_for_cached_write(call)).await?;
+        }
         self.cache.readers.borrow_mut().note_use(handle, call.thread());
         self.handles.borrow_mut().note_fill(handle, &pages);
         // The kernel is given nothing for our own fills.
@@ -88,7 +91,16 @@ impl<F: Operations> FileData<F> {
                 Box::pin(self.raise_for_fill(inode)).await?;
                 continue;
             }
+            // A cut drops every page once it can, and would outrun the catch of all but one.
+            if writable
+                && self.cache.kernel.get().writes_from_copies
+                && pages.end - pages.start > 1
+                && self.cache.is_pending(inode, |it| it.effect.cuts())
+            {
+                return Err(Error::OnePageAtATime.into());
+            }
             read.hand_out(writable, call.thread());
+            self.cache.cached_writes.expose(inode, &pages);
             if given < length.into() {
                 self.cache.readers.borrow_mut().note_last_page(inode, end);
             }
@@ -165,6 +177,16 @@ impl<F: Operations> FileData<F> {
     }
 
     pub(crate) async fn write(self: &Rc<Self>, call: &mut Call) -> Outcome {
+        self.write_and_then(call, async {}).await
+    }
+
+    /// `landed` is awaited once the file has the bytes.
+    pub(super) async fn write_and_then(
+        self: &Rc<Self>,
+        call: &mut Call,
+        landed: impl Future,
+    ) -> Outcome {
+        let is_cached = call.request.is_cached_write();
         let TransferIn { handle, offset, transfer_flags, flags, .. } = call.request.take()?;
         self.check_handle(handle).await?;
         let appends = flags & libc::O_APPEND as u32 != 0;
@@ -173,19 +195,23 @@ impl<F: Operations> FileData<F> {
         let length = data.len() as u32;
         self.settle_claim(handle).await?;
         self.merge_late_stores(call.inode, offset..offset + u64::from(length)).await?;
-        let drop_privileges = transfer_flags & abi::WRITE_DROPS_PRIVILEGES != 0;
-        if let Some(install) = self.cache.install_under_way(call.inode) {
+        // A write through the cache does not say whether its caller may keep them, and holds installs up.
+        let drop_privileges =
+            transfer_flags & abi::WRITE_DROPS_PRIVILEGES != 0 || is_cached && user != 0;
+        if let Some(install) = self.cache.install_under_way(call.inode).filter(|_| !is_cached) {
             in_time(install).await?;
         }
         // The write itself clears the bits that give privileges. The other depends on the caller.
         let shown = self.cache.protections.borrow().get(call.inode);
         let has_idle_bit = |mode| mode & (libc::S_ISGID | libc::S_IXGRP) == libc::S_ISGID;
-        if drop_privileges && shown.is_some_and(|(file, _)| has_idle_bit(file.mode)) {
+        if drop_privileges && !is_cached && shown.is_some_and(|(file, _)| has_idle_bit(file.mode)) {
             Box::pin(self.drop_privileges(call)).await?;
         }
         let is_direct = flags & libc::O_DIRECT as u32 != 0;
-        let write = Write { offset, data, handle_appends: appends, is_direct, drop_privileges };
+        let write =
+            Write { offset, data, handle_appends: appends, is_direct, is_cached, drop_privileges };
         let Placed { offset: placed, may_be_an_append } = self.place_write(call, &write).await?;
+        landed.await;
         let may_mend = appends && may_be_an_append && self.handles.borrow().is_astray(handle);
         if placed != offset || may_mend && Box::pin(call.append_moves_position()).await {
             self.handles.borrow_mut().set_astray(handle, placed != offset);

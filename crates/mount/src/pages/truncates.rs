@@ -22,7 +22,6 @@ use super::sizes::Effect;
 use super::sizes::SizeCache;
 use crate::barriers::own_calls::Purpose;
 use crate::callers::watches::{Caller, Watch};
-use crate::fuse::abi::opcode;
 use crate::fuse::request::Request;
 use crate::machine::OwnFile;
 
@@ -118,12 +117,7 @@ impl SizeCache {
 
     /// Call for every request. Returns the notice if this is the truncate that it announced.
     pub fn take_notice(&self, request: &Request, inode: InodeId) -> Option<Notice> {
-        use opcode::{FALLOCATE, FSYNC, LSEEK, REMOVEXATTR, SETATTR, SETXATTR, WRITE};
-        let holds_lock = matches!(
-            request.header.opcode,
-            SETATTR | FALLOCATE | FSYNC | LSEEK | SETXATTR | REMOVEXATTR | WRITE
-        );
-        if !holds_lock || request.is_write_back() {
+        if !request.holds_the_files_lock() {
             return None;
         }
         let (notice, _) = self.truncates.notices.borrow_mut().remove(&inode)?;

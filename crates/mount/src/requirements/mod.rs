@@ -103,7 +103,6 @@ pub fn check(mount_point: &std::path::Path) -> Result<Fit, Unfit> {
     }
     let features = [
         (kernel.maps_direct_handles, shortfalls::DIRECT_MAPPINGS),
-        (kernel.resends, shortfalls::RESEND),
         (!writes_from_copies, shortfalls::WRITEBACK_IN_PLACE),
         (passes_syncs_on, shortfalls::SYNCFS),
         (prunes, shortfalls::PRUNE),

@@ -28,6 +28,9 @@ impl<F: Operations> Session<F> {
         // A cached read comes here first, and may need no other request.
         self.check_handle(handle).await?;
         self.cache.readers.borrow_mut().note_use(handle, call.thread());
+        if self.cache.cached_writes.has(call.inode) {
+            in_time(Box::pin(self.cache.outwait_copy(call.inode))).await?;
+        }
         if self.may_be_starting_over(call) {
             Box::pin(self.prepare_second_pass(call)).await?;
         }
@@ -74,6 +77,7 @@ impl<F: Operations> Session<F> {
         if attributes.keep_for.is_zero() && has_type(&attributes.value, libc::S_IFREG) {
             self.admit_hot(&attributes.value, (handle != 0).then(|| call.thread())).await?;
         }
+        let may_keep = may_keep && !self.cache.cached_writes.has(call.inode);
         let keep_for = if may_keep { attributes.keep_for } else { Duration::ZERO };
         let protection = (&attributes.value).into();
         if self.would_drop_pages(&attributes)
@@ -206,7 +210,15 @@ impl<F: Operations> Session<F> {
             self.check_not_running(call.inode).await?;
         }
         let change = async |caller: &_| self.change_attributes(caller, call.inode, changes).await;
-        let mut attributes = self.on_behalf_of(call, &[call.inode], change).await?;
+        let mut attributes = if wanted.valid == 0
+            && !self.cache.kernel.get().maps_direct_handles
+            && self.fills_writable(call.inode)
+            && let Some(attributes) = Box::pin(self.begin_cached_write(call)).await?
+        {
+            attributes
+        } else {
+            self.on_behalf_of(call, &[call.inode], change).await?
+        };
         self.note_changed_here((&attributes).into());
         self.admit_imposed(&mut attributes, call.thread()).await?;
         self.cache.names.await_description(call.inode, call.caller());
@@ -216,6 +228,7 @@ impl<F: Operations> Session<F> {
         // When it has removed a file's capabilities, an allocation goes on with a change of nothing.
         if wanted.valid == 0 {
             self.deadlines.will_go_on(call.thread());
+            self.cache.cached_writes.expect_a_copy(call.inode);
         }
         // The kernel would install these even after a recall, so it may not keep them.
         call.reply(&attributes_out(self.show(&attributes), Duration::ZERO))

@@ -201,7 +201,7 @@ impl<F: Operations> Session<F> {
             self.cache.ends().watch(inode, self.cache.size_bounds(inode), appends);
         }
         let can_map_direct = self.cache.kernel.get().maps_direct_handles;
-        if access == Access::Both && can_map_direct {
+        if access == Access::Both {
             self.retained().note_user(inode, call.thread());
             let recalled = in_time(self.cache.recall_read_only_pages(inode)).await;
             recalled.inspect_err(|_| self.drop_handle(handle))?;
@@ -213,6 +213,11 @@ impl<F: Operations> Session<F> {
         let kind = match access {
             Access::Read if bypass => opened::DIRECT,
             Access::Read => 0,
+            Access::Both
+                if !can_map_direct && !has_flag(flags, libc::O_APPEND | libc::O_DIRECT) =>
+            {
+                0
+            }
             // Writes are not let run in parallel, since the kernel can deadlock them with `mmap`.
             Access::Write | Access::Both => opened::DIRECT,
         };

@@ -26,6 +26,7 @@ impl Call {
         self.request.may_be_in_background()
             || self.request.drops_locks()
             || self.request.header.opcode == GETXATTR && self.request.asks_for_a_list()
+            || self.request.is_cached_write()
             || matches!(self.request.header.opcode, FSYNC | FSYNCDIR | SYNCFS | STATFS | DESTROY)
     }
 }

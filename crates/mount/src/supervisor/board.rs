@@ -42,6 +42,7 @@ const WHOLE_FILE: u64 = u64::MAX;
 const ATTRIBUTES: u64 = u64::MAX - 1;
 const WATCHED: u64 = u64::MAX - 2;
 const TIMED: u64 = u64::MAX - 3;
+const CALL: u64 = u64::MAX - 4;
 const WRITE_BACK: u64 = 1 << 63;
 
 pub struct Board {
@@ -67,6 +68,8 @@ pub enum Row {
     Read(Range<u64>),
     /// The daemon has these dirty pages, but has yet to say so.
     WriteBack { unique: u64, length: u32 },
+    /// The daemon has yet to answer this request, and the kernel cannot send it again.
+    Call { unique: u64 },
 }
 
 /// Whether other nodes can be told that nothing is left of this one.
@@ -175,6 +178,7 @@ impl Board {
         let (start, end) = match row {
             Row::File { end } => (WHOLE_FILE, *end),
             Row::Attributes => (ATTRIBUTES, 0),
+            Row::Call { unique } => (CALL, *unique),
             Row::Timed => (TIMED, 0),
             Row::Watched { size } => (WATCHED, *size),
             Row::Read(pages) => (pages.start, pages.end),
@@ -203,6 +207,7 @@ impl Board {
                 [0, ..] => None,
                 [node, WHOLE_FILE, end] => Some((node, Row::File { end })),
                 [node, ATTRIBUTES, _] => Some((node, Row::Attributes)),
+                [node, CALL, unique] => Some((node, Row::Call { unique })),
                 [node, TIMED, _] => Some((node, Row::Timed)),
                 [node, WATCHED, size] => Some((node, Row::Watched { size })),
                 [node, length, unique] if length >= WRITE_BACK => {
@@ -211,6 +216,16 @@ impl Board {
                 [node, start, end] => Some((node, Row::Read(start..end))),
             }
         })
+    }
+
+    /// The numbers of the calls that the daemon may have read, and not answered.
+    pub fn unanswered_calls(&self) -> impl Iterator<Item = u64> {
+        let latest = self.doorstep.request().filter(|it| !it.is_write_back());
+        let listed = self.rows().filter_map(|(_, row)| match row {
+            Row::Call { unique } => Some(unique),
+            _ => None,
+        });
+        listed.chain(latest.map(|it| it.header.unique))
     }
 
     fn row(&self, index: usize) -> &[AtomicU64] {

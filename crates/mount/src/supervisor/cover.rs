@@ -127,13 +127,15 @@ impl Cover {
         self.refusal.is_some()
     }
 
-    /// Ends all calls. Returns whether that includes those that the daemon has already read.
-    pub fn refuse(&mut self, error: Errno) -> bool {
+    /// Ends all calls. Returns whether the kernel sends again what other processes have read.
+    pub fn refuse(&mut self, error: Errno, board: &Board) -> bool {
         self.refusal = Some(error);
         // Resending renames the requests, which makes the daemon's late replies miss.
         let has_resent = self.machine.resend().is_ok();
         if has_resent {
             self.held.clear();
+        } else {
+            board.unanswered_calls().for_each(|unique| self.machine.fail(unique, error));
         }
         for request in std::mem::take(&mut self.held) {
             self.take(request);

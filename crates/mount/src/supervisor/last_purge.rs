@@ -24,7 +24,7 @@ const LONGEST_STANDSTILL: Duration = Duration::from_secs(2);
 pub async fn run(machine: &Rc<dyn Machine>, board: &Board) -> Cover {
     let mut cover = Cover::begin(Rc::clone(machine), board);
     loop {
-        let has_resent = cover.refuse(Errno::ENOTCONN);
+        let has_resent = cover.refuse(Errno::ENOTCONN, board);
         let purged = refuse_until(machine, &mut cover, |cover| {
             cover.purge.publish(board);
             cover.purge.is_done()
@@ -42,7 +42,7 @@ pub async fn run(machine: &Rc<dyn Machine>, board: &Board) -> Cover {
             () = &mut hiding => break,
             () = refuse_for(machine, &mut cover, LONGEST_STANDSTILL) => {}
         }
-        if !cover.refuse(Errno::ENOTCONN) {
+        if !cover.refuse(Errno::ENOTCONN, board) {
             return cover;
         }
     }

@@ -245,6 +245,10 @@ impl Link {
         listing
     }
 
+    pub fn list_call(&self, node: u64, unique: u64) -> Listing {
+        self.list(node, &Row::Call { unique })
+    }
+
     pub fn list_write_back(&self, node: u64, unique: u64, length: u32) -> Listing {
         self.list(node, &Row::WriteBack { unique, length })
     }

@@ -281,7 +281,7 @@ impl Supervisor {
                 Some(Order::Refuse) => refuse_at = now(),
                 Some(Order::HandBack) => is_handing_back = true,
                 Some(Order::Abort) => {
-                    cover.refuse(Errno::ENOTCONN);
+                    cover.refuse(Errno::ENOTCONN, &self.board);
                     self.report(Report::Refused);
                     is_aborting = true;
                 }
@@ -313,7 +313,7 @@ impl Supervisor {
                 () = &mut self.forced => order = Some(Order::Abort),
                 () = sleep_until(refuse_at), if !cover.is_refusing() => {
                     tracing::error!("the node still has no lease; failing calls until it has");
-                    cover.refuse(Errno::EIO);
+                    cover.refuse(Errno::EIO, &self.board);
                     self.report(Report::Refused);
                 }
                 () = sleep_until(hide_at.unwrap_or(refuse_at)), if may_hide => {

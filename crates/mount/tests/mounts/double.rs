@@ -432,6 +432,7 @@ impl Operations for Node {
             WriteAt::Offset(at)
             | WriteAt::ExpectedEnd(at)
             | WriteAt::ExactEnd(at)
+            | WriteAt::Copied(at)
             | WriteAt::Within(at) => at,
         };
         let end = start + data.len() as u64;

@@ -75,7 +75,7 @@ impl Shape {
 pub enum Upper {
     /// The real mount and its supervisor, under the model of Linux.
     RealMount,
-    /// The same, on machines that have Linux 6.12.
+    /// The same, on machines that have Linux 6.1 or 6.12.
     OldMount,
     /// A plain cache that calls the file system directly, and so can cut any call short.
     StandIn,

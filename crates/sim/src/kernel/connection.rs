@@ -128,7 +128,10 @@ impl Kernel {
                 kernel.connection.capabilities.set(agreed);
             }
         };
-        let parts = [init.as_bytes(), u32::MAX.as_bytes()];
+        let newer = abi::capability::MAP_DIRECT_HANDLES | abi::capability::RESEND;
+        let missing = if self.maps_direct_handles() { 0 } else { newer };
+        let more = (!missing >> 32) as u32;
+        let parts = [init.as_bytes(), more.as_bytes()];
         self.connection.send(None, (opcode::INIT, 0), &parts, Some(Box::new(end)));
     }
 }

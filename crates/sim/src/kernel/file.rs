@@ -206,7 +206,9 @@ impl Thread {
     }
 
     pub(super) async fn prepare_direct_read(&self, inode: &Rc<Inode>, pages: Range<u64>) {
-        self.write_and_wait(inode, pages.clone()).await;
+        if self.kernel.maps_direct_handles() {
+            self.write_and_wait(inode, pages.clone()).await;
+        }
         if inode.pages.has_copies(&pages) {
             let _locked = self.lock(inode).await;
             self.wait_for_all_copies(inode).await;
@@ -278,12 +280,19 @@ impl Thread {
         let offset = if appends { inode.size() } else { offset };
         self.may_be_preempted().await;
         let pages = pages_under(&(offset..offset + data.len() as u64));
-        assert!(file.is_direct(), "the model has no writes through the page cache; add them");
-        self.write_and_wait(inode, pages.clone()).await;
+        if !file.is_direct() {
+            self.activity.write_length.set(data.len());
+            let write = self.write_through_cache(file, offset, data);
+            let written = self.within("fuse_file_write_iter", write).await;
+            self.activity.write_length.set(0);
+            return written;
+        }
+        let flushed = if self.kernel.maps_direct_handles() { pages.clone() } else { 0..0 };
+        self.write_and_wait(inode, flushed.clone()).await;
         if inode.pages.has_copies(&pages) {
             self.wait_for_all_copies(inode).await;
         }
-        self.invalidate_pages(inode, pages.clone()).await;
+        self.invalidate_pages(inode, flushed.clone()).await;
         let flags = abi::WRITE_HAS_OWNER
             | if self.is_privileged() { 0 } else { abi::WRITE_DROPS_PRIVILEGES };
         let mut written = 0;
@@ -298,13 +307,56 @@ impl Thread {
                 }
             }
         }
-        self.invalidate_pages(inode, pages).await;
+        self.invalidate_pages(inode, flushed).await;
         // A `stat` on another processor can see the new size before it is marked as stale.
         inode.note_change();
         inode.set_size(inode.size().max(offset + written));
         self.may_be_preempted().await;
         inode.mark_stale(part::SIZE | part::TIMES);
         Ok(written)
+    }
+
+    /// Call with the inode locked.
+    async fn write_through_cache(&self, file: &File, offset: u64, data: &[u8]) -> Result<u64> {
+        let inode = &file.inode;
+        self.drop_privileges(inode).await?;
+        inode.is_size_unstable.set(inode.size() < offset + data.len() as u64);
+        let (mut written, mut outcome) = (0, Ok(()));
+        while written < data.len() && outcome.is_ok() {
+            let piece = self.write_cached_piece(file, offset + written as u64, &data[written..]);
+            outcome = piece.await.map(|length| written += length);
+        }
+        inode.extend_to(if written > 0 { offset + written as u64 } else { 0 });
+        inode.is_size_unstable.set(false);
+        if written > 0 { Ok(written as u64) } else { outcome.map(|()| 0) }
+    }
+
+    /// A page that is neither cached nor filled by the write ends the piece, and stays locked.
+    async fn write_cached_piece(&self, file: &File, offset: u64, data: &[u8]) -> Result<usize> {
+        let (inode, mut length, mut changed, mut kept) = (&file.inode, 0, Vec::new(), None);
+        while length < data.len().min(LARGEST_TRANSFER) && kept.is_none() {
+            self.may_be_preempted().await;
+            let place = offset + length as u64;
+            let page = inode.pages.get_or_add(place / PAGE_BYTES);
+            let Some(locked) = self.lock_page(&page).await else { continue };
+            let start = (place % PAGE_BYTES) as usize;
+            let part = &data[length..data.len().min(length + PAGE_BYTES as usize - start)];
+            match page.is_filled() {
+                true => page.data.borrow_mut()[start..start + part.len()].copy_from_slice(part),
+                false if part.len() as u64 == PAGE_BYTES => drop(page.data.replace(part.into())),
+                false => kept = Some(locked),
+            }
+            length += part.len();
+            changed.push(page);
+        }
+        for page in &changed {
+            self.wait_for_copy(inode, page).await;
+        }
+        self.may_be_preempted().await;
+        let request = file.transfer(offset, length, 0);
+        let reply =
+            self.ask(opcode::WRITE, inode.node, &[request.as_bytes(), &data[..length]]).await;
+        reply.map(|_| length)
     }
 
     pub(crate) async fn sync(&self, file: &File) -> Result {

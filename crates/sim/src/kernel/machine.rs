@@ -213,9 +213,9 @@ impl Worker for Thread {
         })
     }
 
-    /// The model's programs have no descriptors and no memory that `/proc` could show.
+    /// The model's `/proc` shows no memory, and of a descriptor only the flags of one that uses the cache.
     fn read_about_descriptor(&self, _: u32, _: u32) -> Blocking<'_, Option<Vec<u8>>> {
-        Box::pin(async { None })
+        Box::pin(async { Some(b"flags:\t02\n".into()) })
     }
 
     fn descriptors(&self, _: u32) -> Blocking<'_, Vec<u32>> {

@@ -55,7 +55,7 @@ pub const RELEASE: (u32, u32) = (7, 3);
 /// Half of its kernels wipe a punched range as this one does, and call themselves so.
 const OLDER_RELEASE: (u32, u32) = (6, 18);
 /// What it can be asked to follow instead, in writeback, mappings and notifications.
-const OLD_RELEASE: (u32, u32) = (6, 12);
+const OLD_RELEASES: [(u32, u32); 2] = [(6, 1), (6, 12)];
 
 pub type Result<T = ()> = std::result::Result<T, Errno>;
 
@@ -111,11 +111,11 @@ impl Kernel {
             threads: RefCell::default(),
             last_number: Cell::new(100),
             read_around,
-            release: if is_old {
-                OLD_RELEASE
+            release: world().dice.pick(&if is_old {
+                OLD_RELEASES
             } else {
-                world().dice.pick(&[OLDER_RELEASE, RELEASE])
-            },
+                [OLDER_RELEASE, RELEASE]
+            }),
             hides_calls: Cell::new(false),
             keeps_names: Cell::new(false),
             stores_lost: Notify::new(),
@@ -128,6 +128,10 @@ impl Kernel {
 
     pub fn writes_from_copies(&self) -> bool {
         self.release < (6, 16)
+    }
+
+    fn maps_direct_handles(&self) -> bool {
+        self.release >= (6, 6)
     }
 
     /// Its group has the same number as its user.

@@ -51,6 +51,8 @@ pub struct Page {
     /// The mappings that can use it without a fault, and whether each can store.
     pub mapped_by: RefCell<BTreeMap<u32, bool>>,
     changed: Queue,
+    /// Each thread that waits for its lock has a reference to it, so Linux cannot reclaim it.
+    waiters: Rc<()>,
 }
 
 pub struct Locked(pub Rc<Page>);
@@ -118,7 +120,7 @@ impl Pages {
     pub fn reclaim(&self, is_chosen: impl Fn() -> bool) {
         let all = self.within(0..u64::MAX);
         let free = all.iter().filter(|page| page.is_idle() && !page.is_dirty.get() && is_chosen());
-        free.for_each(|page| self.remove(page));
+        free.filter(|page| Rc::strong_count(&page.waiters) == 1).for_each(|page| self.remove(page));
     }
 
     fn remove(&self, page: &Page) {
@@ -217,6 +219,7 @@ fn read_request(handle: u64, pages: &[Locked]) -> TransferIn {
 impl Thread {
     /// `None` if the page has been dropped meanwhile.
     pub(super) async fn lock_page(&self, page: &Rc<Page>) -> Option<Locked> {
+        let _reference = Rc::clone(&page.waiters);
         self.wait_until(&page.changed, Sleep::FOR_PAGE, || !page.is_locked.get()).await;
         page.is_locked.set(true);
         Some(Locked(Rc::clone(page))).filter(|_| !page.is_dropped.get())
@@ -228,7 +231,7 @@ impl Thread {
 
     pub(super) async fn wait_for_copy(&self, inode: &Inode, page: &Page) {
         let has_ended = || !inode.pages.copies.borrow().contains(&page.index);
-        self.wait_until(&inode.pages.write_ended, Sleep::FOR_PAGE, has_ended).await;
+        self.wait_until(&inode.pages.write_ended, Sleep::FOR_COPY, has_ended).await;
     }
 
     /// Asks for the missing ones among `pages`, and does not wait for them.

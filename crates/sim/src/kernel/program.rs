@@ -55,6 +55,8 @@ pub enum Call {
     Send(u64),
     /// The offset means nothing if the file was opened to append.
     Write(u64, u64),
+    /// One write of so many words from this offset on, all with the last as their value.
+    WriteWords(u64, u64, u64),
     Load(u64),
     Store(u64, u64),
     Truncate(u64),
@@ -85,7 +87,7 @@ impl Call {
             Self::SeekEnd => libc::SYS_lseek,
             Self::Read(_) => libc::SYS_pread64,
             Self::Send(_) => libc::SYS_sendfile,
-            Self::Write(..) => libc::SYS_pwrite64,
+            Self::Write(..) | Self::WriteWords(..) => libc::SYS_pwrite64,
             Self::Load(_) | Self::Store(..) => -1,
             Self::Truncate(_) => libc::SYS_ftruncate,
             Self::Allocate(..) => libc::SYS_fallocate,
@@ -269,6 +271,12 @@ impl State {
             }
             Call::Write(offset, value) => {
                 _ = thread.write(&*file()?, offset, &value.to_le_bytes()).await?
+            }
+            Call::WriteWords(offset, count, value) => {
+                let data = value.to_le_bytes().repeat(count as usize);
+                if thread.write(&*file()?, offset, &data).await? < 8 * count {
+                    return Err(Errno::EIO);
+                }
             }
             Call::Load(offset) => {
                 return thread.touch(&*mapping()?, offset, false, |it| word(it)).await;

@@ -46,6 +46,7 @@ impl Sleep {
     pub const FOR_REPLY: Self = Self('S', "request_wait_answer");
     pub const FOR_INODE: Self = Self('D', "rwsem_down_write_slowpath");
     pub const FOR_PAGE: Self = Self('D', "folio_wait_bit_common");
+    pub const FOR_COPY: Self = Self('D', "fuse_wait_on_page_writeback");
     pub const FOR_WRITES: Self = Self('D', "fuse_set_nowrite");
     pub const FOR_LOOKUP: Self = Self('D', "d_alloc_parallel");
     const BETWEEN_CALLS: Self = Self('S', "hrtimer_nanosleep");
@@ -67,6 +68,8 @@ pub struct Activity {
     born: Instant,
     /// The number of the system call that it is in. A page fault has none, which is -1.
     pub system_call: Cell<i64>,
+    /// The one argument that is modelled, and only for a write through the page cache.
+    pub write_length: Cell<usize>,
     /// Those of the kernel's functions that it is in, as far as the mount cares.
     frames: RefCell<Vec<&'static str>>,
     /// A script has it starved for so long after the next reply to this kind of request.
@@ -88,6 +91,7 @@ impl Activity {
         let (waker, computed, sleeps, system_call, frames, starved_after) = Default::default();
         let (state, turns) = (Cell::new(State::Runnable), Cell::new(1));
         let activity = Self {
+            write_length: Cell::new(0),
             identity,
             temper,
             born,
@@ -154,7 +158,8 @@ impl Activity {
             "schedstat" => format!("{} 0 {}\n", time.as_nanos(), self.turns.get()),
             "syscall" if letter == 'R' => "running\n".into(),
             "syscall" => {
-                format!("{} 0x0 0x0 0x0 0x0 0x0 0x0 0x7000 0x4000\n", self.system_call.get())
+                let (number, length) = (self.system_call.get(), self.write_length.get());
+                format!("{number} 0x0 0x0 {length:#x} 0x0 0x0 0x0 0x7000 0x4000\n")
             }
             "maps" => String::new(),
             "io" => format!("cancelled_write_bytes: {}\n", self.dirty_pages_dropped.get() << 12),

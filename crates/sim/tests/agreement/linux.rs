@@ -173,6 +173,13 @@ impl Program {
             Call::Write(offset, value) => {
                 _ = rustix::io::pwrite(self.file(), &value.to_le_bytes(), offset)?
             }
+            Call::WriteWords(offset, count, value) => {
+                _ = rustix::io::pwrite(
+                    self.file(),
+                    &value.to_le_bytes().repeat(count as usize),
+                    offset,
+                )?
+            }
             // These fault as a load and a store do, but give `EFAULT` in place of `SIGBUS`.
             Call::Load(offset) => {
                 let local = &mut [IoSliceMut::new(&mut word)];

@@ -37,7 +37,15 @@ impl Data {
         data: Bytes,
         drop_privileges: bool,
     ) -> Attempt<u64> {
-        let held = self.lock(inode, Mode::Exclusive).await?;
+        let is_copied = matches!(at, WriteAt::Copied(_));
+        let held = match is_copied {
+            true => self
+                .unless_size_is_held(inode, Mode::Exclusive, async {})
+                .await
+                .err()
+                .ok_or(Error::Invalid)?,
+            false => Rc::new(self.lock(inode, Mode::Exclusive).await?),
+        };
         let length = data.len() as u64;
         let is_in_place = match at {
             WriteAt::ExpectedEnd(_) if held.is_deferred() => false,
@@ -45,7 +53,7 @@ impl Data {
                 let size = |reading: &mut Transaction| Ok(regular_file(reading, inode)?.size.get());
                 self.inspect(View::Current, size).await? == end
             }
-            WriteAt::Offset(_) | WriteAt::End | WriteAt::ExactEnd(_) | WriteAt::Within(_) => true,
+            _ => true,
         };
         if !is_in_place {
             return Err(Error::Misplaced.into());
@@ -64,9 +72,12 @@ impl Data {
                 }
                 offset
             }
-            WriteAt::Offset(offset) | WriteAt::ExpectedEnd(offset) | WriteAt::Within(offset) => {
+            WriteAt::Offset(offset)
+            | WriteAt::ExpectedEnd(offset)
+            | WriteAt::Within(offset)
+            | WriteAt::Copied(offset) => {
                 let segment = Segment { offset, data, may_grow, last_page: None, drop_privileges };
-                self.overwrite(&held.state, segment).await?;
+                self.overwrite(&held.state, segment, !is_copied).await?;
                 offset
             }
         };
@@ -80,6 +91,7 @@ impl Data {
         self: &Rc<Self>,
         state: &Rc<InodeState>,
         mut segment: Segment,
+        recalls: bool,
     ) -> Attempt<()> {
         self.prepare_to_change(state, pages_of(segment.offset, segment.data.len())).await?;
         loop {
@@ -88,7 +100,9 @@ impl Data {
                 runs_to_lock(segment.last_page, pages_of(segment.offset, segment.data.len()))
             {
                 holders.extend(self.lock_pages(state, pages.clone(), Mode::Exclusive).await?);
-                self.recall_pages(state, pages, false).await;
+                if recalls {
+                    self.recall_pages(state, pages, false).await;
+                }
             }
             self.upper.bytes_will_change(state.id, segment.bytes());
             let written = match state.deferred() {

@@ -35,7 +35,7 @@ pub use self::pins::{Pins, may_have_pinned};
 use super::Callers;
 use crate::callers::call::Call;
 use crate::callers::glances::{Patience, read_once_asleep};
-use crate::callers::stacks::WORKING_FOR_A_RING;
+use crate::callers::stacks::{WORKING_FOR_A_RING, WRITING};
 use crate::linux::blocking::Lane;
 use crate::linux::procfs::Unseen;
 use crate::machine::Worker;
@@ -294,7 +294,40 @@ impl Call {
     }
 }
 
+/// What is known of a write before the kernel has sent any of it.
+pub struct Plan {
+    pub length: Option<u64>,
+    pub may_append: bool,
+}
+
 impl Callers {
+    /// `None` if the call's thread is in no write.
+    pub(crate) async fn plan_behind(&self, call: &Call) -> Result<Option<Plan>, Errno> {
+        let stack = read_once_asleep(&*call.machine, call.thread(), "stack", Patience::Full).await;
+        if !String::from_utf8_lossy(&stack.ok().flatten().ok_or(Errno::EIO)?).contains(WRITING) {
+            return Ok(None);
+        }
+        let direction = Direction::Write { handle_appends: false };
+        let plan = async move |look: &Look| match look.arguments.shape(direction) {
+            Shape::Transfer(intent) => {
+                let octal = look.process.about_descriptor(intent.descriptor?, "flags:").await?;
+                let flags = i32::from_str_radix(&octal.to_string(), 8).ok()?;
+                let handle_appends = flags & libc::O_APPEND != 0;
+                let length = look.measure(&intent).await.and_then(|it| it.length);
+                Some(Plan {
+                    length,
+                    may_append: intent.appends(Direction::Write { handle_appends }),
+                })
+            }
+            Shape::Other { is_plain } => Some(Plan { length: None, may_append: !is_plain }),
+            Shape::Batch { .. } => None,
+        };
+        let (arguments, piece) =
+            (call.arguments(direction).await?, Piece { direction, bytes: 0..0 });
+        let plan = self.look_into(call, arguments, piece, plan).await?;
+        Ok(plan.or(Some(Plan { length: None, may_append: true })))
+    }
+
     pub(crate) async fn intents_behind(
         &self,
         call: &Call,

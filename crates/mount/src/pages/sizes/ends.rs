@@ -92,6 +92,10 @@ impl Ends {
         self.overwritten.contains(&inode) && self.sizes[&inode].iter().any(is_old)
     }
 
+    pub fn has_only(&self, inode: InodeId, size: u64) -> bool {
+        self.sizes.get(&inode).is_some_and(|sizes| sizes.iter().all(|it| *it == (size..=size)))
+    }
+
     pub fn contains(&self, inode: InodeId, offset: u64) -> bool {
         self.sizes.get(&inode).is_none_or(|sizes| sizes.iter().any(|it| it.contains(&offset)))
     }

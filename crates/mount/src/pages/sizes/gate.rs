@@ -81,7 +81,7 @@ impl<F: Operations> SizeGate<F> {
 
     /// Any page in the kernel can be changed through a mapping, however it was filled.
     pub(crate) fn fills_writable(&self, inode: InodeId) -> bool {
-        self.cache.kernel.get().maps_direct_handles && self.handles.borrow().is_mappable(inode)
+        self.handles.borrow().is_mappable(inode)
     }
 
     /// For a reply whose size nobody is shown: that to a lookup. It must not wait, so it puts in

@@ -39,6 +39,7 @@ pub use self::readers::Readers;
 pub use self::watches::SizeWatch;
 use self::watches::{Reviewer, Watched};
 use super::cache::PageCache;
+use super::cached_writes::CachedWrites;
 use super::truncates::Truncates;
 use crate::barriers::own_calls::Purpose;
 use crate::callers::glances::is_seen_in;
@@ -71,6 +72,7 @@ pub struct SizeCache {
     pages: Rc<PageCache>,
     this: Weak<Self>,
     pub(super) truncates: Truncates,
+    pub cached_writes: CachedWrites,
     pub sizes: Sizes,
     pub readers: RefCell<Readers>,
 }
@@ -79,8 +81,15 @@ rests_on!(SizeCache, pages: Rc<PageCache>);
 
 impl SizeCache {
     pub fn new(pages: Rc<PageCache>) -> Rc<Self> {
-        let (truncates, sizes, readers) = Default::default();
-        Rc::new_cyclic(|this| Self { pages, this: Weak::clone(this), truncates, sizes, readers })
+        let (truncates, cached_writes, sizes, readers) = Default::default();
+        Rc::new_cyclic(|this| Self {
+            pages,
+            this: Weak::clone(this),
+            truncates,
+            cached_writes,
+            sizes,
+            readers,
+        })
     }
 
     pub fn sweep(&self) {

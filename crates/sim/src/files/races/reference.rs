@@ -76,6 +76,8 @@ enum Step<'a> {
     FindOrCreate(i32, u32),
     Permit(u32),
     Act,
+    /// A long write goes page by page.
+    WritePage(u64),
     Truncate(u64),
     EndTruncate,
     BeginListing,
@@ -119,6 +121,10 @@ fn plan(call: &Call) -> (Vec<(&str, bool)>, Vec<Step<'_>>) {
             (vec![(path, false)], steps)
         }
         Call::Truncate(size) => (vec![], vec![Truncate(*size), EndTruncate]),
+        Call::WriteWords(offset, count, _) => {
+            let pages = offset / PAGE_BYTES..(offset + 8 * count).div_ceil(PAGE_BYTES);
+            (vec![], pages.map(WritePage).collect())
+        }
         _ => (vec![], vec![Act]),
     }
 }
@@ -237,7 +243,9 @@ impl System {
             ],
             Step::BeginListing => vec![(inode.names == 0 && event.answer.is_err(), ENOENT)],
             Step::Act => self.reasons_not_to_act(event, progress.at, names),
-            Step::Truncate(_) | Step::EndTruncate | Step::GoOnListing => Vec::new(),
+            Step::Truncate(_) | Step::EndTruncate | Step::GoOnListing | Step::WritePage(_) => {
+                Vec::new()
+            }
         }
     }
 
@@ -358,6 +366,14 @@ impl System {
                 (inode.size, inode.truncates) = (size, inode.truncates + 1);
             }
             Step::EndTruncate => self.inode(id).truncates -= 1,
+            Step::WritePage(page) => {
+                let Call::WriteWords(offset, count, value) = event.call else { unreachable!() };
+                let (inode, end) =
+                    (self.inode(id), (offset + 8 * count).min((page + 1) * PAGE_BYTES));
+                let places = (offset.max(page * PAGE_BYTES)..end).step_by(8);
+                inode.words.extend(places.map(|at| (at, Some(value))));
+                inode.size = inode.size.max(end);
+            }
             Step::BeginListing | Step::GoOnListing => {
                 let Ok(Answer::Names(listed)) = &event.answer else { return false };
                 let entries = &self.inodes[id].entries;

@@ -18,6 +18,8 @@ pub enum Theme {
     Sizes,
     /// As `Sizes`, but it is read by `sendfile`, and more often near its end. No `stat` follows a fault.
     Growth,
+    /// As `Sizes`, but the mappers often write, and some writes cross or fill pages.
+    Writes,
     /// A few names of files are made, linked, renamed and removed.
     Names,
     /// Directories are moved and removed, with programs inside them.
@@ -35,8 +37,8 @@ impl Theme {
         let host = stage.cast(any_node(stage), 0, Temper::PROMPT);
         _ = stage.call(&host, Call::MakeDirectory(stage.top.clone(), 0o777)).await;
         match self {
-            Self::Sizes | Self::Growth => Sizes::play(self, stage, &host).await,
             Self::Lists => super::lists::play(stage).await,
+            Self::Sizes | Self::Growth | Self::Writes => Sizes::play(self, stage, &host).await,
             Self::Verdicts => super::verdicts::play(stage).await,
             _ => play_with_names(self, stage, &host).await,
         }
@@ -186,6 +188,10 @@ impl Sizes<'_> {
             Call::Read(_) | Call::Store(..) if self.theme == Theme::Growth && dice.one_in(2) => {
                 Call::Send(dice.pick(&[offset, end.saturating_sub(8), end, end + 8]))
             }
+            Call::Store(..) if self.theme == Theme::Writes && dice.one_in(2) => {
+                let start = offset.saturating_sub(dice.pick(&[0, 0, 8, PAGE_BYTES]));
+                Call::WriteWords(start, dice.pick(&[1, 1, 2, 512, 513, 1024]), value)
+            }
             call => call,
         };
         let answer = self.stage.call(actor, call.clone()).await;
@@ -193,6 +199,10 @@ impl Sizes<'_> {
             (_, Ok(Answer::Status(status))) => self.end.set(status.size),
             (Call::Write(..), _) if role == Role::Appender => {
                 self.note_change(self.end.replace(self.end.get() + 8));
+            }
+            (Call::WriteWords(start, count, _), Ok(_)) => {
+                self.end.update(|end| end.max(start + 8 * count));
+                self.note_change(dice.pick(&[start, start + 8 * count - 8]));
             }
             (Call::Write(offset, _) | Call::Store(offset, _), Ok(_)) => {
                 self.end.update(|end| end.max(offset + 8));
