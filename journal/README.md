@@ -188,6 +188,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A SAN device that has gone back by a moment is believed](bugs/device-goes-back-unnoticed.md)
 - [A read-only remount that bypasses the helper hides a loss from `syncfs`](bugs/direct-remount-hides-loss.md)
 - [A dead mount fails one `syncfs` for each handle](bugs/old-kernels-dead-handle.md)
+- [Overlapping `syncfs` calls share an error on a detached mount](bugs/old-kernels-detached-syncfs.md)
 - [An old copy of the disk is believed](bugs/recent-copy-of-disk-believed.md)
 - [The block store misses two kinds of double damage](bugs/store-misses-paired-rot.md)
 
@@ -206,6 +207,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`getcwd` can give an old path just after another node's rename](bugs/getcwd-lags-behind-rename.md)
 - [`stat` or `SEEK_END` gives 2^62](bugs/hidden-end-is-seen.md)
 - [A store to a pinned page reaches the file late](bugs/late-store-is-merged-late.md)
+- [A cached write shows early](bugs/old-kernels-write-shows-early.md)
 - [The file position is wrong after appends that race](bugs/racing-append-position-is-wrong.md)
 - [A write through an `io_uring` that races a growth is in doubt](bugs/racing-ring-write-is-in-doubt.md)
 - [A tool that reconnects across a whole mount makes a damaged copy](bugs/reconnecting-copy-is-damaged.md)
@@ -236,7 +238,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A call outlasts 30 s](bugs/long-queue-outlasts-deadline.md)
 - [Many nodes that mount on a full store can use up a small reserve](bugs/many-late-nodes-eat-reserve.md)
 - [An overloaded machine can collapse](bugs/nice-farm-collapses.md)
-- [A call waits until a frozen daemon wakes](bugs/old-kernels-frozen-call.md)
 - [A healthy node may be fenced](bugs/overlapping-faults-fence-nodes.md)
 - [A healthy node is fenced](bugs/paused-node-is-fenced.md)
 - [A poor link slows the farm, and nobody is fenced](bugs/poor-links-are-not-graded.md)
@@ -261,7 +262,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [An append under `RLIMIT_FSIZE` gets `SIGXFSZ`](bugs/hidden-end-kills-appender.md)
 - [After a crash, `fsync` fails for a hot file whose store another node has just synced](bugs/hot-file-fails-fsync.md)
 - [A page can be missed by its catch](bugs/old-kernels-miss-a-page.md)
-- [Shared writable mappings are refused before Linux 6.6](bugs/old-kernels-refuse-mappings.md)
 - [A store to a pinned page is refused beside another node's write](bugs/overwritten-late-store-gives-eio.md)
 - [A punch gives `EBUSY` or `EOPNOTSUPP`, and a slow punch or shrink fails a fault or the next sync](bugs/punch-beside-faults-gives-ebusy.md)
 - [A punch is said to have wiped stores that nobody made](bugs/punch-raises-false-alarm.md)
@@ -452,6 +452,8 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [An old copy of an inode showed another file's data](bugs/old-inode-shows-other-file.md)
 - [On old kernels, a recall went on without waiting for writeback](bugs/old-kernel-recall-goes-on.md)
 - [A page could go before it was retained](bugs/old-kernels-drop-pinned-page.md)
+- [A call waits until a frozen daemon wakes](bugs/old-kernels-frozen-call.md)
+- [Shared writable mappings were refused on older kernels](bugs/old-kernels-refuse-mappings.md)
 - [After a crash, `syncfs` failed only once for each handle](bugs/old-kernels-syncfs-fails-once.md)
 - [A write through the cache is not atomic](bugs/old-kernels-write-is-not-atomic.md)
 - [A write through the cache meets a truncate](bugs/old-kernels-write-meets-truncate.md)
