@@ -33,6 +33,7 @@ mod regressions;
 mod second_passes;
 mod shared_cache;
 mod slow_disks;
+mod spares;
 mod stage;
 mod stalls;
 mod stores;
