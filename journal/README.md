@@ -143,6 +143,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Round trips on separate machines](round-trips-on-separate-machines.md)
 - [Searching only our own callers](searching-only-our-own-callers.md)
 - [Spans of pages, which split where nodes meet](spans-of-pages.md)
+- [Spares and tips](spares-and-tips.md): every message of a render task, and those that went
 - [Streaming one file](streaming-one-file.md)
 - [The peak, as the hot path was redesigned](the-peak-after-the-redesign.md): every run at full size while the hot path was redesigned, and where a task's time then went
 - [What retaining pages costs, and why it stays](what-retaining-pages-costs.md)
