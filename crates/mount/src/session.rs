@@ -7,7 +7,6 @@ pub(crate) mod identify;
 mod opening;
 mod outsiders;
 mod own_requests;
-mod quick;
 mod room;
 mod syncing;
 
@@ -138,11 +137,6 @@ impl<F: Operations> Session<F> {
         let is_transfer = call.request.is_write_back() || call.request.pages_to_fill().is_some();
 
         let trail = is_next_step.then(|| self.advance_walk(&mut call)).flatten();
-        static TRIAL: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var_os("TRIAL_QUICK").is_some());
-        if *TRIAL && !is_ours && self.answer_quickly(&mut call) {
-            return;
-        }
 
         // One future for each kind, so that a cheap call does not pay for the largest.
         macro_rules! start {

@@ -106,20 +106,6 @@ impl Deadlines {
         Timing { deadlines: Rc::clone(self), deadline, step, came, began, is_a_call, place: None }
     }
 
-    /// For a request without a name, in place of [`Self::start`].
-    pub fn note_quick_answer(&self, request: &Request, inode: u64) {
-        let crate::fuse::abi::InHeader { thread, user, opcode: operation, .. } = request.header;
-        let step =
-            Step { thread, user, operation, inode, name: FxBuildHasher.hash_one(&[0_u8; 0][..]) };
-        if self.ages.borrow().is_some() {
-            let began = self.beginning(step, request.came);
-            self.follow(|ages| match thread {
-                0 => ages.depart(began, now()),
-                _ => ages.answered(step, now(), false),
-            });
-        }
-    }
-
     pub fn will_start_over(&self, thread: u32) {
         self.follow(|ages| ages.will_start_over(thread));
     }

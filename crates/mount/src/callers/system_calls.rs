@@ -88,16 +88,6 @@ impl Call {
         SystemCall::from_file(text.await)
     }
 
-    pub fn is_seen_to_check_permission(&self) -> bool {
-        let glanced =
-            super::glances::glance_while_waiting(&*self.machine, self.thread(), "syscall");
-        glanced
-            .as_deref()
-            .and_then(SystemCall::parse)
-            .is_some_and(|it| !it.may_be(SystemCall::Stat))
-            || is_seen_in(&*self.machine, self.thread(), "fuse_permission")
-    }
-
     /// For a request for attributes: whether no program is going to see them.
     pub async fn only_checks_permission(&self) -> bool {
         let is_no_stat = |call: SystemCall| !call.may_be(SystemCall::Stat);

@@ -53,7 +53,6 @@ pub fn answer(
     if offered & capability::EXTENDED_INIT != 0 {
         offered |= u64::from(request.take::<u32>()?) << 32;
     }
-    let heeds_lists = heeds_lists && std::env::var_os("TRIAL_UNCHECKED").is_none();
     let agreed = offered & (WANTED | if heeds_lists { capability::ACCESS_LISTS } else { 0 });
     let reply = InitOut {
         major: abi::MAJOR_VERSION,

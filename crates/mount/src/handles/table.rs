@@ -442,13 +442,6 @@ impl Handles {
         self.files.get(&inode).is_some_and(|file| file.mappable > 0)
     }
 
-    /// Whether nothing can be mapped writable through it, and nothing of its file is locked.
-    pub fn closes_at_once(&self, handle: u64) -> bool {
-        self.handles.get(&handle).is_some_and(|it| {
-            it.access != Access::Both && self.files[&it.inode].lockers.handles().next().is_none()
-        })
-    }
-
     pub fn can_map(&self, handle: u64) -> bool {
         self.handles.get(&handle).is_some_and(|handle| handle.access == Access::Both)
     }

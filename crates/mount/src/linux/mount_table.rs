@@ -180,11 +180,7 @@ fn create(device: RawFd, source: &str, restrictions: Restrictions) -> io::Result
     fsconfig_set_string(&filesystem, "source", source)?;
     fsconfig_set_string(&filesystem, "subtype", "glockworks")?;
     let read_only = restrictions.read_only.then_some("ro");
-    for flag in ["default_permissions", "allow_other"]
-        .into_iter()
-        .skip(std::env::var_os("TRIAL_UNCHECKED").iter().len())
-        .chain(read_only)
-    {
+    for flag in ["default_permissions", "allow_other"].into_iter().chain(read_only) {
         fsconfig_set_flag(&filesystem, flag)?;
     }
     fsconfig_create(&filesystem)?;

@@ -387,15 +387,6 @@ impl<F: Operations> Names<F> {
                 .any(|(&thread, trail)| thread != call.thread() && has_found_one(trail))
     }
 
-    pub(crate) fn has_refusal_for(&self, call: &Call) -> bool {
-        self.walks
-            .trails
-            .borrow()
-            .by_thread
-            .get(&call.thread())
-            .is_some_and(|it| it.refusal.is_some())
-    }
-
     /// Call for every request for attributes. Fails if that is where a rename must start over.
     pub(crate) async fn check_for_due_refusal(&self, call: &Call) -> Outcome {
         let refusal = (self.walks.trails.borrow_mut().by_thread.get_mut(&call.thread()))

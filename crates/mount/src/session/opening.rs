@@ -293,7 +293,7 @@ impl<F: Operations> Session<F> {
         call.reply(&())
     }
 
-    pub(super) fn drop_handle(&self, handle: u64) {
+    fn drop_handle(&self, handle: u64) {
         self.cache.readers.borrow_mut().note_close(handle);
         let claim = self.handles.borrow().claim_of(handle);
         if let Some(unmappable) = self.handles.borrow().file_mapped_only_by(handle) {
