@@ -35,7 +35,7 @@ Nearly half of the program's calls go through a table of addresses. *Direct* bui
 | For the code only, at fixed addresses | 11.5 | | 11.0 | | 10.7 | |
 | For the code only, with fat link-time optimisation | | 12.7 | | 13.7 | | 11.8 |
 
-**Guidance saves about a sixth, and nothing else is clear of the noise beside it.** So it alone ships, and addresses stay random.
+**Guidance saves about a sixth, and nothing else is clear of the noise beside it.** So it alone shipped, and addresses stay random. Direct calls [came later](a-cheaper-wake.md).
 
 At the whole peak, in turn, 8b36a903 took 17.4, 15.8 and 14.9 ms a task unguided, and 12.9, 15.7 and 13.5 guided.
 Its p99 was 6,975, 3,640 and 2,015 ms, against 352, 8,836 and 1,294. The machine's host was busy during the last two guided runs.
@@ -57,4 +57,4 @@ It trains on `bench render`, a tree of source files and a stream. Code that thos
 ## Reasoned about, and not built
 
 **TLS records of our own**, with rustls only for the handshake. A byte that is read would be copied once and not three times. By the profile that is about 3% of a task,
-which does not pay for owning such code.
+which does not pay for owning such code. They have [since been measured](records-in-shared-buffers.md).

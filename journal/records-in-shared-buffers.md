@@ -18,13 +18,14 @@ Unguided builds ran `render` side by side on the same four cores, each on 6 node
 | | Everything | Nodes' loops | Store | Masters |
 |---|---|---|---|---|
 | `tokio-rustls` | 12.1, 15.2, 13.6 | 7.40, 9.35, 8.41 | 1.86, 2.40, 2.07 | 0.46, 0.57, 0.51 |
-| Records of our own, with rustls's keys | 11.4, 14.0, 12.9 | 6.90, 8.59, 7.91 | 1.72, 2.21, 1.94 | 0.41, 0.48, 0.47 |
+| Records of our own, with rustls's keys (046aee89) | 11.4, 14.0, 12.9 | 6.90, 8.59, 7.91 | 1.72, 2.21, 1.94 | 0.41, 0.48, 0.47 |
 | | | | | |
 | Records of our own | 11.9, 12.3, 10.5 | 6.85, 7.14, 6.01 | 1.95, 2.20, 1.78 | 0.54, 0.57, 0.48 |
-| A trial of rustls's unbuffered records | 12.2, 12.8, 10.4 | 7.04, 7.40, 6.13 | 2.07, 2.34, 1.66 | 0.59, 0.62, 0.52 |
+| A trial of rustls's unbuffered records (4a3877c3) | 12.2, 12.8, 10.4 | 7.04, 7.40, 6.13 | 2.07, 2.34, 1.66 | 0.59, 0.62, 0.52 |
 
 So our own records save about 6%, and the library over half of that. The rest does not pay for owning nonces, alerts and changes of key. The trial read the bytes where rustls happens to
-decrypt them. That is not promised, so what ships makes one more copy.
+decrypt them. That is not promised, so what ships (66bf3c4a) makes one more copy. In two runs it took 14.1 and 12.2 ms in all, between 15.2 and 12.9 for the first row and 13.6 and 12.2 for our own records.
+Those two builds also had [a shorter dispatcher](a-cheaper-wake.md).
 
 **My wrong guess**, like [two](an-event-loop-of-our-own.md) [before](a-guided-build.md) it, was that the profile showed the whole cost, and that 3 or 4% was the most to gain.
 Presumably the cold buffers also pushed other things out of the caches.
