@@ -172,6 +172,9 @@ impl Campaign {
         plans.push(self.plan(Scenario { nodes, ..named("hostile")? }, 4, "defer")?);
         let faults = vec![Kind::SmallMtuNode, Kind::LossyNode];
         plans.push(self.plan(Scenario { nodes: 3, faults, ..named("bad-links")? }, 4, "defer")?);
+        let faults =
+            vec![Kind::FreezeOsd, Kind::KillOsdAndNode, Kind::RottenOsd, Kind::EmptyMonitor];
+        plans.push(self.plan(Scenario { nodes: 3, faults, ..named("ceph")? }, 5, "defer")?);
         let name = |plan: &Plan| format!("{}-{}", plan.scenario.name, plan.hot_policy);
         Ok(plans.into_iter().map(|plan| (name(&plan), plan)).collect())
     }
@@ -210,7 +213,7 @@ fn drop_disks(folder: &Path) -> Result<()> {
     }
     for path in [files_in(folder), files_in(&folder.join("cluster"))].concat() {
         let name = path.file_name().unwrap_or_default().to_string_lossy();
-        if name.starts_with("store") || name.starts_with("etcd-") {
+        if name.starts_with("store") || name.starts_with("etcd-") || name == "ceph" {
             fs::remove_dir_all(&path)?;
         }
     }

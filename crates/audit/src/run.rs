@@ -58,6 +58,9 @@ impl Plan {
              --lose-unflushed --trace",
             self.hot_policy
         );
+        if self.scenario.is_on_ceph {
+            flags += " --disk ceph";
+        }
         if self.is_squeezed() {
             flags +=
                 &format!(" --node-memory {NODE_MEGABYTES}M --master-memory {MASTER_MEGABYTES}M");
@@ -111,6 +114,7 @@ impl Plan {
         if self.scenario.faults.iter().any(|kind| kind.fills_store()) {
             cluster.give_store_a_file_system()?;
         }
+        cluster.is_on_ceph = self.scenario.is_on_ceph;
         cluster.up(&self.up_flags())?;
         if self.scenario.faults.contains(&Kind::JumpClock) {
             cluster.give_each_process_a_clock()?;
@@ -217,7 +221,7 @@ impl<'a> Squeeze<'a> {
                     (NODE_MEGABYTES, PAGE_CACHE_MEGABYTES, stage.crew.pids(node))
                 }
                 Process::Master(_) => (MASTER_MEGABYTES, 0, Vec::new()),
-                Process::Store | Process::Etcd(_) => continue,
+                _ => continue,
             };
             pids.extend(stage.cluster.pid(process));
             let limit = MemoryLimit::new((budget_megabytes + more) << 20)?;

@@ -29,6 +29,7 @@ pub struct Scenario {
     pub overlap: bool,
     /// The store's answers are delayed throughout, so that nodes read from each other instead.
     pub has_far_store: bool,
+    pub is_on_ceph: bool,
 }
 
 const KILLS: [Kind; 9] = [
@@ -95,6 +96,21 @@ const OUTAGES: [Kind; 3] = [StoreOutage, EtcdOutage, MastersOutage];
 const LONG_OUTAGES: [Kind; 4] = [LongCutNode, LongStoreOutage, LongEtcdOutage, LongMastersOutage];
 const BRIDGES: [Kind; 3] = [BridgedStoreOutage, KillInStoreOutage, FailOverPath];
 const DISKS: [Kind; 6] = [OldEtcdMember, EmptyEtcdMember, OldEtcd, EmptyEtcd, OldStore, EmptyStore];
+const CEPH: [Kind; 13] = [
+    KillOsd,
+    FreezeOsd,
+    CutOsd,
+    OldOsd,
+    EmptyOsd,
+    RottenOsd,
+    KillMonitor,
+    FreezeMonitor,
+    OldMonitor,
+    EmptyMonitor,
+    KillManager,
+    KillOsdAndNode,
+    KillMonitorAndNode,
+];
 
 pub fn all() -> Vec<Scenario> {
     let farm = |name, about, faults: &[Kind]| Scenario {
@@ -107,6 +123,7 @@ pub fn all() -> Vec<Scenario> {
         faults: faults.into(),
         overlap: false,
         has_far_store: false,
+        is_on_ceph: false,
     };
     let locks =
         |per_second, least_per_second, held| Some(LockLoad { per_second, least_per_second, held });
@@ -114,7 +131,8 @@ pub fn all() -> Vec<Scenario> {
         [&KILLS[..], &PAUSES, &CUTS, &BAD_LINKS, &OUTAGES, &STALLS, &[JumpClock, SaturateCpus]]
             .concat();
     // One more kind here would change what every recorded seed draws.
-    let is_drawn = |kind: &Kind| !kind.fills_store() && !BRIDGES.contains(kind);
+    let is_drawn =
+        |kind: &Kind| !kind.fills_store() && !BRIDGES.contains(kind) && !CEPH.contains(kind);
     let any = Vec::from_iter(Kind::value_variants().iter().copied().filter(is_drawn));
     vec![
         Scenario { seconds: 20, ..farm("calm", "The main job and the probes, with no fault", &[]) },
@@ -164,6 +182,33 @@ pub fn all() -> Vec<Scenario> {
                 ],
             )
         },
+        Scenario {
+            is_on_ceph: true,
+            ..farm(
+                "ceph",
+                "On Ceph, whose OSDs and monitors fail, and return with bad disks",
+                &CEPH,
+            )
+        },
+        Scenario {
+            is_on_ceph: true,
+            ..farm(
+                "ceph-fences",
+                "On Ceph, nodes are killed, frozen and cut off, and the power fails",
+                &[
+                    KillDaemon,
+                    KillMachine,
+                    KillReplayer,
+                    FreezeDaemon,
+                    FreezeMachine,
+                    HangDaemon,
+                    CutNodeFromAllButStore,
+                    FenceNode,
+                    GrowVolume,
+                    KillEverything,
+                ],
+            )
+        },
         farm("stalls", "The store's own disk stops making writes durable", &STALLS),
         farm(
             "full-store",
@@ -184,7 +229,7 @@ pub fn all() -> Vec<Scenario> {
             seconds: 180,
             ..farm(
                 "any",
-                "Faults of every kind but those of full-store and bridges, one at a time",
+                "Faults of every kind but those of full-store, bridges and ceph, one at a time",
                 &any,
             )
         },

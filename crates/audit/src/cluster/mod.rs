@@ -1,5 +1,6 @@
 //! A local cluster, driven only through the `glockworks` command line and the files it documents.
 
+mod ceph;
 mod cgroup;
 mod delay;
 mod firewall;
@@ -17,6 +18,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+pub use ceph::COPIES;
 pub use cgroup::MemoryLimit;
 pub use delay::Delay;
 pub use firewall::Cut;
@@ -38,6 +40,7 @@ pub struct Cluster {
     pub folder: PathBuf,
     pub nodes: Node,
     pub etcd_members: u16,
+    pub is_on_ceph: bool,
     /// The library to preload, if each process is to have a wall clock of its own.
     clock_library: Option<PathBuf>,
     commanding: Mutex<()>,
@@ -53,6 +56,7 @@ impl Cluster {
             folder,
             nodes,
             etcd_members,
+            is_on_ceph: false,
             clock_library: None,
             commanding,
             gigabytes: FIRST_GIGABYTES.into(),
@@ -70,7 +74,8 @@ impl Cluster {
     /// In the order in which they are started.
     pub fn processes(&self) -> Vec<Process> {
         let nodes = (0..self.nodes).map(Process::Node).collect();
-        [self.etcd(), vec![Process::Store], self.masters(), nodes].concat()
+        let disk = if self.is_on_ceph { ceph::daemons() } else { vec![Process::Store] };
+        [self.etcd(), disk, self.masters(), nodes].concat()
     }
 
     pub fn command(&self, words: &[&str]) -> Command {
@@ -245,9 +250,10 @@ impl Cluster {
         self.processes().into_iter().filter_map(first_panic).collect()
     }
 
-    /// Where the store or an etcd member keeps its data.
+    /// Where a server keeps its data.
     pub fn disk(&self, process: Process) -> PathBuf {
-        self.folder.join(process.to_string())
+        let home = if ceph::daemons().contains(&process) { "ceph" } else { "" };
+        self.folder.join(home).join(process.to_string())
     }
 
     /// Call before the cluster is first started.

@@ -12,6 +12,9 @@ use crate::record::{Node, files_in};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Process {
     Store,
+    Monitor(u16),
+    Manager,
+    Osd(u16),
     Etcd(u16),
     Master(u16),
     /// The node's daemon, without its supervisor.
@@ -22,6 +25,9 @@ impl fmt::Display for Process {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::Store => write!(out, "store"),
+            Self::Monitor(number) => write!(out, "mon-{number}"),
+            Self::Manager => write!(out, "mgr-0"),
+            Self::Osd(number) => write!(out, "osd-{number}"),
             Self::Etcd(number) => write!(out, "etcd-{number}"),
             Self::Master(number) => write!(out, "master-{number}"),
             Self::Node(number) => write!(out, "node-{number}"),

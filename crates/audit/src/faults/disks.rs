@@ -90,7 +90,7 @@ impl Injection<'_> {
     }
 }
 
-fn copy(from: &Path, to: &Path) -> Result<()> {
+pub fn copy(from: &Path, to: &Path) -> Result<()> {
     let status = Command::new("cp").args(["-a", "--sparse=always"]).args([from, to]).status()?;
     ensure!(status.success(), "cannot copy {}", from.display());
     Ok(())

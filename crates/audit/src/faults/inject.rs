@@ -18,7 +18,7 @@ use super::links::Flaw;
 use super::store::{CHECKPOINT_THREAD, LOG_THREAD};
 use super::{Draw, Kind, Stage};
 use crate::cluster::process::{self, names};
-use crate::cluster::{Cut, MASTERS, Process};
+use crate::cluster::{COPIES, Cut, MASTERS, Process};
 use crate::load::Probe;
 use crate::record::{Fault, Node, Reach};
 use crate::time::{MILLISECOND, Nanos, SECOND, Span, now, pause, seconds, wait_until};
@@ -79,6 +79,9 @@ impl<'a> Injection<'a> {
         let master = [Process::Master(self.random.random_range(0..MASTERS))];
         let member = [Process::Etcd(self.random.random_range(0..cluster.etcd_members))];
         let store = [Process::Store];
+        // Not from `random`, which would change what every recorded seed draws.
+        let copy = (self.draw.seed % u64::from(COPIES)) as u16;
+        let (osd, monitor) = (Process::Osd(copy), Process::Monitor(copy));
         let (etcd, masters, all) = (cluster.etcd(), cluster.masters(), cluster.processes());
         let nodes: Vec<_> = (0..cluster.nodes).map(Process::Node).collect();
 
@@ -158,6 +161,23 @@ impl<'a> Injection<'a> {
             EmptyEtcd => self.outage(NobodyElseFenced).return_with_empty_disks(&etcd),
             OldStore => self.outage(Everyone).return_with_old_disks(&store),
             EmptyStore => self.outage(Everyone).return_with_empty_disks(&store),
+
+            KillOsd => self.on_ceph(|it| it.restart(&[osd], ANY)),
+            FreezeOsd => self.on_ceph(|it| it.freeze(&[osd], PAST_THE_CALL_LIMIT)),
+            CutOsd => self.on_ceph(|it| it.cut_from_everything(osd)),
+            OldOsd => self.on_ceph(|it| it.return_with_an_old_copy(osd)),
+            EmptyOsd => self.on_ceph(|it| it.return_with_nothing(osd)),
+            RottenOsd => self.on_ceph(|it| it.return_rotten(osd)),
+            KillMonitor => self.on_ceph(|it| it.restart(&[monitor], PAST_THE_LEASE)),
+            FreezeMonitor => self.on_ceph(|it| it.freeze(&[monitor], PAST_THE_CALL_LIMIT)),
+            OldMonitor => self.on_ceph(|it| it.return_with_an_old_copy(monitor)),
+            EmptyMonitor => self.on_ceph(|it| it.return_with_nothing(monitor)),
+            KillManager => self.on_ceph(|it| it.restart(&[Process::Manager], PAST_THE_LEASE)),
+            KillOsdAndNode => self.strike(number).on_ceph(|it| it.crash(&[osd], &[number])),
+            // Nobody is fenced until the monitors that are left have chosen a leader.
+            KillMonitorAndNode => {
+                self.strike(number).reach(OnlyWaits).on_ceph(|it| it.crash(&[monitor], &[number]))
+            }
 
             JumpClock => self.jump_clocks(),
             FillVolume => self.reach(NobodyElseFenced).fill_volume(number, Self::stay_full),
@@ -375,6 +395,14 @@ impl<'a> Injection<'a> {
         let length = self.ending_cleanly().length(length);
         let _cuts = (self.drop_packets(one, others)?, self.drop_packets(others, one)?);
         pause(length).inspect(|()| self.note("heal"))
+    }
+
+    /// Ceph's clients do not use their nodes' addresses.
+    fn cut_from_everything(&mut self, process: Process) -> Result<()> {
+        self.note(format!("drop all packets to and from {process}"));
+        let (own, all) = (self.stage.cluster.addresses(&[process])?, ["127.0.0.0/8".into()]);
+        let _cuts = (Cut::new(&own, &all)?, Cut::new(&all, &own)?);
+        pause(self.length(PAST_THE_CALL_LIMIT)).inspect(|()| self.note("heal"))
     }
 
     fn cut_one_way(&mut self, one: &[Process], others: &[Process]) -> Result<()> {

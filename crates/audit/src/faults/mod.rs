@@ -3,6 +3,7 @@
 //! A round is one fault, or several that overlap. After each, every node must work again.
 
 mod bridges;
+mod ceph;
 mod disks;
 mod hang;
 pub mod hostile;
@@ -115,6 +116,19 @@ pub enum Kind {
     BridgedStoreOutage,
     KillInStoreOutage,
     FailOverPath,
+    KillOsd,
+    FreezeOsd,
+    CutOsd,
+    OldOsd,
+    EmptyOsd,
+    RottenOsd,
+    KillMonitor,
+    FreezeMonitor,
+    OldMonitor,
+    EmptyMonitor,
+    KillManager,
+    KillOsdAndNode,
+    KillMonitorAndNode,
 }
 
 impl Kind {

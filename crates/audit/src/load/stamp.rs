@@ -44,6 +44,13 @@ pub fn decode(object: Object, bytes: &[u8], length: usize) -> Reply {
     Reply::Values(least, greatest)
 }
 
+/// Whether these look like some object's contents, and not like a hole.
+pub fn is_all_of_one_value(bytes: &[u8]) -> bool {
+    let words = Vec::from_iter(bytes.as_chunks().0.iter().map(|it| u64::from_le_bytes(*it)));
+    let is_alike = |pair: &[u64]| pair[0] != pair[1] && (pair[0] ^ pair[1]) >> CHECK_BITS == 0;
+    words[0] >> CHECK_BITS != 0 && words.windows(2).all(is_alike)
+}
+
 pub fn encode_line(line: u64) -> Vec<u8> {
     let check = format!(" {:016x}", hash(line)).repeat(5);
     format!("{line:018x}{check}\n").into_bytes()

@@ -283,6 +283,7 @@ impl Drop for Farm {
         if std::thread::panicking() {
             self.folder.disable_cleanup(true);
             fs::remove_dir_all(self.path("store")).ok();
+            fs::remove_dir_all(self.path("ceph")).ok();
             eprintln!("The logs are in {}", self.path("log").display());
         }
     }

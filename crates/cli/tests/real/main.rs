@@ -4,6 +4,7 @@
 mod backups;
 mod bad_input;
 mod bystanders;
+mod ceph;
 mod closes;
 mod commands;
 mod deployment;
