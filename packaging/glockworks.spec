@@ -8,6 +8,7 @@ Version: %{program_version}
 Release: 1
 Summary: Cluster file system for render farms
 License: Apache-2.0
+Suggests: librbd1
 Suggests: logrotate
 
 %description

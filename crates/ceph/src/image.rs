@@ -15,7 +15,7 @@ use crate::pool::{Pool, checked, copy_text, text_from};
 
 const LAYERING: u64 = 1;
 /// 4 MiB.
-const OBJECT_BITS: c_int = 22;
+pub const OBJECT_BITS: c_int = 22;
 /// Ceph would first ask every client to pause, and wait 20 s for one that is frozen.
 const WITHOUT_PAUSING: u32 = 1;
 const FROM_THE_POOL: c_int = 1;

@@ -13,6 +13,7 @@ use glockworks_disk::Headroom;
 use serde::Deserialize;
 use serde_json::json;
 
+use crate::image::OBJECT_BITS;
 use crate::pool::Pool;
 
 /// By Ceph's defaults, OSDs report every 5 s, and the manager passes that on every 2 s.
@@ -51,17 +52,24 @@ impl Sample {
         struct Quota {
             quota_max_bytes: u64,
             current_num_bytes: u64,
+            quota_max_objects: u64,
+            current_num_objects: u64,
         }
         let Pools { pools } = pool.ask_monitors(json!({ "prefix": "df" }))?;
         let found = pools.into_iter().find(|it| it.name == pool.name).map(|it| it.stats);
         let Some(usage) = found.filter(|it| it.stored + it.max_avail > 0) else { return Ok(None) };
         let quota: Quota =
             pool.ask_monitors(json!({ "prefix": "osd pool get-quota", "pool": pool.name }))?;
-        let within_quota = quota.quota_max_bytes.saturating_sub(quota.current_num_bytes);
-        let (stored_bytes, room_bytes) = match quota.quota_max_bytes {
-            1.. if within_quota < usage.max_avail => (quota.current_num_bytes, within_quota),
-            _ => (usage.stored, usage.max_avail),
-        };
+        let as_bytes = |objects: u64| objects.saturating_mul(1 << OBJECT_BITS);
+        let (mut stored_bytes, mut room_bytes) = (usage.stored, usage.max_avail);
+        for (used, most) in [
+            (quota.current_num_bytes, quota.quota_max_bytes),
+            (as_bytes(quota.current_num_objects), as_bytes(quota.quota_max_objects)),
+        ] {
+            if most > 0 && most.saturating_sub(used) < room_bytes {
+                (stored_bytes, room_bytes) = (used, most.saturating_sub(used));
+            }
+        }
         Ok(Some(Self { stored_bytes, room_bytes, writers: writers.max(1) as u64 }))
     }
 

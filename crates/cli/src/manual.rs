@@ -11,7 +11,8 @@ use clap_mangen::Man;
 use clap_mangen::roff::{Roff, bold, roman};
 use glockworks_disk::Fencing;
 
-use crate::config::{Config, Device, ETCD_PORT, MASTER_PORT, STORE_PORT, Store};
+use crate::config::{Ceph, Config, Device, ETCD_PORT, MASTER_PORT, STORE_PORT, Store};
+use crate::size::Size;
 use crate::{Command, helper};
 
 #[derive(clap::Args)]
@@ -82,6 +83,13 @@ fn configuration_page() -> String {
         cluster_id: 0x0123_4567_89ab_cdef_0123_4567_89ab_cdef,
         store: Some(Store::at(at(1, STORE_PORT))),
         device: Some(Device { path: "/dev/mapper/farm".into(), fencing: Fencing::Reservations }),
+        ceph: Some(Ceph {
+            pool: "farm".into(),
+            image: "volume".into(),
+            size: Size(1 << 40),
+            configuration: "/etc/ceph/ceph.conf".into(),
+            user: "glockworks".into(),
+        }),
         ..example
     };
 

@@ -139,13 +139,32 @@ fn a_pool_that_others_fill_to_the_brim_is_still_read_and_fences_nobody() {
     admin("cmp wanted mnt/1/kept").succeeds();
     let writing = admin("LC_ALL=C dd if=/dev/urandom of=mnt/0/more bs=1M count=200").fails();
     assert!(writing.contains("No space left"), "{writing}");
+    for log in ["node-0", "node-1"].map(|node| farm.log(node)) {
+        assert!(!log.contains("fencing done") && !log.contains("cannot renew"), "{log}");
+    }
+    farm.kill("node-1");
+    farm.up("--nodes 3").succeeds();
+    admin("cmp wanted mnt/1/kept; cmp wanted mnt/2/kept").succeeds();
     admin("ceph osd pool set-quota glockworks max_bytes 0").succeeds();
     eventually("there is room again", seconds(60), || {
         admin("cp wanted mnt/0/more").ends().0 == Some(0)
     });
     admin("cmp wanted mnt/1/more").succeeds();
-    for log in ["node-0", "node-1"].map(|node| farm.log(node)) {
-        assert!(!log.contains("fencing done") && !log.contains("cannot renew"), "{log}");
-    }
     farm.stop_and_check();
+}
+
+#[test]
+// needs: kind=busy cores=2 seconds=40
+fn nodes_refuse_an_image_that_is_rolled_back_under_them() {
+    let farm = Farm::start("--disk ceph --size 1G --nodes 2");
+    let admin = |script: &str| as_admin(&farm, script);
+    admin("echo old >mnt/0/shot; sync -f mnt/0; rbd snap create glockworks/volume@old").succeeds();
+    admin("echo new >mnt/0/shot; sync -f mnt/0; sleep 2").succeeds();
+    admin("rbd snap rollback glockworks/volume@old").succeeds();
+    for node in 0..2 {
+        eventually("the node gives up", seconds(60), || {
+            let found = fs::read_to_string(farm.on(node, "shot"));
+            found.inspect(|text| assert_eq!(text, "new\n")).is_err()
+        });
+    }
 }
