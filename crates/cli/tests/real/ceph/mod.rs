@@ -8,7 +8,8 @@ mod volume;
 
 use std::rc::Rc;
 
-use glockworks_disk::{CephClient, Disk};
+use glockworks_ceph::CephClient;
+use glockworks_disk::Disk;
 
 use self::promises::{MIB, Site};
 use crate::farm::{Farm, Job, shell};
