@@ -8,7 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures::future::ready;
+use futures::future::{join, ready};
 use futures::{FutureExt, TryFutureExt};
 use glockworks_disk::order::Order;
 use glockworks_disk::{Disk, DiskError, DiskFuture, Headroom, Key, check_range};
@@ -16,7 +16,7 @@ use glockworks_runtime::sleep;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
 
-use crate::image::{Access, Image, Transfer};
+use crate::image::{Access, Image, OBJECT_BITS, Transfer};
 use crate::keys::Keys;
 use crate::readers::Reader;
 use crate::space::{Answer, Sample, Space};
@@ -79,11 +79,33 @@ impl State {
 }
 
 impl Link {
+    fn submit(self: &Arc<Self>, offset: u64, length: u64, transfer: Transfer) -> DiskFuture<Bytes> {
+        if let Err(error) = check_range(offset, length, u64::MAX, SECTOR_BYTES) {
+            return Box::pin(ready(Err(error)));
+        }
+        let ((answer, answered), mut state) = (oneshot::channel(), self.state.lock());
+        if !state.has_ended {
+            let (number, range) = (state.submissions, offset..offset + length);
+            state.submissions += 1;
+            state.bytes_written += if let Transfer::Write(_) = transfer { length } else { 0 };
+            state.order.add(number, range.clone(), !matches!(transfer, Transfer::Read));
+            let (transfer, submitted) = (Some(transfer), Instant::now());
+            state.open.insert(number, Request { range, transfer, submitted, answer });
+        }
+        drop(state);
+        self.start_what_can();
+        Box::pin(answered.map(|outcome| outcome.unwrap_or(Err(DiskError::Fenced))))
+    }
+
+    fn known_bytes(&self) -> u64 {
+        self.known_bytes.load(Ordering::Relaxed)
+    }
+
     fn start_what_can(self: &Arc<Self>) {
         loop {
             let Some((number, range, transfer)) = self.state.lock().start() else { return };
             let lacks_key = !matches!(transfer, Transfer::Read) && !self.keys.is_registered();
-            if !lacks_key && range.end <= self.known_bytes.load(Ordering::Relaxed) {
+            if !lacks_key && range.end <= self.known_bytes() {
                 self.send(number, range, &transfer);
                 continue;
             }
@@ -221,24 +243,6 @@ impl CephDisk {
         Ok(Self { link: Arc::new(link), size_bytes })
     }
 
-    fn submit(&self, offset: u64, length: u64, transfer: Transfer) -> DiskFuture<Bytes> {
-        if let Err(error) = check_range(offset, length, u64::MAX, SECTOR_BYTES) {
-            return Box::pin(ready(Err(error)));
-        }
-        let ((answer, answered), mut state) = (oneshot::channel(), self.link.state.lock());
-        if !state.has_ended {
-            let (number, range) = (state.submissions, offset..offset + length);
-            state.submissions += 1;
-            state.bytes_written += if let Transfer::Write(_) = transfer { length } else { 0 };
-            state.order.add(number, range.clone(), !matches!(transfer, Transfer::Read));
-            let (transfer, submitted) = (Some(transfer), Instant::now());
-            state.open.insert(number, Request { range, transfer, submitted, answer });
-        }
-        drop(state);
-        self.link.start_what_can();
-        Box::pin(answered.map(|outcome| outcome.unwrap_or(Err(DiskError::Fenced))))
-    }
-
     /// The keys are the live image's, which a snapshot must leave alone.
     fn change_keys(
         &self,
@@ -260,7 +264,7 @@ impl Disk for CephDisk {
     }
 
     fn read(&self, offset: u64, length: usize) -> DiskFuture<Bytes> {
-        let read = self.submit(offset, length as u64, Transfer::Read);
+        let read = self.link.submit(offset, length as u64, Transfer::Read);
         if self.link.reader.is_none() {
             return read;
         }
@@ -270,7 +274,7 @@ impl Disk for CephDisk {
     }
 
     fn write(&self, offset: u64, data: Bytes) -> DiskFuture<()> {
-        Box::pin(self.submit(offset, data.len() as u64, Transfer::Write(data)).map_ok(drop))
+        Box::pin(self.link.submit(offset, data.len() as u64, Transfer::Write(data)).map_ok(drop))
     }
 
     fn write_forced(&self, offset: u64, data: Bytes) -> DiskFuture<()> {
@@ -283,7 +287,22 @@ impl Disk for CephDisk {
     }
 
     fn discard(&self, offset: u64, length: u64) -> DiskFuture<()> {
-        Box::pin(self.submit(offset, length, Transfer::Zero).map_ok(drop))
+        let first_bytes = offset.wrapping_neg() % (1 << OBJECT_BITS);
+        let is_inside = check_range(offset, length, self.link.known_bytes(), SECTOR_BYTES).is_ok();
+        if !is_inside || !(1..=length).contains(&first_bytes) {
+            return Box::pin(self.link.submit(offset, length, Transfer::Zero).map_ok(drop));
+        }
+        // librbd zeroes an object's end by setting its length, which a full pool refuses for an object
+        // that is shorter still.
+        let link = Arc::clone(&self.link);
+        let first = link.submit(offset, first_bytes, Transfer::Zero);
+        let rest = link.submit(offset + first_bytes, length - first_bytes, Transfer::Zero);
+        let first = first.or_else(async move |error| {
+            let read = || link.submit(offset, first_bytes, Transfer::Read);
+            let is_done = error == DiskError::NoSpace && read().await?.iter().all(|&it| it == 0);
+            if is_done { Ok(Bytes::new()) } else { Err(error) }
+        });
+        Box::pin(join(first, rest).map(|(first, rest)| first.and(rest).map(drop)))
     }
 
     fn headroom(&self) -> DiskFuture<Option<Headroom>> {

@@ -4,6 +4,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use glockworks_disk::extents::split;
 use glockworks_disk::{Disk, DiskError};
 use glockworks_runtime::{random, wall_clock};
 
@@ -84,6 +85,12 @@ pub async fn mkfs(disk: &dyn Disk, options: MkfsOptions) -> Result<Geometry, Mkf
     // Other formats keep signatures just past the first block, so that goes too.
     disk.discard(0, if options.keeps_ledger { CLUSTER_AREA.start } else { TOOL_AREA.start })
         .await?;
+    if !options.keeps_ledger {
+        // A full pool of Ceph lets no object grow, and a fencing must still be able to write here.
+        let block_before = |end| (end - BLOCK_BYTES, vec![0; BLOCK_BYTES as usize].into());
+        let parts = split(CLUSTER_AREA.start..TOOL_AREA.start, 1 << 20);
+        write_durably(disk, parts.map(|part| block_before(part.end))).await?;
+    }
     empty_journals(disk, &geometry).await?;
     let others = [slot_table(&geometry, 0, 1), first_group(&geometry), root(&geometry)];
     let map = map_sectors(&geometry, 0..geometry.map_sectors());

@@ -140,7 +140,8 @@ fn a_pool_that_others_fill_to_the_brim_is_still_read_and_fences_nobody() {
     let writing = admin("LC_ALL=C dd if=/dev/urandom of=mnt/0/more bs=1M count=200").fails();
     assert!(writing.contains("No space left"), "{writing}");
     for log in ["node-0", "node-1"].map(|node| farm.log(node)) {
-        assert!(!log.contains("fencing done") && !log.contains("cannot renew"), "{log}");
+        let troubles = ["fencing done", "cannot renew", "could not discard"];
+        assert!(!troubles.iter().any(|it| log.contains(it)), "{log}");
     }
     farm.kill("node-1");
     farm.up("--nodes 3").succeeds();
