@@ -38,6 +38,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 
 **The block store and the network**
 - [A commit in one request](a-commit-in-one-request.md)
+- [A disk on Ceph](a-disk-on-ceph.md): a replicated disk that we do not write
 - [A store that fills](a-store-that-fills.md)
 - [Checksums in the block store](checksums-in-the-store.md)
 - [Fencing on a real SAN](fencing-on-a-san.md): a SAN has no store
@@ -246,6 +247,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A very fast scan can take a node past its memory budget, and a rebuild a master](bugs/scan-exceeds-memory-budget.md)
 - [One bad sector can make the right disk look old, past 224 slots](bugs/shared-ledger-copy-goes-back.md)
 - [One file that is out of reach holds up a node that rejoins](bugs/slow-reopen-holds-up-node.md)
+- [A call waited 22 s while an OSD caught up](bugs/slow-while-an-osd-catches-up.md)
 - [A starved program holds up other nodes](bugs/starved-caller-holds-up-other-nodes.md)
 - [A thread's first call can outlast 30 s on a crowded machine](bugs/stranger-is-overtaken-in-a-crowd.md)
 - [Others get `EIO` while a node with one stuck recall is excused](bugs/stuck-holder-is-excused.md)
