@@ -24,6 +24,7 @@ use super::request::Request;
 
 pub const BUFFER_BYTES: usize = abi::LARGEST_WRITE_BYTES + 4096;
 /// The kernel pins a page for each part of a message, which costs more than joining this much.
+/// Only replies are joined. Notifications are few, and tests that delay them find them by their parts.
 const SHORT_MESSAGE_BYTES: usize = 256;
 
 /// The traits in [`crate::machine`] say what each message does, and which can block.
@@ -132,7 +133,7 @@ impl Device {
         let length = size_of::<OutHeader>() + parts.iter().map(|part| part.len()).sum::<usize>();
         let header = OutHeader { length: length as u32, error, unique };
         let slices = [header.as_bytes(), parts[0], parts[1], parts[2]].map(IoSlice::new);
-        let written = if length <= SHORT_MESSAGE_BYTES {
+        let written = if unique != 0 && length <= SHORT_MESSAGE_BYTES {
             let mut message = SmallVec::<[u8; SHORT_MESSAGE_BYTES]>::new();
             slices.iter().for_each(|slice| message.extend_from_slice(slice));
             rustix::io::write(self, &message)
