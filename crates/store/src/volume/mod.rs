@@ -12,7 +12,6 @@
 mod host_tests;
 mod log;
 mod manifest;
-mod pacing;
 mod pending;
 #[cfg(test)]
 mod power_cut_tests;

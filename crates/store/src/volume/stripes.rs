@@ -13,7 +13,6 @@ use rustix::fs::{OFlags, SeekFrom, seek};
 use rustix::io::Errno;
 
 use super::manifest::Manifest;
-use super::pacing::Load;
 use crate::error::{AtPath, StoreError};
 use crate::host::{self, BadBlock};
 
@@ -182,10 +181,6 @@ impl Stripes {
             punched.map_err(|error| host::placed(error, &backing.path, hole.start))?;
         }
         Ok(())
-    }
-
-    pub fn load(&self, file: usize) -> Load<'_> {
-        Load::of(&self.files[file].cached)
     }
 
     /// For a checkpoint.
