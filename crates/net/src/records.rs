@@ -5,15 +5,12 @@ use std::io::{self, IoSlice};
 
 use rustls::unbuffered::{ConnectionState, EncryptError, UnbufferedStatus};
 use rustls::{Error, InvalidMessage};
-use tokio::io::ReadBuf;
 
 use crate::handshake::Side;
 
 pub const HEADER_BYTES: usize = 5;
 /// RFC 8446, section 5.2.
 pub const LONGEST_RECORD_BYTES: usize = HEADER_BYTES + (1 << 14) + 256;
-/// Copying this much costs more than one more record.
-const LONG_PIECE_BYTES: usize = 1 << 14;
 
 thread_local! {
     /// rustls would give each piece a record of its own.
@@ -32,13 +29,8 @@ pub trait Records: Send {
 
     fn seal_end(&mut self, sealed: &mut Vec<u8>) -> io::Result<()>;
 
-    /// Puts what one whole record holds, which may be nothing, in `room`, and appends the `rest`.
-    fn open(
-        &mut self,
-        record: &mut [u8],
-        room: &mut ReadBuf,
-        rest: &mut Vec<u8>,
-    ) -> Result<Content, Error>;
+    /// Appends what one whole record holds, which may be nothing.
+    fn open(&mut self, record: &mut [u8], data: &mut Vec<u8>) -> Result<Content, Error>;
 }
 
 /// The length of the whole record.
@@ -57,17 +49,8 @@ impl<S: Side> Records for S {
         }
         JOINED.with_borrow_mut(|joined| {
             joined.clear();
-            let mut left = length;
             for piece in pieces {
-                let piece = &piece[..piece.len().min(left)];
-                left -= piece.len();
-                if piece.len() < LONG_PIECE_BYTES {
-                    joined.extend_from_slice(piece);
-                } else {
-                    seal(self, Some(joined), sealed)?;
-                    joined.clear();
-                    seal(self, Some(piece), sealed)?;
-                }
+                joined.extend_from_slice(&piece[..piece.len().min(length - joined.len())]);
             }
             seal(self, Some(joined), sealed)
         })
@@ -77,19 +60,12 @@ impl<S: Side> Records for S {
         seal(self, None, sealed)
     }
 
-    fn open(
-        &mut self,
-        record: &mut [u8],
-        room: &mut ReadBuf,
-        rest: &mut Vec<u8>,
-    ) -> Result<Content, Error> {
+    fn open(&mut self, record: &mut [u8], data: &mut Vec<u8>) -> Result<Content, Error> {
         let UnbufferedStatus { mut discard, state } = self.process(record);
         match state? {
             ConnectionState::ReadTraffic(mut traffic) => {
                 while let Some(opened) = traffic.next_record().transpose()? {
-                    let fits = opened.payload.len().min(room.remaining());
-                    room.put_slice(&opened.payload[..fits]);
-                    rest.extend_from_slice(&opened.payload[fits..]);
+                    data.extend_from_slice(opened.payload);
                     discard += opened.discard;
                 }
             }

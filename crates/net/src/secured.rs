@@ -66,7 +66,7 @@ impl Secured {
     }
 
     /// Returns false if no whole record has come.
-    fn open_record(&mut self, room: &mut ReadBuf<'_>) -> Result<bool, Error> {
+    fn open_record(&mut self) -> Result<bool, Error> {
         let unopened = &mut self.incoming[self.unopened.clone()];
         let length = unopened.first_chunk().map_or(HEADER_BYTES, record_bytes);
         if length > LONGEST_RECORD_BYTES {
@@ -74,37 +74,14 @@ impl Secured {
         }
         let Some(record) = unopened.get_mut(..length) else { return Ok(false) };
         self.opened = SPARE_OPENED.take();
-        let filled = room.filled().len();
-        let content = self.records.open(record, room, &mut self.opened).inspect_err(|_| {
-            room.set_filled(filled);
-            self.opened.clear();
-        });
-        if let Content::End = content? {
+        if let Content::End =
+            self.records.open(record, &mut self.opened).inspect_err(|_| self.opened.clear())?
+        {
             self.end = Some(Ok(()));
         }
         self.unopened.start += length;
         self.give_back_if_empty();
         Ok(true)
-    }
-
-    /// Ready once `room` has been given bytes, or `opened` has some, or the stream has ended.
-    fn poll_open(
-        &mut self,
-        context: &mut Context<'_>,
-        room: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        let wanted = room.remaining();
-        while self.opened.is_empty() && room.remaining() == wanted {
-            if self.end.is_some() {
-                return Poll::Ready(self.check());
-            }
-            match self.open_record(room) {
-                Ok(true) => {}
-                Ok(false) => ready!(self.poll_receive(context))?,
-                Err(error) => self.end = Some(Err(error.into())),
-            }
-        }
-        Poll::Ready(Ok(()))
     }
 
     fn poll_receive(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
@@ -162,7 +139,16 @@ impl Duplex for Secured {
 impl AsyncBufRead for Secured {
     fn poll_fill_buf(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<&[u8]>> {
         let this = self.get_mut();
-        ready!(this.poll_open(context, &mut ReadBuf::new(&mut [])))?;
+        while this.opened.is_empty() {
+            if this.end.is_some() {
+                return Poll::Ready(this.check().map(|()| &[][..]));
+            }
+            match this.open_record() {
+                Ok(true) => {}
+                Ok(false) => ready!(this.poll_receive(context))?,
+                Err(error) => this.end = Some(Err(error.into())),
+            }
+        }
         Poll::Ready(Ok(&this.opened[this.read_bytes..]))
     }
 
@@ -182,10 +168,7 @@ impl AsyncRead for Secured {
         context: &mut Context<'_>,
         room: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        if self.opened.is_empty() {
-            return self.poll_open(context, room);
-        }
-        let opened = &self.opened[self.read_bytes..];
+        let opened = ready!(self.as_mut().poll_fill_buf(context))?;
         let bytes = opened.len().min(room.remaining());
         room.put_slice(&opened[..bytes]);
         self.consume(bytes);
