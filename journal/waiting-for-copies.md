@@ -37,7 +37,7 @@ A written page [is retained](when-a-late-store-may-be-merged.md) before its writ
 | Refuse writable mappings | Exact, but the main job would not run. |
 | **Catch each writable page's frame as it is filled, and always fail for a miss** | Chosen. |
 
-No interface gives us a page before programs can have it. So a thread with a real-time priority waits for the fill, and is woken with them. A miss needs a program to store, write back and drop before that thread has run, and gives a false `EIO`. Five causes of misses were traced:
+No interface gives us a page before programs can have it. So a thread with a real-time priority waits for the fill, and is woken with them. A miss needs a program to store, write back and drop before that thread has run, and gives a false `EIO`. Six causes of misses were traced:
 
 | Cause | Shown by | Cure |
 |---|---|---|
@@ -45,6 +45,7 @@ No interface gives us a page before programs can have it. So a thread with a rea
 | An `mmap` waited for the first page ahead of our thread, which the kernel then leaves asleep | 9 errors in 189 tasks on 6.12, and none in 161 afterwards | Wait for the last page |
 | One page that had gone spoilt the whole catch | 1 of 600 seeds | Keep both ends |
 | A thread that reads one page by itself unlocks it, and so has a head start | 10 of 672 seeds, with the last page looked for twice | None. Stopping it with `ptrace` left 1 of 1,000, but meddles with programs. The model now runs our thread first, so it no longer shows [what is left](bugs/old-kernels-miss-a-page.md) |
+| Frames that it had were held back while it waited for a page that had gone | 3 of 1,200 seeds of `old-writes` | Send each at once |
 | `fallocate` made the last page longer than its frame | 2 of 600 seeds | Recall that page first |
 
 Each writable fill costs a job and about five requests of our own. Only the last 128 MiB of such fills stay cached, so a larger mapping of an `O_RDWR` handle is read again and again. Newer kernels pay nothing.

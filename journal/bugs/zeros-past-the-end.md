@@ -1,7 +1,7 @@
 +++
 status = "limit"
 class = "wrong-data"
-issue = "**A cached read shows zeros past the end** if a write on this node overlaps another node's truncate. Read through a handle that is open for writing too."
+issue = "**A cached read shows zeros past the end** if a write or a punch on this node overlaps another node's truncate. Read through a handle that is open for writing too."
 stories = ["zeros::a_reader_sees_no_zeros_past_the_end_when_a_truncate_overlaps_a_write"]
 +++
 
@@ -14,6 +14,8 @@ A cached read shows zeros past the end if a write on this node overlaps another 
 ## The cause
 
 One page past the new end is still handed out, and a writer on this node raises the kernel's size before the reader has looked at it.
+
+A punch of that page does the same. Its reply makes the kernel ignore that the page came short, so the old size stands until the daemon has lowered it. One of 1,000 seeds of `old-sizes` showed that.
 
 The background is in [Readers of a growing file](../readers-of-a-growing-file.md).
 

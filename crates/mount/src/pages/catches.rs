@@ -11,7 +11,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{Shared, join_all};
+use futures::future::{LocalBoxFuture, Shared, join_all};
 use glockworks_fs::interface::{InodeId, PAGE_BYTES};
 use glockworks_runtime::{spawn, timeout};
 use tokio::sync::oneshot;
@@ -27,14 +27,15 @@ const MOST_PAGES: u64 = 1 << 15;
 /// A look for a page that was copied and has gone waits for the very answer that it holds up.
 pub const LONGEST_LOOK: Duration = Duration::from_millis(250);
 
-/// By their pages.
-type Frames = Rc<BTreeMap<u64, Rc<dyn Frame>>>;
+type Caught = LocalBoxFuture<'static, Option<Rc<dyn Frame>>>;
 
-/// Of one fill.
-#[derive(Clone)]
+/// Where each page's frame is to be sent.
+type Places = BTreeMap<u64, oneshot::Sender<Box<dyn Frame>>>;
+
 struct Catch {
+    /// That of its fill.
     number: u64,
-    frames: Shared<oneshot::Receiver<Frames>>,
+    frame: Shared<Caught>,
 }
 
 #[derive(Default)]
@@ -52,8 +53,8 @@ impl Catches {
         inode: InodeId,
         page: u64,
     ) -> impl Future<Output = Option<Rc<dyn Frame>>> + use<> {
-        let catch = self.latest.get(&(inode, page)).cloned();
-        async move { catch?.frames.await.ok()?.get(&page).cloned() }
+        let frame = self.latest.get(&(inode, page)).map(|catch| catch.frame.clone());
+        async { frame?.await }
     }
 
     /// Whether a catch of the page was tried.
@@ -64,8 +65,8 @@ impl Catches {
     /// For a recall, which must not win the race for pages that have just been filled.
     pub fn outwait(&self, inode: InodeId, pages: &Range<u64>) -> impl Future<Output = ()> + use<> {
         let catches = self.latest.range((inode, pages.start)..(inode, pages.end));
-        let mut catches = Vec::from_iter(catches.map(|(_, catch)| catch.frames.clone()));
-        catches.dedup_by(|one, other| one.ptr_eq(other));
+        let catches = catches.map(|(_, catch)| catch.frame.clone());
+        let catches = Vec::from_iter(catches.filter(|it| it.clone().now_or_never().is_none()));
         async {
             if !catches.is_empty() {
                 let _a_page_has_gone_already = timeout(LONGEST_LOOK, join_all(catches)).await;
@@ -79,10 +80,16 @@ impl Catches {
         self.latest.extract_if(keys, |_, catch| catch.number <= last).for_each(drop);
     }
 
-    fn add(&mut self, inode: InodeId, pages: Range<u64>, catch: &Catch) {
-        self.latest.extend(pages.clone().map(|page| ((inode, page), catch.clone())));
+    fn add(&mut self, inode: InodeId, pages: Range<u64>, number: u64) -> Places {
         self.pages_in_fills += pages.end - pages.start;
-        self.fills.push_back((inode, pages, catch.number));
+        self.fills.push_back((inode, pages.clone(), number));
+        let expect = |page| {
+            let (place, frame) = oneshot::channel::<Box<dyn Frame>>();
+            let frame = frame.map(|it| it.ok().map(Rc::from)).boxed_local().shared();
+            self.latest.insert((inode, page), Catch { number, frame });
+            (page, place)
+        };
+        pages.map(expect).collect()
     }
 
     fn take_surplus(&mut self) -> Option<(InodeId, Range<u64>, u64)> {
@@ -100,20 +107,25 @@ impl Catches {
 
 /// An `mmap` or a notification may be waiting to drop the pages. It waits for the first of its own, and is
 /// woken in place of any who wait behind it. So this waits for the last, and makes do with both ends.
-async fn frames_among(
-    file: &dyn OwnFile,
-    pages: &Range<u64>,
-) -> io::Result<Vec<(u64, Box<dyn Frame>)>> {
+/// Each frame is sent at once, since a look for a page that has gone can wait for another's writeback.
+async fn catch(file: &dyn OwnFile, pages: &Range<u64>, mut places: Places) -> io::Result<()> {
+    let mut send = async |pages: Range<u64>| {
+        let frames = file.frames(pages.clone()).await?;
+        let count = frames.len() as u64;
+        for (page, frame) in pages.zip(frames) {
+            let _filled_again = places.remove(&page).map(|place| place.send(frame));
+        }
+        io::Result::Ok(count)
+    };
     let last = pages.end - 1;
-    let mut frames = Vec::from_iter((last..).zip(file.frames(last..pages.end).await?));
-    let first = file.frames(pages.start..last).await?;
-    let rest = pages.start + first.len() as u64 + 1..last;
-    frames.extend(pages.clone().zip(first));
-    for page in rest.rev() {
-        let Some(frame) = file.frames(page..page + 1).await?.pop() else { break };
-        frames.push((page, frame));
+    send(last..pages.end).await?;
+    let missing = pages.start + send(pages.start..last).await?;
+    for page in (missing + 1..last).rev() {
+        if send(page..page + 1).await? == 0 {
+            break;
+        }
     }
-    Ok(frames)
+    Ok(())
 }
 
 impl PageCache {
@@ -126,26 +138,19 @@ impl PageCache {
 
     /// For an unanswered fill. Ends when a thread is about to wait for its pages, or has failed.
     pub(super) async fn begin_catch(&self, inode: InodeId, pages: Range<u64>) {
-        let ((is_ready, readiness), (found, finding)) = (oneshot::channel(), oneshot::channel());
-        let (caught, frames) = oneshot::channel();
-        let catch = Catch { number: self.number(), frames: frames.shared() };
-        self.retained.borrow_mut().catches.add(inode, pages.clone(), &catch);
+        let (is_ready, readiness) = oneshot::channel::<()>();
+        let places = self.retained.borrow_mut().catches.add(inode, pages.clone(), self.number());
         let cache = self.shared();
         spawn(async move {
             let work = async move |file: &dyn OwnFile| {
                 let precedence = file.go_first();
-                let _nobody_waits =
-                    (is_ready.send(()), found.send(frames_among(file, &pages).await?));
+                drop(is_ready);
+                catch(file, &pages, places).await?;
                 drop(precedence);
                 file.drop_refused_pages(pages.end).await
             };
-            let job = cache.through_own_handle(inode, (Purpose::Probe, Lane::Call), work);
-            let share = |frames: Vec<(u64, Box<dyn Frame>)>| {
-                caught
-                    .send(Rc::new(frames.into_iter().map(|(page, it)| (page, it.into())).collect()))
-            };
             let _a_miss_shows_at_the_writeback =
-                futures::join!(job, finding.map(|it| it.map(share)));
+                cache.through_own_handle(inode, (Purpose::Probe, Lane::Call), work).await;
         });
         let take_surplus = || self.retained.borrow_mut().catches.take_surplus();
         while let Some((inode, pages, number)) = take_surplus() {
