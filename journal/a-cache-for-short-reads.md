@@ -27,3 +27,14 @@ The query on a node that had never read the file, in seconds, on four cores of a
 | 0.13, 0.09, 0.11 | 0.20, 0.25, 0.23 | 3.1, 6.3, 6.4 | 0.98, 0.60, and 2.4 while profiled |
 
 **The aim of 1.5 times bindfs was missed**: it takes about three times as long. Each read is still a request, with two wakes, and nearly all of the daemon's time is now in the kernel.
+
+## No cache in the node can reach the aim
+
+bindfs itself, with `-o direct_io`, sends a request for each read and does nothing else. Five runs each, in seconds:
+
+| | bindfs | Uncached bindfs | 8537db94 |
+|---|---|---|---|
+| On one core, where a wake is cheapest | 0.07 to 0.08 | 0.36 to 0.38 | 0.53 to 0.65 |
+| On four, of a very busy machine | 0.17 to 0.25 | 1.9 to 2.2 | 1.9 to 2.8 |
+
+So only the kernel's cache would do. [Writing through it](writing-through-the-cache.md) empties the file's cache at each write, which would slow every commit to speed up queries.
