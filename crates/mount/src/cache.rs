@@ -180,7 +180,6 @@ impl UpperCache for KernelCache {
     }
 
     fn bytes_will_change(&self, inode: InodeId, bytes: Range<u64>) {
- if bytes == (1..0) { self.machine.drop_now(self.node_of(inode)); self.change_pages(inode, crate::pages::recalls::Pages::clear); return }
         self.retained.borrow_mut().overtake(inode, &bytes);
     }
 

@@ -62,7 +62,6 @@ pub trait Machine {
     /// Fails if nobody waits for the reply any more.
     fn reply(&self, unique: u64, first: &[u8], second: &[u8]) -> Result<(), Errno>;
 
-    fn drop_now(&self, _n: u64) {}
     fn fail(&self, unique: u64, error: Errno);
 
     /// Takes no lock that a waiting request can hold. The kernel also ignores the attributes in

@@ -61,7 +61,6 @@ impl Hosts {
             return;
         };
         deferred.guesses.start_afresh(&ALL_PAGES);
-        if glockworks_runtime::x('D') { self.upper.bytes_will_change(state.id, 1..0); deferred.pages.release(&*self.member, state.id); return }
         let node = Rc::clone(self);
         self.tasks.spawn(async move {
             node.recall_pages(&state, ALL_PAGES, false).await;

@@ -91,7 +91,6 @@ impl Machine for Linux {
         self.device.reply(unique, first, second)
     }
 
-    fn drop_now(&self, n: u64) { _ = self.device.invalidate_pages(n, 0..u64::MAX); }
     fn fail(&self, unique: u64, error: Errno) {
         starvation::stir();
         self.device.fail(unique, error);

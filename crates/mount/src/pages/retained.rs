@@ -83,7 +83,6 @@ struct Absence {
 impl Entry {
     /// `None` if the frame is as it was written. One that cannot be read has lost everything.
     fn difference(&self, view: &mut View) -> Option<Option<Vec<u8>>> {
-        if glockworks_runtime::x('C') {return None}
         let Ok(stored) = self.frame.as_ref()?.contents(view) else { return Some(None) };
         let known = stored.len().min(self.written.len());
         let mut stored =

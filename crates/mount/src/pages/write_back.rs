@@ -28,7 +28,7 @@ impl<F: Operations> FileData<F> {
         // then send no flush, and so free no locks.
         let call =
             scopeguard::guard(call, |call| _ = call.reply(&LengthOut { length, padding: 0 }));
-        let unretained = if glockworks_runtime::x('R') {Vec::new()} else {self.note_written(call.inode, offset, &request.body)};
+        let unretained = self.note_written(call.inode, offset, &request.body);
         let _shows_at_the_next_sync = self.store_pages(call.inode, offset, request.body).await;
         self.retain(unretained).await;
         Ok(())

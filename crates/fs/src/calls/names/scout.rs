@@ -52,7 +52,7 @@ impl Scout {
     /// A miss costs processor time, but far from the disk it is its two round trips that count.
     fn misses_worth_a_batch(&self, node: &Names, entries: u64) -> u32 {
         let entries = if self.is_listed.get() { 0 } else { entries.min(BATCH as u64) };
-        let by_work = (entries as u32 / if glockworks_runtime::x('S') {16} else {BATCHED_PER_MISS}).max(if glockworks_runtime::x('N') {99999} else {2});
+        let by_work = (entries as u32 / BATCHED_PER_MISS).max(2);
         let by_wait =
             (BATCHED_COST * entries as u32).div_duration_f32(2 * node.storage.round_trip());
         if node.is_far() { (by_wait as u32).clamp(1, by_work) } else { by_work }
@@ -123,12 +123,12 @@ impl Names {
                 scout.passes.update(|passes| passes.saturating_add(1));
             }
         }
-        let fetch = async |inode: InodeId, kind: u32| {
+        let fetch = async |inode: InodeId| {
             let held = match is_a_walk {
                 true => self.lock(inode, Mode::Shared).await?,
                 false => self.try_neighbour(inode).await?,
             };
-            if held.is_deferred() || !is_a_walk && kind == 0o100000 && glockworks_runtime::x('L') {
+            if held.is_deferred() {
                 return Ok(());
             }
             self.inspect(View::Current, |reading| {
@@ -142,7 +142,7 @@ impl Names {
             .await
         };
         let unknown = listed.iter().filter(|entry| self.inodes.get(entry.inode).is_none());
-        let fetches: Vec<_> = unknown.map(|entry| fetch(entry.inode, entry.file_type)).collect();
+        let fetches: Vec<_> = unknown.map(|entry| fetch(entry.inode)).collect();
         scout.lookups_owed.set(fetches.len() as u32 / BATCHED_PER_MISS);
         join_all(fetches).await;
         Ok(())
