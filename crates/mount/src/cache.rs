@@ -18,7 +18,6 @@ use crate::machine::Machine;
 use crate::metadata::MetadataCache;
 use crate::metadata::changes::Name;
 use crate::pages::cache::PageCache;
-use crate::pages::recalls::Pages;
 use crate::pages::sizes::SizeCache;
 use crate::storeys::rests_on;
 use crate::supervisor::{HIDDEN_END, Link};
@@ -57,7 +56,7 @@ impl KernelCache {
         if self.has_pages(inode)
             && self.machine.invalidate_attributes(self.node_of(inode)) == Err(Errno::ENOENT)
         {
-            self.change_pages(inode, Pages::clear);
+            self.pages_gone(inode);
         }
     }
 
@@ -163,8 +162,7 @@ impl UpperCache for KernelCache {
     }
 
     fn read_only_pages(&self, inode: InodeId) -> Vec<Range<u64>> {
-        let runs = self.existing(inode, |cached| cached.pages.as_deref().map(Pages::read_only));
-        runs.flatten().unwrap_or_default()
+        self.files.read_only_pages(inode)
     }
 
     fn retains(&self, inode: InodeId, pages: &Range<u64>) -> bool {
@@ -172,15 +170,15 @@ impl UpperCache for KernelCache {
     }
 
     fn take_late_stores(&self, inode: InodeId, pages: &mut Range<u64>) -> Vec<(u64, Bytes)> {
-        self.retained.borrow_mut().take_safe_stores(inode, pages)
+        self.files.take_safe_stores(inode, pages)
     }
 
     fn pages_leave(&self, inode: InodeId, pages: Range<u64>, turn: Option<u64>, size: u64) {
-        self.retained.borrow_mut().note_departure(inode, &pages, turn, size);
+        self.files.note_departure(inode, &pages, turn, size);
     }
 
     fn bytes_will_change(&self, inode: InodeId, bytes: Range<u64>) {
-        self.retained.borrow_mut().overtake(inode, &bytes);
+        self.files.overtake(inode, &bytes);
     }
 
     fn recall_progress(&self, inode: InodeId) -> u64 {

@@ -15,8 +15,6 @@ use futures::future::Shared;
 use glockworks_fs::interface::{InodeId, PAGE_BYTES};
 use tokio::sync::{Notify, oneshot};
 
-pub const ALL_PAGES: Range<u64> = 0..u64::MAX;
-
 /// A writeback that takes longer than this is answered.
 const PATIENCE: Duration = Duration::from_millis(100);
 /// When the backlog is full, writebacks wait so that the kernel slows the programs down. If one waits
@@ -105,6 +103,7 @@ impl Backlog {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::pages::WHOLE_FILE;
 
     const FILE: InodeId = InodeId(7);
 
@@ -115,9 +114,9 @@ mod tests {
         let (first, second) = (backlog.add(FILE, 0..2), backlog.add(FILE, 1..3));
         assert_eq!([0..1, 1..2, 3..9].map(has_landed), [false, false, true]);
         drop(first);
-        assert_eq!([0..1, 1..2, ALL_PAGES].map(has_landed), [true, false, false]);
+        assert_eq!([0..1, 1..2, WHOLE_FILE].map(has_landed), [true, false, false]);
         drop(second);
-        assert!(has_landed(ALL_PAGES));
+        assert!(has_landed(WHOLE_FILE));
     }
 
     #[test]

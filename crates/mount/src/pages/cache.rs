@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::ops::Range;
 use std::rc::{Rc, Weak};
 
+use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use glockworks_fs::interface::{Attributes, InodeId, Timestamp};
 use glockworks_runtime::{Instant, now};
@@ -25,10 +26,10 @@ pub struct PageCache {
     this: Weak<Self>,
     pub(super) punches: Punches,
     pub(super) inodes: Records<Cached>,
-    pub retained: RefCell<Retained>,
-    pub backlog: Rc<Backlog>,
+    pub(super) retained: RefCell<Retained>,
+    pub(super) backlog: Rc<Backlog>,
     pub at_risk: Rc<AtRisk>,
-    pub streams: RefCell<Streams>,
+    pub(super) streams: RefCell<Streams>,
     /// Woken whenever the file system has refused dirty pages, which the kernel takes to be written.
     pub stores_lost: Notify,
 }
@@ -36,10 +37,10 @@ pub struct PageCache {
 rests_on!(PageCache, metadata: Rc<MetadataCache>);
 
 #[derive(Default)]
-pub(crate) struct Cached {
-    pub(crate) pages: Option<Box<Pages>>,
+pub(super) struct Cached {
+    pub(super) pages: Option<Box<Pages>>,
     /// The thread and first page of the latest fill, and when it was.
-    pub(crate) last_fill: (u32, u64, Instant),
+    pub(super) last_fill: (u32, u64, Instant),
     /// See [`PageCache::unchanging_time`].
     modified: Option<Timestamp>,
 }
@@ -72,6 +73,18 @@ impl PageCache {
         self.retained.borrow().frames_among(inode, pages).next().is_some()
     }
 
+    pub fn take_safe_stores(&self, inode: InodeId, pages: &mut Range<u64>) -> Vec<(u64, Bytes)> {
+        self.retained.borrow_mut().take_safe_stores(inode, pages)
+    }
+
+    pub fn note_departure(&self, inode: InodeId, pages: &Range<u64>, turn: Option<u64>, size: u64) {
+        self.retained.borrow_mut().note_departure(inode, pages, turn, size);
+    }
+
+    pub fn overtake(&self, inode: InodeId, bytes: &Range<u64>) {
+        self.retained.borrow_mut().overtake(inode, bytes);
+    }
+
     /// Drops the records that have run out.
     pub fn sweep(&self) {
         self.streams.borrow_mut().drop_idle();
@@ -99,7 +112,7 @@ impl PageCache {
         }
     }
 
-    pub(crate) fn record<T>(
+    pub(super) fn record<T>(
         &self,
         inode: InodeId,
         now: Instant,
@@ -108,7 +121,7 @@ impl PageCache {
         self.inodes.change(inode, now, change)
     }
 
-    pub(crate) fn existing<T>(
+    pub(super) fn existing<T>(
         &self,
         inode: InodeId,
         change: impl FnOnce(&mut Cached) -> T,

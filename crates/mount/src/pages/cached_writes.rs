@@ -24,7 +24,7 @@ use rangemap::RangeSet;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot};
 
-use super::backlog::ALL_PAGES;
+use super::WHOLE_FILE;
 use super::file_data::FileData;
 use super::sizes::SizeCache;
 use super::sizes::gate::LONGEST_HOLD;
@@ -200,7 +200,7 @@ impl<F: Operations> FileData<F> {
                 () = cache.queue_for_the_lock(inode) => cache.cached_writes.end(inode, &watched),
             }
         });
-        in_time(self.cache.recall_pages(inode, ALL_PAGES, false)).await?;
+        in_time(self.cache.recall_pages(inode, WHOLE_FILE, false)).await?;
         // The copy makes new frames with no fill.
         self.cache.note_frames_gone(inode);
         Ok(Some(attributes))

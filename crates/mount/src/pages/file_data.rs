@@ -9,7 +9,7 @@ use glockworks_fs::interface::{
 };
 use nix::errno::Errno;
 
-use super::backlog::ALL_PAGES;
+use super::WHOLE_FILE;
 use super::late_stores::LateStores;
 use super::sizes::gate::SizeGate;
 use crate::admission::deadlines::in_time;
@@ -35,7 +35,7 @@ impl<F: Operations> FileData<F> {
         sync: impl AsyncFnOnce(&F, InodeId) -> Result<()>,
     ) -> Outcome {
         self.await_punches(Some(inode)).await?;
-        in_time(self.cache.backlog.landed(inode, &ALL_PAGES)).await?;
+        in_time(self.cache.backlog.landed(inode, &WHOLE_FILE)).await?;
         let commits = !self.filesystem.is_durable(inode);
         let synced = sync(&self.filesystem, inode).await;
         // The commit has covered other inodes too, such as the directory of a new file.
@@ -59,7 +59,7 @@ impl<F: Operations> FileData<F> {
     ) -> Result<Attributes> {
         // Pages that landed later would stamp the file again.
         if changes.modified.is_some() {
-            Deadline::current().limit(self.cache.backlog.landed(inode, &ALL_PAGES)).await?;
+            Deadline::current().limit(self.cache.backlog.landed(inode, &WHOLE_FILE)).await?;
         }
         let changed = self.filesystem.set_attributes(caller, inode, changes).await;
         if changes.size.is_some() {

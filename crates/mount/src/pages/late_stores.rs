@@ -23,6 +23,7 @@ use nix::errno::Errno;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Mutex, Notify};
 
+use super::WHOLE_FILE;
 use super::catches::LONGEST_LOOK;
 use super::file_data::FileData;
 use super::punches::Phase;
@@ -33,8 +34,6 @@ use crate::callers::call::Outcome;
 use crate::callers::intents::{Pins, may_have_pinned};
 use crate::linux::blocking::Lane;
 use crate::machine::{Frame, OwnFile, View};
-
-pub const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 
 /// Other nodes see a late store after this long, if no call on this one needs it sooner.
 const MERGE_INTERVAL: Duration = Duration::from_secs(1);
@@ -79,7 +78,7 @@ impl LateStores {
 }
 
 impl<F: Operations> FileData<F> {
-    pub(crate) fn retained(&self) -> RefMut<'_, Retained> {
+    pub(super) fn retained(&self) -> RefMut<'_, Retained> {
         self.cache.retained.borrow_mut()
     }
 
@@ -210,7 +209,7 @@ impl<F: Operations> FileData<F> {
 
     /// For a fill that has just fetched these pages writable. Returns whether it has waited to learn
     /// what other nodes have done to them, and so must fetch them again.
-    pub(crate) async fn check_absences(&self, inode: InodeId, pages: &Range<u64>) -> Outcome<bool> {
+    pub(super) async fn check_absences(&self, inode: InodeId, pages: &Range<u64>) -> Outcome<bool> {
         if !self.retained().awaits_a_return(inode, pages) {
             return Ok(false);
         }
@@ -342,16 +341,8 @@ impl<F: Operations> FileData<F> {
         Ok(())
     }
 
-    pub(crate) async fn merge_all_late_stores(&self) -> Outcome {
-        let files = self.retained().files();
-        for inode in files {
-            self.merge_late_stores(inode, WHOLE_FILE).await?;
-        }
-        Ok(())
-    }
-
     /// For frames that are about to be let go.
-    pub(crate) async fn merge_for_the_last_time(&self, inode: InodeId) {
+    pub(super) async fn merge_for_the_last_time(&self, inode: InodeId) {
         if self.merge_late_stores(inode, WHOLE_FILE).await.is_err() {
             self.lose_late_stores(inode, "its page cannot be read");
         }

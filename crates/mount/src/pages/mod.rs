@@ -1,21 +1,25 @@
 //! File data in the kernel's cache, and the sizes that bound it.
 
 mod appends;
-pub(crate) mod backlog;
+mod backlog;
 pub(crate) mod cache;
 mod cached_writes;
 mod catches;
-pub(crate) mod copies;
+mod copies;
 mod direct_reads;
 mod fallocate;
 pub(crate) mod file_data;
-pub(crate) mod late_stores;
+mod late_stores;
 mod merging;
-pub(crate) mod punches;
-pub(crate) mod recalls;
+mod punches;
+mod recalls;
 mod requests;
-pub(crate) mod retained;
+mod retained;
+mod settling;
 pub(crate) mod sizes;
-pub(crate) mod streams;
+mod streams;
 pub(crate) mod truncates;
 mod write_back;
+
+/// In bytes or in pages.
+pub(crate) const WHOLE_FILE: std::ops::Range<u64> = 0..u64::MAX;

@@ -130,10 +130,6 @@ impl Pages {
         };
     }
 
-    pub fn read_only(&self) -> Vec<Range<u64>> {
-        self.read_only.iter().cloned().collect()
-    }
-
     fn is_empty(&self) -> bool {
         self.read_only.is_empty()
             && self.writable.is_empty()
@@ -283,14 +279,19 @@ impl PageCache {
 
     /// Whether reads keep getting in the way of a recall of the file's pages.
     pub fn is_recall_hampered(&self, inode: InodeId) -> bool {
-        let is_hampered = |pages: &Pages| pages.pieces.iter().any(|it| it.cuts >= PROMPT_CUTS);
-        self.existing(inode, |cached| cached.pages.as_deref().is_some_and(is_hampered))
-            == Some(true)
+        self.look(inode, |pages| pages.pieces.iter().any(|it| it.cuts >= PROMPT_CUTS))
+    }
+
+    pub fn read_only_pages(&self, inode: InodeId) -> Vec<Range<u64>> {
+        self.look(inode, |pages| pages.read_only.iter().cloned().collect())
+    }
+
+    pub fn pages_gone(&self, inode: InodeId) {
+        self.change_pages(inode, Pages::clear);
     }
 
     pub fn is_being_recalled(&self, inode: InodeId, range: &Range<u64>) -> bool {
-        let has_it = |pages: &Pages| pages.pieces.iter().any(|it| overlap(&it.pages, range));
-        self.existing(inode, |cached| cached.pages.as_deref().is_some_and(has_it)) == Some(true)
+        self.look(inode, |pages| pages.pieces.iter().any(|it| overlap(&it.pages, range)))
     }
 
     async fn cut_if_it_lasts(self: Rc<Self>, inode: InodeId, read: Range<u64>) {
@@ -320,8 +321,7 @@ impl PageCache {
     }
 
     pub(crate) fn slices_recalled(&self, inode: InodeId) -> u64 {
-        let count = |pages: &Pages| pages.slices_done.load(Relaxed);
-        self.existing(inode, |cached| cached.pages.as_deref().map(count)).flatten().unwrap_or(0)
+        self.look(inode, |pages| pages.slices_done.load(Relaxed))
     }
 
     /// Has the recalls that are under way count as having made progress.
@@ -334,15 +334,13 @@ impl PageCache {
     }
 
     pub(crate) fn has_unanswered_reads(&self, inode: InodeId) -> bool {
-        let has_any = |pages: &Pages| !pages.unanswered_reads.is_empty();
-        self.existing(inode, |cached| cached.pages.as_deref().is_some_and(has_any)) == Some(true)
+        self.look(inode, |pages| !pages.unanswered_reads.is_empty())
     }
 
     pub(crate) fn has_writable_pages(&self, inode: InodeId) -> bool {
-        let has_any = |pages: &Pages| {
+        self.look(inode, |pages| {
             !pages.writable.is_empty() || pages.pieces.iter().any(|piece| piece.may_be_dirty)
-        };
-        self.existing(inode, |cached| cached.pages.as_deref().is_some_and(has_any)) == Some(true)
+        })
     }
 
     /// Whether the kernel, the supervisor in our place, or a pinned page may have stores that we
@@ -354,7 +352,12 @@ impl PageCache {
     }
 
     /// Any page in the kernel can be changed through a mapping, however it was filled.
-    pub fn recall_read_only_pages(&self, inode: InodeId) -> LocalBoxFuture<'static, ()> {
+    pub fn expect_mapping(&self, inode: InodeId, thread: u32) -> LocalBoxFuture<'static, ()> {
+        self.retained.borrow_mut().note_user(inode, thread);
+        self.recall_read_only_pages(inode)
+    }
+
+    pub(super) fn recall_read_only_pages(&self, inode: InodeId) -> LocalBoxFuture<'static, ()> {
         self.take_back_pages(inode, 0..u64::MAX, Which::ReadOnly)
     }
 
@@ -437,7 +440,7 @@ impl PageCache {
         }
     }
 
-    pub(crate) fn take_back_pages(
+    pub(super) fn take_back_pages(
         &self,
         inode: InodeId,
         range: Range<u64>,
@@ -534,7 +537,14 @@ impl PageCache {
         });
     }
 
-    pub(crate) fn change_pages(&self, inode: InodeId, change: impl FnOnce(&mut Pages)) {
+    /// The default, for a file that has no pages.
+    fn look<T: Default>(&self, inode: InodeId, look: impl FnOnce(&Pages) -> T) -> T {
+        self.existing(inode, |cached| cached.pages.as_deref().map(look))
+            .flatten()
+            .unwrap_or_default()
+    }
+
+    pub(super) fn change_pages(&self, inode: InodeId, change: impl FnOnce(&mut Pages)) {
         self.record(inode, now(), |cached| {
             change(cached.pages.get_or_insert_default());
             cached.pages.take_if(|pages| pages.is_empty());

@@ -21,7 +21,7 @@ use glockworks_fs::interface::{InodeId, PAGE_BYTES};
 use glockworks_runtime::{Instant, now};
 use rangemap::RangeSet;
 
-use super::backlog::ALL_PAGES;
+use super::WHOLE_FILE;
 use super::catches::Catches;
 use super::merging::LateStore;
 use crate::machine::{Frame, View};
@@ -376,7 +376,7 @@ impl Retained {
     /// nothing. `suspected_since` gives the first search that saw a call that may still pin a page.
     /// A frame that differs stays until [`Self::let_go`].
     pub fn end_search(&mut self, suspected_since: impl Fn(InodeId, u64) -> Option<u64>) {
-        let view = &mut View::for_pages(&ALL_PAGES);
+        let view = &mut View::for_pages(&WHOLE_FILE);
         self.frames.retain(|id, entry| {
             let second_look = entry.searches_before + 2;
             entry.is_unpinned |= second_look <= self.searches
@@ -387,7 +387,7 @@ impl Retained {
 
     /// For a node that is stopping, to whose files no more can be stored.
     pub fn keep_only_late_stores(&mut self) {
-        let view = &mut View::for_pages(&ALL_PAGES);
+        let view = &mut View::for_pages(&WHOLE_FILE);
         self.frames.retain(|_, entry| entry.difference(view).is_some());
     }
 

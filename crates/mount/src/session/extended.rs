@@ -12,7 +12,7 @@ use nix::errno::Errno;
 use crate::admission::deadlines::in_time;
 use crate::callers::call::{Call, Outcome};
 use crate::fuse::abi::{GetExtendedAttributeIn, LengthOut, SetExtendedAttributeIn};
-use crate::pages::late_stores::WHOLE_FILE;
+use crate::pages::WHOLE_FILE;
 use crate::session::Session;
 
 const CAPABILITIES: &[u8] = b"security.capability";

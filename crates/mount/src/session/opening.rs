@@ -17,8 +17,6 @@ use crate::handles::lockers::Locker;
 use crate::handles::table::{Access, Opener};
 use crate::linux::stakes::ticks;
 use crate::names::retries::Race;
-use crate::pages::backlog::ALL_PAGES;
-use crate::pages::late_stores::WHOLE_FILE;
 use crate::pages::sizes::SizeWatch;
 use crate::session::Session;
 
@@ -202,8 +200,7 @@ impl<F: Operations> Session<F> {
         }
         let can_map_direct = self.cache.kernel.get().maps_direct_handles;
         if access == Access::Both {
-            self.retained().note_user(inode, call.thread());
-            let recalled = in_time(self.cache.recall_read_only_pages(inode)).await;
+            let recalled = in_time(self.cache.expect_mapping(inode, call.thread())).await;
             recalled.inspect_err(|_| self.drop_handle(handle))?;
         }
         // Pages that it brought in would serve the broken handle's mappings too.
@@ -260,9 +257,7 @@ impl<F: Operations> Session<F> {
         let locker = self.handles.borrow_mut().remove_locker(call.inode, locker);
         let _the_unlock_goes_on = in_time(self.drop_locks(call.inode, locker)).await;
         if self.handles.borrow().can_map(handle) {
-            self.await_punches(Some(call.inode)).await?;
-            self.merge_late_stores(call.inode, WHOLE_FILE).await?;
-            in_time(self.cache.backlog.landed(call.inode, &ALL_PAGES)).await?;
+            self.settle_stores(call.inode).await?;
         }
         self.collect_losses();
         self.handles.borrow().check_on_closing(handle)?;
@@ -273,14 +268,7 @@ impl<F: Operations> Session<F> {
         let handle = call.request.take()?;
         let lockers = self.handles.borrow_mut().take_lockers(call.inode, handle);
         let unlocked = self.drop_locks(call.inode, lockers);
-        // The file must not be freed under its backlog. No program waits for a release.
-        if self.handles.borrow().can_map(handle) {
-            self.cache.backlog.landed(call.inode, &ALL_PAGES).await;
-        }
-        if self.handles.borrow().file_mapped_only_by(handle).is_some() {
-            self.merge_for_the_last_time(call.inode).await;
-            self.cache.backlog.landed(call.inode, &ALL_PAGES).await;
-        }
+        self.settle_for_release(call.inode, handle).await;
         let faulted = self.handles.borrow().faulted_pages(handle);
         self.drop_handle(handle);
         if !self.handles.borrow().is_open(call.inode) {
@@ -294,12 +282,8 @@ impl<F: Operations> Session<F> {
     }
 
     fn drop_handle(&self, handle: u64) {
-        self.cache.readers.borrow_mut().note_close(handle);
+        self.forget_pages_of(handle);
         let claim = self.handles.borrow().claim_of(handle);
-        if let Some(unmappable) = self.handles.borrow().file_mapped_only_by(handle) {
-            self.retained().forget(unmappable);
-            self.cache.at_risk.expect_no_stores(unmappable);
-        }
         let inode = self.handles.borrow_mut().remove(handle, true);
         if let Some((inode, claim, _)) = claim {
             self.unsent_claims.borrow_mut().remove(&(inode, handle));

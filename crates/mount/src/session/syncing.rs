@@ -11,7 +11,7 @@ use crate::callers::watches::SystemCall;
 use crate::fuse::abi::opcode;
 use crate::linux::procfs::{Unseen, field_of};
 use crate::machine::Worker;
-use crate::pages::late_stores::WHOLE_FILE;
+use crate::pages::WHOLE_FILE;
 use crate::session::Session;
 
 /// An outsider stands for itself.
@@ -47,11 +47,7 @@ impl<F: Operations> Session<F> {
     }
 
     pub(crate) async fn commit_everything(&self) -> Outcome<Result<(), Error>> {
-        // Newer kernels only start their own writeback of a FUSE mount, and may skip pages.
-        in_time(self.cache.write_dirty_pages()).await?;
-        self.merge_all_late_stores().await?;
-        self.await_punches(None).await?;
-        in_time(self.cache.backlog.all_landed()).await?;
+        self.settle_all_stores().await?;
         let synced = self.filesystem.sync_all().await;
         self.collect_losses();
         Ok(synced)
@@ -98,10 +94,7 @@ impl<F: Operations> Session<F> {
     pub fn review_exposure(&self) {
         // First, since an inode whose pages were refused counts as durable.
         self.collect_losses();
-        if self.closing.get() {
-            self.retained().keep_only_late_stores();
-        }
-        self.cache.at_risk.review_stores(|inode| self.cache.may_have_unseen_stores(inode));
+        self.review_mapped_files();
         self.handles.borrow_mut().review_exposure(|inode| self.filesystem.is_durable(inode));
     }
 

@@ -1,0 +1,56 @@
+//! What closes and syncs must do about stores to mappings, which may be in the kernel, in a retained
+//! page or in the backlog.
+
+use glockworks_fs::interface::{InodeId, Operations};
+
+use super::WHOLE_FILE;
+use super::file_data::FileData;
+use crate::admission::deadlines::in_time;
+use crate::callers::call::Outcome;
+
+impl<F: Operations> FileData<F> {
+    /// For a close, before which the kernel has written its dirty pages back.
+    pub(crate) async fn settle_stores(&self, inode: InodeId) -> Outcome {
+        self.await_punches(Some(inode)).await?;
+        self.merge_late_stores(inode, WHOLE_FILE).await?;
+        Ok(in_time(self.cache.backlog.landed(inode, &WHOLE_FILE)).await?)
+    }
+
+    pub(crate) async fn settle_all_stores(&self) -> Outcome {
+        // Newer kernels only start their own writeback of a FUSE mount, and may skip pages.
+        in_time(self.cache.write_dirty_pages()).await?;
+        let files = self.retained().files();
+        for inode in files {
+            self.merge_late_stores(inode, WHOLE_FILE).await?;
+        }
+        self.await_punches(None).await?;
+        Ok(in_time(self.cache.backlog.all_landed()).await?)
+    }
+
+    /// The file must not be freed under its backlog. No program waits for a release.
+    pub(crate) async fn settle_for_release(&self, inode: InodeId, handle: u64) {
+        if self.handles.borrow().can_map(handle) {
+            self.cache.backlog.landed(inode, &WHOLE_FILE).await;
+        }
+        if self.handles.borrow().file_mapped_only_by(handle).is_some() {
+            self.merge_for_the_last_time(inode).await;
+            self.cache.backlog.landed(inode, &WHOLE_FILE).await;
+        }
+    }
+
+    /// Call before the handle leaves the table.
+    pub(crate) fn forget_pages_of(&self, handle: u64) {
+        self.cache.readers.borrow_mut().note_close(handle);
+        if let Some(unmappable) = self.handles.borrow().file_mapped_only_by(handle) {
+            self.retained().forget(unmappable);
+            self.cache.at_risk.expect_no_stores(unmappable);
+        }
+    }
+
+    pub(crate) fn review_mapped_files(&self) {
+        if self.closing.get() {
+            self.retained().keep_only_late_stores();
+        }
+        self.cache.at_risk.review_stores(|inode| self.cache.may_have_unseen_stores(inode));
+    }
+}
