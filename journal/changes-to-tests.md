@@ -1062,6 +1062,9 @@ Not yet read by anyone else. The layers' test has [a new order](a-type-for-each-
 
 `guest/pins` is new. The simulator's kernel gained a real-time priority, which only the daemon's catching thread takes: it waits for no processor, and is woken first. Without that, about 1% of `old-sizes` gives [a false `EIO`](bugs/old-kernels-miss-a-page.md). No check changed.
 
+`guest/pins` then failed about one run in two. It could stop the daemon with a read ahead unanswered, and its own `mmap` then waited until the node was fenced. It now waits 100 ms first.
+That gives the catch more time, so a new case outruns the catch, and demands that the store be kept or the sync fail. `guest/missed-page` is new, and is expected to fail on 6.12. No second reader has checked these.
+
 ## `punch-wipes-store-in-silence` is split in two
 
 **It is weaker, and a second reader has yet to check it.** Its load is the same, and it still fails for any silent wipe, and for any alarm for which the kernel dropped no dirty page.

@@ -2,10 +2,12 @@
 status = "limit"
 class = "false-errors"
 issue = "**A sync of a mapped file can give `EIO` though nothing is lost**, before Linux 6.16, if a page is stored to, written back and dropped within microseconds of its fault. Give the node `CAP_SYS_NICE`."
-no_test_yet = "It needs an old kernel on several real processors. No run has shown it."
+guests = ["missed-page/6.12"]
 +++
 
 # A page can be missed by its catch
 
-A thread of the daemon [waits for each writable page](../waiting-for-copies.md#pins), and is woken with the programs that do. By reading, one that starts sooner on another processor can store
+A thread of the daemon [waits for each writable page](../waiting-for-copies.md#pins), and is woken with the programs that do. One that has a higher priority, or starts sooner on another processor, can store
 and have the page copied, and an `mmap` or a `write` then drop it. Nothing shows whether it was pinned, so the sync fails.
+
+The test gives its program that priority. About one seed in 600 of `old-sizes` and `old-writes` shows it too. How often the main job meets it on real processors is not known.

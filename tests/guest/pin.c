@@ -1,5 +1,6 @@
 /* Usage: pin DAEMON, with node 0's process. A page of a mapping is pinned, copied, dropped and only then stored to,
-   all while that daemon stands still. The pin is that of process_vm_writev, which leaves no trace. */
+   all while that daemon stands still. The pin is that of process_vm_writev, which leaves no trace.
+   With no argument nothing is pinned, and the page only goes before the daemon can catch it. */
 #include "checks.h"
 #include <linux/userfaultfd.h>
 #include <pthread.h>
@@ -27,6 +28,19 @@ static void flood(void) {
     printf("the flood took %.2f s\n", now() - began);
 }
 
+/* On one processor, the daemon's thread then comes too late for the page. */
+static void go_first(void) { MUST(sched_setscheduler(0, SCHED_FIFO, &(struct sched_param){50})); }
+
+static void store_unpinned(void) {
+    int file = open_on(0, "unpinned", O_RDWR | O_CREAT);
+    MUST(ftruncate(file, PAGES * PAGE)), MUST(fsync(file)), go_first();
+    map(file)[0] = VALUE;
+    MUST(sync_file_range(file, 0, 0, SYNC_FILE_RANGE_WRITE)), map(file);
+    int synced = fsync(file);
+    CHECK(read_word(open_on(1, "unpinned", O_RDONLY), 0) == VALUE);
+    if (synced) puts("BUG SHOWN"), exit(1);
+}
+
 static void try(const char *name, pid_t daemon, void (*meanwhile)(void)) {
     static long page[WORDS] __attribute__((aligned(PAGE))) = {VALUE};
     int file = open_on(0, name, O_RDWR | O_CREAT), faults = MUST(syscall(SYS_userfaultfd, 0));
@@ -40,7 +54,9 @@ static void try(const char *name, pid_t daemon, void (*meanwhile)(void)) {
     MUST(read(faults, &(struct uffd_msg){0}, sizeof(struct uffd_msg)));
     if (meanwhile) meanwhile();
 
-    MUST(kill(daemon, SIGSTOP)), usleep(10000);
+    int is_first = sched_getscheduler(0) == SCHED_FIFO;
+    /* A read ahead that was unanswered would keep its pages locked, and the mmap would wait for the daemon. */
+    if (!is_first) usleep(100000), MUST(kill(daemon, SIGSTOP)), usleep(10000);
     MUST(sync_file_range(file, 0, 0, SYNC_FILE_RANGE_WRITE)), map(file);
     MUST(ioctl(faults, UFFDIO_COPY, &(struct uffdio_copy){(long)source, (long)page, PAGE}));
     CHECK(!pthread_join(thread, NULL));
@@ -49,11 +65,13 @@ static void try(const char *name, pid_t daemon, void (*meanwhile)(void)) {
     int synced = fsync(file);
     long found = read_word(open_on(1, name, O_RDONLY), 3 * WORDS);
     printf("%s: fsync gave %d, and the file has %ld\n", name, synced, found);
-    CHECK(synced == 0 && found == VALUE);
+    CHECK(synced == 0 ? found == VALUE : is_first);
 }
 
 int main(int count, char **words) {
-    CHECK(count == 2);
+    if (count == 1) return store_unpinned(), 0;
+    IN_A_CHILD(go_first(), try("before-the-catch", atoi(words[1]), NULL));
+    await_children();
     IN_A_CHILD(try("at-once", atoi(words[1]), NULL));
     await_children();
     IN_A_CHILD(try("after-a-flood", atoi(words[1]), flood));
