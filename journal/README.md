@@ -148,6 +148,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Spares and tips](spares-and-tips.md): every message of a render task, and those that went
 - [Streaming one file](streaming-one-file.md)
 - [The peak, as the hot path was redesigned](the-peak-after-the-redesign.md): every run at full size while the hot path was redesigned, and where a task's time then went
+- [What a tile and the textures cost](what-a-tile-costs.md): every event of a tile and of a task's texture reads, and six changes that gained little
 - [What retaining pages costs, and why it stays](what-retaining-pages-costs.md)
 - [What the cures cost](what-the-cures-cost.md)
 - [What the fixes cost](what-the-fixes-cost.md)
