@@ -29,7 +29,7 @@ At the very start, the node that wrote the textures spends 0.4 ms a task on shar
 
 ## What was tried
 
-Processor time for a task, in ms. The first three rows are unsafe imitations, and so give the most that could be gained. They and the last are in COMMIT.
+Processor time for a task, in ms. The first three rows are unsafe imitations, and so give the most that could be gained. They and the last are in 14b24712.
 
 | Change | Without | With | |
 |---|---|---|---|
