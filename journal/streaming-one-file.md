@@ -75,3 +75,26 @@ So the ratio is still to be measured on an idle machine. Each build was followed
 - **Sending fresh blocks ahead of their commit** (192f4d8, reverted) was to fill the gap while a commit waits for its record. On the direct route it gave 769, 919, 1,165 and 1,379, against 604, 796, 1,225 and 1,436 without.
 - **More connections for reads** were imitated by two nodes that read at once. They got 1,364 together, where four readers on one node got 1,177. A gibibyte costs the reader 0.55 s, the store 0.55 to 0.75, the connection's thread 0.4 and the node's 0.4,
   so four cores could not show the gain. They were not built.
+
+## A third attempt, on an idle machine
+
+3,000 MiB in blocks of 1 MiB, on a 32-core VM whose processors lack AVX-512. Each row is one cluster, twice, in turn with the plain disk through its page cache.
+With one connection, the threads at its two ends each took about 0.9 ms for a mebibyte, so they were the limit.
+
+| MiB/s | Write | The disk | Read | The disk |
+|---|---|---|---|---|
+| One connection | 852, 770 | 334, 2,096 | 815, 785 | 1,904, 1,943 |
+| **A second connection** (01ce14b6) | 1,225, 1,136 | 2,240, 2,308 | 1,291, 1,171 | 2,216, 2,381 |
+| And commits of 32 MiB, not 16 (cb62ba1e, reverted) | 1,074, 1,072 | 2,038, 1,754 | 914, 1,183 | 2,058, 1,756 |
+| And twice as many transfers at the store (the same) | 1,056, 1,012 | 1,646, 1,558 | 1,076, 1,012 | 2,252, 2,364 |
+
+**That is half of the disk's speed, up from 0.4, and misses 0.7.** Commits do not touch reads, so the third row's reads show the noise. On four shared cores no gain could be seen.
+
+The order between two connections, which put us off at first, needs nothing new. One state machine still keeps overlapping requests apart, and the store bars both connections together (`disk/src/client/sideline.rs`).
+The first keeps half of the stream, since the link's gauge excuses losses only on a connection that carries bulk.
+
+- **A reader's own thread now takes 0.8 to 1.1 ms for a mebibyte**, where 0.7 of the disk allows 0.6. The kernel has it allocate each 4 KiB page. That needs large folios, or reads that skip the page cache.
+- **A writer's disk has no data to write for about 6 ms of each commit's 22**, in a trace on the shared machine. The log takes the intents before the data, and the landings and then the record after it.
+  Sending blocks ahead (192f4d8) showed no gain on four shared cores, where this connection shows none either, so it deserves a trial on an idle machine.
+- **Receiving took 0.85 ms before [records went into shared buffers](records-in-shared-buffers.md), and 1.25 after**, in separate runs on that kind of machine. Reads on one connection had been 934 and 1,038. The cause was not found.
+  A machine with AVX-512 shows no such rise. There, sparing a copy at each end (8942f79d, reverted) saved about 4% of those two threads in writing and nothing in reading, and it failed the test of renewed keys.
