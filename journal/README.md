@@ -44,6 +44,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Fencing on a real SAN](fencing-on-a-san.md): a SAN has no store
 - [Hiding the store's restarts, and refusing one that went back in time](hiding-store-restarts.md)
 - [Making the store's writes durable](making-the-stores-writes-durable.md)
+- [The store's latency at the peak](the-stores-latency.md)
 - [The store's processor time](the-stores-processor-time.md)
 - [The store's threads, and their priority](the-stores-threads.md)
 - [Which cryptography, and how it is fed](tls-provider.md)
