@@ -26,6 +26,9 @@ The aim is 0.1% of a core for a node, with its share of the servers.
 
 With 128 nodes it was 0.25%, since the servers stay warmer. **That misses the aim.** What is left is two pulses a second to each of three masters, and two renewals: some 16 wakes, which cost over 0.1% whatever they do.
 
+With 1,000 nodes on a quiet machine of 32 cores it is 0.124 and 0.125%: the daemon 0.065, the masters 0.037 and the store 0.014. Two later runs, with the volume in memory, gave 0.149 and 0.155, since the store took 0.037. With 96 nodes it is 0.20 to 0.25.
+A trace of a resting daemon shows about four sends, four receives and three readings of links in each beat, and next to nothing else.
+
 - One pulse a second was not built. A pause of 4 s must fence nobody and a silent machine may cost 6 s, and a longer pulse comes off one or the other.
 - Pulsing to one master in turn would need the masters to trust each other's word of a node, and they have no connections.
 - A beat that is common to all of a machine's nodes would let the servers take them in one wake. But only a test has many nodes on one machine.
@@ -44,4 +47,4 @@ Nothing above the register knows. A unit test with a thousand members and 7,000 
 ## Joins and deaths
 
 These were [gathered into few views already](a-thousand-nodes.md). In one run on 4 cores, 128 mounts came up in 9.8 s. When 32 were killed at once, another node had read a file of each after 1.7 s, and nobody else was fenced.
-A thousand were not tried. A daemon's start took 0.10 s of processor among 48 nodes, and 0.18 s among 128. Our guess is its greetings to the others.
+A thousand [came later](a-thousand-nodes.md#a-thousand-real-mounts). A daemon's start took 0.10 s of processor among 48 nodes, and 0.18 s among 128. Our guess is its greetings to the others.
