@@ -6,7 +6,7 @@ about = "hot code kept together saves 6% of a node's loop; a path with no future
 # A cheaper wake
 
 **The problem.** On 96 nodes, their loops took 8.5 ms a task in 103 wakes. The aims were half of that, and 65 requests in place of 74. **Both were missed.**
-The loops are a tenth to an eighth cheaper, half of it from [TLS](records-in-shared-buffers.md), and there are as many requests as before.
+The layout of the code saves 6% of the loops, and [TLS](records-in-shared-buffers.md) with the dispatcher 7%, each timed by itself. There are as many requests as before.
 
 ## Where a loop's time goes
 
@@ -35,7 +35,7 @@ Runs differ by about 3% by chance. Clusters that run the same program file are c
 | That, and calls between crates with no table of addresses (e8f4d4c4) | 6.22, 6.57 | 5.99, 6.03 | Yes |
 | A shorter way to the dispatcher, one write for a short reply, no second poll of a parked call, and no helper thread to tell a check from a `stat` (ab7c3935 to 3be41c7c). Not timed apart, nor from the next row | 7.31, 6.87, 7.07, 6.27 | 7.13, 6.85, 7.14, 6.01 | Yes, though 1.5% is within the noise |
 | Names cached at first sight (6b01ac5a). These are lookups a task, in the first 1.5 s | 29.7 | 29.8 | No |
-| Flushes, releases and checks of hot inodes answered with no future or deadline (d9bc281d) | 7.41, 7.23, 7.79 | 7.22, 7.46, 7.48 | No: it says each rule twice |
+| Flushes, releases and checks of hot inodes answered with no future or deadline (8155aff4) | 7.41, 7.23, 7.79 | 7.22, 7.46, 7.48 | No: it says each rule twice |
 | No address randomisation | 6.37, 7.14 | 6.04, 6.99 | No |
 | glibc's `hugetlb=1` | 6.57, 7.11, 7.51 | 6.57, 7.20, 7.42 | No |
 | Its `top_pad` at 4 MiB | The same | 6.44, 6.95, 7.52 | No |
