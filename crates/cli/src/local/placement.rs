@@ -12,14 +12,11 @@ use nix::unistd::Pid;
 
 /// With fewer, a node that hosts a hot inode is short of time whenever its neighbours are busy.
 const CORES_PER_GROUP: usize = 8;
-/// A node that shares a core finds its page tables cold at each wake (journal/a-cheaper-wake.md).
-const HEAP_IN_HUGE_PAGES: &str = "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=4194304";
 
 /// Does nothing if there is a core for each node. Only speed depends on it, so it may fail.
 #[allow(unsafe_code)]
 pub fn place_node(command: &mut Command, index: u16, nodes: u16) {
     let Some(cores) = cores_of(index, nodes) else { return };
-    command.env("GLIBC_TUNABLES", HEAP_IN_HUGE_PAGES);
     // SAFETY: between fork and exec this makes two system calls and allocates nothing. The second
     // only reads its parameters, which outlive it.
     unsafe {
