@@ -18,6 +18,8 @@ use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
 use crate::records::{Content, HEADER_BYTES, LONGEST_RECORD_BYTES, Records, record_bytes, refusal};
 use crate::stream::Duplex;
 
+/// With its type and its tag.
+const FULL_RECORD_BYTES: usize = HEADER_BYTES + (1 << 14) + 17;
 const MOST_SPARE_BUFFERS: usize = 4;
 /// As much as an outbox gives at a time.
 const LONGEST_WRITE_BYTES: usize = 512 << 10;
@@ -119,7 +121,11 @@ impl Secured {
     fn poll_send(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         while !self.outgoing.is_empty() {
             let unsent = &self.outgoing[self.sent_bytes..];
-            self.sent_bytes += ready!(Pin::new(&mut self.socket).poll_write(context, unsent))?;
+            // So several records go by `sendmsg`, which is how fault tests tell data from a request.
+            let (first, rest) = unsent.split_at(unsent.len().min(FULL_RECORD_BYTES));
+            let parts = &[first, rest].map(IoSlice::new)[..1 + usize::from(!rest.is_empty())];
+            self.sent_bytes +=
+                ready!(Pin::new(&mut self.socket).poll_write_vectored(context, parts))?;
             if self.sent_bytes == self.outgoing.len() {
                 self.sent_bytes = 0;
                 self.outgoing.clear();
