@@ -39,10 +39,10 @@ Runs differ by about 3% by chance. Clusters that run the same program file are c
 | No address randomisation | 6.37, 7.14 | 6.04, 6.99 | No |
 | glibc's `hugetlb=1` | 6.57, 7.11, 7.51 | 6.57, 7.20, 7.42 | No |
 | Its `top_pad` at 4 MiB | The same | 6.44, 6.95, 7.52 | No |
-| Both, which puts most of the heap in huge pages | The same; 5.22, 6.11, 6.37, 7.14 | 6.59, 6.43, 6.90; 4.93, 5.83, 6.07, 6.73 | Not yet |
+| Both, which puts most of the heap in huge pages | The same; 5.22, 6.11, 6.37, 7.14 | 6.59, 6.43, 6.90; 4.93, 5.83, 6.07, 6.73 | No |
 | All that was kept but the first two rows, with TLS and the others' changes of that hour | 9.00, 7.59 | 8.31, 7.11 | |
 
-Huge pages for the heap seem to save 5%, which [earlier trials](a-guided-build.md) could not resolve. glibc takes those settings only from the environment. Their cost in memory, and in stalls while the kernel compacts, was not measured.
+Huge pages for the heap seem to save 5%, which [earlier trials](a-guided-build.md) could not resolve. But in one run an idle node's processes then held 26 MiB in place of 5, so they were taken out again.
 
 **My wrong guesses.** I expected first sight to help a cold start, which sets the p99. Presumably the library is too new: a directory that changed in the last 10 s gives short timeouts anyway.
 And the machinery of futures is not what a cheap request costs. Its two wakes and three system calls are.

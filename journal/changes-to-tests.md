@@ -1094,3 +1094,11 @@ Not yet read by anyone else.
 | The detached case of `guest/losses` became `guest/detached`, which is expected to fail on 6.12. | No: [its fix was taken out](bugs/old-kernels-detached-syncfs.md). |
 | Half of the simulator's old kernels are 6.1. On old kernels a `read` can fill pages, so a punch beside one may give `EBUSY`, as it may beside a load. | Weaker for 6.12, which gets the same allowance. |
 | The model reclaims no page for whose lock a thread waits, since that thread has a reference on Linux. | It drops slightly fewer pages. Before, one seed of 1,200 gave a false `EIO` that ended with this change. |
+
+## A stranger's first call
+
+Not yet read by anyone else.
+
+| Change | Is it as strict? |
+|---|---|
+| In `new-program-is-overtaken` and `stranger-is-overtaken-in-a-crowd`, the user now owns the folders. | Yes. With access lists its thread had begun to send a request on the way, so neither script tested a thread that has sent none. The open bug shows again, in 4 runs of 4. |

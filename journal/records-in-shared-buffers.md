@@ -31,3 +31,10 @@ Those two builds also had [a shorter dispatcher](a-cheaper-wake.md).
 Presumably the cold buffers also pushed other things out of the caches.
 
 The first pair also differs by the split of `fs` into layers. Two more runs of the second pair were overloaded by a test that ran beside them, and are left out. They had the same order, with wider gaps.
+
+## What it cost
+
+Long writes at first went by `sendto`. Fault tests that hold a tool's `sendmsg` then reached no verdict, so several records go by that call again.
+
+A stream's receiving thread costs the same as before on the development machine: 0.42 and 0.43 ms for a MiB, against 0.42 and 0.44. On a machine without AVX-512, receiving rose from 0.85 to 1.25 ms
+between two commits on either side of this change. That has not been traced. The next thing to try is to open a long payload's records straight into its reader's memory.

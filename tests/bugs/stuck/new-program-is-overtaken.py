@@ -12,6 +12,8 @@ def rename():
     print(f"the rename gave {answer or 'no error'} after {took[0]:.1f} s")
 def main():
     for folder in "abcd": os.mkdir(f"{M[0]}/{folder}")
+    # For anybody but the owner, the kernel asks for each folder's access list, and that makes the thread known.
+    for folder in "", *"abcd": os.chown(f"{M[0]}/{folder}", USER, -1)
     for name in "a/first", "c/mine", "d/second": os.mknod(f"{M[0]}/{name}")
     os.chmod(M[1] + "/a/first", 0o666), os.chmod(M[2] + "/d/second", 0o666); time.sleep(3)
     for folder in "abcd": os.stat(f"{M[0]}/{folder}")
