@@ -46,6 +46,13 @@ Nodes ask for the headroom after every 4 MiB, but Ceph's figures lag by up to 10
 RADOS answers a read of a deleted snapshot as it does a hole, by our reading, and a read-only handle is told nothing. Refusing the deletion while a reader answers leaves out the reader that is frozen.
 So a deletion also leaves a notice, and each read of a snapshot is followed by a look at it. That doubles its round trips.
 
+## Speed
+
+[docs/sizing.md](../docs/sizing.md#the-main-job-on-ceph) has every run but one: at 15 tasks/s the median was 102 ms, the p99 488, and a task cost the OSDs 57 ms. The machine's load was 70 to 230, so times are rough.
+The two pairs that ran back to back gave 2.5 and 1.8 times CephFS's rate. The prototype's tasks made 27 to 38 writes, and today's make 10 to 16.
+
+Nothing was tuned for Ceph. Each write costs the OSDs 2 to 3 ms, so the next gain is fewer of them. The journal's second half could go first, since Ceph has checksums and copies of its own.
+
 ## The audit
 
 With 3 nodes and 3 OSDs on four cores, all 13 faults of `audit run ceph` passed at the first try, in four runs with seeds 1 to 4. [docs/ceph.md](../docs/ceph.md#failures) has the waits.
