@@ -61,13 +61,18 @@ A file that has [never lost a name](fewer-calls-for-a-name.md#the-name-of-a-fram
 |---|---|---|
 | Tips: lookups of frames and their logs at the host, on 96 nodes | 0.85, one for each description | 0.22 |
 | The spare for a rename: lookups of the new name, with the reviews', on 12 and then 96 nodes | 1.09 | 0.17 |
-| Spares for unlinks: claims, on 96 and then 6 nodes | 1.94 | 1.07 |
+| Spares for unlinks: claims, on 96 nodes | 1.94 | 1.14 |
+| The reaper rides along: commits without data, on 96 nodes. The later run was busier, which also joins commits | 0.49 | 0.28 |
 | The first two at the peak, unguided, in turn: calls | 11.8, 12.2 | 10.1, 10.5 |
 | The same: packets | 55.0, 58.7 | 52.2, 54.5 |
 | The same: ms of processor | 14.4, 13.3 | 13.2, 13.2 |
 | The same: p99, ms | 830, 549 | 533, 397 |
+| All four, on a second machine: calls | 11.5, 11.3 | 9.5, 9.4 |
+| The same: packets | 53.8, 53.8 | 51.3, 44.4 |
+| The same: ms of processor | 14.0, 12.8 | 12.8, 14.9 |
+| The same: p99, ms | 881, 618 | 636, 2,874 |
 
-The times are within the noise of two runs.
+**Only the counts show a gain.** The machine's host took 144 s of processor time during the last pair of runs, and I do not know from which.
 
 ## What is left
 
