@@ -141,6 +141,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Fewer calls for a name in a hot directory](fewer-calls-for-a-name.md)
 - [Fewer requests for each task](fewer-requests-for-each-task.md)
 - [Hot means several writers](hot-means-several-writers.md): one writer that others watch
+- [Locks ahead of a sweep](locks-ahead-of-a-sweep.md): `rm -r` and `chmod -R` on another node's files
 - [Looks from the event loop](looks-from-the-event-loop.md)
 - [Moves between directories: one host for both](moves-between-hot-directories.md)
 - [TLS records in shared buffers](records-in-shared-buffers.md): rustls works in buffers that a thread's connections share; records of our own gained 2.5% more, and were left
@@ -151,6 +152,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Streaming one file](streaming-one-file.md)
 - [The peak, as the hot path was redesigned](the-peak-after-the-redesign.md): every run at full size while the hot path was redesigned, and where a task's time then went
 - [What a tile and the textures cost](what-a-tile-costs.md): every event of a tile and of a task's texture reads, and six changes that gained little
+- [What limits a busy host](what-limits-a-busy-host.md): `append` and `hotdir` at full size
 - [What retaining pages costs, and why it stays](what-retaining-pages-costs.md)
 - [What the cures cost](what-the-cures-cost.md)
 - [What the fixes cost](what-the-fixes-cost.md)
