@@ -1,32 +1,16 @@
 # needs: kind=busy cores=3 seconds=25
 """Node 0 exports its mount by NFS-Ganesha and Samba, with the settings of docs/gateways.md, while other nodes write. A client used to read 6 bytes of a 14-byte file, or get NFS4ERR_STALE.
 Right: libnfs and smbclient see each change that has returned, other nodes see what they write, lists bar SMB clients, and an NFS client's open file outlasts a restart of the gateway."""
-from rig import *
-import itertools, re, socket
-GUIDE, HERE, ARTIST = open(os.path.dirname(os.path.abspath(__file__)) + "/../../../docs/gateways.md").read(), "/run/gateway", 65534
+from gateway import *
+import itertools
 nfs, WIDE = ctypes.CDLL("libnfs.so.13"), ctypes.c_uint64
 nfs.nfs_init_context.restype = ctypes.c_void_p
-def sh(*words, **more):
-    done = subprocess.run(words, capture_output=True, timeout=60, **more)
-    if done.returncode: print(words[0], words[-1], done.stderr)
-    return done
-def write(path, data):
-    with open(path, "wb") as file: file.write(data)
-def settings(server): return re.search(f"```{server}\n(.*?)```", GUIDE, re.S)[1].replace("/mnt/farm", M[0]).replace("192.0.2.0/24", "127.0.0.1")
-def serve(port, *command):
-    server = subprocess.Popen(command, stdin=subprocess.DEVNULL, start_new_session=True)
-    until(lambda: socket.socket().connect_ex(("127.0.0.1", port)) == 0)
-    return server
-def start_ganesha():
-    write(HERE + "/ganesha.conf", settings("ganesha").replace("NFSV4 {", f"NFSV4 {{ Graceless = true; RecoveryRoot = {HERE};").encode())
-    return serve(2049, "ganesha.nfsd", "-F", "-f", HERE + "/ganesha.conf", "-L", HERE + "/ganesha.log", "-p", HERE + "/ganesha.pid")
 def start_samba():
     places = "".join(f"{place} = {HERE}\n" for place in ["private dir", "lock directory", "state directory", "cache directory", "pid directory", "ncalrpc dir"])
     write(HERE + "/smb.conf", settings("samba").replace("[global]\n", "[global]\n" + places).encode())
     sh("smbpasswd", "-c", HERE + "/smb.conf", "-s", "-a", "nobody", input=b"secret\nsecret\n", check=True)
     return serve(445, "smbd", "-F", "--no-process-group", "-s", HERE + "/smb.conf")
 def smb(command): return sh("smbclient", "-s", HERE + "/smb.conf", "-E" if command.startswith("get") else "-d0", "-U", "nobody%secret", "//127.0.0.1/farm", "-c", command)
-def url(name, version): return f"nfs://127.0.0.1/farm/{name}?version={version}"
 def readings(name): return [client.stdout for client in (sh("nfs-cat", url(name, 3)), sh("nfs-cat", url(name, 4)), smb(f"get {name} -"))]
 def listings(name): return [set(re.findall(r"frame-\S+", client.stdout.decode())) for client in (sh("nfs-ls", url(name, 3)), sh("nfs-ls", url(name, 4)), smb(f"ls {name}/*"))]
 def hold(name):
@@ -41,8 +25,7 @@ def render(node):
 def main():
     wrong = []
     def expect(what, are_right): all(are_right) or wrong.append((what, are_right))
-    for folder in ("/run", "/var/log"): sh("mount", "-t", "tmpfs", "-o", "mode=755", "none", folder, check=True)
-    os.mkdir(HERE, 0o755), os.mkdir("/run/rpcbind"), os.mkdir("/var/log/samba"), os.mkdir(M[1] + "/shot"), write(M[1] + "/shot/plate", b"take 1")
+    make_folders(), os.mkdir(M[1] + "/shot"), write(M[1] + "/shot/plate", b"take 1")
     serve(111, "rpcbind", "-f")
     servers, renderers = [start_ganesha(), start_samba()], [fork(lambda: render(node)) for node in (1, 2)]
     read_held = hold("/shot/plate")
