@@ -224,6 +224,8 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A cached read shows zeros past the end](bugs/zeros-past-the-end.md)
 
 **What one user can do to others**
+- [Debian's NFS-Ganesha lets a barred user read](bugs/ganesha-ignores-lists.md)
+- [A check that overlaps a list's removal goes by the old mode](bugs/list-removal-lets-barred-user-in.md)
 - [A starved program keeps real-time priority](bugs/loan-outlives-undertaker.md)
 - [A starved program's `sched_setscheduler` gives `EPERM`, and its child can shed niceness](bugs/loan-refuses-scheduler-calls.md)
 - [A starved reader slows a log's appends on all nodes](bugs/starved-reader-holds-up-appends.md)
