@@ -1092,7 +1092,7 @@ Not yet read by anyone else.
 | Every guest test runs on 6.1 too, so the check for `ENODEV` has gone. | Stricter. |
 | `share appends` accepts `EAGAIN` for `RWF_APPEND`, and no longer `EOPNOTSUPP`. | Yes. |
 | The detached case of `guest/losses` became `guest/detached`, which is expected to fail on 6.12. | No: [its fix was taken out](bugs/old-kernels-detached-syncfs.md). |
-| Half of the simulator's old kernels are 6.1. On old kernels a `read` can fill pages, so a punch beside one may give `EBUSY`, as it may beside a load. | Weaker for 6.12, which gets the same allowance. |
+| Half of the simulator's old kernels are 6.1. There any `read` can fill pages, so a punch beside one may give `EBUSY`, as it may beside a load. | Yes for the other kernels. |
 | The model reclaims no page for whose lock a thread waits, since that thread has a reference on Linux. | It drops slightly fewer pages. Before, one seed of 1,200 gave a false `EIO` that ended with this change. |
 
 ## A stranger's first call

@@ -130,7 +130,7 @@ impl Kernel {
         self.release < (6, 16)
     }
 
-    fn maps_direct_handles(&self) -> bool {
+    pub(crate) fn maps_direct_handles(&self) -> bool {
         self.release >= (6, 6)
     }
 

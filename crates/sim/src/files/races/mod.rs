@@ -170,8 +170,10 @@ impl Stage {
         join_all(actors.iter().map(|actor| self.call(actor, Call::Close))).await;
         let mut history = self.history.take();
         // Such a punch must have changed no byte.
-        let is_excused = |it| {
-            is_punch_refused_beside_a_fill(it, &history, self.simulation.upper == Upper::OldMount)
+        let is_excused = |it: &Event| {
+            is_punch_refused_beside_a_fill(it, &history, || {
+                !self.kernel(it.node).maps_direct_handles()
+            })
         };
         let mut excused = history.iter().map(is_excused).collect::<Vec<_>>().into_iter();
         history.retain(|_| excused.next() == Some(false));
@@ -184,13 +186,17 @@ impl Stage {
 }
 
 /// On any page, since these files are shorter than what the kernel reads around a fault.
-fn is_punch_refused_beside_a_fill(punch: &Event, history: &[Event], may_cache_reads: bool) -> bool {
+fn is_punch_refused_beside_a_fill(
+    punch: &Event,
+    history: &[Event],
+    caches_reads: impl Fn() -> bool,
+) -> bool {
     let (Call::Allocate(mode, ..), Err(Errno::EBUSY)) = (&punch.call, &punch.answer) else {
         return false;
     };
     let fills = |it: &Event| {
         (matches!(it.call, Call::Load(_) | Call::Store(..) | Call::Send(_))
-            || may_cache_reads && matches!(it.call, Call::Read(_)))
+            || matches!(it.call, Call::Read(_)) && caches_reads())
             && it.node == punch.node
             && it.during.start <= punch.during.end
             && punch.during.start <= it.during.end
