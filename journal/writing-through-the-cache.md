@@ -43,6 +43,10 @@ Fills are held back again, but one is let through once `wchan` shows the writer 
 | 1 of 300 | A false `EIO` at a close | A page that the copy makes has no fill, so it was taken for the retained frame before it. The write now says that those have gone. |
 | 3 of 2,000 | A program read the new bytes, and `stat` then gave the old size | A `stat` now waits for the piece. |
 | 1 of 2,000 | A healthy node was fenced | The change of no attribute waited for a cut, that for a fill, and that for the write. Fills are now held back only from that change's reply. |
+| 5 of 1,200 | A false `EIO` at a sync | Saying that frames had gone also dropped [the catch](waiting-for-copies.md#pins) of a fill that was unanswered. |
+| 1 of 1,000 | The first again | The page was filled, dropped and made anew within one write. Whole pages now always count as new. |
+
+In the end one of 1,200 seeds of `old-writes` failed, one of 1,500 of `old-sizes`, and one of 96 of `old-mounts`. Each was an `EIO` at a close. The first two were [a missed catch](bugs/old-kernels-miss-a-page.md), and the third was not traced.
 
 ## Appends
 

@@ -250,6 +250,8 @@ impl<F: Operations> FileData<F> {
         let (bytes, pages) =
             (offset..offset + u64::from(length), pages_under(offset, length.into()));
         cache.note_unfilled_pages(inode, whole_pages(&bytes), true);
+        // Even one that was filled for this write may have been dropped, and made anew.
+        self.retained().note_fill(inode, &whole_pages(&bytes));
         let last = pages.end - 1..pages.end;
         let _recalls_go_round =
             (!cache.may_be_dirty(inode, last.start)).then(|| cache.read_arrived(inode, last));

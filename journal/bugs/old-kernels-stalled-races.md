@@ -1,0 +1,18 @@
++++
+status = "open"
+class = "hangs"
+issue = "**Calls stalled for 24 s or more in overloaded emulators** of Linux 6.1 and 6.12, and one store got `SIGBUS`. The cause has not been traced."
+no_test_yet = "Its seeds pass when repeated. It needs the long races on a quiet machine."
++++
+
+# Three races stalled on old kernels
+
+`audit races` ran on the real clock in two guests, with two emulated processors each, on three shared cores.
+
+| Linux | Ran for | Races | Failed |
+|---|---|---|---|
+| 6.12 | 20 minutes | 134 | Seed 3690581983: an `ftruncate` took 24 s, and a store beside it got `SIGBUS` |
+| 6.1 | 14 minutes, and then stopped itself | 67 | Seeds 1532267441 and 1532267442: a `link` never returned, and an `unlink` gave `EIO` |
+
+All three came within the same few minutes, while other tests were using those cores. That makes overload likely, but does not prove it, and the nodes' logs were not kept.
+On one processor and the instruction clock, the first seed then passed 12 times, and the others 4 times each.
