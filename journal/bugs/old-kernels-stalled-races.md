@@ -16,3 +16,6 @@ no_test_yet = "Its seeds pass when repeated. It needs the long races on a quiet 
 
 All three came within the same few minutes, while other tests were using those cores. That makes overload likely, but does not prove it, and the nodes' logs were not kept.
 On one processor and the instruction clock, the first seed then passed 12 times, and the others 4 times each.
+
+`audit soak --nodes 3` failed in the same guests, with the `quick` build and a host whose load was over 100. On 6.1 its cluster did not come up.
+On 6.12, seed 3695632505 waited 150 s with no fault, and 2,475 of 12,217 calls failed. Neither was traced.
