@@ -3,6 +3,7 @@ status = "limit"
 class = "wrong-data"
 issue = "**A cached read shows zeros past the end** if a write or a punch on this node overlaps another node's truncate. Read through a handle that is open for writing too."
 stories = ["zeros::a_reader_sees_no_zeros_past_the_end_when_a_truncate_overlaps_a_write"]
+races = ["punch-beside-truncate-shows-zeros"]
 +++
 
 # A cached read shows zeros past the end
@@ -37,3 +38,6 @@ This is nearly the same as a local disk. Beside writes and truncates, ext4 showe
 ## The test
 
 The simulator's `zeros::a_reader_sees_no_zeros_past_the_end_when_a_truncate_overlaps_a_write` is expected to fail. The reader must read the size just after the writer has raised it, since the truncate's review soon lowers it again.
+
+[`punch-beside-truncate-shows-zeros`](../../tests/bugs/wrong/punch-beside-truncate-shows-zeros.py) shows the punch's case on Linux 7.3: in 16 crowded runs of 20, and in none of 20 without the punches.
+On that load 8537db94 gave zeros in 2 of 5.8 million reads, and b5df9ad1 in 6 of 4.6 million. The verdict above was reached for writes. No cure has been tried for punches.
