@@ -1102,3 +1102,8 @@ Not yet read by anyone else.
 | Change | Is it as strict? |
 |---|---|
 | In `new-program-is-overtaken` and `stranger-is-overtaken-in-a-crowd`, the user now owns the folders. | Yes. With access lists its thread had begun to send a request on the way, so neither script tested a thread that has sent none. The open bug shows again, in 4 runs of 4. |
+
+## A kernel with neither `SYNCFS` nor a tripwire
+
+`unfit-machine-is-mounted` hid `syncfs` from a node on a new kernel, and expected it to mount. That is how Linux 6.16 and 6.17 look, and [those are now refused](bugs/old-kernels-syncfs-fails-once.md), so it expects the refusal.
+The guests show that a node still mounts on older kernels.

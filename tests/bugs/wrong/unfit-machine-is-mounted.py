@@ -1,6 +1,6 @@
 # needs: kind=waits cores=2 seconds=5
 """A node starts on a machine that lacks something on which its answers rest. Right: it refuses before it joins, and says what to do.
-A kernel that keeps `syncfs` from it will do. And it can be killed in the middle of trying its kernel."""
+And it can be killed in the middle of trying its kernel."""
 from unfit import *
 def larger_pages():
     source = """#include <dlfcn.h>
@@ -19,7 +19,7 @@ def at_a_raise(act):
     intercept(WRITEV, lambda thread, arguments, answer: act(thread, answer) if attempt(is_a_raise, thread, arguments[1]) is True else answer())
 def main():
     cases = [(larger_pages, "4 KiB pages"), (lambda: hide(b"io"), "CONFIG_TASK_IO_ACCOUNTING"), (no_nice, "CAP_SYS_NICE"), (no_real_time, "allows real time"),
-             (lambda: at_a_raise(lambda _, answer: answer(errno.EFAULT)), "raise a file's size")]
+             (lambda: at_a_raise(lambda _, answer: answer(errno.EFAULT)), "raise a file's size"), (silent_syncfs, "6.16 and 6.17")]
     mounted = [refusal for change, refusal in cases if mounts_after(change, refusal)]
     subprocess.run(["mount", "-t", "tmpfs", "-o", "ro", "none", "/run"], check=True)
     if mounts_after(lambda: None, "make /run writable"): mounted.append("make /run writable")
@@ -27,7 +27,6 @@ def main():
     loop_devices(False)
     if mounts_after(lambda: None, "modprobe loop"): mounted.append("modprobe loop")
     loop_devices(True)
-    assert mounts_after(silent_syncfs)
     print("it mounted in place of saying", mounted)
     if mounted: return True
     assert not mounts_after(lambda: at_a_raise(lambda thread, _: os.kill(thread, signal.SIGKILL)), "")
