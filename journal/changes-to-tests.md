@@ -1057,18 +1057,20 @@ A second reader checked these.
 
 ## The layers of `fs`
 
-Not yet read by anyone else. The layers' test has [a new order](a-type-for-each-layer.md#what-pointed-upwards) for `fs`, and now allows no breach.
+The layers' test has [a new order](a-type-for-each-layer.md#what-pointed-upwards) for `fs`, and now allows no breach.
+
 ## Catching pages on old kernels
 
 `guest/pins` is new. The simulator's kernel gained a real-time priority, which only the daemon's catching thread takes: it waits for no processor, and is woken first. Without that, about 1% of `old-sizes` gives [a false `EIO`](bugs/old-kernels-miss-a-page.md). No check changed.
 
 `guest/pins` then failed about one run in two. It could stop the daemon with a read ahead unanswered, and its own `mmap` then waited until the node was fenced. It now waits 100 ms first.
-That gives the catch more time, so a new case outruns the catch, and demands that the store be kept or the sync fail. `guest/missed-page` is new, and is expected to fail on 6.12. No second reader has checked these.
+That gives the catch more time, so a new case outruns the catch, and demands that the store be kept or the sync fail. `guest/missed-page` is new, and is expected to fail on 6.12.
 
 ## `punch-wipes-store-in-silence` is split in two
 
-**It is weaker, and a second reader has yet to check it.** Its load is the same, and it still fails for any silent wipe, and for any alarm for which the kernel dropped no dirty page.
+**It is weaker.** Its load is the same, and it still fails for any silent wipe, and for any alarm for which the kernel dropped no dirty page.
 An alarm for [a page that was dropped between its fault and its store](detaining-a-late-fault.md) is now shown by `punch-before-store-raises-false-alarm`, on the same load. That script belongs to an open bug, and so fails no run.
+
 ## Access control lists
 
 | Change | As strict? |
@@ -1085,8 +1087,6 @@ An alarm for [a page that was dropped between its fault and its store](detaining
 
 ## Mappings on Linux 6.1
 
-Not yet read by anyone else.
-
 | Change | Is it as strict? |
 |---|---|
 | Every guest test runs on 6.1 too, so the check for `ENODEV` has gone. | Stricter. |
@@ -1097,8 +1097,6 @@ Not yet read by anyone else.
 
 ## A stranger's first call
 
-Not yet read by anyone else.
-
 | Change | Is it as strict? |
 |---|---|
 | In `new-program-is-overtaken` and `stranger-is-overtaken-in-a-crowd`, the user now owns the folders. | Yes. With access lists its thread had begun to send a request on the way, so neither script tested a thread that has sent none. The open bug shows again, in 4 runs of 4. |
@@ -1107,3 +1105,50 @@ Not yet read by anyone else.
 
 `unfit-machine-is-mounted` hid `syncfs` from a node on a new kernel, and expected it to mount. That is how Linux 6.16 and 6.17 look, and [those are now refused](bugs/old-kernels-syncfs-fails-once.md), so it expects the refusal.
 The guests show that a node still mounts on older kernels.
+
+## A second reading, from 8537db94 to 54f95ed2
+
+A reader who had written none of these changes read the entries from "The layers of `fs`" on, and the differences in every older script, Rust test, simulator file, audit file and numbered promise.
+No older test's seeds or time limits changed, and no unit test was deleted. **Two changes are weaker, and both only for false errors.**
+
+### Weaker
+
+| Change | Verdict |
+|---|---|
+| `punch-wipes-store-in-silence` | As strict for silent wipes, since a wiped store is never excused. But the old test was right, and the alarm that it caught is real. So this lists an open bug in place of a fix, and nothing now bounds how often that alarm comes. The count of dropped pages is read only at an alarm, so an earlier drop could excuse a later alarm. A copy that read it at each of 1,217 punches saw no drop without an alarm |
+| The simulator's real-time catcher | The priority is real, since a node does not mount without it. But the model's catcher is never delayed, which a real one can be on several processors. Without the priority, 5 of 600 seeds of `old-sizes` and 9 of 600 of `old-writes` failed, among them seed 0, which `make test` runs. With it, one of the 1,200 did. In all 15 the unexplained answer was `EIO` from a sync or a close. So the simulator understates [that bug](bugs/old-kernels-miss-a-page.md), and no standing run has a slow catcher |
+
+### The others
+
+| Change | As strict? |
+|---|---|
+| `guest/pins` waits 100 ms | Yes. On 8537db94 each of its three cases, run alone, loses the store while `fsync` gives 0. In the new case the store is still lost, but `fsync` fails |
+| `zeros-past-the-end` now covers punches | No check changed. The case is old: [a new script](bugs/zeros-past-the-end.md#the-test) has a load that shows it on 8537db94 too, and on Linux 7.3. That it is a *limit* was argued only for writes |
+| `guest/detached` is expected to fail | It is weaker than its own first form, and shows an open loss. 8537db94 had no such test |
+| A punch beside a `read` may give `EBUSY` on 6.1 | Yes. With every old kernel made 6.12 and no such allowance, 1,200 seeds passed. But the same seeds now have 6.12 half as often |
+| The model reclaims no page that a thread waits for | Yes. Linux cannot either |
+| The model asks for access lists, and the races have more moves | Yes. With no list, both references judge as before. None narrows the mode as it removes a list, so [that](bugs/list-removal-lets-barred-user-in.md) has a script of its own |
+| `share appends` accepts `EAGAIN` | Yes. The same two writers may be refused, with the error that the manual now gives |
+| Guests run on 6.1 too | Stricter |
+| The rows of `bad_input` and `size` | Yes |
+| The strangers own their folders | Yes. It restores the case that they were written for |
+| `unfit-machine-is-mounted` expects a refusal | Yes. It demands the words, and that the node never joined. The product now refuses Linux 6.16 and 6.17, which the changelog says |
+| The layers' orders | Stricter, since both lists of breaches are empty |
+
+### Those that were not listed
+
+| Change | As strict? |
+|---|---|
+| `unreadable-block-stops-replay` | Stricter. It must now pass, and the change must be kept. What is left of the bug has a script that is expected to fail |
+| The model of claims | Yes. Its three budgets stay, with no spares. Two budgets and two flaws are new |
+| The disks' conformance macro | Yes. The lists are the same, and Ceph runs both |
+| On Ceph, the audit takes a fence's time from the fencer | The store's runs are unchanged. On Ceph it is stamped after the preempt returns, so an early grant still shows. A preempt that did nothing would show only in the clients' records, or in `ceph/fence.rs` |
+| The audit's delay goes on after `ENOENT` | Yes |
+| The model's `/proc` always gives `O_RDWR` as a descriptor's flags | No check changed, but a failed look is no longer modelled |
+| The model's `frames` ends at a failed read | Yes. That is the real one's new contract |
+
+| Promise | Verdict |
+|---|---|
+| P25, P67, W3 | Stronger |
+| P93, P99 | Slightly weaker: metrics name users if asked to, and `revoke` reads the authority's key. The defaults are as before |
+| P160 to P163, P170 to P173, P190 | New. P160's exception is [a known issue](bugs/list-removal-lets-barred-user-in.md) |

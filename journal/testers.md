@@ -27,6 +27,21 @@ The two builds took turns three times, with 96 nodes on 32 cores and the loads o
 | `hotdir`: creates/s | 10,773, 14,198, 13,762 | 13,804, 14,116, 11,843 | 1.00 |
 | `append`: lines/s | 6,261, 7,108, 6,946 | 6,813, 6,388, 5,798 | 0.92 |
 
+## Snapshots, access lists and certificates
+
+These ran on a crowded machine, with b5df9ad1. The loop devices had 2de7abcd. No confirmed data was lost, and each `fsck` was clean.
+
+| Load | Faults | Result |
+|---|---|---|
+| Three nodes change lists, test them as a barred user, and publish in a hot directory, half by `O_TMPFILE` | Three each of `fence`, a pause of 10 s, and kills of a node, a master and the store | 17,707 synced files had their bytes and inherited lists. 156,702 readings of lists were right, as was each verdict that overlapped no change. One of 22,129 handles gave [`EIO` for `ESTALE`](bugs/lost-files-handle-gives-eio.md) |
+| Snapshots of the store, beside synced links, appends and overwrites | Kills of nodes, a master and the store | Every confirmed snapshot had all that was synced. So did the restored store. Both backups by `rsync` had their lists |
+| The same on Ceph | Kills of an OSD, a monitor, a master and a node | The same. The image was restored from two full backups, one over the other |
+| The same on loop devices | Kills of nodes | Every confirmed snapshot was right. A copy by `dd` was adopted beside its running original, and no power was cut |
+| Synced writes on a node with a node's certificate | Each master killed and paused, all killed, etcd killed and emptied, and `revoke` with a master down | All 3,223 files were right, and those failures gave no error. The revoked node confirmed no more writes, and read no old bytes |
+
+Two known ways past a list got tests: [its removal](bugs/list-removal-lets-barred-user-in.md), and [NFS-Ganesha](bugs/ganesha-ignores-lists.md).
+Not tried: btrfs, a real array, a full disk under snapshots, cut links, gateways during a fault, and old kernels.
+
 ## Leads that nobody has followed
 
 These come from reading, unless it says otherwise. None has been shown to be a bug.
