@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 class = "wrong-data"
 issue = "**A cached read shows zeros past the end** if a write or a punch on this node overlaps another node's truncate. Read through a handle that is open for writing too."
 stories = ["zeros::a_reader_sees_no_zeros_past_the_end_when_a_truncate_overlaps_a_write"]

@@ -37,7 +37,7 @@ pub struct FormatArguments {
     /// Destroy what the disk holds
     #[arg(long)]
     force: bool,
-    /// How many nodes can have the volume mounted at once [default: 128 to 1,024, by its size]
+    /// How many nodes can have the volume mounted at once [default: 128 to 4,096, by its size]
     #[arg(long)]
     slots: Option<u32>,
     // This spares the kernel's questions about lists: a render task by a user who owns none of the
