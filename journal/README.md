@@ -198,6 +198,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A read-only remount that bypasses the helper hides a loss from `syncfs`](bugs/direct-remount-hides-loss.md)
 - [A dead mount fails one `syncfs` for each handle](bugs/old-kernels-dead-handle.md)
 - [Overlapping `syncfs` calls share an error on a detached mount](bugs/old-kernels-detached-syncfs.md)
+- [A page can be missed by its catch](bugs/old-kernels-miss-a-page.md)
 - [An old copy of the disk is believed](bugs/recent-copy-of-disk-believed.md)
 - [The block store misses two kinds of double damage](bugs/store-misses-paired-rot.md)
 
@@ -275,7 +276,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [An append under `RLIMIT_FSIZE` gets `SIGXFSZ`](bugs/hidden-end-kills-appender.md)
 - [After a crash, `fsync` fails for a hot file whose store another node has just synced](bugs/hot-file-fails-fsync.md)
 - [A lost file's handle gives `EIO` or `ENOENT`](bugs/lost-files-handle-gives-eio.md)
-- [A page can be missed by its catch](bugs/old-kernels-miss-a-page.md)
 - [A store to a pinned page is refused beside another node's write](bugs/overwritten-late-store-gives-eio.md)
 - [A punch gives `EBUSY` or `EOPNOTSUPP`, and a slow punch or shrink fails a fault or the next sync](bugs/punch-beside-faults-gives-ebusy.md)
 - [A punch is said to have wiped stores that nobody made](bugs/punch-raises-false-alarm.md)
