@@ -1152,3 +1152,8 @@ No older test's seeds or time limits changed, and no unit test was deleted. **Tw
 | P25, P67, W3 | Stronger |
 | P93, P99 | Slightly weaker: metrics name users if asked to, and `revoke` reads the authority's key. The defaults are as before |
 | P160 to P163, P170 to P173, P190 | New. P160's exception is [a known issue](bugs/list-removal-lets-barred-user-in.md) |
+
+## A rotten OSD can abort
+
+`audit-short/ceph-defer` once waited in vain for Ceph to become whole. The OSD's log showed a failed assertion in Ceph 16: a write had covered part of a rotten block. No answer was wrong, and no call waited a second.
+The fault `rotten-osd` now lets that OSD die, reads its bait as before, and then mends the blocks and starts it again. Ceph must still become whole in the same time. The load, the seed and the judges are unchanged.

@@ -58,6 +58,9 @@ impl Injection<'_> {
 
     /// A bit flips in every block of the clients' data. They may read none of that from the disk
     /// before they replace it, so a file is added that is sure to be read.
+    ///
+    /// Ceph's OSD aborts if a write covers part of a rotten block. So what is left of the rot is undone
+    /// in the end, or the OSD could die in the middle of a later fault.
     pub fn return_rotten(&mut self, osd: Process) -> Result<()> {
         let cluster = self.stage.cluster;
         let bait = |node| cluster.mounts().join(format!("{node}/bait"));
@@ -74,13 +77,16 @@ impl Injection<'_> {
         pause(4 * SECOND)?;
 
         self.kill(&[osd])?;
-        let spoilt = flip_a_bit_in_each_stamped_block(&cluster.disk(osd).join("block"))?;
+        let disk = cluster.disk(osd).join("block");
+        let spoilt = flip_a_bit_in_each_stamped_block(&disk, 0)?;
         self.note(format!("flip a bit in {spoilt} blocks"));
         let complaints =
             || anyhow::Ok(fs::read_to_string(cluster.log_path(osd))?.matches("bad crc32c").count());
         let before = complaints()?;
         self.start(&[osd])?;
-        self.wait_until_ceph_is_whole()?;
+        let has_settled =
+            || pause(SECOND).is_ok() && (cluster.pid(osd).is_none() || cluster.is_ceph_whole());
+        ensure!(wait_until(HEALING, has_settled)?, "Ceph did not get all its copies back");
 
         let found = fs::read(bait(1))?;
         if places().any(|at| found[at..][..BLOCK_BYTES] != contents[at..][..BLOCK_BYTES]) {
@@ -90,19 +96,24 @@ impl Injection<'_> {
             0 => self.report_no_effect("no read met the rot"),
             count => self.note(format!("{osd} met a bad checksum {count} times")),
         }
-        Ok(fs::remove_file(bait(0))?)
+        fs::remove_file(bait(0))?;
+        self.kill(&[osd])?;
+        self.note(format!("mend {} blocks", flip_a_bit_in_each_stamped_block(&disk, 1)?));
+        self.start(&[osd])
     }
 }
 
-fn flip_a_bit_in_each_stamped_block(path: &Path) -> Result<usize> {
+/// With `flipped` at 1 it takes the blocks whose bit has been flipped before, and so mends them.
+fn flip_a_bit_in_each_stamped_block(path: &Path, flipped: u8) -> Result<usize> {
     let file = File::options().read(true).write(true).open(path)?;
     let (mut end, mut block, mut spoilt) = (0, [0; BLOCK_BYTES], 0);
     while let Ok(start) = seek(&file, SeekFrom::Data(end)) {
         end = seek(&file, SeekFrom::Hole(start))?;
         for at in (start..end).step_by(BLOCK_BYTES) {
             file.read_exact_at(&mut block, at)?;
+            block[103] ^= flipped;
             if stamp::is_all_of_one_value(&block) {
-                file.write_all_at(&[block[103] ^ 1], at + 103)?;
+                file.write_all_at(&[block[103] ^ flipped ^ 1], at + 103)?;
                 spoilt += 1;
             }
         }
