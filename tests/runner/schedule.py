@@ -7,7 +7,8 @@ SHARERS = 3
 
 class Schedule:
     def __init__(self, tests, cores, gigabytes):
-        self.waiting = sorted(tests, key=lambda test: -test.needs.seconds)
+        # One that must run alone goes first, or the whole machine would later drain for it.
+        self.waiting = sorted(tests, key=lambda test: (test.needs.gigabytes <= gigabytes, -test.needs.seconds))
         self.cores, self.gigabytes = sorted(cores), gigabytes
         self.running = {}
 
