@@ -276,6 +276,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [An append under `RLIMIT_FSIZE` gets `SIGXFSZ`](bugs/hidden-end-kills-appender.md)
 - [After a crash, `fsync` fails for a hot file whose store another node has just synced](bugs/hot-file-fails-fsync.md)
 - [A lost file's handle gives `EIO` or `ENOENT`](bugs/lost-files-handle-gives-eio.md)
+- [A long cached write is cut short](bugs/old-kernels-long-write-is-cut.md)
 - [A store to a pinned page is refused beside another node's write](bugs/overwritten-late-store-gives-eio.md)
 - [A punch gives `EBUSY` or `EOPNOTSUPP`, and a slow punch or shrink fails a fault or the next sync](bugs/punch-beside-faults-gives-ebusy.md)
 - [A punch is said to have wiped stores that nobody made](bugs/punch-raises-false-alarm.md)

@@ -42,6 +42,28 @@ These ran on a crowded machine, with b5df9ad1. The loop devices had 2de7abcd. No
 Two known ways past a list got tests: [its removal](bugs/list-removal-lets-barred-user-in.md), and [NFS-Ganesha](bugs/ganesha-ignores-lists.md).
 Not tried: btrfs, a real array, a full disk under snapshots, cut links, gateways during a fault, and old kernels.
 
+## The hot path of 0.4.0
+
+A tester who had written none of it read the changes, and aimed a load at each. The loads ran on 2 to 14 real mounts at 0676d837, 241c3143 and e003320e, and checked their answers against a model outside the volume.
+Nodes were killed, paused, fenced and cut off, and masters and the store were killed, the store losing its unflushed writes. **No confirmed data was lost, no read was old, and every `fsck` was clean.**
+The scripts were not kept, and were not tried against planted bugs.
+
+| Aimed at | Load | Steps | Faults |
+|---|---|---|---|
+| Spares and tips | Publishes, deletions, links and exchanges in a hot directory, while other nodes look the same names up | 226,000 | 27 |
+| Appends | One log, with syncs, and the position after a lone append | 139,000 | 17 |
+| Locks taken ahead | `chmod -R` and `rm -r` over files that other nodes are writing | 132 sweeps | 15 |
+| The shared cache | Files that are overwritten, cut, punched and replaced, with the store 6 ms away. Peers served 29,000 reads | 33,000 | 25 |
+| A stream's second connection | Files of 160 MiB. Some faults dropped the packets of one of a streaming node's connections | 485 passes | 26 |
+| Whole blocks in the journal | A crash after 3,000 to 16,000 synced changes of inodes. The journal's fill was not measured | 9 rounds | 9 |
+| Linux 6.1 and 6.12 | Stores, writes and reads that share pages | 4,900 and 1,300 | 0 |
+
+- The one new bug was [a long write that is cut short](bugs/old-kernels-long-write-is-cut.md) on 6.1.
+- Five syncs gave `EIO` on nodes that had just been killed or fenced, which fits the report of lost changes. After the first four, the check of names allowed one for each thread and crash.
+- Of 1,075 new seeds of all 19 subjects at e003320e, one failed, by [a missed page](bugs/old-kernels-miss-a-page.md).
+- Once a guest on 6.1 did not end after its script had forced the mounts off and killed everything. Three more runs ended, and it was not traced.
+- Not tried: an unreadable block at replay, streams on a narrow link, and faults on real old kernels.
+
 ## Leads that nobody has followed
 
 These come from reading, unless it says otherwise. None has been shown to be a bug.

@@ -11,3 +11,6 @@ A thread of the daemon [waits for each writable page](../waiting-for-copies.md#p
 and have the page copied, and an `mmap` or a `write` then drop it. Nothing shows whether it was pinned, so the sync fails.
 
 The test gives its program that priority. About one seed in 600 of `old-sizes` and `old-writes` shows it too. How often the main job meets it on real processors is not known.
+
+Seed 7310002 of `old-mounts` at e003320e, one of 90, shows it with no fault, and there `close` gives the `EIO`. The node's own recall is already waiting for a fill's first page, while the catch waits for its last.
+A program stores to the first, and the recall drops it 25 µs after the fill's answer.
