@@ -6,7 +6,7 @@ about = "by an outside recorder"
 # Checks of the numbered promises
 
 An outside recorder checks [the numbered promises](../docs/numbered-promises.md). It was written without sight of the code, and is not part of this project.
-Each run starts a cluster of 3 to 9 nodes, loads it for 25 s while parts of it fail, and judges what every client sent and got back. It can judge 67 of the 148 promises.
+Each run starts a cluster of 3 to 9 nodes, loads it for 25 s while parts of it fail, and judges what every client sent and got back. It can judge 67 of the promises.
 Known bugs are not excused. *Kept* means only that these runs did not show otherwise, and the [known issues](../docs/known-issues.md) break several promises that are kept here.
 
 | Commit | Runs | Clean | Faults | Calls | Broken | Kept | Not checked |
@@ -28,9 +28,58 @@ Known bugs are not excused. *Kept* means only that these runs did not show other
 | 3be1b59d | 126 | 67 | 471 | 9.1 million | 19 | 48 | 81 |
 | 6bec3afe | 68 | 49 | 251 | 7.7 million | 5 | 62 | 81 |
 | 8f928375 to acc94ff6 | 104 | 92 | 462 | 8.5 million | 5 | 58 | 85 |
+| a63ab11f to 4775ebaf | 99 | 86 | 484 | 10.7 million | 13 | 54 | 90 |
 
 The rows do not compare directly, since they have different shares of runs that were aimed at one kind of call or fault. They give the recorder's own counts, and nothing else.
 Since 4bf0b25, 30 *extra checks* from outside have tried most of the promises that it cannot judge, each on a cluster of its own. Promises are judged by their first wording, and no later note excuses anything.
+
+## Up to 4775ebaf
+
+This check followed the changes of 0.4.0 through six quick builds, with up to three runs at once on five cores of a busy machine. Of its 99 runs, 32 were on 4775ebaf, and 26 of those were clean.
+Seventy-four were aimed, mostly at what is new, and seven of those were on Ceph. All but five had fresh seeds.
+**The recorder counts 13 of its 67 promises as broken, and 8 on 4775ebaf alone.** No run showed conflicting modes, a synced `write` or name lost, a healthy node fenced, a panic or an unclean `fsck`.
+
+None of the 468,126 histories was too tangled to decide. Every violation that had no name was read. The extra checks were not run, and neither was a release build, a SAN, a fence agent or an older kernel.
+
+| Bug | Promises that it broke | Runs | A seed |
+|---|---|---|---|
+| **New, and not traced:** [a mapper is killed though its stores survived](bugs/surviving-stores-kill-mapper.md) | P19, P46 | 1 | 17424678 |
+| [A sync or a `close` fails after a punch beside its node's stores](bugs/punch-beside-faults-gives-ebusy.md). The node had logged two wipes | P14, P19, P25, P37; and P17 and P76, by the fault that happened to be under way | 1 | 17174227 (a) |
+| [A mapping is old just as a frozen machine wakes](bugs/no-fence-agent.md) | P3, P6 | 1 | 65316711 |
+| [`getcwd` gives `ENOENT` during another node's rename](bugs/getcwd-fails-beside-moves.md) | P29 | 1 | 97276326 (a) |
+| [`FIONREAD` is old on a dead mount](bugs/spared-machine-gives-old-fionread.md) | P19, P37 | 1 | 40807911 |
+| [A lock on a directory](bugs/directory-lock-two-holders.md) | P30 | 9 | 8521793 |
+| [A refused writer refuses an `exec`](bugs/refused-writer-refuses-exec.md) | P34, P37 | 2 | 8521793 |
+| Copying 120 MB into a mapping took 14.8 s, across a fencing and a restart of the store. The recorder times all its page faults as one call, so the longest single wait is unknown | P17, P46, P70 | 1 | 4908265 (a) |
+| `ENOSPC`, which the recorder did not expect. The load had made over 54,000 inodes, and the volume had room for 55,670. Later runs of that load had a larger volume | P37 | 1 | 5159773 (a) |
+
+The seeds marked (a) were aimed. What is allowed by decision was counted: one client killed for a lock, four more for lost stores, 84 punches refused with `EBUSY`, and 601 ring writes with `EAGAIN`.
+Outside the run with that slow copy, no call took 3 s with no fault, or 8 s on a bystander of one. The longest of all took 34.8 s while a node could not be fenced (seed 2653744). The recorder excuses that, so its record was not kept.
+
+**The `ESTALE` of seed 98254775 is still not traced.** Five runs of that seed were clean, three of them aimed at moves under cuts between nodes. They are no exact repeats, since the earlier run's options and its copy of the recorder were not kept.
+
+### The new promises
+
+These are outside the counts above.
+
+| Promise | What was checked | Not checked |
+|---|---|---|
+| P160 | Lists that bar one of two users, beside changes of mode and owner. Every yes and no was linearizable | Inheritance, and removal |
+| P170, P171 | Of 65 snapshots under load, 57 were taken. The other eight were refused with a reason, each beside a second fault. No hold failed a call. Forty-three passed `fsck` and were mounted. Their logs, tiles and outputs had all that was synced before, and nothing from afterwards | A killed command, and the hold's own length |
+| P190 | Five runs with the store 8 ms away, in which at least 2,443 reads came from other nodes. None was old | The wait of 1 s |
+| P161 to P163, P172, P173 | Nothing | |
+
+On Ceph, nodes were killed and fenced, OSDs killed and paused, and a monitor killed. All seven runs were clean. No link to Ceph was cut.
+
+### What was changed in the recorder
+
+It was adapted afresh from the original, [as at 3be1b59d](#what-was-changed-in-the-recorder), except that a pinned store excuses nothing. So it lacks the workloads and faults that were added for acc94ff6. Its old workloads and limits are as they were.
+Its self-test passed before the last three workloads were added.
+
+- **Workloads:** outputs published in one hot directory, while other nodes use the very names that a publisher holds as spares; names that every node looks up; tiles at the edges of spans and zones; appends with hardly a reader;
+  access control lists; a texture that all nodes read; sweeps like `chown -R`; and streams of 48 to 120 MB. All but the last were run on a local folder too, and pass there.
+- **Doctored records.** The judge of outputs caught 20 of 20 false answers. That of snapshots caught 33 of 52 files that were swapped in from another snapshot. A swapped file can be legal, if its changes were not synced.
+- **One false alarm.** The judge of snapshots first took a short write for a whole one (seed 41225827). It was corrected, and the same record was judged again.
 
 ## Up to acc94ff6
 
