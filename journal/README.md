@@ -287,6 +287,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A rename is refused for two files that were never there together](bugs/returning-name-gives-eexist.md)
 - [A lock gives `ENOLCK` if its `struct flock` is in secret memory](bugs/secret-range-gives-enolck.md)
 - [A program's store to a mapping breaks its own write lease](bugs/store-breaks-own-lease.md)
+- [A mapper was killed though its last store survived](bugs/surviving-stores-kill-mapper.md)
 - [`msync` gives `EIO` though nothing is lost](bugs/suspect-flood-fails-sync.md)
 - [A range of user numbers that a node does not know of can deny everybody record locks](bugs/unknown-user-numbers-deny-locks.md)
 
