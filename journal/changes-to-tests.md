@@ -1156,4 +1156,7 @@ No older test's seeds or time limits changed, and no unit test was deleted. **Tw
 ## A rotten OSD can abort
 
 `audit-short/ceph-defer` once waited in vain for Ceph to become whole. The OSD's log showed a failed assertion in Ceph 16: a write had covered part of a rotten block. No answer was wrong, and no call waited a second.
-The fault `rotten-osd` now lets that OSD die, reads its bait as before, and then mends the blocks and starts it again. Ceph must still become whole in the same time. The load, the seed and the judges are unchanged.
+The fault `rotten-osd` now starts that OSD again, and mends the blocks after it has read its bait. The load, the limits, the seed and the judges are unchanged.
+
+A second reader found the first form (8783be15) less strict in three ways. Two are mended, with no further reading: only that assertion excuses a death, and the bait is read only once Ceph is whole.
+The third remains: rot no longer lasts into later faults or the final reads.

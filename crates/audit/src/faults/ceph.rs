@@ -12,10 +12,11 @@ use super::inject::Injection;
 use crate::cluster::Process;
 use crate::load::stamp;
 use crate::record::Object;
-use crate::time::{Nanos, SECOND, pause, wait_until};
+use crate::time::{Nanos, SECOND, now, pause, wait_until};
 
 /// Ceph copies a whole OSD in this time, beside the load.
 const HEALING: Nanos = 300 * SECOND;
+const ABORTED_WRITE: &str = "In function 'void BlueStore::_do_write";
 const BLOCK_BYTES: usize = 4096;
 /// Enough objects for each OSD to be the one that serves some.
 const BAIT_BYTES: usize = 96 << 20;
@@ -59,8 +60,8 @@ impl Injection<'_> {
     /// A bit flips in every block of the clients' data. They may read none of that from the disk
     /// before they replace it, so a file is added that is sure to be read.
     ///
-    /// Ceph's OSD aborts if a write covers part of a rotten block. So what is left of the rot is undone
-    /// in the end, or the OSD could die in the middle of a later fault.
+    /// Ceph's OSD aborts if a write covers part of a rotten block. It is then started again. What is left of
+    /// the rot is undone in the end, or the OSD could die in the middle of a later fault.
     pub fn return_rotten(&mut self, osd: Process) -> Result<()> {
         let cluster = self.stage.cluster;
         let bait = |node| cluster.mounts().join(format!("{node}/bait"));
@@ -84,9 +85,19 @@ impl Injection<'_> {
             || anyhow::Ok(fs::read_to_string(cluster.log_path(osd))?.matches("bad crc32c").count());
         let before = complaints()?;
         self.start(&[osd])?;
-        let has_settled =
-            || pause(SECOND).is_ok() && (cluster.pid(osd).is_none() || cluster.is_ceph_whole());
-        ensure!(wait_until(HEALING, has_settled)?, "Ceph did not get all its copies back");
+        let (mut aborts, end) = (0, now() + HEALING);
+        let mut has_aborted = || {
+            let is_dead = cluster.pid(osd).is_none();
+            let logged = fs::read_to_string(cluster.log_path(osd))?.matches(ABORTED_WRITE).count();
+            ensure!(!is_dead || logged > std::mem::replace(&mut aborts, logged), "{osd} has died");
+            Ok(is_dead)
+        };
+        while !pause(SECOND).map(|()| cluster.is_ceph_whole())? || cluster.pid(osd).is_none() {
+            ensure!(now() < end, "Ceph did not get all its copies back");
+            if has_aborted()? {
+                self.start(&[osd])?;
+            }
+        }
 
         let found = fs::read(bait(1))?;
         if places().any(|at| found[at..][..BLOCK_BYTES] != contents[at..][..BLOCK_BYTES]) {
@@ -97,6 +108,7 @@ impl Injection<'_> {
             count => self.note(format!("{osd} met a bad checksum {count} times")),
         }
         fs::remove_file(bait(0))?;
+        has_aborted()?;
         self.kill(&[osd])?;
         self.note(format!("mend {} blocks", flip_a_bit_in_each_stamped_block(&disk, 1)?));
         self.start(&[osd])
