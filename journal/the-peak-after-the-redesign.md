@@ -54,3 +54,23 @@ At acc94ff6, `hotdir` and `append` both stop near 27,000 a second with over a th
 | `hotdir` | 12,709, 15,425, 15,089 | 40,077, 40,914, 38,281 |
 | `append` | 6,221, 9,297, 9,569 | 29,805, 34,309, 32,529 |
 | `counter`; `texture`, once, on a busy host | 661; 65,957 | 759; 102,403 |
+
+## After a second round of tuning
+
+8ab47596 has two calls fewer for each publish, TLS in shared buffers, hot code kept together, access control lists and the shared cache. It ran in turn with 8537db94, which is 1c6918b0 and two small fixes.
+
+| | 8537db94 | 8ab47596 |
+|---|---|---|
+| Time that the host kept the processors waiting, s | **922**, 30, 38 | 16, 91, 125 |
+| The peak: tasks/s | 755, 1,996, 1,983 | 2,002, 1,982, 1,978 |
+| The peak: p99, ms | 17,961, 460, 549 | 618, 600, 935 |
+| The peak: ms a task | 26.7, 12.4, 12.5 | 12.0, 12.1, 12.1 |
+| The floor: ms a task | 6.5, 2.6, 2.3 | 2.4, 2.4, 2.5 |
+| Flat out: tasks/s | 1,180, 2,141, 2,302 | 2,277, 2,305, 2,254 |
+| `hotdir` | 11,599, 39,090, 38,508 | 40,172, 40,847, 38,206 |
+| `append` | 8,628, 27,300, 29,230 | 33,955, 33,601, 34,154 |
+
+The first run was starved by its host, and is no baseline. **A task is 3% cheaper, and its p99 is worse in every sound run.** That is not traced. Appends gained a fifth.
+
+I had expected the changes to add up to a fifth, as they did on small farms. The p99 is a queue for processors, above all in the first 4 s, while every cache is cold: with the disk stubbed out it was still 446 to 655 ms.
+So tuning has run out. What is left is to change what a task needs: about 14 requests that only check permissions, a tile's trip through its host, and each node's first lock on each texture.
