@@ -1066,10 +1066,10 @@ The layers' test has [a new order](a-type-for-each-layer.md#what-pointed-upwards
 `guest/pins` then failed about one run in two. It could stop the daemon with a read ahead unanswered, and its own `mmap` then waited until the node was fenced. It now waits 100 ms first.
 That gives the catch more time, so a new case outruns the catch, and demands that the store be kept or the sync fail. `guest/missed-page` is new, and is expected to fail on 6.12.
 
-## `punch-wipes-store-in-silence` is split in two
+## `punch-wipes-store-in-silence` was split in two, and is whole again
 
-**It is weaker.** Its load is the same, and it still fails for any silent wipe, and for any alarm for which the kernel dropped no dirty page.
-An alarm for [a page that was dropped between its fault and its store](detaining-a-late-fault.md) is now shown by `punch-before-store-raises-false-alarm`, on the same load. That script belongs to an open bug, and so fails no run.
+**It is as it was at 8537db94.** For a while it excused an alarm for which the kernel had dropped a dirty page. That was a mistake: the test was right, and the fault is the system's. So it again fails about one crowded run in ten, until that is cured.
+An alarm for [a page that was dropped between its fault and its store](detaining-a-late-fault.md) is also shown, by itself, by `punch-before-store-raises-false-alarm`, on the same load. That script belongs to an open bug, and so fails no run.
 
 ## Access control lists
 
@@ -1115,7 +1115,7 @@ No older test's seeds or time limits changed, and no unit test was deleted. **Tw
 
 | Change | Verdict |
 |---|---|
-| `punch-wipes-store-in-silence` | As strict for silent wipes, since a wiped store is never excused. But the old test was right, and the alarm that it caught is real. So this lists an open bug in place of a fix, and nothing now bounds how often that alarm comes. The count of dropped pages is read only at an alarm, so an earlier drop could excuse a later alarm. A copy that read it at each of 1,217 punches saw no drop without an alarm |
+| `punch-wipes-store-in-silence`, since restored | As strict for silent wipes, since a wiped store is never excused. But the old test was right, and the alarm that it caught is real. So this lists an open bug in place of a fix, and nothing now bounds how often that alarm comes. The count of dropped pages is read only at an alarm, so an earlier drop could excuse a later alarm. A copy that read it at each of 1,217 punches saw no drop without an alarm |
 | The simulator's real-time catcher | The priority is real, since a node does not mount without it. But the model's catcher is never delayed, which a real one can be on several processors. Without the priority, 5 of 600 seeds of `old-sizes` and 9 of 600 of `old-writes` failed, among them seed 0, which `make test` runs. With it, one of the 1,200 did. In all 15 the unexplained answer was `EIO` from a sync or a close. So the simulator understates [that bug](bugs/old-kernels-miss-a-page.md), and no standing run has a slow catcher |
 
 ### The others

@@ -27,4 +27,4 @@ That made it rare, and did not end it: one run of eight showed it, in about 20,0
 ## The test
 
 [`punch-raises-false-alarm`](../../tests/bugs/wrong/punch-raises-false-alarm.py) is expected to fail. Before that change it did so within 20 and 100 punches, and 0.1.0 passed 2,020.
-[`punch-before-store-raises-false-alarm`](../../tests/bugs/wrong/punch-before-store-raises-false-alarm.py) shows the second cause, in about one crowded run of ten.
+[`punch-before-store-raises-false-alarm`](../../tests/bugs/wrong/punch-before-store-raises-false-alarm.py) shows the second cause, in about one crowded run of ten. `punch-wipes-store-in-silence` allows no false alarm, so this cause fails it, and `make test`, as often.
