@@ -74,3 +74,21 @@ The first run was starved by its host, and is no baseline. **A task is 3% cheape
 
 I had expected the changes to add up to a fifth, as they did on small farms. The p99 is a queue for processors, above all in the first 4 s, while every cache is cold: with the disk stubbed out it was still 446 to 655 ms.
 So tuning has run out. What is left is to change what a task needs: about 14 requests that only check permissions, a tile's trip through its host, and each node's first lock on each texture.
+
+### Kills and streaming
+
+The same two commits, in turn. The kills ran for 15 s instead of 20, which leaves 5 s to catch up instead of 10, so they do not compare with other runs. Every answer was right.
+Streaming is `dd` of 4 GiB on two nodes, and the bytes read were not compared.
+
+| | 8537db94 | 8ab47596 |
+|---|---|---|
+| Time that the host kept the processors waiting, s | 9, 33, 15 | 102, 11, 45 |
+| A node killed: longest task, s | 0.9, 10.2, 3.4 | 6.8, 2.6, 9.9 |
+| A node killed: tasks missed | 0, 398, 0 | 73, 0, 0 |
+| The store killed: longest task, s | 8.3, 13.8, 11.5 | 14.6, 8.6, 14.6 |
+| The store killed: tasks missed | 2,007, 6,275, 4,869 | 7,497, 1,991, 4,875 |
+| Writing, MB/s | 951, 727, 788 | 875, 1,060, 797 |
+| Writing to the plain disk, MB/s | 1,269, 1,804, 1,089 | 1,618, 1,121, 1,819 |
+| Reading on the other node, MB/s | 1,196, 1,166, 1,058 | 1,383, 1,380, 1,185 |
+
+I had taken one run's 0.83 s for a killed node as meeting the target of 1.5 s. Five of these six runs miss it. The spread is not traced.
