@@ -37,6 +37,14 @@ A trial in which a mere lapse hid and purged nothing gave none of 16 programs th
 Whatever the supervisor does in one, the kernel has one size for `stat` and for `sendfile`, and neither must ask. A false size can be read by a thread that has stood still, and the true one becomes an old end once another node appends.
 Waiting until the connection's count of requests shows that every reply has been taken would leave the ends unhidden for as long as one thread is starved, and a machine that is cut off cannot make its fencer wait for that.
 
+A third look, with the source of Linux 6.12, found no exact cure either. Nothing was built.
+
+| Idea | Against it |
+|---|---|
+| A size so great that `SEEK_END` fails | FUSE's limit on a file is the greatest signed number, and a notification only raises the size by a signed comparison. A `stat` checks no limit at all |
+| Wait for a grace period of the kernel, in place of 125 ms | It covers a `stat` that found the attributes cached, but only where the kernel cannot preempt it, and no `SEEK_END` that has slept for its reply |
+| Cache no attributes while a file is open | A `stat` then takes its size from the reply, and is exact. `SEEK_END` is not, and each look at an open texture would cost a request |
+
 ## An old size for 50 ms, which is cured
 
 A raise of the kernel's size must wait for the caller of any reply that would take it back, such as a `chmod`'s. After 3.2 s the raise used to *overtake* that reply, so that the writer on another node could go on.
