@@ -263,3 +263,28 @@ fn a_long_allocation_counts_on_what_another_node_is_still_freeing() {
         join!(farm.episode(Vec::new(), true, join_all(slow)), replace);
     });
 }
+
+/// Its page goes to a host that is alive and cannot commit, for longer than a caller waits for an answer.
+#[test]
+fn a_node_that_waits_for_a_slow_host_is_not_fenced() {
+    tell(ROOMY, async |simulation, nodes| {
+        let file = nodes[0].make_file("frame", bytes(1, 8192)).await;
+        let stream = nodes[0].make_file("stream", bytes(1, 100)).await;
+        // Either may have become the host.
+        for [a, b, c] in [[0, 1, 2], [1, 0, 2]].map(|cast| cast.map(|index| &nodes[index])) {
+            a.write(stream, 0, bytes(1, 100)).await;
+            heat(file, [&nodes[0], &nodes[1]]).await;
+            b.does(Call::Store(file, 4096, Data(bytes(2, 8)))).await;
+            let work = async {
+                a.write(stream, 0, bytes(2, 1 << 20)).await;
+                let look = async {
+                    world().sleep(Duration::from_millis(100)).await;
+                    assert_eq!(c.read(file).await[4096], 2);
+                };
+                join!(a.does(Call::Sync(stream)), look)
+            };
+            let farm = &simulation.farm;
+            farm.episode(Vec::new(), true, farm.disk.fill_link(80 << 10, work)).await;
+        }
+    });
+}
