@@ -9,17 +9,26 @@ After 7 s another node was fenced, because it would not give up a page of that f
 
 ## The cause
 
-This is inferred from the times. The page's recall waited in the kernel, behind a request that needed the host. After 3 s of that, a node takes itself for hung, and pleads no waits. Its master's patience then runs out.
+The page's demote had sent its stores to the host. An unanswered call excuses a late demote, and each such excuse buys 3 s. But the caller gives the call up after 4 s.
+It then waits 2 s for the host to be declared dead, and asks for the host's lock, which is an excuse only once it is a second old. So for 3 s it had nothing to plead, and the phase of the timers decided.
 
-The masters already blamed nobody while a member was silent. A member without the disk used to be fenced after 6 s, which gave every other an excuse in time. [On a SAN it now has 18 s](../a-lease-that-masters-bridge.md#one-nodes-failover).
+It needs no failover. Any host that is alive and slow for 7 s will do, such as one whose commit queues on a full link.
+
+## A wrong guess, and the trace
+
+The first cause was inferred from the times: that the recall stood still in the kernel, so that the node took itself for hung. Its fix was that a master blames nobody while another member has lacked the disk for 3 s, nor for 3 s afterwards.
+That hid the bug from the audit, whose next six runs passed.
+
+A build that logged each excuse, and each blame that was dropped, then ran 35 more failovers. Five would have fenced a bystander, and no node ever took itself for hung.
+Two were read closely. In both the call left the list of slow ones after 4 s, and the blame came 3 s later.
 
 ## The fix
 
-A master blames nobody for a late demote while another member has lacked the disk for 3 s, nor for 3 s afterwards. An outage of the disk for all does not count.
-So a holder that really hangs during another's failover is fenced only after that.
+A call that has been given up goes on excusing, until the work is done or another node is the host (`Member::note_late_host`). A node that has hung still pleads no waits.
 
-Letting a hung node plead its waits again was not tried. Whoever it waits for may be waiting for it.
+The masters' rule stays, as slack. So a holder that really hangs during another's failover is fenced only after that.
 
-## The test
+## The tests
 
-`master::tests::nor_while_another_member_lacks_the_disk_or_has_only_just_got_it_back`. Two scripts that stored to and read hot files during a failover did not show the bug, and were not kept.
+`a_node_that_waits_for_a_slow_host_is_not_fenced` in the simulator's `slow_disks.rs` failed on its first seed with only the masters' rule.
+That rule has `master::tests::nor_while_another_member_lacks_the_disk_or_has_only_just_got_it_back`.

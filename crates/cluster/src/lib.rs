@@ -46,7 +46,8 @@ pub use ledger::{slots_recorded, slots_taken};
 pub use master::{MasterSettings, run_master, run_master_until};
 pub use member::{
     CallError, CallHandler, DemoteFailed, Demoter, Environment, Hindsight, Holder, JoinError,
-    Keeper, LongJob, Member, MemberSettings, OpenDisk, RecordCall, RecordLocks, Recovery, Silences,
+    Keeper, LateHost, LongJob, Member, MemberSettings, OpenDisk, RecordCall, RecordLocks, Recovery,
+    Silences,
 };
 pub use orders::{Order, give_order};
 pub use sentry::{Remains, Sentry};

@@ -3,7 +3,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -45,6 +45,12 @@ pub struct Calls {
     /// Queues the frames that came through masters.
     pub relay_order: Mutex<()>,
     last_number: Cell<u64>,
+    late_hosts: RefCell<Vec<Weak<(Subject, Incarnation)>>>,
+}
+
+/// While it lasts, a call that has been given up excuses late demotes as if it were still unanswered.
+pub struct LateHost {
+    _entry: Rc<(Subject, Incarnation)>,
 }
 
 /// The calls to one peer that have no answer yet, oldest first.
@@ -79,7 +85,15 @@ impl Calls {
             let old = peer.unanswered.0.values().take_while(|(since, ..)| now - *since >= long);
             old.map(move |&(_, _, subject, _)| (subject, id))
         });
-        slow.collect()
+        let late_hosts = self.late_hosts.borrow();
+        slow.chain(late_hosts.iter().filter_map(|it| it.upgrade().as_deref().copied())).collect()
+    }
+
+    pub fn note_late_host(&self, inode: u64, host: Incarnation) -> LateHost {
+        let (entry, mut late_hosts) = (Rc::new((Some(inode), host)), self.late_hosts.borrow_mut());
+        late_hosts.retain(|it| it.strong_count() > 0);
+        late_hosts.push(Rc::downgrade(&entry));
+        LateHost { _entry: entry }
     }
 
     /// Who waits for which answer, and since when.

@@ -41,7 +41,7 @@ use tokio::sync::Notify;
 
 use self::anchor::Anchor;
 use self::calls::Calls;
-pub use self::calls::{CallError, CallHandler};
+pub use self::calls::{CallError, CallHandler, LateHost};
 use self::doubted::DoubtedDisk;
 use self::duties::Duties;
 use self::flushes::Flushes;
@@ -308,6 +308,11 @@ impl Member {
         request: Bytes,
     ) -> impl Future<Output = Result<Bytes, CallError>> + use<> {
         self.core.call(peer, Some(inode), request)
+    }
+
+    /// For a caller who has had no answer from [`Self::call_about`], and must still wait for that host.
+    pub fn note_late_host(&self, inode: u64, host: Incarnation) -> LateHost {
+        self.core.calls.note_late_host(inode, host)
     }
 
     /// A short call that gets no answer. It may be lost, or overtaken by later ones.

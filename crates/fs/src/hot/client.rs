@@ -203,7 +203,7 @@ impl Hosts {
         work: &Work,
     ) -> Attempt<Answer> {
         let (mut letdown, mut dead_host): (Option<Letdown>, _) = (None, None);
-        let mut slow_refusals = 0;
+        let (mut slow_refusals, mut _excuse) = (0, None);
         loop {
             let (peer, tenure) = match self.find_host(state.id, deferred).await? {
                 Host::There(peer, tenure) => (peer, tenure),
@@ -227,6 +227,7 @@ impl Hosts {
             let earlier = letdown.filter(|letdown| letdown.host == (peer, tenure));
             if letdown.is_some() && earlier.is_none() {
                 self.note_handoff(state.id);
+                _excuse = None;
             }
             let is_alive = self.member.is_member(peer);
             let is_due = earlier.is_some_and(|earlier| earlier.take_over_at <= now());
@@ -259,6 +260,7 @@ impl Hosts {
                 };
                 let take_over_at = earlier.map_or(now() + patience, |earlier| earlier.take_over_at);
                 letdown = Some(Letdown { host: (peer, tenure), take_over_at, in_doubt });
+                _excuse = in_doubt.then(|| self.member.note_late_host(state.id.0, peer));
                 if earlier.is_some() {
                     sleep(SHORT_PAUSE).await;
                 }
