@@ -9,7 +9,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 
-use crate::cluster::{Cluster, FIRST_GIGABYTES, MemoryLimit, Process, process};
+use crate::cluster::{Cluster, Delay, FIRST_GIGABYTES, MemoryLimit, Process, process};
 use crate::faults::{self, Kind, Stage};
 use crate::load::{CHANGED_OBJECTS, Crew, Probe, Workload};
 use crate::lock_load::LockClients;
@@ -23,6 +23,7 @@ const MASTER_MEGABYTES: u64 = 512;
 const PAGE_CACHE_MEGABYTES: u64 = 128;
 /// How long that scenario evicts and squeezes before a master is killed.
 const SQUEEZE_SECONDS: u64 = 30;
+const FAR_STORE_MILLISECONDS: u64 = 6;
 
 #[derive(Clone)]
 pub struct Plan {
@@ -61,6 +62,9 @@ impl Plan {
             flags +=
                 &format!(" --node-memory {NODE_MEGABYTES}M --master-memory {MASTER_MEGABYTES}M");
         }
+        if self.scenario.has_far_store {
+            flags += " --metrics";
+        }
         flags.split(' ').map(String::from).collect()
     }
 
@@ -80,11 +84,17 @@ impl Plan {
         let mut cluster = Cluster::new(&self.program, folder.join("cluster"), nodes, 3);
         let crew = Crew::new(folder, cluster.mounts(), nodes, self.seed, began)?;
 
-        let result = self.set_up(&mut cluster).and_then(|()| {
+        let result = self.set_up(&mut cluster).and_then(|_delay| {
             let stage = Stage { cluster: &cluster, crew: &crew, events: &events };
             let loaded = self.load(stage, folder);
             if loaded.is_err() {
                 cluster.save_status();
+            }
+            if self.scenario.has_far_store && loaded.is_ok() {
+                match cluster.sum_over_nodes("glockworks_node_reads_from_peers_total")? {
+                    0 => events.trouble("no node read from another's memory"),
+                    reads => events.note(format!("{reads} reads came from other nodes' memory")),
+                }
             }
             events.note("stop the load");
             crew.stop()?;
@@ -97,7 +107,7 @@ impl Plan {
         Ok(())
     }
 
-    fn set_up(&self, cluster: &mut Cluster) -> Result<()> {
+    fn set_up(&self, cluster: &mut Cluster) -> Result<Option<Delay>> {
         if self.scenario.faults.iter().any(|kind| kind.fills_store()) {
             cluster.give_store_a_file_system()?;
         }
@@ -105,7 +115,8 @@ impl Plan {
         if self.scenario.faults.contains(&Kind::JumpClock) {
             cluster.give_each_process_a_clock()?;
         }
-        Ok(())
+        let delay = FAR_STORE_MILLISECONDS * MILLISECOND;
+        self.scenario.has_far_store.then(|| cluster.move_store_away(delay)).transpose()
     }
 
     fn load(&self, stage: Stage, folder: &Path) -> Result<()> {

@@ -27,6 +27,8 @@ pub struct Scenario {
     pub locks: Option<LockLoad>,
     pub faults: Vec<Kind>,
     pub overlap: bool,
+    /// The store's answers are delayed throughout, so that nodes read from each other instead.
+    pub has_far_store: bool,
 }
 
 const KILLS: [Kind; 9] = [
@@ -104,6 +106,7 @@ pub fn all() -> Vec<Scenario> {
         locks: None,
         faults: faults.into(),
         overlap: false,
+        has_far_store: false,
     };
     let locks =
         |per_second, least_per_second, held| Some(LockLoad { per_second, least_per_second, held });
@@ -145,6 +148,22 @@ pub fn all() -> Vec<Scenario> {
             &[FillVolume, SaturateCpus, KillOnFullVolume],
         ),
         farm("bridges", "The disk is away from all nodes or from one, and caches stay", &BRIDGES),
+        Scenario {
+            nodes: 6,
+            has_far_store: true,
+            ..farm(
+                "shared-cache",
+                "The store is far, so nodes read each other's memory; they die, freeze and are cut off",
+                &[
+                    KillDaemon,
+                    BlinkDaemon,
+                    FreezeDaemon,
+                    CutNode,
+                    CutNodeFromStore,
+                    CutNodeFromNodes,
+                ],
+            )
+        },
         farm("stalls", "The store's own disk stops making writes durable", &STALLS),
         farm(
             "full-store",

@@ -80,6 +80,9 @@ pub(crate) fn start_serving(node: &Rc<Reaper>) {
                         &Box::pin(node.claims.recaller.answer(&node.hosts, recall)).await,
                     );
                 }
+                (Some(node), Ok(Message::ReadChunk(inode, bytes))) => {
+                    return encode(&Box::pin(node.read_as_home(inode, bytes)).await);
+                }
                 (None, _) => Err(Setback::NotHost),
                 (_, Err(_)) => Err(Error::Invalid.into()),
             };

@@ -36,6 +36,11 @@ impl Settings {
         (self.memory_bytes as usize / 5).max(512 << 10)
     }
 
+    /// What this node keeps of popular files for the others.
+    pub(crate) fn shared_cache_bytes(&self) -> u64 {
+        self.memory_bytes / 8
+    }
+
     /// The data of one commit. The next gathers while it is written, from a copy.
     pub(crate) fn buffer_bytes(&self) -> usize {
         (self.memory_bytes as usize / 16).clamp(64 << 10, 32 << 20)

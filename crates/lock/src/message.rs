@@ -111,6 +111,8 @@ pub enum ToClient {
         session: Session,
         lock: LockId,
         value: Option<Value>,
+        /// At least two others share the lock, so it is more than a writer and its one reader.
+        is_popular: bool,
     },
     /// Comes just before a grant that lets the client grow a file, if there are any. See
     /// [`crate::Client::watchers`].

@@ -6,12 +6,15 @@ mod firewall;
 pub mod process;
 
 use std::fs::{self, File};
+use std::io::{self, Write};
+use std::net::TcpStream;
 use std::os::unix::fs::FileExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::Mutex;
 use std::sync::atomic::AtomicU64;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 pub use cgroup::MemoryLimit;
@@ -23,10 +26,11 @@ use nix::sys::statvfs::statvfs;
 pub use process::Process;
 
 use crate::record::Node;
-use crate::time::{SECOND, wait_until};
+use crate::time::{Nanos, SECOND, wait_until};
 
 pub const MASTERS: u16 = 3;
 pub const FIRST_GIGABYTES: u64 = 256;
+const NODE_METRICS_PORT: u16 = 7412;
 const COMMAND_LIMIT_SECONDS: u64 = 180;
 
 pub struct Cluster {
@@ -105,6 +109,28 @@ impl Cluster {
 
     pub fn down(&self) -> Result<()> {
         self.run(self.command(&["down"])).map(drop)
+    }
+
+    /// Restarts the cluster, since nodes judge the store's distance by its quickest answer.
+    pub fn move_store_away(&self, delay: Nanos) -> Result<Delay> {
+        let nodes = self.addresses(&Vec::from_iter((0..self.nodes).map(Process::Node)))?;
+        let delay = Delay::new(&self.addresses(&[Process::Store])?, &nodes, delay)?;
+        self.down()?;
+        self.up(&[]).map(|()| delay)
+    }
+
+    /// Of a counter, since each daemon last started. The cluster must serve metrics.
+    pub fn sum_over_nodes(&self, metric: &str) -> Result<u64> {
+        let count = |address: String| {
+            let mut stream = TcpStream::connect((address, NODE_METRICS_PORT))?;
+            stream.set_read_timeout(Some(Duration::from_secs(COMMAND_LIMIT_SECONDS)))?;
+            stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n")?;
+            let page = io::read_to_string(stream)?;
+            let value = page.lines().find_map(|line| line.strip_prefix(metric));
+            Ok(value.with_context(|| format!("no node has {metric}"))?.trim().parse::<u64>()?)
+        };
+        let nodes = Vec::from_iter((0..self.nodes).map(Process::Node));
+        self.addresses(&nodes)?.into_iter().map(count).sum()
     }
 
     pub fn fsck(&self) -> Result<String> {

@@ -55,6 +55,7 @@ pub use self::locks::{Holder, Keeper, LongJob};
 use self::masters::Masters;
 use self::notices::Notices;
 pub use self::records::{RecordCall, RecordLocks};
+use crate::observer::Observer;
 use crate::protocol::Wish;
 use crate::view::{Candidate, Update};
 use crate::{Cause, MemberState, Timing, TraceEvent, View};
@@ -124,6 +125,15 @@ impl Member {
 
     pub fn slot(&self) -> u32 {
         self.slot
+    }
+
+    pub fn observer(&self) -> &Observer {
+        &self.core.environment.observer
+    }
+
+    /// No other machine could reach such an address.
+    pub fn is_farm_on_one_machine(&self) -> bool {
+        self.core.candidate.address.ip().is_loopback()
     }
 
     pub fn disk(&self) -> Rc<dyn Disk> {
@@ -280,6 +290,11 @@ impl Member {
         self.core.locks.client.borrow_mut().take_value(lock)
     }
 
+    /// See [`glockworks_lock::Client::is_popular`].
+    pub fn is_popular(&self, lock: LockId) -> bool {
+        self.core.locks.client.borrow().is_popular(lock)
+    }
+
     /// See [`glockworks_lock::Client::offer_value`].
     pub fn offer_value(&self, lock: LockId, value: Bytes) {
         self.core.drive(|client, _| client.offer_value(lock, value));
@@ -313,6 +328,15 @@ impl Member {
     /// For a caller who has had no answer from [`Self::call_about`], and must still wait for that host.
     pub fn note_late_host(&self, inode: u64, host: Incarnation) -> LateHost {
         self.core.calls.note_late_host(inode, host)
+    }
+
+    /// Asks for a connection, and returns whether calls take one now. Bulk must not go through a master.
+    pub fn keep_connected(&self, peer: Incarnation) -> bool {
+        if self.core.is_over() || !self.is_member(peer) {
+            return false;
+        }
+        let mut peers = self.core.calls.peers.borrow_mut();
+        peers.entry(peer).or_insert_with(|| self.core.meet(peer, None)).connect(&self.core, peer)
     }
 
     /// A short call that gets no answer. It may be lost, or overtaken by later ones.

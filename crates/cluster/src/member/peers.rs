@@ -107,6 +107,13 @@ impl Peer {
         }
     }
 
+    /// Returns whether the route is direct already.
+    pub fn connect(&mut self, core: &Rc<Core>, to: Incarnation) -> bool {
+        self.recent_calls.iter_mut().for_each(|recent| recent.last = now());
+        self.dialler.get_or_insert_with(|| core.start_dialler(to, None));
+        matches!(self.route, Some(Path::Direct(_)))
+    }
+
     pub fn heard(&mut self, path: &Path) {
         if let (Some(Path::Direct(_)), &Path::Through(master)) = (&self.route, path) {
             self.heard_through = self.pinged_at.and(self.heard_through.or(Some((master, now()))));

@@ -57,6 +57,7 @@ pub struct Totals {
     pub failed_calls: u64,
     pub calls_to_hosts: u64,
     pub calls_hosted: u64,
+    pub reads_from_peers: u64,
     pub lock_waits: Histogram,
     /// What its kernel has been found to lack, each with its cost.
     pub shortfalls: Vec<String>,

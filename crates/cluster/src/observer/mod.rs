@@ -127,7 +127,7 @@ impl Observer {
         self.summarizer.replace(Some(Box::new(incarnation)));
     }
 
-    pub(crate) fn count(&self, counter: impl FnOnce(&mut Totals) -> &mut u64) {
+    pub fn count(&self, counter: impl FnOnce(&mut Totals) -> &mut u64) {
         *counter(&mut self.totals.borrow_mut()) += 1;
     }
 

@@ -11,6 +11,7 @@ use super::work::Reply;
 use super::{Answer, Work};
 use crate::interface::{Attributes, Error, InodeId, PAGE_BYTES, Result};
 use crate::peers::messages::Message;
+use crate::peers::shared_cache::is_within_a_chunk;
 use crate::setback::Setback;
 use crate::volume::claimed::NameChange;
 use crate::volume::entries::{Child, check_name};
@@ -75,6 +76,7 @@ impl Message<Work> {
                 is_inode(recall.directory, geometry) && recall.claimant.slot < geometry.slots()
             }
             Self::Count(orphans) => orphans.iter().all(|&it| is_inode(it, geometry)),
+            Self::ReadChunk(inode, bytes) => is_inode(*inode, geometry) && is_within_a_chunk(bytes),
             Self::Grown(growth) => growth.is_well_formed(),
             Self::Moving { from, to } => {
                 [from.0, to.directory, to.parent].iter().all(|&it| is_inode(it, geometry))

@@ -1,5 +1,6 @@
 //! What one node's file system can send to another's, and sending it until it is heard.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -61,6 +62,8 @@ pub(crate) enum Message<W> {
     /// For a storer, which answers whether it still is one.
     SendStores(InodeId),
     Recall(Recall),
+    /// For the home of these bytes in the [shared cache](super::shared_cache).
+    ReadChunk(InodeId, Range<u64>),
 }
 
 impl<W: Serialize> Message<W> {

@@ -4,11 +4,13 @@ mod closes;
 mod directories;
 pub(crate) mod messages;
 mod owners;
+pub(crate) mod shared_cache;
 pub(crate) mod watchers;
 
 use std::rc::Rc;
 
 use self::directories::Listeners;
+use self::shared_cache::SharedCache;
 use crate::coherence::Locks;
 use crate::node::stands_on;
 
@@ -16,12 +18,13 @@ use crate::node::stands_on;
 pub(crate) struct Peers {
     locks: Rc<Locks>,
     listeners: Listeners,
+    shared_cache: SharedCache,
 }
 
 stands_on!(Peers.locks: Locks);
 
 impl Peers {
     pub(crate) fn new(locks: Rc<Locks>) -> Rc<Self> {
-        Rc::new(Self { locks, listeners: Default::default() })
+        Rc::new(Self { locks, listeners: Default::default(), shared_cache: Default::default() })
     }
 }

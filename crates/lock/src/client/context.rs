@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use glockworks_runtime::Instant;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::hold::RecentHandoffs;
 use super::links::Links;
@@ -26,6 +26,8 @@ pub(super) struct Context {
     pub departing: usize,
     /// Each lasts until it is taken, or its glock's mode changes.
     pub values: FxHashMap<LockId, Told>,
+    /// Only a hint. Each lasts until its glock's mode changes.
+    pub popular: FxHashSet<LockId>,
     pub handoffs: RecentHandoffs,
     pub counters: ClientCounters,
     pub last_number: u64,
@@ -44,6 +46,7 @@ impl Context {
             called_back: BTreeMap::new(),
             departing: 0,
             values: FxHashMap::default(),
+            popular: FxHashSet::default(),
             handoffs: RecentHandoffs::default(),
             counters: ClientCounters::default(),
             last_number: 0,

@@ -246,11 +246,12 @@ impl Client {
                     self.context.counters.stale_messages += 1;
                 }
             }
-            ToClient::Value { session, lock, value } => {
+            ToClient::Value { session, lock, value, is_popular } => {
                 if self.context.links.is_current(lock.shard(), session)
                     && self.cached_mode(lock) == Mode::Shared
                 {
                     self.context.values.insert(lock, value.map_or(Told::Wanted, Told::Value));
+                    self.context.popular.extend(is_popular.then_some(lock));
                 }
             }
             ToClient::Watchers { session, lock, members } => {
@@ -291,6 +292,11 @@ impl Client {
     /// What the master said of the lock's value, if it has been held shared ever since. Only once.
     pub fn take_value(&mut self, lock: LockId) -> Option<Told> {
         self.context.values.remove(&lock)
+    }
+
+    /// Whether several others shared the lock when it was granted, and it has been shared ever since.
+    pub fn is_popular(&self, lock: LockId) -> bool {
+        self.context.popular.contains(&lock)
     }
 
     /// The caller holds the lock shared, or has just written back all for a demote to that mode.

@@ -31,6 +31,7 @@ mod reaping;
 mod refusals;
 mod regressions;
 mod second_passes;
+mod shared_cache;
 mod slow_disks;
 mod stage;
 mod stalls;

@@ -114,6 +114,9 @@ impl Data {
         let (offset, length) = (pages.start * PAGE_BYTES, (pages.end - pages.start) * PAGE_BYTES);
         let data = match state.deferred().zip(foreseen) {
             Some((deferred, layout)) => self.read_foreseen((state, &deferred), pages, layout).await,
+            None if self.is_worth_sharing(state) => {
+                Box::pin(self.read_shared(state.id, offset, length)).await
+            }
             None => self.read_locked(state, offset, length, mode).await,
         }?;
         if let Some(deferred) = state.deferred().filter(|_| !data.is_empty()) {

@@ -359,6 +359,7 @@ impl Glock {
         self.stuck = false;
         if from == Mode::Shared {
             context.values.remove(&self.lock);
+            context.popular.remove(&self.lock);
         }
         if context.settings.trace_modes {
             let (lock, tenure) = (self.lock, self.tenure);

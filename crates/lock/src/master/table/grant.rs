@@ -136,7 +136,8 @@ impl Table {
         // A lone reader, such as a backup, is not asked for values that nobody else may ever want.
         if mode == Mode::Shared && lock.kind.has_value() && !self.held[&lock].is_only(member) {
             let value = self.values.get(lock);
-            scope.send(member, |session| ToClient::Value { session, lock, value });
+            let is_popular = self.held[&lock].iter().nth(2).is_some();
+            scope.send(member, |session| ToClient::Value { session, lock, value, is_popular });
         }
     }
 
