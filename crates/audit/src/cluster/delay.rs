@@ -67,6 +67,8 @@ fn hold_back(mut queue: Queue, length: Nanos, is_over: &AtomicBool) {
             match queue.recv() {
                 Ok(packet) => held.push_back((now() + length, packet)),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                // The answer to a verdict on a packet that the kernel has dropped, as below.
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
                 Err(error) => break eprintln!("audit: cannot take a packet to delay: {error}"),
             }
         }
