@@ -201,13 +201,20 @@ impl Senders {
     async fn tend(&self, node: &impl Seat, directory: InodeId) {
         let account = self.open_account(directory);
         // Beyond the table's and this task's, each share in the account is a call's.
-        while !account.is_idle() || Rc::strong_count(&account) > 2 {
-            let is_due =
-                || account.kept() >= FULL_DELIVERY || self.is_leaving.get() && !account.is_idle();
+        let is_unused = || account.is_idle() && Rc::strong_count(&account) == 2;
+        while !(self.is_leaving.get() && is_unused()) {
+            let is_due = || {
+                account.kept() >= FULL_DELIVERY
+                    || self.is_leaving.get() && (!account.is_idle() || is_unused())
+            };
             if timeout(DELIVERY_PAUSE, account.is_due.until(is_due)).await.is_err()
                 || self.is_leaving.get()
             {
                 account.give_up_reservation();
+            }
+            // Only after a whole pause, or each delivery would lose the node's habits.
+            if is_unused() {
+                break;
             }
             if let Err(setback) = account.deliver_unasked(node, directory).await {
                 tracing::warn!(directory = directory.0, ?setback, "could not deliver names yet");
