@@ -40,9 +40,10 @@ impl Hosts {
         match deferred.gathering.join(caller, until, work) {
             Part::Alone => {}
             Part::Leader => {
+                // Not afterwards, or the group would just miss the next commit, and wait for two.
+                yield_now().await;
                 let _fenced =
                     self.storage.commit_through(deferred.gathering.awaited_commit.get()).await;
-                yield_now().await;
                 followers = deferred.gathering.take();
             }
             Part::Follower(placed) => {
