@@ -7,6 +7,7 @@ use crate::block::{checksum, view, view_mut};
 
 const MAGIC: [u8; 4] = *b"GWjr";
 const WORD_BYTES: usize = 8;
+const STRETCH_WORDS: usize = 16;
 
 /// Tells the record that belongs at some point in a journal from every other that was ever there.
 #[derive(Clone, Copy, PartialEq, Eq, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
@@ -94,7 +95,12 @@ impl RecordBuilder {
             pairs.position(|(old, new)| (old != new) == differing).map(|found| from + found)
         };
         let mut end = 0;
-        while let Some(start) = next(end, true) {
+        // Most of a block is as it was, and long stretches compare faster than single words.
+        let past_equal_stretches = |from: usize| {
+            let [old, new] = [old, new].map(|words| words[from..].as_chunks::<STRETCH_WORDS>().0);
+            from + STRETCH_WORDS * old.iter().zip(new).take_while(|(old, new)| old == new).count()
+        };
+        while let Some(start) = next(past_equal_stretches(end), true) {
             end = next(start, false).unwrap_or(new.len());
             let bytes = new[start..end].as_flattened();
             let offset = ((start * WORD_BYTES) as u16).into();

@@ -12,7 +12,9 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use super::{Blocks, BlocksMut, Node, Tree, read, write};
 use crate::block::{Check, HEADER_BYTES, require, view, view_mut};
-use crate::{BLOCK_BYTES, BlockKind, Damage, FileType, Geometry, Header, Inode, Place, items};
+use crate::{
+    BLOCK_BYTES, BlockKind, Damage, FileType, Geometry, Header, Inode, ItemKind, Place, items,
+};
 
 /// In a tree node, the stamp lies between the header and the items.
 pub(super) const STAMP_BYTES: usize = size_of::<U64>();
@@ -79,6 +81,11 @@ impl Node<'_> {
 
     /// Not counting the node itself.
     pub(crate) fn blocks_below(self) -> u64 {
+        // Most of a large directory's nodes hold only names, and need not be read through.
+        let is_a_name = |index| self.key(index).kind == ItemKind::Entry as u8;
+        if self.level() == 0 && self.count() > 0 && is_a_name(0) && is_a_name(self.count() - 1) {
+            return 0;
+        }
         let blocks = |index| match self.level() {
             0 => items::blocks_owned(self.key(index), self.value(index)),
             _ => self.pointer(index).blocks.get(),

@@ -109,6 +109,7 @@ pub(crate) fn set(
 ) -> Step<()> {
     require_changeable(change, parent)?;
     change.space.rolls.require_unclaimed(parent, name)?;
+    change.note_new_footing();
     let before = store(change, parent, name, child)?;
     let subdirectories = |child: Option<Child>| u32::from(child.is_some_and(Child::is_directory));
     let stored = change.inode_mut(parent)?;

@@ -61,6 +61,8 @@ pub(crate) struct Space {
     pub(crate) backing: Backing,
     pub(crate) reaper: Reaping,
     pub(crate) rolls: Rolls,
+    /// Once this commit is durable, so is every claimant, and every name that is not claimed.
+    pub(crate) last_footing: Cell<u64>,
 }
 
 impl Space {
@@ -80,6 +82,7 @@ impl Space {
             backing: Backing::default(),
             reaper: Reaping::default(),
             rolls: Rolls::default(),
+            last_footing: Cell::default(),
         }
     }
 

@@ -178,6 +178,11 @@ impl<'a> Transaction<'a> {
         self.tree(inode).inode_mut(self)
     }
 
+    /// Call for a change to a name that no claim covers, or to a directory's claimants.
+    pub(crate) fn note_new_footing(&self) {
+        self.space.last_footing.set(self.cache.gathering());
+    }
+
     /// Starts a block from zeros, whatever is on the disk.
     pub(crate) fn create_block(&mut self, place: Place) -> Step<&mut [u8]> {
         if self.cache.contains(place.address) || self.copy_of(place).is_some() {

@@ -89,7 +89,9 @@ impl Site<'_> {
                 && (was_next_taken || !is_next_taken(at)?)
                 && self.lists(at, claimant)?)
         };
-        if !self.inspect(View::Durable, bears).await? {
+        if !self.node.storage.is_durable(self.node.space.last_footing.get())
+            && !self.inspect(View::Durable, bears).await?
+        {
             self.node.storage.commit(Owner::Inode(self.inode())).await?;
         }
         Ok(Answer::Granted(grant))
@@ -181,6 +183,7 @@ impl Site<'_> {
                 let (incarnation, term) = (self.caller(), random());
                 let stored =
                     claimants::Claimant { slot, incarnation: incarnation.0, term, applied: 0 };
+                change.note_new_footing();
                 claimants::put(change, change.tree(directory), stored)?;
                 Claimant { slot, incarnation, term: Term(term) }
             }

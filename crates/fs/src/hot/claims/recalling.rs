@@ -227,6 +227,9 @@ async fn take_in(
         let Some(mut listed) = listed else { return Ok(true) };
         // The changes have been answered, so they cannot be refused for lack of room.
         change.may_use_reserve = true;
+        if delivery.is_last() {
+            change.note_new_footing();
+        }
         let (before, mut due) = (listed, delivery.due(term, listed.applied));
         for intent in due.by_ref().take(batch_size(change)) {
             entries::take_in(change, directory, &intent.change)?;
