@@ -2,8 +2,12 @@
 //!
 //! Callers keep their transactions small. These rules hold even if one of them does not.
 
+use std::future::poll_fn;
+use std::pin::pin;
+use std::time::Duration;
+
 use glockworks_format::Place;
-use glockworks_runtime::next_turn;
+use glockworks_runtime::{next_turn, timeout};
 use smallvec::SmallVec;
 
 use super::Storage;
@@ -45,6 +49,37 @@ impl Drop for Fetched<'_> {
 impl Storage {
     pub(crate) fn nothing_fetched(&self) -> Fetched<'_> {
         Fetched { storage: self, addresses: SmallVec::new() }
+    }
+
+    /// For its first `patience`, or until it is `hurried`, `work` starts no commit of its own, and
+    /// waits for those of others. What it leaves to be written in place goes with the next.
+    pub(crate) async fn ride_along<T>(
+        &self,
+        patience: Duration,
+        hurried: impl Future<Output = ()>,
+        work: impl Future<Output = T>,
+    ) -> T {
+        let mut work = pin!(work);
+        let riding = poll_fn(|context| {
+            self.is_riding_along.set(true);
+            let output = work.as_mut().poll(context);
+            self.is_riding_along.set(false);
+            output
+        });
+        let mut output = None;
+        tokio::select! {
+            biased;
+            () = async {
+                output = Some(riding.await);
+                let gathering = self.cache.borrow().gathering();
+                self.progress.until(|| self.cache.borrow().gathering() > gathering).await;
+            } => {}
+            _ = timeout(patience, hurried) => self.demanded.raise(),
+        }
+        match output {
+            Some(output) => output,
+            None => work.await,
+        }
     }
 
     /// Transactions on cached blocks never wait, so a long run of them would keep heartbeats,

@@ -108,6 +108,8 @@ pub(crate) struct Storage {
     /// Raised when a commit is sealed, and when it is durable.
     progress: Signal,
     stopped: Cell<bool>,
+    /// See [`Self::ride_along`].
+    is_riding_along: Cell<bool>,
     quickest_load: Cell<Option<Duration>>,
     data_reads: Queue,
     pub(crate) onlooker: OnceCell<Onlooker>,
@@ -128,6 +130,7 @@ impl Storage {
             demanded: Signal::default(),
             progress: Signal::default(),
             stopped: Cell::new(false),
+            is_riding_along: Cell::new(false),
             quickest_load: Cell::default(),
             data_reads: Queue::default(),
             onlooker: OnceCell::new(),
@@ -323,7 +326,9 @@ impl Storage {
 
     fn ask(&self, change: impl FnOnce(&mut Demand)) {
         change(&mut self.demand.borrow_mut());
-        self.demanded.raise();
+        if !self.is_riding_along.get() {
+            self.demanded.raise();
+        }
     }
 
     async fn wait(&self, mut condition: impl FnMut() -> bool) -> Result<()> {

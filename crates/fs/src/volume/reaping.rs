@@ -19,6 +19,7 @@ pub(crate) struct Reaping {
     pub(crate) hurried: Cell<bool>,
     pub(crate) rounds_started: Cell<u64>,
     pub(crate) rounds_ended: Cell<u64>,
+    awaited_round: Cell<u64>,
     /// Counts the blocks and inodes that have been cleared in their groups.
     pub(crate) freed: Cell<u64>,
     pub(crate) changed: Signal,
@@ -39,7 +40,12 @@ impl Reaping {
     pub(crate) fn start_round(&self) -> u64 {
         self.hurried.set(self.littered.get());
         self.changed.raise();
-        self.rounds_started.get() + u64::from(self.littered.get())
+        self.awaited_round.set(self.rounds_started.get() + u64::from(self.littered.get()));
+        self.awaited_round.get()
+    }
+
+    pub(crate) fn is_awaited(&self) -> bool {
+        self.awaited_round.get() > self.rounds_ended.get()
     }
 
     pub(crate) fn freed(&self) -> u64 {

@@ -38,7 +38,9 @@ use crate::volume::reaping::ROUND_PATIENCE;
 const PAUSE: Duration = Duration::from_millis(500);
 /// A round costs about five commits, so a steady trickle of deletions is left to gather for longer.
 const TRICKLE_PAUSE: Duration = Duration::from_secs(2);
-/// It is one after so many rounds in a row that each freed something, but less than
+/// For this long, those commits are left to whatever else the node is syncing.
+const LONGEST_RIDE: Duration = Duration::from_millis(500);
+/// It is a trickle after so many rounds in a row that each freed something, but less than
 /// [`TRICKLE_PARTS`] allows. So little is unlikely to be missed.
 const TRICKLE_ROUNDS: u32 = 4;
 /// One in so many of the volume's blocks.
@@ -86,11 +88,18 @@ impl Reaper {
             if ended.elapsed() >= TRICKLE_PAUSE {
                 small_rounds = 0;
             }
-            let pause = if small_rounds == TRICKLE_ROUNDS { TRICKLE_PAUSE } else { PAUSE };
+            let is_a_trickle = small_rounds == TRICKLE_ROUNDS;
+            let pause = if is_a_trickle { TRICKLE_PAUSE } else { PAUSE };
             _ = timeout(pause, reaper.changed.until(|| reaper.hurried.take())).await;
             reaper.littered.set(false);
             reaper.rounds_started.update(|rounds| rounds + 1);
-            if !self.reap(self.space.slot_inode, &orphans, None).await {
+            let round = Box::pin(self.reap(self.space.slot_inode, &orphans, None));
+            let awaited = reaper.changed.until(|| reaper.is_awaited());
+            let is_done = match is_a_trickle {
+                true => self.storage.ride_along(LONGEST_RIDE, awaited, round).await,
+                false => round.await,
+            };
+            if !is_done {
                 self.space.note_litter();
             }
             let little =
