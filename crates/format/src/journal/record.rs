@@ -100,7 +100,7 @@ impl RecordBuilder {
             let [old, new] = [old, new].map(|words| words[from..].as_chunks::<STRETCH_WORDS>().0);
             from + STRETCH_WORDS * old.iter().zip(new).take_while(|(old, new)| old == new).count()
         };
-        while let Some(start) = next(past_equal_stretches(end), true) {
+        while let Some(start) = next(if glockworks_runtime::x('h') { end } else { past_equal_stretches(end) }, true) {
             end = next(start, false).unwrap_or(new.len());
             let bytes = new[start..end].as_flattened();
             let offset = ((start * WORD_BYTES) as u16).into();

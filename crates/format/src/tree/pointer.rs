@@ -83,7 +83,7 @@ impl Node<'_> {
     pub(crate) fn blocks_below(self) -> u64 {
         // Most of a large directory's nodes hold only names, and need not be read through.
         let is_a_name = |index| self.key(index).kind == ItemKind::Entry as u8;
-        if self.level() == 0 && self.count() > 0 && is_a_name(0) && is_a_name(self.count() - 1) {
+        if !glockworks_runtime::x('h') && self.level() == 0 && self.count() > 0 && is_a_name(0) && is_a_name(self.count() - 1) {
             return 0;
         }
         let blocks = |index| match self.level() {

@@ -44,6 +44,7 @@ impl Hosts {
                 yield_now().await;
                 let _fenced =
                     self.storage.commit_through(deferred.gathering.awaited_commit.get()).await;
+                if glockworks_runtime::x('y') { yield_now().await; }
                 followers = deferred.gathering.take();
             }
             Part::Follower(placed) => {
@@ -120,6 +121,7 @@ impl Hosts {
         {
             self.storage.commit(owner).await?;
         }
+        if glockworks_runtime::x('F') && !followers.is_empty() && self.storage.last_commit(owner) > 0 { glockworks_runtime::next_turn().await; }
         if let Some((watchers, size)) = untold() {
             self.tell_watchers(state.id, watchers, *size, Whom::Readers).await;
         }

@@ -95,7 +95,7 @@ impl Reaper {
             reaper.rounds_started.update(|rounds| rounds + 1);
             let round = Box::pin(self.reap(self.space.slot_inode, &orphans, None));
             let awaited = reaper.changed.until(|| reaper.is_awaited());
-            let is_done = match is_a_trickle {
+            let is_done = match is_a_trickle && !glockworks_runtime::x('s') {
                 true => self.storage.ride_along(LONGEST_RIDE, awaited, round).await,
                 false => round.await,
             };

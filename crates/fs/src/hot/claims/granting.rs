@@ -89,7 +89,7 @@ impl Site<'_> {
                 && (was_next_taken || !is_next_taken(at)?)
                 && self.lists(at, claimant)?)
         };
-        if !self.node.storage.is_durable(self.node.space.last_footing.get())
+        if (glockworks_runtime::x('h') || !self.node.storage.is_durable(self.node.space.last_footing.get()))
             && !self.inspect(View::Durable, bears).await?
         {
             self.node.storage.commit(Owner::Inode(self.inode())).await?;
