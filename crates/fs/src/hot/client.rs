@@ -67,6 +67,10 @@ impl Seat for Rc<Hosts> {
         &self.claims
     }
 
+    fn is_only_here(&self, inode: InodeId) -> bool {
+        self.inodes.get(inode).is_some_and(|state| state.only_here.get())
+    }
+
     async fn read_tree<T>(&self, body: impl FnMut(&mut Transaction) -> Step<T>) -> Attempt<T> {
         self.inspect(View::Current, body).await
     }

@@ -49,7 +49,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Mutex;
 
 use self::appends::Gathering;
-pub(crate) use self::claims::{Claimed, Claims};
+pub(crate) use self::claims::{Claimed, Claims, Wanted};
 use self::clocks::HostClocks;
 use self::cooling::Activity;
 pub(crate) use self::demote::Demotions;

@@ -68,6 +68,7 @@ impl Message<Work> {
         match self {
             Self::Call(call) => match &call.work {
                 Work::Claim(claim) => is_change(&claim.change, geometry),
+                Work::Reserve(reservation) => reservation.is_well_formed(),
                 Work::Deliver(delivery) => is_delivery(delivery, geometry) && !delivery.is_last(),
                 _ => true,
             },

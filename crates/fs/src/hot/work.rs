@@ -107,7 +107,7 @@ pub(crate) enum Work {
     /// The same for all intents that any node has for it.
     Collect,
     /// Is answered as `Find` is, unless it is granted.
-    Reserve(Reservation),
+    Reserve(Box<Reservation>),
     /// As `Describe`, but a directory's times may be behind, so it waits for nothing.
     Outline,
 }

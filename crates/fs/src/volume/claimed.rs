@@ -36,6 +36,10 @@ impl NameChange {
         [self.from.as_deref(), self.to.as_deref()]
     }
 
+    pub(crate) fn keys(&self) -> impl Iterator<Item = NameKey> + use<> {
+        self.names().map(|name| name.map(key_of)).into_iter().flatten()
+    }
+
     /// What it makes `name` stand for, if it changes that name.
     pub(crate) fn leaves(&self, name: &[u8]) -> Option<Option<Child>> {
         let index = self.names().iter().position(|&it| it == Some(name))?;

@@ -6,9 +6,11 @@
 //! next commit decides the whole change. Later it hands its intents over in a [`Delivery`], by itself
 //! or because they are *recalled*.
 //!
-//! A *reservation* is a claim on a name that a lookup has found free, in case a create follows.
+//! A *reservation* is a claim on a name that a lookup has found free, in case a create follows. It may
+//! bring *spare* names, which the sender expects to change next. Once it has been used, it *covers*
+//! every change to names that the sender holds, and such a change needs no claim of its own.
 //!
-//! Five rules carry the protocol:
+//! Six rules carry the protocol:
 //!
 //! 1. **Enrol first.** A claim is answered only once the directory durably lists its sender's slot,
 //!    and the names that it rests on are durable.
@@ -18,6 +20,8 @@
 //! 4. **Only durable intents are delivered.** Those of a dead sender are read from its replayed slot.
 //! 5. **Claims end, and intents are forgotten, only once the directory has committed them.** So the
 //!    live intents of two slots never share a name, and need no common order.
+//! 6. **Only unclaimed names are spared, and every delivery ends the cover.** So a covered intent
+//!    is in the first delivery that can end the claims on its names.
 //!
 //! `tests/protocol/claims.rs` checks them in every order of events, with deaths at every step.
 
@@ -35,7 +39,7 @@ use crate::Incarnation;
 pub struct Term(pub u64);
 
 /// A hash of a name. Two names that share one only make each other wait.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NameKey(pub u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

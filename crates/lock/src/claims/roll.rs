@@ -1,6 +1,7 @@
 //! A host's record of the claims that it has granted in one directory. It is only ever in memory.
 
 use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
 use std::hash::{Hash, Hasher};
 
 use rustc_hash::FxHashMap;
@@ -20,6 +21,7 @@ pub enum Purpose<C> {
 struct Claim<C> {
     number: u64,
     names: [Option<NameKey>; 2],
+    spares: Vec<NameKey>,
     purpose: Purpose<C>,
 }
 
@@ -113,8 +115,22 @@ impl<C: Clone> Roll<C> {
         assert_eq!(enrolled.claimant, claimant, "a slot has one claimant at a time");
         let earlier = if self.run.0 == claimant.slot { self.run.1 } else { 0 };
         self.run = (claimant.slot, earlier.wrapping_add(1));
-        enrolled.claims.push(Claim { number, names, purpose });
+        enrolled.claims.push(Claim { number, names, spares: Vec::new(), purpose });
         self.names.extend(names.into_iter().flatten().map(|name| (name, (claimant.slot, number))));
+    }
+
+    /// Adds names to the reservation that has just been granted. Returns those that it refuses.
+    pub fn spare(&mut self, claimant: Claimant, mut names: Vec<NameKey>) -> Vec<NameKey> {
+        let enrolled = self.claimants.get_mut(&claimant.slot);
+        let claim = enrolled.and_then(|it| it.claims.last_mut()).expect("it has a reservation");
+        self.names.reserve(names.len());
+        names.retain(|&name| {
+            let Entry::Vacant(unclaimed) = self.names.entry(name) else { return true };
+            unclaimed.insert((claimant.slot, claim.number));
+            claim.spares.push(name);
+            false
+        });
+        names
     }
 
     /// Adds to a dead sender's delivery the changes that can be made without its last commit.
@@ -161,7 +177,7 @@ impl<C: Clone> Roll<C> {
     }
 
     fn free(&mut self, slot: u32, claim: &Claim<C>) {
-        for name in claim.names.into_iter().flatten() {
+        for name in claim.names.into_iter().flatten().chain(claim.spares.iter().copied()) {
             if self.is_held_by(name, slot, claim.number) {
                 self.names.remove(&name);
             }

@@ -27,6 +27,10 @@ impl Change {
         self.from.map(|it| (it, file, None)).into_iter().chain(self.to.map(|it| (it, None, file)))
     }
 
+    fn keys(self) -> impl Iterator<Item = NameKey> {
+        self.names().map(|it| key(it.0))
+    }
+
     fn apply(self, names: &mut Names) {
         self.names().for_each(|(name, _, after)| names[name] = after);
     }
@@ -36,6 +40,10 @@ impl Change {
         self.apply(names);
         Ok(())
     }
+}
+
+fn key(name: usize) -> NameKey {
+    NameKey(name as u64)
 }
 
 fn require(condition: bool, broken: &'static str) -> Verdict {
@@ -58,6 +66,8 @@ enum Flaw {
     DeliversUncommitted,
     ReleasesBeforeCommit,
     ReusesTerms,
+    SparesAClaimedName,
+    DeliveryKeepsTheCover,
 }
 
 #[derive(Clone, Default, PartialEq, Hash)]
@@ -79,7 +89,10 @@ struct Claim {
 #[derive(Clone, Debug, Hash)]
 enum Message {
     Claim(Claim),
+    /// A sender grants a covered change to itself, since its transaction may have to wait.
     Grant(Intent<Change>),
+    /// The grant of a reservation, with the other name if that was spared.
+    Reserved(Intent<Change>, Option<usize>),
     Recall {
         host: u8,
         claimant: Claimant,
@@ -98,7 +111,10 @@ enum Message {
 
 impl Message {
     fn is_for_the_host(&self) -> bool {
-        !matches!(self, Self::Grant(_) | Self::Recall { .. } | Self::Delivered(_))
+        !matches!(
+            self,
+            Self::Grant(_) | Self::Reserved(..) | Self::Recall { .. } | Self::Delivered(_)
+        )
     }
 }
 
@@ -125,6 +141,8 @@ struct Budget {
     recalls: u8,
     deliveries: u8,
     hosts: u8,
+    /// Whether reservations bring the other name, and cover later changes.
+    has_spares: bool,
 }
 
 #[derive(Clone, Hash)]
@@ -207,26 +225,44 @@ impl World {
                 else {
                     unreachable!("the dead claim nothing");
                 };
-                let mut after = [None; 2];
+                let (mut after, mut was_changed) = ([None; 2], [false; 2]);
                 for (name, before, _) in change.names() {
                     let left = |it: &Intent<Change>| it.change.names().find(|it| it.0 == name);
                     let last = sender.undelivered().find_map(|it| Some((it.number, left(it)?.2)));
-                    after[name] = last.filter(|it| it.1 == before).map(|it| it.0);
+                    // A spare is known by its inode's lock, or by its host's word that it is free.
+                    let known = last.map_or(self.truth[name], |it| it.1);
+                    after[name] = sender.claim_on(key(name)).filter(|_| known == before);
+                    was_changed[name] = last.is_some();
                 }
                 let unused = sender.is_open().then_some(*latest);
                 *latest += 1;
                 // Any claim that is still in flight has run out of time, or was a reservation.
                 sender.close();
-                sender.open(*latest);
                 let is_committed = current
                     .iter()
                     .all(|it| it.change.file != change.file || durable_slot.contains(it));
                 let stands_alone = is_committed
-                    && change.from.and(change.to).is_some_and(|to| after[to].is_none());
-                self.network.push((
-                    slot,
-                    Message::Claim(Claim { number: *latest, change, after, stands_alone, unused }),
-                ));
+                    && change
+                        .from
+                        .and(change.to)
+                        .is_some_and(|to| after[to].is_none() || !was_changed[to]);
+                let (number, is_known) = (*latest, change.names().all(|it| after[it.0].is_some()));
+                let message = match sender.cover_for(change.keys()) {
+                    Some(term) if is_known && !stands_alone => {
+                        sender.open_covered(number);
+                        if self.flaw == Some(Flaw::DeliveryKeepsTheCover) {
+                            sender.close();
+                            *latest += 1;
+                            sender.open(*latest);
+                        }
+                        Message::Grant(Intent { number: *latest, term, change })
+                    }
+                    _ => {
+                        sender.open(number);
+                        Message::Claim(Claim { number, change, after, stands_alone, unused })
+                    }
+                };
+                self.network.push((slot, message));
             }
             Event::Commit(slot) => self.nodes[slot].durable_slot = self.nodes[slot].slot.clone(),
             Event::Deliver(slot) => {
@@ -279,14 +315,24 @@ impl World {
                 if sender.is_open() && node.latest == intent.number {
                     intent.change.make(&mut self.truth)?;
                     node.slot.push(intent.clone());
-                    sender.record(intent);
+                    sender.record(intent.clone(), intent.change.keys());
+                }
+            }
+            (Message::Reserved(intent, spare), Some(sender)) => {
+                if sender.is_open() && node.latest == intent.number {
+                    intent.change.make(&mut self.truth)?;
+                    node.slot.push(intent.clone());
+                    sender.record_reserved(
+                        intent.clone(),
+                        intent.change.keys().chain(spare.map(key)),
+                    );
                 }
             }
             (Message::Delivered(through), Some(sender)) => {
                 node.slot.retain(|intent| intent.number > through);
                 sender.forget(through);
             }
-            (Message::Grant(_) | Message::Delivered(_), None) => {}
+            (Message::Grant(_) | Message::Reserved(..) | Message::Delivered(_), None) => {}
             (Message::Recall { host, claimant, through }, sender) => {
                 let delivery = match sender {
                     Some(_) if self.flaw == Some(Flaw::RecallVoidsNothing) => self.deliver(slot, 0),
@@ -342,7 +388,6 @@ impl World {
         if let (Some(roll), Some(unused)) = (&mut self.host.roll, unused) {
             roll.claimant(slot as u32).into_iter().for_each(|it| roll.cancel(it, unused));
         }
-        let key = |name: usize| NameKey(name as u64);
         let mut is_borne = true;
         for (name, before, _) in change.names() {
             let own = self.host.roll.as_ref().zip(after[name]);
@@ -365,9 +410,24 @@ impl World {
             Some(_) if stands_alone => Purpose::Bequest(change),
             _ => Purpose::Change,
         };
-        roll.grant(claimant, number, [change.from.map(key), change.to.map(key)], purpose);
+        let is_sparing = self.left.has_spares && matches!(purpose, Purpose::Reservation);
+        let other = change.to.filter(|_| is_sparing).map(|name| 1 - name);
+        let seized = other.filter(|_| self.flaw == Some(Flaw::SparesAClaimedName));
+        roll.grant(
+            claimant,
+            number,
+            [change.from.or(seized).map(key), change.to.map(key)],
+            purpose,
+        );
+        let spare = seized.or(other.filter(|&it| roll.spare(claimant, vec![key(it)]).is_empty()));
+        is_borne &=
+            spare.is_none_or(|it| self.durable.entries[it] == self.host.directory.entries[it]);
         is_borne &= self.durable.listed[slot].is_some_and(|it| it.0 == claimant);
-        let grant = (slot, Message::Grant(Intent { number, term: claimant.term, change }));
+        let intent = Intent { number, term: claimant.term, change };
+        let grant = (
+            slot,
+            if is_sparing { Message::Reserved(intent, spare) } else { Message::Grant(intent) },
+        );
         match is_borne || self.has(Flaw::AnswersBeforeEnrolling) {
             true => self.network.push(grant),
             false => self.host.after_commit.push(grant),
@@ -462,10 +522,12 @@ fn explore(budget: Budget, flaw: Option<Flaw>) -> Result<usize, String> {
     visit(&World::new(budget, flaw), &mut seen).map(|()| seen.len())
 }
 
-const BUDGETS: [Budget; 3] = [
-    Budget { claims: 2, recalls: 2, deliveries: 1, hosts: 1 },
-    Budget { claims: 3, recalls: 1, deliveries: 0, hosts: 1 },
-    Budget { claims: 2, recalls: 2, deliveries: 0, hosts: 2 },
+const BUDGETS: [Budget; 5] = [
+    Budget { claims: 2, recalls: 2, deliveries: 1, hosts: 1, has_spares: false },
+    Budget { claims: 3, recalls: 1, deliveries: 0, hosts: 1, has_spares: false },
+    Budget { claims: 2, recalls: 2, deliveries: 0, hosts: 2, has_spares: false },
+    Budget { claims: 3, recalls: 1, deliveries: 0, hosts: 1, has_spares: true },
+    Budget { claims: 2, recalls: 2, deliveries: 1, hosts: 1, has_spares: true },
 ];
 
 #[test]
@@ -487,6 +549,8 @@ fn every_rule_is_needed() {
         DeliversUncommitted,
         ReleasesBeforeCommit,
         ReusesTerms,
+        SparesAClaimedName,
+        DeliveryKeepsTheCover,
     ] {
         assert!(
             BUDGETS.iter().rev().any(|&budget| explore(budget, Some(flaw)).is_err()),

@@ -9,7 +9,7 @@ use glockworks_format::{FileType, Inode, inline};
 use super::{Names, links};
 use crate::access::Credentials;
 use crate::coherence::{InodeState, LockSet};
-use crate::hot::{Claimed, Work};
+use crate::hot::{Claimed, Wanted, Work};
 use crate::interface::{Attributes, Entry, Error, InodeId, NewInode};
 use crate::setback::{Attempt, Setback};
 use crate::volume::attributes::{attributes_of, is_directory, now, require_sure, touch};
@@ -170,7 +170,8 @@ impl Names {
             Ok(attributes_of(made))
         };
         let change = NameChange::new(child, None, Some(name));
-        match self.claims.senders.change(&self.hosts, parent, (change, None), make).await? {
+        let wanted = Wanted { change, replaced: None, is_confirmed: false };
+        match self.claims.senders.change(&self.hosts, parent, wanted, make).await? {
             Claimed::Done(attributes) => {
                 self.remember_name(parent, name, child);
                 return Ok(attributes);

@@ -8,7 +8,7 @@ use glockworks_cluster::Deferral;
 use super::{Names, links};
 use crate::access::Credentials;
 use crate::coherence::{InodeState, LockSet};
-use crate::hot::{Claimed, Work};
+use crate::hot::{Claimed, Wanted, Work};
 use crate::interface::{Error, InodeId, Result, Unlinked};
 use crate::setback::{Attempt, Setback};
 use crate::volume::attributes::require_sure;
@@ -93,10 +93,12 @@ impl Names {
         let verdict = judge.await;
         // A claim confirms the name by itself.
         if verdict.is_ok() && directory.is_deferred() && !child.is_directory() {
+            let is_confirmed = self.known_child(directory, name) == Some(child);
             let _changing = self.changing_names(&locks, [child.inode]);
-            let change = (NameChange::new(child, Some(name), None), None);
+            let change = NameChange::new(child, Some(name), None);
+            let wanted = Wanted { change, replaced: None, is_confirmed };
             let unlink = |at: &mut Transaction| links::drop_link(at, child.inode);
-            let claimed = self.claims.senders.change(&self.hosts, directory, change, unlink);
+            let claimed = self.claims.senders.change(&self.hosts, directory, wanted, unlink);
             if let Claimed::Done(()) = Box::pin(claimed).await? {
                 return verdict;
             }

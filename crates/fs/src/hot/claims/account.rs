@@ -3,11 +3,14 @@
 use std::cell::{Cell, RefCell};
 
 use bytes::Bytes;
-use glockworks_lock::claims::{NameKey, Sender, Term};
+use futures::future::Either;
+use glockworks_lock::claims::{Sender, Term};
 use rustc_hash::FxHashSet;
 use tokio::sync::{Mutex, MutexGuard};
 
-use super::{Claim, Delivery, Intent, Seat, slots};
+use super::habits::Habits;
+use super::sending::Wanted;
+use super::{Claim, Delivery, Grant, Intent, Reservation, Seat, Spares, slots};
 use crate::hot::Work;
 use crate::interface::{InodeId, Result};
 use crate::setback::Attempt;
@@ -22,14 +25,24 @@ const RESERVATIONS_PER_CREATE: u32 = 8;
 
 pub(super) struct Account {
     sender: RefCell<Sender<NameChange>>,
-    /// Those of the undelivered intents, so that other names need no search.
-    names: RefCell<FxHashSet<NameKey>>,
+    /// The spares that were free when they were granted, until the next delivery.
+    free_spares: RefCell<FxHashSet<Bytes>>,
+    habits: RefCell<Habits>,
     claiming: Mutex<()>,
-    /// The name, number and term of the sender's latest claim. It counts only while that is open.
-    reservation: RefCell<Option<(Bytes, u64, Term)>>,
+    /// The sender's latest claim. It counts only while that is open.
+    reservation: RefCell<Option<Reserved>>,
     reservations_left: Cell<u32>,
     commit: Cell<u64>,
     pub(super) is_due: Signal,
+}
+
+/// A reservation that has been granted, with the spares that it got.
+pub(super) struct Reserved {
+    pub(super) number: u64,
+    pub(super) term: Term,
+    name: Bytes,
+    spares: Spares,
+    doomed_asked_for: usize,
 }
 
 /// One call's turn to claim. However that ends, it leaves no claim open but a reservation.
@@ -57,8 +70,18 @@ impl Claim {
 impl Account {
     pub(super) fn new(latest_number: u64) -> Self {
         let sender = RefCell::new(Sender::new(latest_number));
-        let (names, claiming, reservation, reservations_left, commit, is_due) = Default::default();
-        Self { sender, names, claiming, reservation, reservations_left, commit, is_due }
+        let (free_spares, habits, claiming, reservation, reservations_left, commit, is_due) =
+            Default::default();
+        Self {
+            sender,
+            free_spares,
+            habits,
+            claiming,
+            reservation,
+            reservations_left,
+            commit,
+            is_due,
+        }
     }
 
     pub(super) async fn turn(&self) -> Turn<'_> {
@@ -84,18 +107,23 @@ impl Account {
     }
 
     pub(super) fn find(&self, name: &[u8]) -> Option<Option<Child>> {
-        self.has_reserved(name).then_some(None).or_else(|| Some(self.latest_change(name)?.1))
+        let if_spared = || self.free_spares.borrow().contains(name).then_some(None);
+        self.has_reserved(name)
+            .then_some(None)
+            .or_else(|| self.latest_change(name))
+            .or_else(if_spared)
     }
 
     pub(super) fn give_up_reservation(&self) -> Option<u64> {
-        let (_, number, _) = self.reservation.take()?;
+        let number = self.reservation.take()?.number;
         self.sender.borrow_mut().close();
         Some(number)
     }
 
     pub(super) async fn deliver(&self, storage: &Storage, through: u64) -> Result<Delivery> {
         let delivery = self.sender.borrow_mut().deliver(through);
-        self.names.borrow_mut().clear();
+        self.free_spares.borrow_mut().clear();
+        self.habits.borrow_mut().note_delivery();
         storage.commit_through(self.commit()).await.map(|()| delivery)
     }
 
@@ -113,54 +141,89 @@ impl Account {
     }
 
     fn has_reserved(&self, name: &[u8]) -> bool {
-        self.reservation.borrow().as_ref().is_some_and(|it| it.0 == name)
+        self.reservation.borrow().as_ref().is_some_and(|it| it.name == name)
             && self.sender.borrow().is_open()
     }
 
-    /// The number of the undelivered intent that last changed `name`, and what it left there.
-    fn latest_change(&self, name: &[u8]) -> Option<(u64, Option<Child>)> {
-        self.names.borrow().get(&key_of(name))?;
-        self.sender.borrow().undelivered().find_map(|it| Some((it.number, it.change.leaves(name)?)))
+    /// What the last undelivered intent that changed `name` left there.
+    fn latest_change(&self, name: &[u8]) -> Option<Option<Child>> {
+        let sender = self.sender.borrow();
+        sender.claim_on(key_of(name))?;
+        sender.undelivered().find_map(|it| it.change.leaves(name))
     }
 }
 
 impl Turn<'_> {
     /// Call before a claim is sent. Returns the number of the reservation that it replaces.
-    pub(super) fn open(&self, number: u64) -> Option<u64> {
+    fn open(&self, number: u64) -> Option<u64> {
         let unused = self.account.give_up_reservation();
         self.account.sender.borrow_mut().open(number);
         unused
     }
 
+    /// Returns the claim that must be sent, or else the term that covers the change.
     pub(super) fn claim(
         &self,
         number: u64,
-        change: NameChange,
-        replaced: Option<Child>,
+        wanted: &Wanted,
         storage: &Storage,
-    ) -> Claim {
-        let (mut after, unused) = ([None; 2], self.open(number));
-        let claim = Claim { number, change, replaced, after, stands_alone: false, unused };
-        for (index, name, expected) in claim.expectations() {
-            let latest = self.account.latest_change(name);
-            after[index] = latest.filter(|it| it.1 == expected).map(|it| it.0);
-        }
+    ) -> Either<Claim, Term> {
+        let (account, &Wanted { ref change, replaced, is_confirmed }) = (self.account, wanted);
+        let [from, to] = change.names();
+        let is_as_expected = [
+            from.is_some_and(|it| is_confirmed || account.find(it) == Some(Some(change.child))),
+            to.is_some_and(|it| account.find(it) == Some(replaced)),
+        ];
+        let after = [0, 1].map(|index| {
+            let name = change.names()[index].filter(|_| is_as_expected[index])?;
+            account.sender.borrow().claim_on(key_of(name))
+        });
         // Whatever gave the child its old name changed the child too, and so commits with it.
-        let stands_alone = claim.expectations().count() == 2
-            && (replaced, after[1]) == (None, None)
-            && storage.is_committed(Owner::Inode(claim.change.child.inode));
-        Claim { after, stands_alone, ..claim }
+        let stands_alone = from.and(to).is_some_and(|to| account.latest_change(to).is_none())
+            && replaced.is_none()
+            && storage.is_committed(Owner::Inode(change.child.inode));
+        let cover = account.sender.borrow().cover_for(change.keys());
+        // A rename that its host did not know of would leave no bequest.
+        if let Some(term) = cover
+            && after.iter().flatten().count() == change.keys().count()
+            && !stands_alone
+        {
+            account.give_up_reservation();
+            account.sender.borrow_mut().open_covered(number);
+            return Either::Right(term);
+        }
+        let (change, unused) = (change.clone(), self.open(number));
+        Either::Left(Claim { number, change, replaced, after, stands_alone, unused })
     }
 
-    pub(super) fn keep_reservation(&self, name: Bytes, number: u64, term: Term) {
-        self.account.reservation.replace(Some((name, number, term)));
+    pub(super) fn reserve(&self, node: &impl Seat, number: u64, name: &[u8]) -> Reservation {
+        let (unused, mut habits) = (self.open(number), self.account.habits.borrow_mut());
+        let mut doomed = habits.doomed_names(|inode| node.is_only_here(inode));
+        doomed.retain(|&name| self.account.sender.borrow().claim_on(name).is_none());
+        let spares = Spares { next: habits.next_name(name), doomed };
+        Reservation { number, name: Bytes::copy_from_slice(name), spares, unused }
+    }
+
+    pub(super) fn keep_reservation(&self, asked: Reservation, grant: Grant) {
+        let Reservation { number, name, mut spares, .. } = asked;
+        let (refused, term) = (FxHashSet::from_iter(grant.refused_spares), grant.term);
+        let doomed_asked_for = spares.doomed.len();
+        spares.next.take_if(|next| refused.contains(&key_of(next)));
+        spares.doomed.retain(|name| !refused.contains(name));
+        self.account.reservation.replace(Some(Reserved {
+            number,
+            term,
+            name,
+            spares,
+            doomed_asked_for,
+        }));
     }
 
     /// Only a create can do without its host. A rename could, but would then leave no bequest.
-    pub(super) fn take_reservation_for(&self, change: &NameChange) -> Option<(u64, Term)> {
+    pub(super) fn take_reservation_for(&self, change: &NameChange) -> Option<Reserved> {
         let [None, Some(name)] = change.names() else { return None };
         let is_reserved = self.account.has_reserved(name);
-        self.account.reservation.borrow_mut().take_if(|_| is_reserved).map(|it| (it.1, it.2))
+        self.account.reservation.borrow_mut().take_if(|_| is_reserved)
     }
 
     pub(super) fn is_void(&self) -> bool {
@@ -168,13 +231,23 @@ impl Turn<'_> {
     }
 
     /// Call in the same step as the transaction that has written the intent.
-    pub(super) fn record(&self, intent: Intent, commit: u64) {
-        let (account, names) = (self.account, intent.change.names());
-        account.names.borrow_mut().extend(names.into_iter().flatten().map(key_of));
+    pub(super) fn record(&self, intent: Intent, reserved: Option<Reserved>, commit: u64) {
+        let Account { sender, habits, free_spares, reservations_left, .. } = self.account;
         if intent.change.from.is_none() {
-            account.reservations_left.set(RESERVATIONS_PER_CREATE);
+            reservations_left.set(RESERVATIONS_PER_CREATE);
         }
-        account.commit.set(commit);
-        account.sender.borrow_mut().record(intent);
+        self.account.commit.set(commit);
+        habits.borrow_mut().note_change(&intent.change);
+        let names = intent.change.keys();
+        let Some(Reserved { spares: Spares { next, doomed }, doomed_asked_for, .. }) = reserved
+        else {
+            return sender.borrow_mut().record(intent, names);
+        };
+        if doomed_asked_for > 0 {
+            habits.borrow_mut().note_ask(doomed.len() == doomed_asked_for);
+        }
+        let names = names.chain(next.as_deref().map(key_of)).chain(doomed);
+        sender.borrow_mut().record_reserved(intent, names);
+        free_spares.borrow_mut().extend(next);
     }
 }

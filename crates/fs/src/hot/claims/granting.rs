@@ -18,6 +18,8 @@ use crate::volume::{Owner, Step, Stop, Transaction, View, Want, entries};
 
 /// Bounds a host's memory, and what taking the intents in can need of the volume's reserve.
 const CLAIMED_NAMES_MAX: usize = 1 << 16;
+/// Guesses must leave room for the claims that are needed.
+const SPARED_NAMES_MAX: usize = CLAIMED_NAMES_MAX / 2;
 /// A host with fewer blocks at hand may be on a full volume, where a new name must be able to fail.
 const FREE_BLOCKS_MIN: u32 = 32;
 /// A sender with so many claims in a row is worth a change of host.
@@ -61,26 +63,45 @@ impl Site<'_> {
 
     /// It changes nothing in the directory, so only a sender that is enrolled can have one.
     pub(in crate::hot) async fn reserve(&self, wanted: &Reservation) -> Attempt<Answer> {
-        let (Reservation { number, name, unused }, _pass) = (wanted, self.enter()?);
+        let (Reservation { number, name, spares, unused }, _pass) = (wanted, self.enter()?);
         self.cancel(*unused);
-        let look =
-            |at: &mut Transaction| Ok((entries::find(at, self.inode(), name)?, self.has_room(at)?));
-        let (found, has_room) = self.inspect(View::Current, look).await?;
+        let is_next_taken = |at: &mut Transaction| -> Step<bool> {
+            let Some(next) = &spares.next else { return Ok(false) };
+            Ok(entries::find_stored(at, self.inode(), next)?.is_some())
+        };
+        let look = |at: &mut Transaction| {
+            Ok((entries::find(at, self.inode(), name)?, is_next_taken(at)?, self.has_room(at)?))
+        };
+        let (found, was_next_taken, has_room) = self.inspect(View::Current, look).await?;
         let shown_at = self.deferred().and_then(|deferred| deferred.times_shown_at.get());
         let is_allowed = has_room && shown_at.is_none_or(|it| it.elapsed() >= WATCHED_FOR);
         let Some(claimant) = self.claimant().filter(|_| is_allowed && found.is_none()) else {
             return self.settle_name(name, found).await.map(|()| Answer::Found(found));
         };
-        let grant =
+        let mut grant =
             self.note_claim(claimant, *number, [None, Some(key_of(name))], Purpose::Reservation);
+        let next = spares.next.as_deref().map(key_of);
+        let spared = spares.doomed.iter().copied().chain(next.filter(|_| !was_next_taken));
+        grant.refused_spares = self.spare(claimant, spared.collect());
+        grant.refused_spares.extend(next.filter(|_| was_next_taken));
         let bears = |at: &mut Transaction| {
             Ok(entries::find_stored(at, self.inode(), name)?.is_none()
+                && (was_next_taken || !is_next_taken(at)?)
                 && self.lists(at, claimant)?)
         };
         if !self.inspect(View::Durable, bears).await? {
             self.node.storage.commit(Owner::Inode(self.inode())).await?;
         }
         Ok(Answer::Granted(grant))
+    }
+
+    /// Returns the names that it refuses.
+    fn spare(&self, claimant: Claimant, names: Vec<NameKey>) -> Vec<NameKey> {
+        let spare = |roll: &mut Roll<_>| match roll.claimed_names() < SPARED_NAMES_MAX {
+            true => roll.spare(claimant, names),
+            false => names,
+        };
+        self.node.space.rolls.with(self.inode(), spare).expect("the claimant is enrolled")
     }
 
     fn note_claim(
@@ -97,7 +118,12 @@ impl Site<'_> {
                 |(other, claim): (_, Option<_>)| other != claimant && claim.is_some();
             roll.run().is_multiple_of(LONE_RUN) && !roll.claimants().any(is_in_the_way)
         });
-        Grant { term: claimant.term, count: 0, should_host: is_alone == Some(true) }
+        Grant {
+            term: claimant.term,
+            count: 0,
+            should_host: is_alone == Some(true),
+            refused_spares: Vec::new(),
+        }
     }
 
     /// The caller, if it is enrolled.

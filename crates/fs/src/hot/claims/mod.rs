@@ -6,6 +6,7 @@
 
 mod account;
 mod granting;
+mod habits;
 mod recalling;
 mod sending;
 mod slots;
@@ -14,11 +15,11 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use glockworks_cluster::Member;
-use glockworks_lock::claims::{self, Term};
+use glockworks_lock::claims::{self, NameKey, Term};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::recalling::Recaller;
-pub(crate) use self::sending::{Claimed, Senders};
+pub(crate) use self::sending::{Claimed, Senders, Wanted};
 pub(crate) use self::slots::VacantSlots;
 use super::{Answer, Work};
 use crate::coherence::InodeState;
@@ -45,6 +46,7 @@ pub(crate) trait Seat: Clone + 'static {
     fn storage(&self) -> &Storage;
     fn space(&self) -> &Space;
     fn claims(&self) -> &Claims;
+    fn is_only_here(&self, inode: InodeId) -> bool;
     async fn read_tree<T>(&self, body: impl FnMut(&mut Transaction) -> Step<T>) -> Attempt<T>;
     async fn change_tree<T>(&self, body: impl FnMut(&mut Transaction) -> Step<T>) -> Attempt<T>;
     /// Has `work` done on a directory whose lock the caller holds.
@@ -68,12 +70,27 @@ pub(crate) struct Claim {
 }
 
 /// A lookup that also claims its name, if that is free. A create of it then needs no call.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Reservation {
     number: u64,
     name: Bytes,
+    spares: Spares,
     /// The sender's last reservation, if it has given that up.
     unused: Option<u64>,
+}
+
+impl Reservation {
+    pub(super) fn is_well_formed(&self) -> bool {
+        self.spares.doomed.len() <= habits::OWN_NAMES_MAX
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Spares {
+    /// It is spared only if it is free.
+    next: Option<Bytes>,
+    /// The sender knows what these stand for, by their inodes' locks.
+    doomed: Vec<NameKey>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -83,6 +100,7 @@ pub(crate) struct Grant {
     count: u64,
     /// Only the sender changes the directory, and would need no calls as its host.
     pub(super) should_host: bool,
+    refused_spares: Vec<NameKey>,
 }
 
 /// How many intents or claimants one transaction may deal with.

@@ -6,13 +6,13 @@ use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::Bytes;
+use futures::future::Either;
 use glockworks_format::intents::{self, Stamp};
 use glockworks_lock::claims::Sender;
 use glockworks_runtime::{Tasks, random, sleep, timeout, wall_clock};
 
 use super::account::Account;
-use super::{Delivery, Intent, Reservation, Seat};
+use super::{Delivery, Intent, Seat};
 use crate::coherence::InodeState;
 use crate::hot::{Answer, Work, answer};
 use crate::interface::{Error, InodeId};
@@ -30,6 +30,14 @@ const DELIVERY_PAUSE: Duration = Duration::from_secs(1);
 const FULL_DELIVERY: usize = 256;
 /// With so many undelivered, changes go the slow way, which holds their callers back.
 const KEPT_MAX: usize = 4 * FULL_DELIVERY;
+
+pub(crate) struct Wanted {
+    pub(crate) change: NameChange,
+    /// What the new name must stand for beforehand.
+    pub(crate) replaced: Option<Child>,
+    /// The old name is known to stand for the child, since the child's lock was taken.
+    pub(crate) is_confirmed: bool,
+}
 
 pub(crate) enum Claimed<T> {
     Done(T),
@@ -59,15 +67,16 @@ impl Default for Senders {
 }
 
 impl Senders {
-    /// Makes `change` together with `inodes_half`. The caller holds the locks of the directory, of
-    /// the child, and of whatever is `replaced`.
+    /// Makes the change together with `inodes_half`. The caller holds the locks of the directory, of
+    /// the child, and of whatever is replaced.
     pub(crate) async fn change<T>(
         &self,
         node: &impl Seat,
         directory: &InodeState,
-        (mut change, replaced): (NameChange, Option<Child>),
+        wanted: Wanted,
         mut inodes_half: impl FnMut(&mut Transaction) -> Step<T>,
     ) -> Attempt<Claimed<T>> {
+        let Wanted { ref change, replaced, .. } = wanted;
         let (storage, target) = (node.storage(), change.child.target()?);
         if !directory.is_deferred()
             || change.child.is_directory()
@@ -85,20 +94,22 @@ impl Senders {
         if let Some(found) = own.filter(|&found| found != replaced) {
             return Ok(Claimed::Occupied(found));
         }
-        let (number, term);
-        (number, term, change.stamp) = match turn.take_reservation_for(&change) {
-            Some((number, term)) => (number, term, Stamp::Due(wall_clock().as_nanos() as u64)),
-            None => {
-                let number = self.next_number();
-                let claim = turn.claim(number, change.clone(), replaced, storage);
-                match node.ask(directory, Work::Claim(claim.into())).await {
-                    Ok(Answer::Granted(grant)) => (number, grant.term, Stamp::Granted(grant.count)),
-                    Ok(Answer::Occupied(found)) => return Ok(Claimed::Occupied(found)),
-                    Ok(_) | Err(Setback::Failed(Error::NoSpace)) => return Ok(Claimed::Declined),
-                    Err(setback) => return Err(setback),
-                }
-            }
+        let reserved = turn.take_reservation_for(change);
+        let number = reserved.as_ref().map_or_else(|| self.next_number(), |it| it.number);
+        let right = match &reserved {
+            Some(reserved) => Either::Right(reserved.term),
+            None => turn.claim(number, &wanted, storage),
         };
+        let (term, stamp) = match right {
+            Either::Right(term) => (term, Stamp::Due(wall_clock().as_nanos() as u64)),
+            Either::Left(claim) => match node.ask(directory, Work::Claim(claim.into())).await {
+                Ok(Answer::Granted(grant)) => (grant.term, Stamp::Granted(grant.count)),
+                Ok(Answer::Occupied(found)) => return Ok(Claimed::Occupied(found)),
+                Ok(_) | Err(Setback::Failed(Error::NoSpace)) => return Ok(Claimed::Declined),
+                Err(setback) => return Err(setback),
+            },
+        };
+        let change = NameChange { stamp, ..wanted.change };
         let record = |at: &mut Transaction| {
             if turn.is_void() {
                 return Ok(None);
@@ -114,7 +125,7 @@ impl Senders {
             Err(setback) => return Err(setback),
         };
         let commit = storage.last_commit(Owner::Inode(node.space().slot_inode()));
-        turn.record(Intent { number, term, change }, commit);
+        turn.record(Intent { number, term, change }, reserved, commit);
         if account.kept() >= FULL_DELIVERY {
             account.is_due.raise();
         }
@@ -134,11 +145,10 @@ impl Senders {
             return Ok(None);
         };
         let Some(turn) = account.turn_to_reserve() else { return Ok(None) };
-        let (number, name) = (self.next_number(), Bytes::copy_from_slice(name));
-        let reservation = Reservation { number, name: name.clone(), unused: turn.open(number) };
-        Ok(Some(match node.ask(directory, Work::Reserve(reservation)).await? {
+        let reservation = turn.reserve(node, self.next_number(), name);
+        Ok(Some(match node.ask(directory, Work::Reserve(reservation.clone().into())).await? {
             Answer::Granted(grant) => {
-                turn.keep_reservation(name, number, grant.term);
+                turn.keep_reservation(reservation, grant);
                 None
             }
             found => answer!(Found, found),

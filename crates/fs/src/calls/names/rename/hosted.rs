@@ -10,7 +10,7 @@ use glockworks_format::Inode;
 use super::{Rename, note_moved};
 use crate::calls::names::{Names, links};
 use crate::coherence::{InodeState, LockSet};
-use crate::hot::{Answer, Claimed, Move, Work};
+use crate::hot::{Answer, Claimed, Move, Wanted, Work};
 use crate::interface::InodeId;
 use crate::setback::Attempt;
 use crate::volume::attributes::require_sure;
@@ -103,8 +103,9 @@ impl Names {
                 replaced.map(|replaced| links::drop_link(change, replaced.inode)).transpose()?;
                 note_moved(change, child, to.0)
             };
-            let change = (NameChange::new(child, Some(from.1), Some(to.1)), replaced);
-            match self.claims.senders.change(&self.hosts, directory, change, inodes_half).await? {
+            let change = NameChange::new(child, Some(from.1), Some(to.1));
+            let wanted = Wanted { change, replaced, is_confirmed: true };
+            match self.claims.senders.change(&self.hosts, directory, wanted, inodes_half).await? {
                 Claimed::Done(()) => return Ok(Answer::Done),
                 Claimed::Occupied(found) => return Ok(Answer::Occupied(found)),
                 Claimed::Declined => {}
