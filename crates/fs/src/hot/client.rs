@@ -131,6 +131,10 @@ impl Hosts {
                 Answer::EarlyMet(file, tail) => {
                     (Answer::Met((file, Interest::Appends)), tail.end(), tail)
                 }
+                Answer::FoundWithTips(child, tips) => {
+                    deferred.tips.borrow_mut().keep(tips);
+                    return Ok(Answer::Found(Some(child)));
+                }
                 answer => return Ok(answer),
             };
             if tails.kept.borrow_mut().keep(tail, ticket) {

@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::pin::pin;
 use std::rc::Rc;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use glockworks_cluster::{Incarnation, Tenure};
 use glockworks_format::FileType;
@@ -157,9 +158,7 @@ impl<'a> Site<'a> {
                 self.size_shown.set(shown.map(|(watchers, latest)| (watchers, latest.min(*size))));
                 Ok(Answer::Done)
             }
-            Work::Find(name) if self.hosting.is_some() => {
-                self.find_settled(name).await.map(Answer::Found)
-            }
+            Work::Find(name) if self.hosting.is_some() => self.find_settled(name).await,
             _ if work.changes_inode() => self.transact(|change| self.step(change, work)).await,
             _ => self.inspect(view, |reading| self.step(reading, work)).await,
         }
@@ -169,21 +168,32 @@ impl<'a> Site<'a> {
     ///
     /// The asker may hold the named inode's lock, and then takes the answer to be final. But a
     /// rename outlives that lock's last holder, if that died or ran out of time.
-    async fn find_settled(&self, name: &[u8]) -> Attempt<Option<Child>> {
+    async fn find_settled(&self, name: &Bytes) -> Attempt<Answer> {
         let current =
             self.inspect(View::Current, |at| entries::find(at, self.inode(), name)).await?;
-        self.settle_name(name, current).await.map(|()| current)
+        self.settle_name(name, current).await
     }
 
-    /// Commits, unless `name` durably stands for `current` already.
-    pub(super) async fn settle_name(&self, name: &[u8], current: Option<Child>) -> Attempt<()> {
-        let inode = self.state.id;
+    /// Answers that `name` stands for `current`, as has just been read, once that is durable.
+    pub(super) async fn settle_name(
+        &self,
+        name: &Bytes,
+        current: Option<Child>,
+    ) -> Attempt<Answer> {
+        let (inode, roster_epoch) = (self.state.id, self.node.member.view().roster_epoch);
         let durable =
             self.inspect(View::Durable, |at| entries::find_stored(at, inode, name)).await?;
         if current != durable {
             self.node.storage.commit(Owner::Inode(inode)).await?;
         }
-        Ok(())
+        if let (Some(deferred), Some(child)) = (self.deferred(), current)
+            && child.file_type == libc::S_IFREG
+            && let Some(tips) =
+                deferred.tipster.borrow_mut().note(self.caller, roster_epoch, name, child)
+        {
+            return Ok(Answer::FoundWithTips(child, tips));
+        }
+        Ok(Answer::Found(current))
     }
 
     /// The kinds of work that are one transaction.

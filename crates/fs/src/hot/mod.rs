@@ -36,6 +36,7 @@ mod server;
 pub(crate) mod sizes;
 mod storers;
 mod tails;
+mod tips;
 mod vetting;
 mod work;
 
@@ -62,6 +63,7 @@ use self::pages::PageLocks;
 pub(crate) use self::pages::{HeldPages, Purpose, runs_to_lock};
 use self::sizes::{Sizes, Standing};
 use self::tails::Tails;
+use self::tips::{KeptTips, Tipster};
 pub(crate) use self::work::{Answer, Move, Reply, Serial, Work, answer};
 use crate::coherence::InodeState;
 use crate::interface::InodeId;
@@ -103,6 +105,8 @@ pub(crate) struct Deferred {
     pub(crate) moves: Cell<u64>,
     /// Which inodes may know their names in this directory. See [`known`].
     name_hints: RefCell<FxHashMap<Bytes, InodeId>>,
+    tipster: RefCell<Tipster>,
+    pub(crate) tips: RefCell<KeptTips>,
 }
 
 impl InodeState {
@@ -137,6 +141,8 @@ impl Default for Deferred {
             last_cold_move: Cell::default(),
             moves: Cell::default(),
             name_hints: RefCell::default(),
+            tipster: RefCell::default(),
+            tips: RefCell::default(),
         }
     }
 }

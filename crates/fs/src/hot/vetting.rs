@@ -139,6 +139,12 @@ impl Work {
             | (Self::Rename { .. } | Self::Move(_) | Self::Claim(_), Answer::Occupied(child)) => {
                 is_child(child, geometry)
             }
+            (Self::Find(_) | Self::Reserve(_), Answer::FoundWithTips(child, tips)) => tips
+                .names
+                .iter()
+                .map(|tip| &tip.1)
+                .chain([child])
+                .all(|&it| is_child(&Some(it), geometry)),
             // Names that share a hash all come at once, past any limit, and only the last moves on.
             (Self::List { position, .. }, Answer::Listed(entries)) => {
                 entries.last().is_none_or(|last| last.next_position > *position)

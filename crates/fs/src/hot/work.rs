@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::claims::{Claim, Delivery, Grant, Reservation};
 use super::tails::Tail;
+use super::tips::Tips;
 use crate::interface::{AttributeChanges, Attributes, Error, InodeId, Interest, Listed};
 use crate::peers::watchers::Word;
 use crate::setback::Attempt;
@@ -173,6 +174,8 @@ pub(crate) enum Answer {
     /// Some names, and where the next stretch starts.
     Names((Vec<Bytes>, Option<u64>)),
     Found(Option<Child>),
+    /// Stands for `Found`, once the tips have been kept.
+    FoundWithTips(Child, Tips),
     Listed(Vec<Listed>),
     /// A rename was not done, because its new name stands for this instead.
     Occupied(Option<Child>),

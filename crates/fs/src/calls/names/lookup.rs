@@ -67,7 +67,9 @@ impl Names {
             self.check(caller, &held, Credentials::may_search).await?;
             let (directory, demotes) = (Rc::clone(&held.state), held.demotes());
             let (asked_at, roster) = (self.next_number(), self.member.view().roster_epoch);
-            let Some(child) = self.find_or_reserve(&held, name).await? else {
+            let tip = held.deferred().and_then(|it| it.tips.borrow_mut().take(name, roster));
+            let found = if tip.is_some() { tip } else { self.find_or_reserve(&held, name).await? };
+            let Some(child) = found else {
                 return Ok(self.cacheable_name(&held, None));
             };
             // The order of locks is by id, so the directory's cannot be kept.
@@ -87,7 +89,11 @@ impl Names {
                 }
                 None => self.sketch(&held).await,
             };
+            // Whoever changed the name before the lock came has cleared that flag, or has died since.
+            let has_kept_it = described.as_ref().is_ok_and(|it| it.has_every_name && it.links > 0)
+                && self.member.view().roster_epoch == roster;
             let attributes = match described {
+                _ if tip.is_some() && !has_kept_it => continue,
                 // The caller would take the directory back to where it has just come from.
                 Ok(attributes)
                     if attributes.parent.is_some_and(|it| it != parent)
@@ -109,10 +115,7 @@ impl Names {
                 }
                 Err(setback) => return Err(setback),
             };
-            // Whoever changed the name before the lock came has cleared that flag, or has died since.
-            let is_steady = held.name.is_steady_since(asked_at)
-                || attributes.has_every_name && self.member.view().roster_epoch == roster;
-            if is_steady {
+            if has_kept_it || held.name.is_steady_since(asked_at) {
                 self.remember_name(&directory, name, child);
             } else if held.is_deferred() && directory.is_deferred() && self.is_far() {
                 self.find_again_soon(parent, name, child);

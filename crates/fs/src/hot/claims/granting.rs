@@ -76,7 +76,7 @@ impl Site<'_> {
         let shown_at = self.deferred().and_then(|deferred| deferred.times_shown_at.get());
         let is_allowed = has_room && shown_at.is_none_or(|it| it.elapsed() >= WATCHED_FOR);
         let Some(claimant) = self.claimant().filter(|_| is_allowed && found.is_none()) else {
-            return self.settle_name(name, found).await.map(|()| Answer::Found(found));
+            return self.settle_name(name, found).await;
         };
         let mut grant =
             self.note_claim(claimant, *number, [None, Some(key_of(name))], Purpose::Reservation);
