@@ -135,6 +135,7 @@ impl Calls {
             Ok((old_size, attributes_of(&change.inode(inode)?)))
         });
         let (old_size, attributes) = changed.await?;
+        self.note_swept(inode);
         let mut watchers = self.watchers(&held.state).members();
         watchers.retain(|&watcher| watcher != self.member.incarnation());
         // A truncate can only clear set-id bits, and must not wait for every node.

@@ -6,10 +6,12 @@ pub(crate) mod data;
 mod durability;
 pub(crate) mod names;
 pub(crate) mod reaper;
+mod sweeps;
 
 use std::rc::Rc;
 use std::time::Duration;
 
+use self::sweeps::Sweeps;
 use crate::hot::Hosts;
 use crate::node::stands_on;
 
@@ -19,12 +21,13 @@ const GUESS_PATIENCE: Duration = Duration::from_millis(90);
 /// The calls on any inode, and the checks that all calls share.
 pub(crate) struct Calls {
     pub(crate) hosts: Rc<Hosts>,
+    sweeps: Sweeps,
 }
 
 stands_on!(Calls.hosts: Hosts);
 
 impl Calls {
     pub(crate) fn new(hosts: Rc<Hosts>) -> Rc<Self> {
-        Rc::new(Self { hosts })
+        Rc::new(Self { hosts, sweeps: Sweeps::default() })
     }
 }

@@ -147,6 +147,8 @@ impl Names {
         let held = self.lock(directory, Mode::Shared).await?;
         held.notes.get::<Scout>().note_listing(position);
         let work = Work::List { position, limit: limit.min(4096) };
-        Ok(answer!(Listed, self.perform(&held, work).await?))
+        let listed = answer!(Listed, self.perform(&held, work).await?);
+        self.note_listing(directory, position, &listed);
+        Ok(listed)
     }
 }

@@ -90,7 +90,7 @@ impl Names {
             check_expected(Some(child), expected)?;
             self.once_unlinked(child).await
         };
-        let verdict = judge.await;
+        let verdict = judge.await.inspect(|_| self.note_swept(child.inode));
         // A claim confirms the name by itself.
         if verdict.is_ok() && directory.is_deferred() && !child.is_directory() {
             let is_confirmed = self.known_child(directory, name) == Some(child);
