@@ -1,22 +1,71 @@
-//! A thread that makes the system calls when one turn has many short messages to send.
+//! Threads that make the system calls when one turn has many short messages to send.
 //!
 //! Sending wakes the receiver, which costs the sender more than all else that it does with a short
 //! message. A node that answers a whole farm would spend half of its one thread on that.
 
+use std::collections::VecDeque;
 use std::os::fd::OwnedFd;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, LazyLock, Mutex, MutexGuard, mpsc};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
 
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 use rustix::net::{SendFlags, Shutdown, send, shutdown};
 
-/// `None` if the thread could not be started.
-static COURIER: LazyLock<Option<mpsc::Sender<Arc<Parcel>>>> = LazyLock::new(|| {
-    let (sender, parcels) = mpsc::channel();
-    start(move || parcels.into_iter().for_each(Parcel::deliver)).then_some(sender)
-});
+/// One sends about 100,000 messages a second, and the last of a farm's answers would wait for all.
+const MOST_COURIERS: usize = 4;
+/// With more than so many parcels for each courier at work, waking another pays.
+const FAIR_LOAD: usize = 4;
+
+static DEPOT: Mutex<Depot> =
+    Mutex::new(Depot { parcels: VecDeque::new(), started: 0, at_work: 0, called: 0 });
+static CALL: Condvar = Condvar::new();
+
+struct Depot {
+    parcels: VecDeque<Arc<Parcel>>,
+    started: usize,
+    /// Including those that have been called, and have yet to wake.
+    at_work: usize,
+    called: usize,
+}
+
+fn depot() -> MutexGuard<'static, Depot> {
+    DEPOT.lock().expect("nothing panics under this lock")
+}
+
+/// False if none is free, and no thread can be started.
+fn has_a_free_courier(depot: &mut Depot) -> bool {
+    if depot.at_work == depot.started && depot.started < MOST_COURIERS && start(work) {
+        depot.started += 1;
+    }
+    depot.at_work < depot.started
+}
+
+fn call_courier(mut depot: MutexGuard<'_, Depot>) {
+    depot.at_work += 1;
+    depot.called += 1;
+    drop(depot);
+    CALL.notify_one();
+}
+
+/// Couriers wake each other, so the event loop pays for one wake at most.
+fn work() {
+    let mut held = depot();
+    loop {
+        held = CALL.wait_while(held, |it| it.called == 0).expect("nothing panics under this lock");
+        held.called -= 1;
+        while let Some(parcel) = held.parcels.pop_front() {
+            match held.parcels.len() > FAIR_LOAD * held.at_work && has_a_free_courier(&mut held) {
+                true => call_courier(held),
+                false => drop(held),
+            }
+            parcel.deliver();
+            held = depot();
+        }
+        held.at_work -= 1;
+    }
+}
 
 fn start(work: impl FnOnce() + Send + 'static) -> bool {
     std::thread::Builder::new().name("courier".into()).spawn(work).is_ok()
@@ -54,13 +103,19 @@ impl Parcel {
 
     /// The last bytes must have gone. False if there is no courier.
     pub(crate) fn post(self: &Arc<Self>, bytes: &[u8]) -> bool {
-        let Some(courier) = &*COURIER else { return false };
+        let mut depot = depot();
+        if depot.at_work == 0 && !has_a_free_courier(&mut depot) {
+            return false;
+        }
         {
             let mut contents = self.contents();
             contents.bytes.extend_from_slice(bytes);
             self.is_out.store(true, Ordering::Release);
         }
-        courier.send(Arc::clone(self)).expect("the courier never ends");
+        depot.parcels.push_back(Arc::clone(self));
+        if depot.at_work == 0 {
+            call_courier(depot);
+        }
         true
     }
 
@@ -182,6 +237,6 @@ mod tests {
             }
         });
         readers.join().unwrap();
-        assert!(LazyLock::get(&COURIER).is_some(), "nothing went by courier");
+        assert!(depot().started > 0, "nothing went by courier");
     }
 }
