@@ -13,7 +13,7 @@ use glockworks_sim::world::world;
 use crate::stage::{Node, ROOMY, bytes, seconds, tell_once};
 use crate::young_files::{crash, links, start_a_run};
 
-async fn modified(node: &Node, directory: InodeId) -> Timestamp {
+pub async fn modified(node: &Node, directory: InodeId) -> Timestamp {
     let described = node.mount.beneath_kernel(async move |it| it.attributes(directory).await);
     described.await.unwrap().value.modified
 }

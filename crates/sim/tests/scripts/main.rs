@@ -32,6 +32,7 @@ mod refusals;
 mod regressions;
 mod second_passes;
 mod slow_disks;
+mod spares;
 mod stage;
 mod stalls;
 mod stores;
