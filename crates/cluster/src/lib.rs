@@ -60,3 +60,9 @@ pub use trace::{ModeTrace, TraceEvent, TraceFile};
 pub use view::{
     Cause, Era, MasterEntry, MemberEntry, MemberState, Origin, SHUNNED_SLOTS_MAX, View,
 };
+
+pub fn xt(a: std::fmt::Arguments) { //XT
+    use std::io::Write; //XT
+    static F: std::sync::LazyLock<Option<std::fs::File>> = std::sync::LazyLock::new(|| std::fs::OpenOptions::new().create(true).append(true).open(format!("{}/{}", std::env::var("XT").ok()?, std::process::id())).ok()); //XT
+    if let Some(mut f) = F.as_ref() { let mut s = format!("{} {} {a}", glockworks_runtime::wall_clock().as_micros(), std::process::id()); s.truncate(260); s.push('\n'); _ = f.write(s.as_bytes()); } //XT
+} //XT

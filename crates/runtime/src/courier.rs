@@ -36,7 +36,7 @@ fn depot() -> MutexGuard<'static, Depot> {
 
 /// False if none is free, and no thread can be started.
 fn has_a_free_courier(depot: &mut Depot) -> bool {
-    if depot.at_work == depot.started && depot.started < MOST_COURIERS && start(work) {
+    if depot.at_work == depot.started && depot.started < (if crate::x('c') { 1 } else { MOST_COURIERS }) && start(work) {
         depot.started += 1;
     }
     depot.at_work < depot.started

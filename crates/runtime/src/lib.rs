@@ -59,3 +59,7 @@ fn simulation() -> Option<Rc<dyn Simulation>> {
 pub fn random() -> u64 {
     simulation().map_or_else(rand::random, |simulation| simulation.random())
 }
+pub fn x(c: char) -> bool {
+    static X: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("XX").unwrap_or_default());
+    X.contains(c)
+}

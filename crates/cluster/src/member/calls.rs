@@ -119,6 +119,7 @@ impl Core {
     }
 
     pub(super) fn notify(self: &Rc<Self>, to: Incarnation, body: Bytes) {
+        crate::xt(format_args!("notify {}", body[0])); //XT
         let (number, roster_epoch) = (NOT_TO_BE_ANSWERED, self.view.borrow().roster_epoch);
         if !self.is_over() && self.view.borrow().is_live(to) {
             let mut peers = self.calls.peers.borrow_mut();
@@ -141,6 +142,7 @@ impl Core {
         } else if body.len() > MAX_BODY_BYTES {
             return Err(CallError::TooLarge);
         }
+        if body.first() != Some(&0) { crate::xt(format_args!("peer {:?} {subject:?}", body.first())); } //XT
         let number = self.calls.last_number.get() + 1;
         self.calls.last_number.set(number);
         let (caller, answer) = oneshot::channel();

@@ -288,6 +288,7 @@ impl Core {
         while let Some(action) = client.poll_action() {
             match action {
                 ClientAction::Send { to, message } => {
+                    if let glockworks_lock::ToMaster::Glock { lock, message, .. } = &message { crate::xt(format_args!("lock {to} {lock} {message:?}")); } //XT
                     self.masters.send(to, &ToMaster::Lock(message))
                 }
                 ClientAction::Granted { ticket, mode, .. } => locks.settle(ticket, Ok(mode)),

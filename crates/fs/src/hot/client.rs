@@ -284,6 +284,7 @@ impl Hosts {
     ) -> std::result::Result<Attempt<Answer>, Option<CallError>> {
         let end = Deadline::current().end().min(now() + ANSWER_PATIENCE);
         let mut may_repeat = true;
+        if let Work::Write(_) = work { glockworks_cluster::xt(format_args!("call {} Write", inode.0)) } else { glockworks_cluster::xt(format_args!("call {} {work:?}", inode.0)) } //XT
         loop {
             let until = self.host_clocks.reached_by(peer, end).as_nanoseconds();
             let request = Message::Call(Call { inode, tenure, until, work }).encode();

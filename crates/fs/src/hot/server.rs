@@ -119,6 +119,7 @@ impl Hosts {
         {
             self.storage.commit(owner).await?;
         }
+        if glockworks_runtime::x('F') && !followers.is_empty() && deferred.gathering.has_leader() { glockworks_runtime::next_turn().await; }
         if let Some((watchers, size)) = untold() {
             self.tell_watchers(state.id, watchers, *size, Whom::Readers).await;
         }

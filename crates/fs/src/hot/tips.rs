@@ -77,7 +77,7 @@ impl Tipster {
             }
         }
         let new = self.count - self.sent.insert(asker, self.count).unwrap_or(0);
-        (new > 0)
+        (new > 0 && !glockworks_runtime::x('s'))
             .then(|| Tips { roster_epoch, names: self.tips.iter().take(new).cloned().collect() })
     }
 }

@@ -151,8 +151,10 @@ impl<'a> Committer<'a> {
         if is_copied {
             first.append(&mut second);
         }
+        glockworks_cluster::xt(format_args!("commit data={} places={} placing={} forget={} rec={}", data_bytes, first.len()+second.len(), placing.len(), forgetting.len(), record.len())); //XT
         self.disk.write_in_steps(Steps { first, second, is_stream }).await?;
 
+        glockworks_cluster::xt(format_args!("done x"));
         storage.buffer.borrow_mut().note_written();
         let mut cache = storage.cache.borrow_mut();
         placing.into_iter().for_each(|address| cache.note_placed(address));

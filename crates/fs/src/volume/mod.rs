@@ -350,6 +350,7 @@ impl Storage {
         let start = || match copy.filter(|copy| copy.len() == length) {
             Some(copy) => async { Ok(copy) }.boxed_local().shared(),
             None => {
+                glockworks_cluster::xt(format_args!("load {:?}", place.kind)); //XT
                 asked_at = Some(now());
                 self.disk.read_sealed(place.address, length).shared()
             }
@@ -433,6 +434,7 @@ impl Storage {
         let length = run.length as usize * BLOCK;
         let read = (newer.bytes() < length as u64)
             .then(|| self.disk.read(run.start * BLOCK_BYTES, length));
+        glockworks_cluster::xt(format_args!("read {length}")); //XT
         let ticket = self.data_reads.join();
         async move {
             let _reading = ticket;
