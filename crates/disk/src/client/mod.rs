@@ -5,6 +5,7 @@ mod requests;
 #[cfg(test)]
 mod requests_tests;
 mod session;
+mod sideline;
 mod wire;
 
 use std::cell::Cell;

@@ -13,11 +13,12 @@ use glockworks_net::{FULL_SIZE_BYTES, Outbox, Stream, full_size_padding};
 use glockworks_runtime::{
     BEAT, Instant, Meter, Reading, beat, now, random, sleep, timeout, when_woken,
 };
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 
 use super::StoreClient;
 use super::handshake::{self, HandshakeError};
 use super::requests::{Action, Operation, Requests};
+use super::sideline::Sideline;
 use super::wire::{self, Signs};
 use crate::extents::Content;
 use crate::nbd::{self, Attach, Attached, Reply, Request, Witness, command, command_flag};
@@ -30,15 +31,17 @@ const LONGEST_RETRY_PAUSE: Duration = Duration::from_millis(100);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
 /// Silence is counted in ticks, not by the clock, so that a pause of our own is not blamed on the
 /// connection.
-const WATCHDOG_TICK: Duration = Duration::from_millis(250);
-const SILENT_TICKS_BEFORE_PING: u32 = 2;
-const SILENT_TICKS_BEFORE_RECONNECTING: u32 = 10;
+pub const WATCHDOG_TICK: Duration = Duration::from_millis(250);
+pub const SILENT_TICKS_BEFORE_PING: u32 = 2;
+pub const SILENT_TICKS_BEFORE_RECONNECTING: u32 = 10;
 /// No real request has it.
-const PING_COOKIE: u64 = 0;
+pub const PING_COOKIE: u64 = 0;
 /// Only transfers this long count as parts of a stream.
 const BULK_BYTES: u64 = 512 << 10;
 /// A stream begins with this much in one tick, and ends with less than a quarter of it.
 const STREAM_BYTES: u64 = 16 << 20;
+/// A stream that has moved this much is worth the handshake of a [`Sideline`].
+const LONG_STREAM_BYTES: u64 = 32 << 20;
 
 type Caller = oneshot::Sender<Result<Bytes, DiskError>>;
 
@@ -57,6 +60,8 @@ pub struct Session {
     open_pings: Cell<u32>,
     /// Asked for in long transfers, since the watchdog's last tick.
     bulk_bytes: Cell<u64>,
+    stream_moved: Notify,
+    sideline: RefCell<Option<Rc<Sideline>>>,
 }
 
 impl Session {
@@ -73,6 +78,8 @@ impl Session {
             reading_back: Cell::new(None),
             open_pings: Cell::new(0),
             bulk_bytes: Cell::new(0),
+            stream_moved: Notify::new(),
+            sideline: RefCell::default(),
         }
     }
 
@@ -161,39 +168,42 @@ impl Session {
         self.step(|requests| requests.fail(closed()));
     }
 
+    /// Under the latest connection's number. `None` if it takes too long.
+    async fn attach(&self) -> Option<Result<(Stream, Attached), HandshakeError>> {
+        let StoreClient { transport, address, witness, has_written } = &self.client;
+        let attach = Attach {
+            cluster_id: transport.cluster_id,
+            session: self.id,
+            connection_number: self.connections_made.get(),
+            key: self.key.get(),
+            witness: witness.get(),
+            has_written: has_written.get(),
+        };
+        timeout(HANDSHAKE_TIMEOUT, handshake::attach(transport, *address, attach)).await.ok()
+    }
+
     /// Tries until the store answers.
     pub async fn connect(&self) -> Result<(Stream, Attached), DiskError> {
-        let StoreClient { transport, address, witness, has_written } = &self.client;
         let mut pause = FIRST_RETRY_PAUSE;
         let mut next_complaint = now() + COMPLAINT_INTERVAL / 5;
         loop {
             self.connections_made.set(self.connections_made.get() + 1);
-            let attach = Attach {
-                cluster_id: transport.cluster_id,
-                session: self.id,
-                connection_number: self.connections_made.get(),
-                key: self.key.get(),
-                witness: witness.get(),
-                has_written: has_written.get(),
-            };
-            let attempt =
-                timeout(HANDSHAKE_TIMEOUT, handshake::attach(transport, *address, attach));
-            let error = match attempt.await {
-                Ok(Ok((mut stream, attached))) => {
+            let error = match self.attach().await {
+                Some(Ok((mut stream, attached))) => {
                     self.meter.replace(Some(stream.socket().meter().clone()));
                     self.client.observe(attached.witness);
                     return Ok((stream, attached));
                 }
                 // The address and the settings have worked before, so this is a stranger, and anyone
                 // can be one while the store restarts. Only the store's own refusal is final.
-                Ok(Err(HandshakeError::Lasting(DiskError::Unreachable(why))))
+                Some(Err(HandshakeError::Lasting(DiskError::Unreachable(why))))
                     if self.meter.borrow().is_some() =>
                 {
                     why
                 }
-                Ok(Err(HandshakeError::Lasting(error))) => return Err(error),
-                Ok(Err(HandshakeError::Passing(error))) => error.to_string(),
-                Err(_) => "it is frozen, or the path to it drops large packets".to_owned(),
+                Some(Err(HandshakeError::Lasting(error))) => return Err(error),
+                Some(Err(HandshakeError::Passing(error))) => error.to_string(),
+                None => "it is frozen, or the path to it drops large packets".to_owned(),
             };
             if now() >= next_complaint {
                 let address = self.client.address;
@@ -234,9 +244,34 @@ impl Session {
             biased;
             error = wire::carry(stream, &outbox, &self.signs, take) => error,
             error = when_woken(self.watch()) => error,
+            error = when_woken(Box::pin(self.widen_streams(run))) => error,
         };
+        self.sideline.take();
         self.outbox.take();
         error
+    }
+
+    /// Gives each long stream a [`Sideline`], and ends if one fails.
+    async fn widen_streams(&self, run: Witness) -> io::Error {
+        loop {
+            let began_at = self.bytes_moved();
+            while self.bytes_moved() - began_at < LONG_STREAM_BYTES || self.key.get().is_none() {
+                self.stream_moved.notified().await;
+            }
+            let stream = match self.attach().await {
+                Some(Ok((stream, attached))) if attached.witness.run_id == run.run_id => stream,
+                // It must get the kept writes before anything else.
+                Some(Ok(_)) => return io::Error::other("it has restarted"),
+                // If the trouble is real, the first connection will have it too.
+                Some(Err(_)) | None => continue,
+            };
+            let sideline = Rc::clone(self.sideline.borrow_mut().insert(Rc::default()));
+            let take = |reply, payload| self.take_reply(reply, payload, run);
+            if let Err(error) = sideline.carry(stream, take).await {
+                return error;
+            }
+            self.sideline.take();
+        }
     }
 
     /// Fails if the connection is of no further use.
@@ -244,6 +279,9 @@ impl Session {
         if reply.cookie == PING_COOKIE {
             self.open_pings.update(|open| open.saturating_sub(1));
             self.reading_back.set(self.decode_reading(&payload));
+        }
+        if self.signs.streaming.load(Relaxed) {
+            self.stream_moved.notify_waiters();
         }
         let expected = self.requests.borrow().expected_bytes(reply.cookie);
         let whole = reply.error != 0 || expected.is_none_or(|bytes| bytes == payload.len() as u64);
@@ -297,7 +335,14 @@ impl Session {
         while let Some(action) = requests.poll_action() {
             match action {
                 Action::Send { cookie, operation } => {
-                    send(&self.outbox.borrow(), cookie, operation)
+                    let (sideline, bytes) = (self.sideline.borrow(), || operation.transfer_bytes());
+                    let aside = sideline
+                        .as_ref()
+                        .filter(|_| {
+                            bytes() >= BULK_BYTES && !matches!(operation, Operation::Change { .. })
+                        })
+                        .and_then(|it| it.take(cookie, bytes(), requests.in_flight_bytes()));
+                    send(aside.unwrap_or(&self.outbox.borrow()), cookie, operation)
                 }
                 Action::Answer { caller, result } => drop(caller.send(result)),
             }

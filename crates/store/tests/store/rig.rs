@@ -106,7 +106,8 @@ pub fn copy_directory(from: &Path, to: &Path) {
 pub struct Relay {
     pub client: StoreClient,
     accepted: Rc<Cell<u32>>,
-    held: Rc<Cell<u32>>,
+    /// The first that is held up, and the first after those.
+    held: Rc<Cell<(u32, u32)>>,
     _tasks: Tasks,
 }
 
@@ -116,7 +117,7 @@ impl Relay {
         let client =
             StoreClient::new(rig.settings.transport.clone(), listener.local_addr().unwrap());
         let (accepted, held, tasks) =
-            (Rc::new(Cell::new(0)), Rc::new(Cell::new(0)), Tasks::default());
+            (Rc::new(Cell::new(0)), Rc::new(Cell::new((0, 0))), Tasks::default());
         let (count, limit, store) = (Rc::clone(&accepted), Rc::clone(&held), rig.settings.address);
         tasks.spawn(async move {
             let relays = Tasks::default();
@@ -125,7 +126,7 @@ impl Relay {
                 relays.spawn(async move {
                     let (near_in, near_out) = near.into_split();
                     let (far_in, far_out) = TcpStream::connect(store).await.unwrap().into_split();
-                    let is_held = || number < limit.get();
+                    let is_held = || (limit.get().0..limit.get().1).contains(&number);
                     futures::join!(
                         pump(near_in, far_out, is_held),
                         pump(far_in, near_out, is_held)
@@ -141,12 +142,16 @@ impl Relay {
     }
 
     pub fn hold(&self) {
-        self.held.set(self.accepted.get());
+        self.held.set((0, self.accepted.get()));
+    }
+
+    pub fn hold_only_the_latest(&self) {
+        self.held.set((self.accepted.get() - 1, self.accepted.get()));
     }
 
     /// Delivers what was held up, and gives the store time to act on it.
     pub async fn release(&self) {
-        self.held.set(0);
+        self.held.set((0, 0));
         sleep(Duration::from_millis(300)).await;
     }
 }

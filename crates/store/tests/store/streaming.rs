@@ -1,11 +1,13 @@
-//! A connection that goes to a thread of its own for a stream, and comes back.
+//! A connection that goes to a thread of its own for a stream, and comes back, and the second one beside it.
 
 use std::cell::Cell;
+use std::collections::VecDeque;
 use std::fs;
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use glockworks_disk::Disk;
+use glockworks_disk::{Disk, DiskError, Key, Steps};
 use glockworks_runtime::sleep;
 
 use crate::rig::{MIB, Relay, Rig, filled, run};
@@ -77,5 +79,63 @@ fn a_crash_of_the_store_in_the_middle_of_a_stream_is_invisible() {
             }
             read_back(&*disk, round).await;
         }
+    });
+}
+
+fn commit_all(disk: &dyn Disk, round: u64) -> impl Future<Output = Result<Vec<()>, DiskError>> {
+    let commit = |at| {
+        let first = vec![(at * MIB, filled((round + at) as u8, MIB))];
+        disk.write_in_steps(Rc::new(Steps { first, ..Steps::default() }))
+    };
+    try_join_all(Vec::from_iter((0..STREAM_MIB).map(commit)))
+}
+
+/// Returns in the middle of a stream of reads, which has just been given its second connection.
+async fn widened(relay: &Relay) -> Rc<dyn Disk> {
+    let disk = relay.client.open().await.unwrap();
+    disk.register(Key(1)).await.unwrap();
+    let read = |_| disk.read(0, MIB as usize);
+    let (mut reads, mut since) = (VecDeque::from_iter((0..20).map(read)), 0);
+    while since < 100 {
+        reads.pop_front().unwrap().await.unwrap();
+        reads.push_back(read(0));
+        since += relay.connections_made() - 1;
+    }
+    disk
+}
+
+#[test]
+fn a_streams_second_connection_is_replaced_if_it_falls_silent_and_nothing_of_it_lands_later() {
+    run(async {
+        let rig = Rig::new(64 * MIB);
+        let relay = Relay::to(&rig).await;
+        let disk = widened(&relay).await;
+        let made = relay.connections_made();
+        relay.hold_only_the_latest();
+        commit_all(&*disk, 1).await.unwrap();
+        assert!(relay.connections_made() > made);
+        commit_all(&*disk, 2).await.unwrap();
+        relay.release().await;
+        read_back(&*disk, 2).await;
+    });
+}
+
+#[test]
+fn a_stream_on_two_connections_outlasts_a_crash_and_ends_with_a_fence() {
+    run(async {
+        let mut rig = Rig::new(64 * MIB);
+        let relay = Relay::to(&rig).await;
+        let disk = widened(&relay).await;
+        disk.write(60 * MIB, filled(7, 4096)).await.unwrap();
+        let committed = commit_all(&*disk, 1);
+        sleep(Duration::from_millis(20)).await;
+        rig.restart();
+        committed.await.unwrap();
+        read_back(&*disk, 1).await;
+        assert!(disk.read(60 * MIB, 4096).await == Ok(filled(7, 4096)));
+        let other = rig.join(2).await;
+        other.preempt(Key(1)).await.unwrap();
+        assert_eq!(commit_all(&*disk, 2).await, Err(DiskError::Fenced));
+        read_back(&*other, 1).await;
     });
 }
