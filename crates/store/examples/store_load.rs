@@ -44,7 +44,7 @@ struct Options {
     #[arg(long, default_value_t = 12_000.0)]
     reads: f64,
     /// Commits per second: a mirrored journal record, often with data.
-    #[arg(long, default_value_t = 8_000.0)]
+    #[arg(long, default_value_t = 6_000.0)]
     commits: f64,
     // This shows what a stream does to other clients: a commit's p50 rose to 36 to 49 ms beside one
     // (journal/making-the-stores-writes-durable.md). It is off because it would hide the figures
@@ -135,9 +135,11 @@ fn measure(options: &Options, transport: &Transport, address: SocketAddr, store_
         for (kind, mut samples) in all {
             samples.sort();
             let rate = samples.len() as f64 / seconds;
-            let [p50, p99, max] =
-                [50, 99, 100].map(|percent| samples[(samples.len() - 1) * percent / 100]);
-            println!("{kind:>10} {rate:6.0}/s  p50 {p50:9.2?}  p99 {p99:9.2?}  max {max:9.2?}");
+            let [p50, p90, p99, max] =
+                [50, 90, 99, 100].map(|percent| samples[(samples.len() - 1) * percent / 100]);
+            println!(
+                "{kind:>10} {rate:6.0}/s  p50 {p50:9.2?}  p90 {p90:9.2?}  p99 {p99:9.2?}  max {max:9.2?}"
+            );
         }
         println!("     store {:.2} cores", (cpu_seconds(store_process) - cpu_before) / seconds);
     });
@@ -242,13 +244,12 @@ impl Node {
         }
     }
 
-    /// Of a render task's four commits, one carries a tile, one an output, and one a log's tail.
+    /// Of a render task's three commits, one carries a tile, one an output, and one a log's tail.
     async fn commit(&self) -> Result<(), DiskError> {
-        let (length, advance) = match random_range(0..4) {
+        let (length, advance) = match random_range(0..3) {
             0 => (random_range(4..=28) * 4 * KIB, true),
             1 => (16 * KIB, true),
-            2 => (4 * KIB, false),
-            _ => (0, false),
+            _ => (4 * KIB, false),
         };
         let offset = self.next_unwritten.get() + if advance { 4 * KIB } else { 0 };
         if advance {
@@ -257,8 +258,7 @@ impl Node {
         let record = self.noise.slice(..random_range(1..=4) << 9);
         let head = self.journal_head.get() % (JOURNAL_BYTES / 2 - 16 * KIB);
         self.journal_head.set(head + record.len() as u64);
-        let first =
-            Vec::from_iter((length > 0).then(|| (offset, self.noise.slice(..length as usize))));
+        let first = vec![(offset, self.noise.slice(..length as usize))];
         let second =
             [0, JOURNAL_BYTES / 2].map(|half| (self.area + half + head, record.clone())).into();
         self.disk.write_in_steps(Rc::new(Steps { first, second, is_stream: false })).await

@@ -16,7 +16,7 @@ const HUGE_PAGE_BYTES: usize = 2 << 20;
 const SIZE_CLASSES: usize = 26;
 const SPARE_BYTES_PER_CLASS: usize = 32 << 20;
 /// Enough for the short writes of two checkpoints.
-const MOST_USED_PAGES: usize = 64;
+const MOST_USED_PAGES: usize = 80;
 
 static SPARE: [Mutex<Vec<BytesMut>>; SIZE_CLASSES] =
     [const { Mutex::new(Vec::new()) }; SIZE_CLASSES];

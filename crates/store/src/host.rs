@@ -3,6 +3,7 @@
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, IoSliceMut, Write};
 use std::ops::Range;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Once;
@@ -114,6 +115,21 @@ pub fn allocate(file: &File, offset: u64, length: u64) -> io::Result<()> {
         Ok(()) | Err(Errno::OPNOTSUPP) => Ok(()),
         Err(error) => Err(error.into()),
     }
+}
+
+/// Sends dirty pages to the disk, and waits for it. That makes nothing durable.
+#[expect(unsafe_code, reason = "there is no safe wrapper for this call")]
+pub fn write_out(file: &File, Range { start, end }: Range<u64>) -> io::Result<()> {
+    let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+    // SAFETY: the call takes only numbers.
+    let status = unsafe {
+        libc::sync_file_range(file.as_raw_fd(), start as i64, (end - start) as i64, flags)
+    };
+    if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+pub fn knob(name: &str, usual: u64) -> u64 {
+    std::env::var(name).map_or(usual, |it| it.parse().unwrap())
 }
 
 // All that changes the disk's files goes through the next three, where tests of power cuts see it.

@@ -255,7 +255,10 @@ impl Log {
             state.waiting.push(oneshot::channel().0);
             self.wake_writer.notify_one();
         }
-        (!state.stopped).then(|| self.durable() - state.checkpoint > self.ring.capacity / 4)
+        (!state.stopped).then(|| {
+            self.durable() - state.checkpoint
+                > self.ring.capacity / 16 * crate::host::knob("HURRY", 4)
+        })
     }
 
     /// Where replay starts.
@@ -279,7 +282,8 @@ impl Log {
     }
 
     fn is_checkpoint_due(&self, state: &State) -> bool {
-        self.durable() - state.checkpoint >= self.ring.capacity / 16 * CHECKPOINT_AFTER_SIXTEENTHS
+        self.durable() - state.checkpoint
+            >= self.ring.capacity / 16 * crate::host::knob("AFTER", CHECKPOINT_AFTER_SIXTEENTHS)
             || state.owes_many() && state.discards.front().is_some_and(|it| it.0 <= self.durable())
     }
 

@@ -57,7 +57,7 @@ impl Manifest {
             size_bytes,
             file_count: file_count.max(size_bytes.div_ceil(LARGEST_FILE_BYTES)),
             log_bytes: (size_bytes / 256)
-                .clamp(SMALLEST_LOG_BYTES, LARGEST_LOG_BYTES)
+                .clamp(SMALLEST_LOG_BYTES, host::knob("RING", 1) * LARGEST_LOG_BYTES)
                 .next_power_of_two(),
             runs: vec![Run { id: rand::random(), inherited: 0 }],
             unsummed: 0..0,

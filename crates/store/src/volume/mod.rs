@@ -12,6 +12,7 @@
 mod host_tests;
 mod log;
 mod manifest;
+mod pacing;
 mod pending;
 #[cfg(test)]
 mod power_cut_tests;

@@ -329,9 +329,15 @@ impl Sectors {
                         && !next.offset.is_multiple_of(STRIPE_BYTES)
                         && is_spoilt(one) == is_spoilt(next)
                 };
-                writes
-                    .chunk_by(is_one_run)
-                    .try_for_each(|run| self.write(run, is_spoilt(run[0])))?;
+                let mut load = self.stripes.load(file);
+                for run in writes.chunk_by(is_one_run) {
+                    self.write(run, is_spoilt(run[0]))?;
+                    let at = self.stripes.place(run[0].offset).offset;
+                    let length = run[run.len() - 1].range().end - run[0].offset;
+                    if !hurry {
+                        load.add(at..at + length);
+                    }
+                }
                 self.stripes.sync(file).unwrap_or_else(|error| crash("syncing its files", &error));
                 io::Result::Ok(())
             })
@@ -344,6 +350,10 @@ impl Sectors {
             work()?;
             others.into_iter().try_for_each(|other| other.join().expect("syncing does not panic"))
         })?;
+        if !hurry {
+            let written = changes.iter().filter(|it| matches!(it.content, Content::Data(_)));
+            self.sums.write_out(written.map(Extent::range));
+        }
         self.sync_sums();
         Ok(())
     }

@@ -13,6 +13,7 @@ use rustix::fs::{OFlags, SeekFrom, seek};
 use rustix::io::Errno;
 
 use super::manifest::Manifest;
+use super::pacing::Load;
 use crate::error::{AtPath, StoreError};
 use crate::host::{self, BadBlock};
 
@@ -181,6 +182,10 @@ impl Stripes {
             punched.map_err(|error| host::placed(error, &backing.path, hole.start))?;
         }
         Ok(())
+    }
+
+    pub fn load(&self, file: usize) -> Load<'_> {
+        Load::of(&self.files[file].cached)
     }
 
     /// For a checkpoint.

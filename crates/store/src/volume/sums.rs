@@ -16,6 +16,7 @@ use glockworks_disk::nbd::SECTOR_BYTES;
 use parking_lot::Mutex;
 
 use super::manifest::Manifest;
+use super::pacing::Load;
 use crate::buffer::ALIGNMENT;
 use crate::error::{AtPath, StoreError};
 use crate::host::{self, BadBlock, checksum};
@@ -85,7 +86,8 @@ impl Sums {
 
     pub fn of(&self, offset: u64, data: &[u8]) -> Vec<u8> {
         let sectors = (offset..).step_by(SECTOR_BYTES).zip(data.chunks(SECTOR_BYTES));
-        sectors.flat_map(|(offset, sector)| self.of_sector(offset, sector)).collect()
+        Vec::from_iter(sectors.map(|(offset, sector)| self.of_sector(offset, sector)))
+            .into_flattened()
     }
 
     /// The file that has the sum of the sector at `offset`, and where.
@@ -136,6 +138,20 @@ impl Sums {
             backing.is_dirty.store(true, SeqCst);
             punched.map_err(|error| host::placed(error, &backing.path, at))
         })
+    }
+
+    /// Sends the sums of these parts of stripes, which ascend, to the host's disk ahead of a sync.
+    pub fn write_out(&self, changed: impl Iterator<Item = Range<u64>>) {
+        let _syncing = self.syncing.lock();
+        let mut loads = Vec::from_iter(self.files.iter().map(|it| Load::of(&it.file)));
+        let mut pages = Vec::from_iter(
+            changed.flat_map(|it| it.start / BYTES_PER_PAGE..it.end.div_ceil(BYTES_PER_PAGE)),
+        );
+        pages.dedup();
+        for offset in pages.into_iter().map(|page| page * BYTES_PER_PAGE) {
+            let at = self.place(offset).1;
+            loads[(offset / BYTES_PER_FILE) as usize].add(at..at + ALIGNMENT as u64);
+        }
     }
 
     pub fn sync(&self) -> io::Result<()> {
