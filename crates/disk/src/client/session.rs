@@ -253,6 +253,9 @@ impl Session {
 
     /// Gives each long stream a [`Sideline`], and ends if one fails.
     async fn widen_streams(&self, run: Witness) -> io::Error {
+        if std::env::var("NARROW").is_ok() {
+            return std::future::pending().await;
+        }
         loop {
             let began_at = self.bytes_moved();
             while self.bytes_moved() - began_at < LONG_STREAM_BYTES || self.key.get().is_none() {

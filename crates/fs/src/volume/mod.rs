@@ -121,7 +121,8 @@ impl Storage {
             latest_geometry: Cell::new(geometry),
             commit_metadata_bytes: (geometry.ring_bytes() as usize / 8)
                 .min(settings.cache_bytes() / 8),
-            commit_data_bytes: settings.buffer_bytes(),
+            commit_data_bytes: settings.buffer_bytes()
+                << u32::from(std::env::var("BUFFER").is_ok()),
             cache: RefCell::new(Cache::new(settings.cache_bytes())),
             buffer: RefCell::new(DataBuffer::new(settings.buffer_bytes() / BLOCK / 8)),
             demand: RefCell::default(),

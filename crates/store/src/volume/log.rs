@@ -31,6 +31,8 @@ const FULL_BATCH_BYTES: usize = 512 << 10;
 /// A checkpoint syncs every file, however little each has to write, so rare ones are cheaper. This
 /// much leaves it time to finish before the ring fills.
 const CHECKPOINT_AFTER_SIXTEENTHS: u64 = 3;
+static AFTER: std::sync::LazyLock<u64> =
+    std::sync::LazyLock::new(|| crate::host::knob("AFTER", CHECKPOINT_AFTER_SIXTEENTHS));
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 /// A discard takes next to no room here, but each of its punches takes a checkpoint a fifth of a
 /// millisecond. Unless they are held back, the ring fills behind that checkpoint, and leases stop.
@@ -195,6 +197,7 @@ impl Log {
 
     pub fn run_writer(&self) {
         let mut batch = Buffer::new(BATCH_BYTES);
+        let gap = Duration::from_micros(crate::host::knob("GAP", 0));
         loop {
             let mut state = self.state.lock();
             self.wake_writer.wait_while(&mut state, |state| {
@@ -241,6 +244,7 @@ impl Log {
                 // The client may have gone.
                 let _ = waiter.send(());
             }
+            std::thread::sleep(gap.saturating_sub(began.elapsed()));
         }
     }
 
@@ -282,8 +286,7 @@ impl Log {
     }
 
     fn is_checkpoint_due(&self, state: &State) -> bool {
-        self.durable() - state.checkpoint
-            >= self.ring.capacity / 16 * crate::host::knob("AFTER", CHECKPOINT_AFTER_SIXTEENTHS)
+        self.durable() - state.checkpoint >= self.ring.capacity / 16 * *AFTER
             || state.owes_many() && state.discards.front().is_some_and(|it| it.0 <= self.durable())
     }
 

@@ -182,8 +182,12 @@ impl Volume {
             log: Log::new(ring, start),
             regions: Regions::default(),
             upkeep: RwLock::default(),
-            direct_transfers: Semaphore::new(MOST_DIRECT_TRANSFERS),
-            unlogged_writes: Semaphore::new(MOST_UNLOGGED_WRITES),
+            direct_transfers: Semaphore::new(
+                MOST_DIRECT_TRANSFERS * crate::host::knob("DEEP", 1) as usize,
+            ),
+            unlogged_writes: Semaphore::new(
+                MOST_UNLOGGED_WRITES * crate::host::knob("DEEP", 1) as usize,
+            ),
             allocators: Workers::new(),
             long_reads: (0..REMEMBERED_READS).map(|_| AtomicU64::new(0)).collect(),
         })

@@ -12,6 +12,8 @@ use crate::host;
 /// One more place costs the disk about as much as this many more bytes.
 const PLACE_BYTES: u64 = 16 << 10;
 
+static LOAD: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| host::knob("LOAD", 256));
+
 /// Stretches of one file that have been written to the page cache, and no further.
 pub struct Load<'a> {
     file: &'a File,
@@ -28,7 +30,7 @@ impl<'a> Load<'a> {
     pub fn add(&mut self, written: Range<u64>) {
         self.cost += written.end - written.start + PLACE_BYTES;
         self.span.get_or_insert(written.clone()).end = written.end;
-        if let Some(span) = self.span.take_if(|_| self.cost >= host::knob("LOAD", 256) << 10) {
+        if let Some(span) = self.span.take_if(|_| self.cost >= *LOAD << 10) {
             // The sync that follows would not hear of this failure again.
             host::write_out(self.file, span)
                 .unwrap_or_else(|error| crash("syncing its files", &error));
