@@ -108,6 +108,7 @@ pub struct Relay {
     accepted: Rc<Cell<u32>>,
     /// The first that is held up, and the first after those.
     held: Rc<Cell<(u32, u32)>>,
+    latest_bytes: Rc<Cell<u64>>,
     _tasks: Tasks,
 }
 
@@ -119,26 +120,39 @@ impl Relay {
         let (accepted, held, tasks) =
             (Rc::new(Cell::new(0)), Rc::new(Cell::new((0, 0))), Tasks::default());
         let (count, limit, store) = (Rc::clone(&accepted), Rc::clone(&held), rig.settings.address);
+        let latest_bytes = Rc::new(Cell::new(0));
+        let carried = Rc::clone(&latest_bytes);
         tasks.spawn(async move {
             let relays = Tasks::default();
             while let Ok((near, _)) = listener.accept().await {
                 let (number, limit) = (count.replace(count.get() + 1), Rc::clone(&limit));
+                let (count, carried) = (Rc::clone(&count), Rc::clone(&carried));
+                carried.set(0);
                 relays.spawn(async move {
                     let (near_in, near_out) = near.into_split();
                     let (far_in, far_out) = TcpStream::connect(store).await.unwrap().into_split();
                     let is_held = || (limit.get().0..limit.get().1).contains(&number);
+                    let note = |bytes| {
+                        if number + 1 == count.get() {
+                            carried.update(|all| all + bytes)
+                        }
+                    };
                     futures::join!(
-                        pump(near_in, far_out, is_held),
-                        pump(far_in, near_out, is_held)
+                        pump(near_in, far_out, is_held, note),
+                        pump(far_in, near_out, is_held, note)
                     );
                 });
             }
         });
-        Self { client, accepted, held, _tasks: tasks }
+        Self { client, accepted, held, latest_bytes, _tasks: tasks }
     }
 
     pub fn connections_made(&self) -> u32 {
         self.accepted.get()
+    }
+
+    pub fn bytes_of_the_latest(&self) -> u64 {
+        self.latest_bytes.get()
     }
 
     pub fn hold(&self) {
@@ -160,12 +174,14 @@ async fn pump(
     mut from: impl AsyncRead + Unpin,
     mut to: impl AsyncWrite + Unpin,
     is_held: impl Fn() -> bool,
+    note: impl Fn(u64),
 ) {
     let mut buffer = vec![0; 1 << 16];
     while let Ok(length @ 1..) = from.read(&mut buffer).await {
         while is_held() {
             sleep(Duration::from_millis(10)).await;
         }
+        note(length as u64);
         if to.write_all(&buffer[..length]).await.is_err() {
             return;
         }

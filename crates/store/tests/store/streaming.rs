@@ -90,16 +90,15 @@ fn commit_all(disk: &dyn Disk, round: u64) -> impl Future<Output = Result<Vec<()
     try_join_all(Vec::from_iter((0..STREAM_MIB).map(commit)))
 }
 
-/// Returns in the middle of a stream of reads, which has just been given its second connection.
+/// Returns in the middle of a stream of reads, whose second connection is in use.
 async fn widened(relay: &Relay) -> Rc<dyn Disk> {
     let disk = relay.client.open().await.unwrap();
     disk.register(Key(1)).await.unwrap();
     let read = |_| disk.read(0, MIB as usize);
-    let (mut reads, mut since) = (VecDeque::from_iter((0..20).map(read)), 0);
-    while since < 100 {
+    let mut reads = VecDeque::from_iter((0..20).map(read));
+    while relay.connections_made() == 1 || relay.bytes_of_the_latest() < MIB {
         reads.pop_front().unwrap().await.unwrap();
         reads.push_back(read(0));
-        since += relay.connections_made() - 1;
     }
     disk
 }
