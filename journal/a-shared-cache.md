@@ -65,3 +65,5 @@ A run still read 2.5 GB. By estimate, 1 GB is the library once, and the rest is 
 
 In one run at 240 tasks a second, a node's machine lost its power, and 14 s later the store's, for 2 s. The other nodes had no error and missed no task, and the longest took 6.8 s. Every answer was right.
 The lost node's own record went with it, so its 173 tasks were taken from the shared log. The volume was not given to `fsck`.
+
+The timing scripts are in d520267c.

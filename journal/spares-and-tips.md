@@ -78,3 +78,5 @@ A file that has [never lost a name](fewer-calls-for-a-name.md#the-name-of-a-fram
 
 - **An append to a quiet log is six packets**: the open, the append, the close, and the news of its commit. [The open cannot go](appenders-and-the-last-of-a-race.md#what-is-left) while positions are exact.
 - Outlines could ride on deliveries, for 0.05 calls.
+
+The trial switches and the trace for these timings are in 870ae957, and an earlier form is in 74f77d10.

@@ -64,3 +64,5 @@ The store was killed at the peak, and `up` was run 2 s later.
 
 During the backlog the store served reads in under 0.1 ms, and commits in 1 to 5. So the outage costs 2.5 s, and the rest is a farm that has no processor to spare.
 On 6 to 10 nodes and four shared cores, the longest task took 3.4 to 4.7 s.
+
+The probe script is in 73df257e.
