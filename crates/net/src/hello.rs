@@ -11,7 +11,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use crate::{NetError, Service, Stream};
 
 /// Messages cannot evolve, so raise this with any change to any message of any service.
-pub const PROTOCOL_VERSION: u16 = 13;
+pub const PROTOCOL_VERSION: u16 = 14;
 
 const MAGIC: [u8; 8] = *b"glockwrk";
 /// The layout never changes, so that any two versions can tell each other apart.
