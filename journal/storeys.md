@@ -27,3 +27,9 @@ A script listed which folder called which method, and the order came from that. 
 **My wrong guess** was that names belong at the top whole. A write must expire attributes, so the record of timeouts (`metadata`) lies below pages, and only the calls on paths lie above.
 
 **It did not make the crate smaller.** It grew by 233 lines. A search for repeated runs of five lines found only constants, fields and signatures, so a smaller crate needs fewer mechanisms.
+
+## A member too
+
+`cluster`'s `Core` had 143 methods. It is now `Core`, `Fencer`, `Standing`, `Locking`, `Calling` and `Life`, and the largest has 46.
+By files, everything called everything: nearly any part can give up, which sends a last pulse, which reports on every part. Moving 21 methods broke that ring.
+Calls and locks, the hot path, turned out never to give up, save where a master's message or a demote fails, so they lie lowest.

@@ -22,7 +22,7 @@ use glockworks_disk::DiskError;
 use glockworks_runtime::{now, timeout, timeout_at};
 use tokio::sync::Mutex;
 
-use super::Core;
+use super::Standing;
 use crate::JoinError;
 use crate::lease::Bridge;
 use crate::ledger::{Ledger, Record, Use};
@@ -72,7 +72,7 @@ pub enum AnchorError {
     Ending,
 }
 
-impl Core {
+impl Standing {
     /// Claims the slot. After that, only the elder has anything to do: it anchors each move of
     /// shards, and holds back its own report, and so the rebuild, until it has.
     pub(super) async fn keep_anchored(self: Rc<Self>) {

@@ -13,14 +13,14 @@ use futures::stream::FuturesUnordered;
 use glockworks_net::Service;
 use glockworks_runtime::{Instant, now, sleep_until, timeout, timeout_at};
 
-use super::Core;
+use super::Standing;
 use crate::fencing::lease_end;
 use crate::lease::{Bridge, Revocation, Revoked, Vouchers};
 use crate::protocol::{Opening, ToMaster};
 use crate::status::ask;
 use crate::timing::{ATTEMPT, Backoff, renewal_interval};
 
-impl Core {
+impl Standing {
     /// Pleads during `work`, from when the next renewal is overdue.
     pub(super) async fn bridging<T>(&self, work: impl Future<Output = T>) -> T {
         tokio::select! {

@@ -9,11 +9,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use glockworks_lock::Incarnation;
-use glockworks_runtime::{Instant, now, timeout_at};
+use glockworks_runtime::{Instant, now, stands_on, timeout_at};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Mutex, oneshot};
 
-use super::Core;
+use super::Life;
 use super::peers::{Path, Peer};
 use crate::observer::{Actor, Awaited};
 use crate::protocol::{CallFrame, MAX_BODY_BYTES};
@@ -121,7 +121,14 @@ impl Calls {
 /// Calls are numbered from one.
 const NOT_TO_BE_ANSWERED: u64 = 0;
 
-impl Core {
+pub(super) struct Calling {
+    pub life: Rc<Life>,
+    pub calls: Calls,
+}
+
+stands_on!(Calling.life: Life);
+
+impl Calling {
     pub(super) fn call(
         self: &Rc<Self>,
         to: Incarnation,

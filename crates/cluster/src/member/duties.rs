@@ -10,11 +10,11 @@ use futures::FutureExt;
 use futures::future::try_join_all;
 use glockworks_disk::{DiskError, Key};
 use glockworks_lock::Incarnation;
-use glockworks_runtime::{now, sleep, sleep_until};
+use glockworks_runtime::{now, sleep, sleep_until, stands_on};
 use tokio::sync::{Semaphore, oneshot};
 
-use super::Core;
 use super::anchor::AnchorError;
+use super::{Notices, Standing};
 use crate::fencing::{Fencing, Finding, Step, lease_end};
 use crate::lease::Revoked;
 use crate::ledger::{Ledger, Use};
@@ -52,7 +52,14 @@ impl Duties {
 
 pub type Failure = Box<dyn Error>;
 
-impl Core {
+pub(super) struct Fencer {
+    pub standing: Rc<Standing>,
+    pub notices: Notices,
+}
+
+stands_on!(Fencer.standing: Standing);
+
+impl Fencer {
     pub(super) fn take_up_duties(self: &Rc<Self>, view: &View) {
         let mut fencings = self.duties.fencings.borrow_mut();
         fencings.retain(|victim, _| view.members.contains_key(victim));

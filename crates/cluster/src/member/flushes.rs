@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use glockworks_runtime::{Instant, now, sleep, timeout};
 
-use super::Core;
+use super::Life;
 use crate::timing::PULSE;
 
 /// A flush has stalled when this many later reads in a row have been answered promptly. One that
@@ -48,7 +48,7 @@ impl Flushes {
     }
 }
 
-impl Core {
+impl Life {
     pub(super) fn test_flush(self: &Rc<Self>) {
         if self.flushes.test_began.get().is_none() {
             self.flushes.test_began.set(Some(now()));

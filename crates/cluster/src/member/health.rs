@@ -13,7 +13,7 @@ use glockworks_lock::MasterId;
 use glockworks_net::full_size_padding;
 use glockworks_runtime::{Instant, beat, next_beat, sleep};
 
-use super::Core;
+use super::Standing;
 use super::disk_links::{DataLink, DiskLink, Setting};
 use crate::gauge::{Gauge, Grade, SlightDelay};
 use crate::protocol::ToMaster;
@@ -84,7 +84,7 @@ impl Traffic {
     }
 }
 
-impl Core {
+impl Standing {
     pub(super) async fn watch_links(self: Rc<Self>) {
         // A SAN's link cannot be read, and so could never pass a trial.
         if self.health.is_on_trial && self.lease.disk.link_reading().is_some() {

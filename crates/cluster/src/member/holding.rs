@@ -5,13 +5,13 @@ use std::time::Duration;
 use glockworks_net::Connection;
 use glockworks_runtime::timeout;
 
-use super::Core;
+use super::Standing;
 use crate::LONGEST_HOLD;
 
 /// For the tool to reach every other member.
 const PATIENCE: Duration = Duration::from_secs(20);
 
-impl Core {
+impl Standing {
     pub(super) async fn hold_writes(&self, length: Duration, connection: Connection) {
         let Connection { sender, mut receiver, .. } = connection;
         if sender.is_to_a_node() {

@@ -11,7 +11,7 @@ use glockworks_runtime::{Instant, now};
 use rustc_hash::FxHashSet;
 use slab::Slab;
 
-use super::Core;
+use super::Locking;
 use crate::observer::{Actor, Awaited, FencingProgress, Question, Summary, Waiting, Waits};
 
 /// Keeps an answer well inside one frame.
@@ -28,7 +28,7 @@ pub struct Register {
     pub fencings: RefCell<BTreeMap<Incarnation, (Instant, &'static str)>>,
 }
 
-impl Core {
+impl Locking {
     pub(super) fn begin_hold(&self, lock: LockId) -> usize {
         self.register.holds.borrow_mut().insert((lock, Actor::current()))
     }

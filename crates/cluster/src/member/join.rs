@@ -16,8 +16,8 @@ use tokio::sync::Notify;
 
 use super::power::PowerCut;
 use super::{
-    Anchor, Calls, Core, Duties, Flushes, Health, Hindsight, Lease, Locks, Masters, Member,
-    Notices, Recovery, Register,
+    Anchor, Calling, Calls, Core, Duties, Fencer, Flushes, Health, Hindsight, Lease, Life, Locking,
+    Locks, Masters, Member, Notices, Recovery, Register, Standing,
 };
 use crate::gauge::Grade;
 use crate::ledger::{self, Ledger, Use};
@@ -279,7 +279,7 @@ impl Member {
         let listener =
             environment.network.listen(SocketAddr::new(settings.ip, 0), Service::Calls)?;
         let trace_modes = environment.trace.is_some();
-        let core = Rc::new(Core {
+        let life = Rc::new(Life {
             incarnation,
             candidate: Candidate {
                 name: settings.name.clone(),
@@ -303,28 +303,22 @@ impl Member {
             changed: Notify::new(),
             news: Notify::new(),
             masters: Masters::new(),
-            health: Health::new(environment.had_troubled_links.get()),
             lease: Lease::new(lease_disk, settings.timing),
             flushes: Flushes::default(),
-            anchor: Anchor::default(),
-            duties: Duties::new(),
-            notices: Notices::default(),
-            locks: Locks::new(Client::new(ClientSettings { trace_modes, ..settings.locks })),
-            calls: Calls::default(),
-            register: Register::default(),
             tasks: Tasks::default(),
         });
+        let core = Core::build_on(life, ClientSettings { trace_modes, ..settings.locks });
         // From here on, dropping this future drops the member and so stops its tasks.
         let mut member = Self { core: Rc::clone(&core), slot: 0 };
         core.trace(TraceEvent::Join);
         core.follow_masters(&core.view());
         core.tasks.spawn(Rc::clone(&core).send_pulses());
         core.tasks.spawn(Rc::clone(&core).search_for_masters());
-        core.tasks.spawn(Rc::clone(&core).watch_links());
-        core.tasks.spawn(Rc::clone(&core).renew_lease());
-        core.tasks.spawn(Rc::clone(&core).keep_anchored());
-        core.tasks.spawn(Rc::clone(&core).run_demotes());
-        core.tasks.spawn(Rc::clone(&core).ring_lock_alarms());
+        core.tasks.spawn(Rc::clone(&core.standing).watch_links());
+        core.tasks.spawn(Rc::clone(&core.standing).renew_lease());
+        core.tasks.spawn(Rc::clone(&core.standing).keep_anchored());
+        core.tasks.spawn(Rc::clone(&core.standing).run_demotes());
+        core.tasks.spawn(Rc::clone(&core.locking).ring_lock_alarms());
         core.tasks.spawn(Rc::clone(&core).accept_peers(listener));
 
         // Masters that cannot admit this member cannot free its predecessor's slot either.
@@ -431,6 +425,16 @@ async fn first_view(store: &dyn ViewStore, node: &str) -> View {
 }
 
 impl Core {
+    fn build_on(life: Rc<Life>, locks: ClientSettings) -> Rc<Self> {
+        let health = Health::new(life.environment.had_troubled_links.get());
+        let calling = Rc::new(Calling { life, calls: Calls::default() });
+        let locks = Locks::new(Client::new(locks));
+        let locking = Rc::new(Locking { calling, locks, register: Register::default() });
+        let (anchor, duties) = (Anchor::default(), Duties::new());
+        let standing = Rc::new(Standing { locking, health, anchor, duties });
+        Rc::new(Self { fencer: Rc::new(Fencer { standing, notices: Notices::default() }) })
+    }
+
     pub(super) async fn leave(self: &Rc<Self>, slot: u32) {
         let vacated = tokio::select! {
             biased;

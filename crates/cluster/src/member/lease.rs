@@ -16,8 +16,8 @@ use glockworks_lock::MasterId;
 use glockworks_runtime::{Instant, next_beat, now, sleep, timeout, timeout_at};
 use tokio::sync::Notify;
 
-use super::Core;
 use super::hindsight::Footprint;
+use super::{Life, Standing};
 use crate::gauge::Grade;
 use crate::ledger::{self, Ledger, Renewal};
 use crate::pace::{Moment, Pace};
@@ -76,7 +76,7 @@ impl Lease {
     }
 }
 
-impl Core {
+impl Standing {
     pub(super) async fn renew_lease(self: Rc<Self>) {
         let (lease, length) = (&self.lease, self.candidate.lease);
         let node = &self.candidate.name;
@@ -118,19 +118,6 @@ impl Core {
             };
             let _ = self.bridging(timeout_at(next, given_slot)).await;
         }
-    }
-
-    pub(super) fn pace_of_renewals(&self) -> Grade {
-        self.lease.pace.borrow().grade(self.moment())
-    }
-
-    pub(super) fn renewal_open_for(&self) -> Duration {
-        self.lease.pace.borrow().open_for(self.moment())
-    }
-
-    /// On the attentive clock, since a pause of this process is not the path's fault.
-    fn moment(&self) -> Moment {
-        Moment { at: self.masters.clock.now(), bytes_moved: self.lease.disk.bytes_moved() }
     }
 
     /// Returns whether the renewal counts. A notice cannot come down while the disk's flushes stall, so that
@@ -216,5 +203,20 @@ impl Core {
         if had_lapsed {
             self.announce();
         }
+    }
+}
+
+impl Life {
+    pub(super) fn pace_of_renewals(&self) -> Grade {
+        self.lease.pace.borrow().grade(self.moment())
+    }
+
+    pub(super) fn renewal_open_for(&self) -> Duration {
+        self.lease.pace.borrow().open_for(self.moment())
+    }
+
+    /// On the attentive clock, since a pause of this process is not the path's fault.
+    fn moment(&self) -> Moment {
+        Moment { at: self.masters.clock.now(), bytes_moved: self.lease.disk.bytes_moved() }
     }
 }

@@ -11,12 +11,13 @@ use glockworks_lock::{
     Acquired, Blocked, Client, ClientAction, DEFAULT_WAIT, LockError, LockId, MasterId, Mode,
     Request, Ticket, ToClient, Wait,
 };
-use glockworks_runtime::{Instant, now, timeout_at};
+use glockworks_runtime::{Instant, now, stands_on, timeout_at};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot};
 
+use super::inspect::Register;
 use super::records::RecordCallers;
-use super::{Core, Demoter};
+use super::{Calling, Demoter, Standing};
 use crate::clock::Alarm;
 use crate::observer::Actor;
 use crate::protocol::ToMaster;
@@ -89,7 +90,7 @@ impl Locks {
 
 /// One local use of a lock. Dropping it leaves the lock cached.
 pub struct Holder {
-    core: Rc<Core>,
+    core: Rc<Locking>,
     lock: LockId,
     mode: Mode,
     /// Its place in the register.
@@ -115,7 +116,7 @@ impl Holder {
 
 /// Keeps a lock on this node without holding it, until it is dropped.
 pub struct Keeper {
-    core: Rc<Core>,
+    core: Rc<Locking>,
     lock: LockId,
 }
 
@@ -140,7 +141,7 @@ impl Drop for Holder {
 
 /// While it lasts, and once it is a second old, it excuses this member's late demotes.
 pub struct LongJob {
-    core: Rc<Core>,
+    core: Rc<Locking>,
     began: Instant,
 }
 
@@ -155,7 +156,7 @@ impl Drop for LongJob {
 
 /// A request in the client's queue. Dropping it withdraws the request, or gives back its grant.
 struct Waiter {
-    core: Rc<Core>,
+    core: Rc<Locking>,
     lock: LockId,
     ticket: Option<Ticket>,
     /// Its place in the register.
@@ -203,7 +204,15 @@ enum Started {
     Waiting(Waiter),
 }
 
-impl Core {
+pub(super) struct Locking {
+    pub calling: Rc<Calling>,
+    pub locks: Locks,
+    pub register: Register,
+}
+
+stands_on!(Locking.calling: Calling);
+
+impl Locking {
     fn holder(self: &Rc<Self>, lock: LockId, mode: Mode) -> Holder {
         Holder { core: Rc::clone(self), lock, mode, key: self.begin_hold(lock) }
     }
@@ -270,12 +279,6 @@ impl Core {
         self.until(|| self.locks.client.borrow().is_empty()).await;
     }
 
-    pub(super) fn handle_lock_message(&self, from: MasterId, message: ToClient) {
-        if let Some(Err(error)) = self.drive(|client, now| client.handle(from, message, now)) {
-            self.give_up(&error.to_string());
-        }
-    }
-
     /// Gives the client one event, and does what it asks. `None` once the incarnation is over.
     pub(super) fn drive<T>(&self, event: impl FnOnce(&mut Client, Instant) -> T) -> Option<T> {
         if self.is_over() {
@@ -330,30 +333,6 @@ impl Core {
         }
     }
 
-    pub(super) async fn run_demotes(self: Rc<Self>) {
-        let next = || self.locks.demotes.borrow_mut().pop_front().filter(|_| !self.is_over());
-        loop {
-            self.locks.demotes_waiting.notified().await;
-            while let Some((lock, from, to)) = next() {
-                let demoter = self.locks.demoter.borrow().clone();
-                let Some(work) = demoter.and_then(|demoter| demoter.demote(lock, from, to)) else {
-                    self.outwait_unreachable_cache().await;
-                    self.drive(|client, now| client.demoted(lock, now));
-                    continue;
-                };
-                let core = Rc::clone(&self);
-                self.tasks.spawn(async move {
-                    let outcome = Actor::Demote(lock).awaits(work).await;
-                    core.outwait_unreachable_cache().await;
-                    match outcome {
-                        Ok(()) => drop(core.drive(|client, now| client.demoted(lock, now))),
-                        Err(error) => core.give_up(&format!("it could not demote {lock}: {error}")),
-                    }
-                });
-            }
-        }
-    }
-
     pub(super) fn begin_long_job(self: &Rc<Self>) -> LongJob {
         let began = now();
         self.locks.long_jobs.borrow_mut().push(began);
@@ -392,5 +371,37 @@ impl Core {
         client.set_blocked(blocked);
         client.set_hung(stall >= HUNG);
         client.set_slow_hosts(slow.iter().filter_map(|(&on, &peer)| Some((on?, peer))).collect());
+    }
+}
+
+impl Standing {
+    pub(super) fn handle_lock_message(&self, from: MasterId, message: ToClient) {
+        if let Some(Err(error)) = self.drive(|client, now| client.handle(from, message, now)) {
+            self.give_up(&error.to_string());
+        }
+    }
+
+    pub(super) async fn run_demotes(self: Rc<Self>) {
+        let next = || self.locks.demotes.borrow_mut().pop_front().filter(|_| !self.is_over());
+        loop {
+            self.locks.demotes_waiting.notified().await;
+            while let Some((lock, from, to)) = next() {
+                let demoter = self.locks.demoter.borrow().clone();
+                let Some(work) = demoter.and_then(|demoter| demoter.demote(lock, from, to)) else {
+                    self.outwait_unreachable_cache().await;
+                    self.drive(|client, now| client.demoted(lock, now));
+                    continue;
+                };
+                let core = Rc::clone(&self);
+                self.tasks.spawn(async move {
+                    let outcome = Actor::Demote(lock).awaits(work).await;
+                    core.outwait_unreachable_cache().await;
+                    match outcome {
+                        Ok(()) => drop(core.drive(|client, now| client.demoted(lock, now))),
+                        Err(error) => core.give_up(&format!("it could not demote {lock}: {error}")),
+                    }
+                });
+            }
+        }
     }
 }

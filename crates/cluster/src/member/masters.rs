@@ -12,10 +12,10 @@ use glockworks_lock::{DEFAULT_WAIT, LockId, MasterId, ToClient};
 use glockworks_net::{Connection, NetError, Sender, Service};
 use glockworks_runtime::{Instant, beat, next_beat, random, timeout, timeout_at};
 
-use super::Core;
+use super::{Core, Life};
 use crate::clock::AttentiveClock;
 use crate::gauge::{Gauge, Grade, SlightDelay};
-use crate::protocol::{Echo, Loss, Opening, Pulse, ToMaster, ToMember, Wish, is_refusal};
+use crate::protocol::{Echo, Loss, Opening, ToMaster, ToMember, Wish, is_refusal};
 use crate::timing::{ATTEMPT, Backoff, LATE, PULSE};
 use crate::view::{Kinship, Update};
 use crate::{Timing, View, read_view};
@@ -66,6 +66,10 @@ impl Masters {
     pub fn new() -> Self {
         let clock = AttentiveClock::new(PULSE);
         Self { wish: Cell::default(), links: RefCell::default(), born_at: clock.now(), clock }
+    }
+
+    pub fn age(&self) -> Duration {
+        self.clock.now() - self.born_at
     }
 
     /// Dropped if that master is not connected.
@@ -124,7 +128,7 @@ impl Masters {
         grades.filter(|&(_, grade)| grade != Grade::Good).collect()
     }
 
-    fn wanting_relief(&self) -> Vec<MasterId> {
+    pub fn wanting_relief(&self) -> Vec<MasterId> {
         self.links
             .borrow()
             .iter()
@@ -171,7 +175,7 @@ impl Masters {
         self.links.borrow().get(&master).is_some_and(is_sound)
     }
 
-    fn losses(&self) -> Vec<Loss> {
+    pub fn losses(&self) -> Vec<Loss> {
         let now = self.clock.now();
         let loss = |(&master, link): (_, &Link)| Loss {
             master,
@@ -214,19 +218,6 @@ impl Core {
         }
         if !is_admitted {
             self.news.notify_one();
-        }
-    }
-
-    /// Passes the view on to the masters that may not have it.
-    pub(super) fn gossip(&self) {
-        let view = self.view.borrow();
-        for link in self.masters.links.borrow_mut().values_mut() {
-            if let (Some(sender), Some(epoch)) = (&link.sender, &mut link.epoch)
-                && let Some(update) = view.update_from(*epoch)
-            {
-                sender.send(&ToMaster::View(update));
-                *epoch = view.epoch;
-            }
         }
     }
 
@@ -386,40 +377,6 @@ impl Core {
         }
     }
 
-    pub(super) fn send_pulse(&self) {
-        let view = self.view();
-        let wish = match self.masters.wish.get() {
-            Wish::Nothing if self.is_ready_to_join(&view) => Wish::Join,
-            wish => wish,
-        };
-        self.masters.broadcast(&ToMaster::Pulse(Pulse {
-            epoch: view.epoch,
-            wish,
-            renewals: self.lease.renewals(),
-            disk_serial: self.anchor.serial.get(),
-            lost_masters: self.masters.losses(),
-            troubled_links: self.masters.grades(),
-            masters_to_relieve: self.masters.wanting_relief(),
-            disk_link: self.health.disk_link().max(self.pace_of_renewals()),
-            has_stalled_flush: self.flushes.has_stalled(),
-            flushes: self.flushes.compared(),
-            recovered: self.duties.recovered(),
-            anchoring: self.owes_anchor(view.shard_epoch()),
-            swept: self.duties.swept.get(),
-            saw_fork: self.anchor.saw_fork.get(),
-        }));
-    }
-
-    /// One that joined without reaching most masters would only be fenced, over and over.
-    fn is_ready_to_join(&self, view: &View) -> bool {
-        if view.members.contains_key(&self.incarnation) {
-            return false;
-        }
-        let (reached, serving) = (self.masters.in_touch(view).len(), view.serving().count());
-        let waited = self.masters.clock.now() - self.masters.born_at >= self.timing.master_silence;
-        reached * 2 > serving && (reached == serving || waited)
-    }
-
     /// Views normally come from the masters. The store is read only when none of them answers.
     pub(super) async fn search_for_masters(self: Rc<Self>) {
         loop {
@@ -436,6 +393,21 @@ impl Core {
                         return self.give_up("the view that it belonged to has been lost");
                     }
                 }
+            }
+        }
+    }
+}
+
+impl Life {
+    /// Passes the view on to the masters that may not have it.
+    pub(super) fn gossip(&self) {
+        let view = self.view.borrow();
+        for link in self.masters.links.borrow_mut().values_mut() {
+            if let (Some(sender), Some(epoch)) = (&link.sender, &mut link.epoch)
+                && let Some(update) = view.update_from(*epoch)
+            {
+                sender.send(&ToMaster::View(update));
+                *epoch = view.epoch;
             }
         }
     }

@@ -1,9 +1,16 @@
 //! One life of a node or lock client.
 //!
-//! [`Member`] is the handle that its owner holds. Behind it, one [`Core`] is shared by the tasks
-//! of `masters` (connections and pulses), `health` (grading the links), `lease`, `anchor` (the
-//! ledger), `duties` and `notices` (fencing others), `locks` and `calls`. They all stop together when
-//! the incarnation ends.
+//! [`Member`] is the handle that its owner holds. Behind it are storeys, each of which dereferences
+//! to the one beneath. Their tasks all stop together when the incarnation ends.
+//!
+//! | From the top | Files |
+//! |---|---|
+//! | `Core` | `masters` (connections), `join` |
+//! | `Fencer` | `duties`, `notices` and `power`: fencing others |
+//! | `Standing` | `health` (grading the links), `lease`, `bridge`, `anchor` (the ledger), `holding` |
+//! | `Locking` | `locks`, `records`, `inspect` |
+//! | `Calling` | `calls`, `peers` |
+//! | `Life` | `life`, `flushes` |
 
 mod anchor;
 mod bridge;
@@ -18,49 +25,49 @@ mod holding;
 mod inspect;
 mod join;
 mod lease;
+mod life;
 mod locks;
 mod masters;
 mod notices;
 mod peers;
 mod power;
 mod records;
+mod standing;
 
-use std::cell::{Cell, RefCell};
 use std::error::Error;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
-use glockworks_disk::{Disk, DiskError, HoldableDisk};
+use glockworks_disk::Disk;
 use glockworks_lock::{
     ClientCounters, Incarnation, LockError, LockId, Mode, Request, Tenure, Told,
 };
-use glockworks_runtime::{Instant, Tasks, sleep};
-use tokio::sync::Notify;
+use glockworks_runtime::{Instant, stands_on};
 
 use self::anchor::Anchor;
-use self::calls::Calls;
 pub use self::calls::{CallError, CallHandler, LateHost};
+use self::calls::{Calling, Calls};
 use self::doubted::DoubtedDisk;
-use self::duties::Duties;
+use self::duties::{Duties, Fencer};
 use self::flushes::Flushes;
 use self::health::Health;
 pub use self::hindsight::Hindsight;
 use self::inspect::Register;
 pub use self::join::{Environment, JoinError, MemberSettings, OpenDisk};
 use self::lease::Lease;
-use self::locks::Locks;
+use self::life::Life;
 pub use self::locks::{Holder, Keeper, LongJob};
+use self::locks::{Locking, Locks};
 use self::masters::Masters;
 use self::notices::Notices;
 pub use self::records::{RecordCall, RecordLocks};
+use self::standing::Standing;
 use crate::observer::Observer;
 use crate::protocol::Wish;
-use crate::view::{Candidate, Update};
-use crate::{Cause, MemberState, Timing, TraceEvent, View};
-
-const UNREACHABLE_CACHE_POLL: Duration = Duration::from_millis(20);
+use crate::view::Update;
+use crate::{Cause, MemberState, View};
 
 pub trait Demoter {
     /// Called for every loss of rights, after local holders have left and before the master is
@@ -355,7 +362,7 @@ impl Member {
         if !self.core.is_over() {
             self.core.calls.handler.replace(Some(handler));
             self.core.announce();
-            self.core.tasks.spawn(Rc::clone(&self.core).greet_older_members());
+            self.core.tasks.spawn(Rc::clone(&self.core.calling).greet_older_members());
         }
     }
 
@@ -375,73 +382,14 @@ impl Drop for Member {
     }
 }
 
+/// The top storey: it takes in what masters and strangers send, and hands that to the others.
 struct Core {
-    incarnation: Incarnation,
-    candidate: Candidate,
-    timing: Timing,
-    environment: Environment,
-    disk: Rc<dyn Disk>,
-    /// The same handle, for all but the ledger, leases and fencing, which no snapshot holds up.
-    owners_disk: Rc<HoldableDisk>,
-    view: RefCell<Rc<View>>,
-    /// These two follow from the view. They are asked often, and take a look at every member.
-    is_elder: Cell<bool>,
-    is_anyone_dead: Cell<bool>,
-    end_reason: RefCell<Option<String>>,
-    /// Signals the rare events: a new view, a lease regained, a confirmation, the end.
-    /// Not a `watch`, which wakes its waiters in a random order that no seed could replay.
-    changed: Notify,
-    /// Asks for a pulse ahead of time.
-    news: Notify,
-    masters: Masters,
-    health: Health,
-    lease: Lease,
-    flushes: Flushes,
-    anchor: Anchor,
-    duties: Duties,
-    notices: Notices,
-    locks: Locks,
-    calls: Calls,
-    register: Register,
-    tasks: Tasks,
+    fencer: Rc<Fencer>,
 }
 
+stands_on!(Core.fencer: Fencer);
+
 impl Core {
-    fn view(&self) -> Rc<View> {
-        Rc::clone(&self.view.borrow())
-    }
-
-    fn slot(&self) -> Option<u32> {
-        self.view.borrow().members.get(&self.incarnation)?.slot
-    }
-
-    fn is_over(&self) -> bool {
-        self.end_reason.borrow().is_some()
-    }
-
-    fn announce(&self) {
-        self.changed.notify_waiters();
-    }
-
-    /// `condition` may depend only on what is [announced](Self::announce).
-    async fn until(&self, mut condition: impl FnMut() -> bool) {
-        while !condition() {
-            self.changed.notified().await;
-        }
-    }
-
-    async fn outwait_removals(&self, members: &[Incarnation]) {
-        self.until(|| !members.iter().any(|it| self.view.borrow().members.contains_key(it))).await;
-    }
-
-    /// Comes before a lock is given up or a call is answered, since either tells others that this
-    /// machine shows nothing old.
-    async fn outwait_unreachable_cache(&self) {
-        while (self.environment.has_unreachable_cache)() {
-            sleep(UNREACHABLE_CACHE_POLL).await;
-        }
-    }
-
     fn learn(self: &Rc<Self>, update: Update) {
         let news = self.view.borrow().news_in(update);
         match news {
@@ -482,60 +430,5 @@ impl Core {
         }
         self.take_up_duties(&view);
         self.announce();
-    }
-
-    /// How long the disk has left the oldest request unanswered, on either handle.
-    fn disk_silent_for(&self) -> Duration {
-        // No call waits for a flush that is made only for comparison.
-        let lease = match self.flushes.is_comparing() {
-            true => self.renewal_open_for(),
-            false => self.lease.disk.silent_for(),
-        };
-        self.owners_disk.silent_for().max(lease)
-    }
-
-    /// Ends the incarnation if `error` means that its key or its handle is of no more use.
-    fn note_disk_error(&self, error: &DiskError) {
-        if matches!(error, DiskError::Fenced | DiskError::Reserved | DiskError::Replaced(_))
-            || self.disk.is_broken()
-            || self.lease.disk.is_broken()
-        {
-            self.give_up(&error.to_string());
-        }
-    }
-
-    fn give_up(&self, reason: &str) {
-        if !self.is_over() {
-            self.masters.wish.set(Wish::Quit);
-            self.send_pulse();
-            self.end(reason);
-        }
-    }
-
-    fn end(&self, reason: &str) {
-        if !self.is_over() {
-            let (node, member) = (&self.candidate.name, self.incarnation.0);
-            tracing::warn!(node, member, reason, "this incarnation is over");
-            self.trace(TraceEvent::Over);
-            self.environment.had_troubled_links.set(self.has_troubled_links());
-            self.stop(reason);
-        }
-    }
-
-    fn stop(&self, reason: &str) {
-        self.end_reason.replace(Some(reason.to_owned()));
-        self.lease.revoke();
-        self.tasks.stop();
-        self.masters.close();
-        self.locks.fail_all();
-        self.calls.fail_all();
-        self.announce();
-    }
-
-    fn trace(&self, event: TraceEvent) {
-        if let Some(trace) = &self.environment.trace {
-            trace.record(self.incarnation, event);
-            trace.flush();
-        }
     }
 }

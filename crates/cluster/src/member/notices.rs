@@ -15,7 +15,7 @@ use glockworks_disk::DiskError;
 use glockworks_lock::Incarnation;
 use glockworks_runtime::{Instant, now, random};
 
-use super::Core;
+use super::Fencer;
 use crate::View;
 use crate::ledger::{self, Notice};
 
@@ -40,7 +40,7 @@ impl Notices {
     }
 }
 
-impl Core {
+impl Fencer {
     /// Masters repeat the request for as long as they suspect it.
     pub(super) fn serve_notice(self: &Rc<Self>, suspect: Incarnation) {
         let view = self.view.borrow();

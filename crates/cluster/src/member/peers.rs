@@ -15,7 +15,7 @@ use glockworks_net::{Connection, Listener, Receiver, Sender, Service};
 use glockworks_runtime::{Instant, now, random, sleep, timeout};
 
 use super::calls::Unanswered;
-use super::{CallError, Core};
+use super::{CallError, Calling, Core};
 use crate::View;
 use crate::gauge::{Gauge, Grade, SlightDelay};
 use crate::protocol::{CallFrame, CallOpening, ToMaster};
@@ -44,7 +44,7 @@ pub enum Path {
 }
 
 impl Path {
-    pub fn send(&self, core: &Core, to: Incarnation, frame: CallFrame) {
+    pub fn send(&self, core: &Calling, to: Incarnation, frame: CallFrame) {
         match self {
             Self::Direct(sender) => sender.send(&frame),
             Self::Through(master) => core.masters.send(*master, &ToMaster::Relay { to, frame }),
@@ -87,7 +87,7 @@ impl Drop for Peer {
 }
 
 impl Peer {
-    pub fn send(&mut self, core: &Rc<Core>, to: Incarnation, frame: CallFrame) {
+    pub fn send(&mut self, core: &Rc<Calling>, to: Incarnation, frame: CallFrame) {
         self.is_in_use = true;
         if let Some(recent) = &mut self.recent_calls {
             *recent = RecentCalls { count: recent.count.saturating_add(1), last: now() };
@@ -108,7 +108,7 @@ impl Peer {
     }
 
     /// Returns whether the route is direct already.
-    pub fn connect(&mut self, core: &Rc<Core>, to: Incarnation) -> bool {
+    pub fn connect(&mut self, core: &Rc<Calling>, to: Incarnation) -> bool {
         self.recent_calls.iter_mut().for_each(|recent| recent.last = now());
         self.dialler.get_or_insert_with(|| core.start_dialler(to, None));
         matches!(self.route, Some(Path::Direct(_)))
@@ -161,7 +161,7 @@ impl Peer {
         }
     }
 
-    fn take_route(&mut self, core: &Core, to: Incarnation, path: Path) {
+    fn take_route(&mut self, core: &Calling, to: Incarnation, path: Path) {
         self.backlog.drain(..).for_each(|frame| path.send(core, to, frame));
         self.route = Some(path);
     }
@@ -176,7 +176,7 @@ impl Peer {
     }
 }
 
-impl Core {
+impl Calling {
     /// `accepted` is a connection that the peer made, which serves in both directions.
     pub(super) fn meet(self: &Rc<Self>, to: Incarnation, accepted: Option<Connection>) -> Peer {
         let is_kept = self.is_farm_small();
@@ -276,42 +276,6 @@ impl Core {
             }
             sleep(GREETING_GAP).await;
         }
-    }
-
-    pub(super) async fn accept_peers(self: Rc<Self>, mut listener: Box<dyn Listener>) {
-        loop {
-            let connection = listener.accept().await;
-            self.tasks.spawn(Rc::clone(&self).welcome(connection));
-        }
-    }
-
-    async fn welcome(self: Rc<Self>, mut connection: Connection) {
-        let opening = timeout(ABANDONED, connection.receiver.receive()).await;
-        let (from, roster_epoch) = match opening {
-            Ok(Ok(CallOpening::Peer { from, to, roster_epoch })) if to == self.incarnation => {
-                (from, roster_epoch)
-            }
-            Ok(Ok(CallOpening::Inspect { to, question })) if to == self.incarnation => {
-                return self.answer(question, &connection.sender).await;
-            }
-            Ok(Ok(CallOpening::Hold { to, length })) if to == self.incarnation => {
-                return self.hold_writes(length, connection).await;
-            }
-            _ => return,
-        };
-        let caught_up = timeout(ABANDONED, self.until(|| self.view.borrow().epoch >= roster_epoch));
-        if caught_up.await.is_err() || !self.view.borrow().is_live(from) {
-            return;
-        }
-        connection.sender.send(&CallFrame::Pong);
-        if self.is_farm_small()
-            && let Entry::Vacant(vacant) = self.calls.peers.borrow_mut().entry(from)
-        {
-            vacant.insert(self.meet(from, Some(connection)));
-            return;
-        }
-        // Each calls on a connection of its own, and so can close that without breaking the other's calls.
-        self.take_frames(from, &mut connection.receiver, Path::Direct(connection.sender)).await;
     }
 
     async fn take_frames(self: &Rc<Self>, from: Incarnation, receiver: &mut Receiver, path: Path) {
@@ -428,5 +392,43 @@ impl Core {
             }
             view.is_live(id)
         });
+    }
+}
+
+impl Core {
+    pub(super) async fn accept_peers(self: Rc<Self>, mut listener: Box<dyn Listener>) {
+        loop {
+            let connection = listener.accept().await;
+            self.tasks.spawn(Rc::clone(&self).welcome(connection));
+        }
+    }
+
+    async fn welcome(self: Rc<Self>, mut connection: Connection) {
+        let opening = timeout(ABANDONED, connection.receiver.receive()).await;
+        let (from, roster_epoch) = match opening {
+            Ok(Ok(CallOpening::Peer { from, to, roster_epoch })) if to == self.incarnation => {
+                (from, roster_epoch)
+            }
+            Ok(Ok(CallOpening::Inspect { to, question })) if to == self.incarnation => {
+                return self.answer(question, &connection.sender).await;
+            }
+            Ok(Ok(CallOpening::Hold { to, length })) if to == self.incarnation => {
+                return self.hold_writes(length, connection).await;
+            }
+            _ => return,
+        };
+        let caught_up = timeout(ABANDONED, self.until(|| self.view.borrow().epoch >= roster_epoch));
+        if caught_up.await.is_err() || !self.view.borrow().is_live(from) {
+            return;
+        }
+        connection.sender.send(&CallFrame::Pong);
+        if self.is_farm_small()
+            && let Entry::Vacant(vacant) = self.calls.peers.borrow_mut().entry(from)
+        {
+            vacant.insert(self.meet(from, Some(connection)));
+            return;
+        }
+        // Each calls on a connection of its own, and so can close that without breaking the other's calls.
+        self.take_frames(from, &mut connection.receiver, Path::Direct(connection.sender)).await;
     }
 }

@@ -21,7 +21,7 @@ use glockworks_net::Service;
 use glockworks_runtime::{Instant, now, sleep, timeout, timeout_at};
 
 use super::duties::Failure;
-use super::{Core, Member, MemberSettings};
+use super::{Fencer, Member, MemberSettings};
 use crate::ledger::{Ledger, Use};
 use crate::protocol::is_refusal;
 use crate::timing::{ABANDONED, ATTEMPT, Backoff, PULSE, STORE_POLL};
@@ -68,7 +68,7 @@ impl Member {
     }
 }
 
-impl Core {
+impl Fencer {
     fn agent(&self) -> Option<&dyn FenceAgent> {
         self.environment.fence_agent.as_deref()
     }

@@ -14,7 +14,7 @@ use glockworks_runtime::now;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
-use super::{Core, Member};
+use super::{Locking, Member};
 
 /// The calls that await an outcome.
 #[derive(Default)]
@@ -35,12 +35,12 @@ impl RecordCallers {
 /// One incarnation's record locks. They all end with it. Each call starts when it is made.
 #[derive(Clone)]
 pub struct RecordLocks {
-    core: Rc<Core>,
+    core: Rc<Locking>,
 }
 
 impl Member {
     pub fn records(&self) -> RecordLocks {
-        RecordLocks { core: Rc::clone(&self.core) }
+        RecordLocks { core: Rc::clone(&self.core.locking) }
     }
 }
 
@@ -110,7 +110,7 @@ impl RecordLocks {
 /// it is unlocked, as does one that failed only for want of a lease.
 #[must_use]
 pub struct RecordCall {
-    core: Rc<Core>,
+    core: Rc<Locking>,
     ticket: Option<Ticket>,
     outcome: LocalBoxFuture<'static, RecordResult>,
 }

@@ -16,6 +16,7 @@ use std::time::Duration;
 use futures::future::LocalBoxFuture;
 use glockworks_cluster::{Deadline, Kind, LockId, Member, Mode, Request, Wait};
 use glockworks_format::Geometry;
+pub(crate) use glockworks_runtime::stands_on;
 use glockworks_runtime::{Tasks, sleep, yield_now};
 
 use self::inode_pool::InodePool;
@@ -28,20 +29,6 @@ use crate::volume::space::Space;
 use crate::volume::{Owner, Settling, Step, Stop, Storage, Transaction, View, Want};
 
 const LEASE_POLL: Duration = Duration::from_millis(10);
-
-/// Lets a layer's type use all that the layers beneath it offer. None of those can reach it in turn.
-macro_rules! stands_on {
-    ($upper:ident.$field:ident: $lower:ident) => {
-        impl std::ops::Deref for $upper {
-            type Target = std::rc::Rc<$lower>;
-
-            fn deref(&self) -> &Self::Target {
-                &self.$field
-            }
-        }
-    };
-}
-pub(crate) use stands_on;
 
 pub(crate) struct Node {
     pub(crate) member: Rc<Member>,
