@@ -48,8 +48,26 @@ So a deletion also leaves a notice, and each read of a snapshot is followed by a
 
 ## Speed
 
-[docs/sizing.md](../docs/sizing.md#the-main-job-on-ceph) has every run but one: at 15 tasks/s the median was 102 ms, the p99 488, and a task cost the OSDs 57 ms. The machine's load was 70 to 230, so times are rough.
+The first timing was on a crowded machine. Eight mounts, 64 processes and the Ceph of `up --disk ceph`, with three OSDs and three copies, all shared four cores of a busy machine. Each run lasted 10 s, with a library of 64 MiB. The build was a release, without guidance.
+CephFS had the same OSDs and settings, one metadata server, and its FUSE client. Its kernel client is faster, and could not be tried.
+
+| | Glockworks on RBD | CephFS |
+|---|---|---|
+| Flat out: tasks/s, each run | 56, 77, 64 | 31, 36 |
+| Flat out: p99, s | 4.7, 3.3, 4.0 | 3.4, 2.7 |
+| At 30 tasks/s: median, ms | 99, 105 | 618 |
+| At 30 tasks/s: p99, ms | 1,591, 460 | 1,688 |
+| At 30 tasks/s: a task's writes and reads at the OSDs | 13 and 10 | 13 and 9 |
+| At 30 tasks/s: a task's processor time, ms | OSDs 39, Glockworks 18 to 22 | OSDs 42, metadata server 9, clients 34 |
+| Wrong answers | None | 141 to 346 in each run, before the check was cut short |
+
+That is 1.9 times CephFS's rate by the medians, and the aim was twice. CephFS does not promise coherent mappings, and lost lines of the shared log too.
+
+At 15 tasks/s the median was 102 ms, the p99 488, and a task cost the OSDs 57 ms. The machine's load was 70 to 230, so times are rough.
 The two pairs that ran back to back gave 2.5 and 1.8 times CephFS's rate. The prototype's tasks made 27 to 38 writes, and today's make 10 to 16.
+
+I expected a quiet machine to confirm that ratio. [It gave only 1.4](../docs/sizing.md#the-main-job-on-ceph), at 3afcd8d6: 255, 294 and 268 tasks a second against 171, 185 and 188.
+On four cores the processors bound both, and we use fewer. On 32 most were idle. Flat out, our slowest step was the tile, with a p99 of 1.0 to 1.7 s against CephFS's 0.3 to 0.5. Presumably a neighbour waits for a span while its holder waits for the slow disk.
 
 Nothing was tuned for Ceph. Each write costs the OSDs 2 to 3 ms, so the next gain is fewer of them. The journal's second half could go first, since Ceph has checksums and copies of its own.
 
