@@ -275,7 +275,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Filling the volume gave other nodes `EIO` and `SIGBUS`](bugs/full-volume-gives-eio.md)
 - [An append under `RLIMIT_FSIZE` gets `SIGXFSZ`](bugs/hidden-end-kills-appender.md)
 - [After a crash, `fsync` fails for a hot file whose store another node has just synced](bugs/hot-file-fails-fsync.md)
-- [A lost file's handle gives `EIO` or `ENOENT`](bugs/lost-files-handle-gives-eio.md)
 - [A long cached write is cut short](bugs/old-kernels-long-write-is-cut.md)
 - [A store to a pinned page is refused beside another node's write](bugs/overwritten-late-store-gives-eio.md)
 - [A punch gives `EBUSY` or `EOPNOTSUPP`, and a slow punch or shrink fails a fault or the next sync](bugs/punch-beside-faults-gives-ebusy.md)
@@ -448,6 +447,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A healthy node was fenced six seconds after the store's link had stopped losing packets](bugs/loss-leaves-connection-crawling.md)
 - [A link that lost a quarter of the store's answers could take 8 s to be found out](bugs/lossy-link-is-graded-late.md)
 - [An append that a crash had undone came back when its file grew](bugs/lost-append-returns-in-hole.md)
+- [A lost file's handle gave `EIO` or `ENOENT`](bugs/lost-files-handle-gives-eio.md)
 - [A mapping that had lost its lock stored over the new holder's data](bugs/lost-lock-keeps-mapping.md)
 - [Some mappings of a program that has lost a lock go on working](bugs/lost-lock-leaves-some-mappings.md)
 - [One user's idle lost lock stalled another user's server](bugs/lost-lock-stalls-busy-server.md)

@@ -1,21 +1,23 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**The file handle of a new file that a fencing undid gives `EIO` or `ENOENT` on that node**, where others give `ESTALE`. Open the file by its name instead."
-scripts = ["lost-files-handle-gives-eio"]
+status = "fixed"
 +++
 
-# A lost file's handle gives `EIO` or `ENOENT`
+# A lost file's handle gave `EIO` or `ENOENT`
 
-## How it shows
+## How it showed
 
-A node makes a file, and is fenced before that is durable. After it rejoins, `open_by_handle_at` there gives `EIO` if the file was open through the fencing, and `ENOENT` if not. [The manual](../../docs/gateways.md#file-handles) promises `ESTALE`.
-8537db94 does the same.
+A node makes a file, and is fenced before that is durable. After it rejoined, `open_by_handle_at` there gave `EIO` if the file was open through the fencing, and `ENOENT` if not. [The manual](../../docs/gateways.md#file-handles) promises `ESTALE`.
 
 ## The cause
 
-By reading, that node's kernel still has the inode, and so sends an open with no lookup. `explain_freed` cannot tell that from an open by a path or through `/proc/self/fd`, which must never give `ESTALE`.
+A trace of the daemon showed no lookup, since that node's kernel still had the inode. For the closed file came an OPEN that was given `ESTALE`, and a second that was given `ENOENT`. The open file got no further than the GETATTR of the kernel's check of permission, which was given `EIO` because the file's end was hidden.
+Those are the answers for a path or `/proc/self/fd`, which must never end in `ESTALE`, and the requests are the same.
+
+## The fix
+
+When either request finds its inode freed, the caller's system call is looked up. `open_by_handle_at` is given `ESTALE`.
+The kernel's own NFS server makes no system call, and so would still get the old answers. It is not among the gateways that are tested.
 
 ## The test
 
-[`lost-files-handle-gives-eio`](../../tests/bugs/answers/lost-files-handle-gives-eio.py) is expected to fail.
+[`lost-files-handle-gives-eio`](../../tests/bugs/answers/lost-files-handle-gives-eio.py), unchanged.

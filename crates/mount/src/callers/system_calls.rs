@@ -14,6 +14,7 @@ pub enum SystemCall {
     Remove,
     Stat,
     Open,
+    OpenByHandle,
     /// It makes a name, and fails if that exists.
     Make,
     /// `sync` or a remount, which tells its caller of no error.
@@ -34,6 +35,7 @@ const NUMBERS: &[(SystemCall, &[u64])] = &[
     (SystemCall::Unknown, &[10, 40, 301]),
     (SystemCall::Stat, &[4, 5, 6, 262, 332, 106, 107, 108, 195, 196, 197, 300, 383]),
     (SystemCall::Open, &[2, 85, 257, 437, 8, 295]),
+    (SystemCall::OpenByHandle, &[304, 342]),
     (SystemCall::Make, &[49, 83, 86, 88, 133, 258, 259, 265, 266]),
     (SystemCall::Sync, &[162, 165, 431, 36]),
     (SystemCall::Chown, &[92, 93, 94, 260, 16, 95, 182, 198, 207, 212, 298]),
@@ -45,6 +47,7 @@ const NUMBERS: &[(SystemCall, &[u64])] = &[
     (SystemCall::Unknown, &[10, 40, 328]),
     (SystemCall::Stat, &[79, 80, 291, 106, 107, 108, 195, 196, 197, 327, 397]),
     (SystemCall::Open, &[56, 437, 5, 8, 322]),
+    (SystemCall::OpenByHandle, &[265, 371]),
     (SystemCall::Make, &[33, 34, 36, 37, 200]),
     (SystemCall::Sync, &[81, 431]),
     (SystemCall::Chown, &[54, 55]),

@@ -8,11 +8,22 @@ use std::time::Duration;
 
 use glockworks_fs::interface::{Error, InodeId, Operations, Result};
 use glockworks_runtime::{sleep, spawn};
+use nix::errno::Errno;
 
 use super::Names;
-use crate::callers::call::{Call, Outcome};
+use crate::callers::call::{Call, Failure, Outcome};
+use crate::callers::watches::SystemCall;
 
 const LOOK_AGAIN: Duration = Duration::from_millis(1);
+
+/// If the kernel still has a freed inode, its handle is opened with no lookup, by the same requests as a
+/// path is. But `ESTALE` is a handle's last word, where a path must be given some other error in the end.
+pub(crate) async fn stale_if_by_handle(call: &Call, otherwise: Failure) -> Failure {
+    match call.system_call().await {
+        Ok(SystemCall::OpenByHandle) => Errno::ESTALE.into(),
+        _ => otherwise,
+    }
+}
 
 impl<F: Operations> Names<F> {
     pub(crate) async fn look_up_by_handle(&self, call: &mut Call) -> Outcome {

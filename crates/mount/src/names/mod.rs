@@ -2,7 +2,7 @@
 
 mod counts;
 pub(crate) mod entries;
-mod file_handles;
+pub(crate) mod file_handles;
 mod moves;
 mod pairs;
 mod placing;

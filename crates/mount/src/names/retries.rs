@@ -141,6 +141,7 @@ impl SecondPass {
             SystemCall::Open => self.reliance.set(Reliance::OnAbsence),
             SystemCall::Rename
             | SystemCall::Remove
+            | SystemCall::OpenByHandle
             | SystemCall::Sync
             | SystemCall::Chown
             | SystemCall::Other

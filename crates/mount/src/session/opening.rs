@@ -16,6 +16,7 @@ use crate::fuse::inodes::has_type;
 use crate::handles::lockers::Locker;
 use crate::handles::table::{Access, Opener};
 use crate::linux::stakes::ticks;
+use crate::names::file_handles::stale_if_by_handle;
 use crate::names::retries::Race;
 use crate::pages::sizes::SizeWatch;
 use crate::session::Session;
@@ -41,7 +42,12 @@ impl<F: Operations> Session<F> {
         let rights = rights_to_open(flags);
         let watch = self.watch_size(call.inode, flags);
         let open = async |caller: &_| self.filesystem.open(caller, call.inode, rights).await;
-        let opened = self.on_behalf_of(call, &[call.inode], open).await?;
+        let opened = match self.on_behalf_of(call, &[call.inode], open).await {
+            Err(Error::Stale) => {
+                return Err(Box::pin(stale_if_by_handle(call, Error::Stale.into())).await);
+            }
+            opened => opened?,
+        };
         if let Err(failure) = self.admit_open(call.inode, Access::of(flags), opened.size).await {
             drop(watch);
             self.filesystem.close(call.inode);
