@@ -56,7 +56,7 @@ None of the 468,126 histories was too tangled to decide. Every violation that ha
 The seeds marked (a) were aimed. What is allowed by decision was counted: one client killed for a lock, four more for lost stores, 84 punches refused with `EBUSY`, and 601 ring writes with `EAGAIN`.
 Outside the run with that slow copy, no call took 3 s with no fault, or 8 s on a bystander of one. The longest of all took 34.8 s while a node could not be fenced (seed 2653744). The recorder excuses that, so its record was not kept.
 
-**The `ESTALE` of seed 98254775 is still not traced.** Five runs of that seed were clean, three of them aimed at moves under cuts between nodes. They are no exact repeats, since the earlier run's options and its copy of the recorder were not kept.
+**The `ESTALE` of seed 98254775 was [traced only later](bugs/move-beside-cut-gives-estale.md).** Five runs of that seed were clean, three of them aimed at moves under cuts between nodes. They are no exact repeats, since the earlier run's options and its copy of the recorder were not kept.
 
 ### The new promises
 
