@@ -17,7 +17,7 @@ use glockworks_runtime::{Instant, now, timeout};
 use rustc_hash::FxHashMap;
 
 use super::Paths;
-use super::retries::{Race, SecondPass};
+use super::retries::Race;
 use crate::admission::deadlines::in_time;
 use crate::callers::call::{Call, Outcome};
 use crate::callers::watches::SystemCall;
@@ -157,25 +157,9 @@ impl<F: Operations> Paths<F> {
         }
         self.freeze_names_of_directories(&pass).await?;
         if pass.relies_on_names() || self.cache.names.tree.borrow().is_changing() {
-            self.keep_tree(&pass).await?;
-            self.follow_unannounced(&pass).await?;
+            pass.keep_tree(self.filesystem.keep_tree().await?);
             let all = self.cache.names.moves.borrow_mut().wait_for_all();
             let _moved_or_too_long = in_time(timeout(patience, join_all(all))).await?;
-        }
-        Ok(())
-    }
-
-    /// An announcement can be late, and the pass's own lookup could not move the entry.
-    async fn follow_unannounced(&self, pass: &SecondPass) -> Outcome {
-        for (parent, name) in pass.frozen_names() {
-            let found = self.filesystem.resolve(parent, &name).await.ok().flatten();
-            let is_astray = |&it: &InodeId| {
-                let tree = self.cache.names.tree.borrow();
-                tree.has(it) && !tree.is_under(it, parent)
-            };
-            if let Some(directory) = found.filter(is_astray) {
-                self.follow_soon(MovedDirectory { directory, parent, name });
-            }
         }
         Ok(())
     }

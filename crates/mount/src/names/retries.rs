@@ -156,8 +156,11 @@ impl SecondPass {
         }
     }
 
-    pub fn frozen_names(&self) -> Vec<Name> {
-        self.names.iter().filter(|(parent, _)| self.has_frozen(*parent)).cloned().collect()
+    pub fn keep_tree(&self, kept: Kept) {
+        if self.kept.borrow().has_ended() {
+            self.frozen.take();
+            self.kept.replace(kept);
+        }
     }
 
     fn was_stopped_at(&self, place: Place) -> bool {
@@ -356,17 +359,10 @@ impl<F: Operations> Paths<F> {
         Ok(())
     }
 
-    /// A pass that asked for the tree while it had it could wait for its own turn to run out.
-    pub(super) async fn keep_tree(&self, pass: &SecondPass) -> Outcome {
-        if pass.kept.borrow().has_ended() {
-            pass.kept.replace(self.filesystem.keep_tree().await?);
-            pass.frozen.take();
-        }
-        Ok(())
-    }
-
     async fn freeze(&self, pass: &SecondPass, directory: InodeId) -> Outcome {
-        self.keep_tree(pass).await?;
+        if pass.kept.borrow().has_ended() {
+            pass.keep_tree(self.filesystem.keep_tree().await?);
+        }
         let kept = pass.kept.borrow().clone();
         self.filesystem.keep_names(&kept, directory).await?;
         pass.frozen.borrow_mut().push(directory);
