@@ -18,19 +18,20 @@ Temporary lines logged each request, each answer to a lookup, and each order to 
 
 1. The first pass loses its race, and is told to start over.
 2. The second pass [freezes its names](../a-second-pass-that-cannot-lose.md), which takes 1 to 3 s.
-3. Its lookup of the source is answered, rightly, with the directory. The freeze still holds, so this is not [the known limit](rename-behind-fencing-gives-estale.md).
+3. Its lookup of the source is answered, rightly, with the directory. But by then 3 s have passed since the pass, or the freeze that it joined, began. So the first freeze may have run out, as in [the known limit](rename-behind-fencing-gives-estale.md), and been renewed.
 4. The call gives `ESTALE` with no further request. So the kernel made the error, and was never asked to rename anything.
 
 By reading, the kernel does that when its entry for the directory is still under the other parent: to move it needs the lock that the rename itself holds.
 A second pass waits for this kernel to follow other nodes' moves, but for at most 2 s, and only for those that it has heard of. During a cut each announcement can take a second. Which of the two gaps it was is not traced.
 
-Nothing is lost, and no answer is wrong. The script adds up the moves that succeeded, and the sum matched the directory's place on every node in all four runs that gave the error.
+Nothing is lost, and no answer is wrong. The script adds up the moves that succeeded, and the sum matched the directory's place on every node in all ten runs that gave the error.
 
-One run of nine, with six clusters on two cores, also gave a healthy node `EIO` after 2.7 s. That was not traced.
+One run of 41, with six clusters on two cores, also gave a healthy node `EIO` after 2.7 s. That was not traced.
 
 ## What was tried
 
-No fix yet. The second pass could look for the directory at its first stop, where it holds no lock of the kernel's, and have the entry moved before it goes on.
+The commit "Try following unannounced moves at a second pass's first stop" has the entry moved while the pass holds no lock of the kernel's. It also keeps a pass from waiting for its own freeze to run out.
+The error came in 1 run of 12, against 5 of 20, which proves nothing, so it was reverted. In that run a later check of a parent took 3.8 s, which outlasts any freeze. So the pass would have to prepare again after each long wait.
 
 ## The test
 
