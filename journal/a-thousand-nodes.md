@@ -160,6 +160,19 @@ A quarter of the daemons were killed at once under the render load. All had left
 The first of those runs counted seven wrong answers, whose text was not kept. Four such kills on 160 nodes gave 20. Each was a rename or a line that a killed node had not synced, and the synced file was there under its old name.
 The load's judge excuses that only for a process that then meets an error, and at so low a rate many have no later task.
 
+Nine more such kills, of 3afcd8d6 on 96 to 200 nodes, kept every text. The hosts of the output directory and of the log were both victims in six, one of them in two, and neither in one.
+A stricter judge then looked at all 53,610 finished tasks, with no excuse for a process that had failed.
+
+| What was undone | In all | The load's wrong answers | The oldest, s before the kill |
+|---|---|---|---|
+| A rename | 101 | 30, two for each | 0.9 |
+| An unlink | 50 | 5 | 0.5 |
+| A line in a frame's log | 3 | 1 | 0.1 |
+
+**None breaks [a promise](../docs/semantics.md#after-a-crash).** Each was a killed node's own, and unsynced. No rename was lost in the two runs whose directory kept its host, nor any whose new name another node had opened.
+Each of those files was whole under its old name. None of 172,000 lines that were read meanwhile was undone or moved for another node, and `fsck` passed the three volumes that it was given.
+The first seven cannot be judged, but these runs counted 0 to 7 each.
+
 My first try got `ENOSPC` on an empty volume. The store leaves room for each node's journal, which is 32 GB for a thousand, and that machine's disk had less.
 
 ## What would give out first
