@@ -1160,3 +1160,7 @@ The fault `rotten-osd` now starts that OSD again, and mends the blocks after it 
 
 A second reader found the first form (8783be15) less strict in three ways. Two are mended, with no further reading: only that assertion excuses a death, and the bait is read only once Ceph is whole.
 The third remains: rot no longer lasts into later faults or the final reads.
+
+## Protocol levels
+
+`net`'s `another_protocol_version_is_hung_up_on` sends two more bytes, with which a later release says how many earlier levels it speaks. It still must be hung up on.

@@ -74,6 +74,8 @@ enum Command {
     /// Make an earlier release's volume, and its records in etcd, fit for this release
     #[command(after_long_help = upgrade::HELP)]
     Upgrade(upgrade::Arguments),
+    /// End a rolling upgrade: have the cluster speak this release's protocol, which shuts earlier ones out
+    RaiseLevel(config::ConfigArgument),
     /// Serve the shared disk
     Store(roles::store::Arguments),
     /// Run a member of etcd, with the cluster's addresses and certificates
@@ -101,9 +103,9 @@ enum Command {
 
 /// The release comes first, as the second word of `--version`, where scripts look for it.
 fn long_version() -> String {
-    let (release, protocol) = (env!("CARGO_PKG_VERSION"), glockworks_net::PROTOCOL_VERSION);
+    let glockworks_net::Build { release, levels } = glockworks_net::Build::this();
     let format = glockworks_format::FORMAT_VERSION;
-    format!("{release} (disk format {format}, upgrades formats 1 and 3; protocol {protocol})")
+    format!("{release} (disk format {format}, upgrades formats 1 and 3; protocol {levels})")
 }
 
 /// A failure that the command has explained in its own output.
@@ -147,6 +149,7 @@ fn run(command: &Command) -> Result<()> {
         Command::Grow(arguments) => grow::run(arguments),
         Command::Snapshot(command) => snapshot::run(command),
         Command::Upgrade(arguments) => upgrade::run(arguments),
+        Command::RaiseLevel(config) => orders::raise_level(config),
         Command::Store(arguments) => roles::store::run(arguments),
         Command::Etcd(arguments) => roles::etcd::run(arguments),
         Command::Master(arguments) => roles::master::run(arguments),

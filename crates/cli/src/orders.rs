@@ -1,15 +1,17 @@
-//! `fence` and `drain`: telling the masters to act, and waiting until the view shows that they have.
+//! `fence`, `drain` and `raise-level`: telling the masters to act, and waiting until the view shows that they have.
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
-use glockworks_cluster::{Incarnation, Order, View, give_order, read_view};
+use glockworks_cluster::{Incarnation, Order, StoreError, View, give_order, read_view};
+use glockworks_net::Build;
 use glockworks_runtime::{block_on, now, sleep, timeout};
 
 use crate::config::ConfigArgument;
 use crate::wiring::Wiring;
+use crate::wording::some_of;
 
 const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
 const OUTCOME_PATIENCE: Duration = Duration::from_secs(30);
@@ -44,9 +46,7 @@ pub fn fence(arguments: &FenceArguments) -> Result<()> {
     block_on(async {
         let (began, view) = (now(), current_view(&wiring).await?);
         let victim = find_member(&view, node)?;
-        let masters = view.masters.values().map(|master| master.address);
-        let answers = join_all(masters.map(|at| tell(&wiring, at, Order::Fence(victim)))).await;
-        ensure!(answers.iter().any(Result::is_ok), "no master answers; see `glockworks status`");
+        tell_all(&wiring, &view, Order::Fence(victim)).await?;
         await_view(&wiring, |view| !view.members.contains_key(&victim)).await.with_context(
             || {
                 format!(
@@ -101,6 +101,30 @@ pub fn drain(arguments: &DrainArguments) -> Result<()> {
     })
 }
 
+pub fn raise_level(config: &ConfigArgument) -> Result<()> {
+    let wiring = Wiring::new(&config.load()?, None)?;
+    let (release, level) = (Build::this().release, Build::this().levels.newest);
+    block_on(async {
+        let view = current_view(&wiring).await?;
+        if view.level < level {
+            let store = wiring.build_of_store().await?.filter(|build| !build.speaks(level));
+            let behind =
+                some_of(store.map(|_| "store").into_iter().chain(view.unable_to_speak(level)));
+            ensure!(
+                behind.is_empty(),
+                "{behind} cannot speak protocol {level}; install release {release} there, and \
+                 restart each first"
+            );
+            tell_all(&wiring, &view, Order::RaiseLevel(level)).await?;
+            await_view(&wiring, |view| view.level == level)
+                .await
+                .context("the level has not risen; see `glockworks status`, and run this again")?;
+        }
+        println!("The cluster speaks protocol {level}, the newest that release {release} knows.");
+        Ok(())
+    })
+}
+
 async fn current_view(wiring: &Wiring) -> Result<View> {
     let store = wiring.view_store()?;
     let mut view = read_view(&*store).await;
@@ -110,8 +134,17 @@ async fn current_view(wiring: &Wiring) -> Result<View> {
             view = read_view(&*store).await;
         }
     }
+    if let Err(StoreError::WrongLevel(refusal)) = view {
+        bail!(refusal);
+    }
     let view = view.context("etcd is not running or has no quorum; see `glockworks status`")?;
     view.context("etcd knows of no cluster; start the masters")
+}
+
+async fn tell_all(wiring: &Wiring, view: &View, order: Order) -> Result<()> {
+    let answers = join_all(view.masters.values().map(|it| tell(wiring, it.address, order))).await;
+    ensure!(answers.iter().any(Result::is_ok), "no master answers; see `glockworks status`");
+    Ok(())
 }
 
 async fn tell(wiring: &Wiring, master: SocketAddr, order: Order) -> Result<()> {

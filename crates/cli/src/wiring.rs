@@ -120,6 +120,14 @@ impl Wiring {
         }
     }
 
+    /// `None` if the disk is not the block store's.
+    pub async fn build_of_store(&self) -> Result<Option<glockworks_net::Build>> {
+        let Some(Store { address, .. }) = self.config.store else { return Ok(None) };
+        let store = StoreClient::new(self.transport.clone(), address);
+        let build = timeout(STORE_PATIENCE, store.build()).await.ok();
+        Ok(Some(build.with_context(|| format!("the store at {address} does not answer"))??))
+    }
+
     pub async fn survey(&self, lock_limit: usize) -> Result<ClusterStatus> {
         let masters = &self.config.masters.addresses;
         Ok(survey(&*self.network(), &*self.view_store()?, masters, lock_limit).await)

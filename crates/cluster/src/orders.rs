@@ -18,6 +18,8 @@ pub enum Order {
     Drain,
     /// Undoes that.
     Serve,
+    /// Speak this level from now on. It is forgotten at once if some master or member cannot.
+    RaiseLevel(u16),
 }
 
 /// Returns once the master has taken note. It waits for as long as the master is silent.

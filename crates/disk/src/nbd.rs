@@ -159,6 +159,8 @@ pub struct Attached {
     pub witness: Witness,
     /// A store from before that command leaves zeros here.
     pub writes_in_steps: bool,
+    /// Zeros, from a store before 0.5.0.
+    pub build: glockworks_net::Build,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, thiserror::Error)]

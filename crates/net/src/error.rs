@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 
-use crate::Service;
+use crate::{Levels, Service, WrongLevel};
 
 #[derive(Debug, thiserror::Error)]
 pub enum NetError {
@@ -21,8 +21,12 @@ pub enum NetError {
     Stranger,
     #[error("the peer belongs to cluster {theirs:032x}, not {ours:032x}; check the address")]
     WrongCluster { ours: u128, theirs: u128 },
-    #[error("the peer speaks protocol version {theirs}, not {ours}; upgrade the older side")]
-    WrongVersion { ours: u16, theirs: u16 },
+    #[error(
+        "the peer speaks protocol version {theirs}, not {ours}; upgrade the older side, and skip no release"
+    )]
+    WrongVersion { ours: Levels, theirs: Levels },
+    #[error(transparent)]
+    WrongLevel(#[from] WrongLevel),
     #[error("the peer is not there for the {0:?} service; check the address")]
     WrongService(Service),
     #[error(

@@ -5,6 +5,7 @@
 //! streams with or without mutual TLS, and an [`Outbox`], which batches writes; the disk's client
 //! and the block store speak their own protocol over those two.
 
+mod build;
 mod certificates;
 mod connection;
 mod error;
@@ -23,6 +24,7 @@ mod tls;
 mod transport;
 mod verifier;
 
+pub use build::{Build, Levels, Release, WrongLevel};
 pub use certificates::{Authority, CertificateError, Credentials, Role, Serial};
 pub use connection::{
     Connection, FrameSink, FrameSource, Listener, MAX_FRAME_BYTES, Network, Receiver, Sender,
@@ -30,7 +32,7 @@ pub use connection::{
 };
 pub use error::{NetError, is_revocation};
 pub use glockworks_runtime::Reading;
-pub use hello::{FULL_SIZE_BYTES, PROTOCOL_VERSION, full_size_padding};
+pub use hello::{FULL_SIZE_BYTES, full_size_padding};
 pub use lobby::{Admission, Lobby, MOST_HANDSHAKES};
 pub use outbox::Outbox;
 pub use refusals::Refusals;

@@ -41,8 +41,10 @@ async fn raw_hello(address: SocketAddr, version: u16) -> TcpStream {
     let hello = [b"glockwrk", &version.to_be_bytes()[..], &CLUSTER.to_be_bytes(), &[1]].concat();
     let mut socket = TcpStream::connect(address).await.unwrap();
     socket.write_all(&hello).await.unwrap();
-    if version == glockworks_net::PROTOCOL_VERSION {
+    if version == glockworks_net::Build::this().levels.newest {
         socket.write_all(&glockworks_net::full_size_padding()).await.unwrap();
+    } else {
+        socket.write_u16(0).await.unwrap();
     }
     socket
 }
@@ -133,7 +135,8 @@ fn another_protocol_version_is_hung_up_on() {
 fn an_oversized_frame_ends_the_connection() {
     run(async {
         let mut listener = listen(&PLAIN);
-        let mut socket = raw_hello(listener.address(), glockworks_net::PROTOCOL_VERSION).await;
+        let mut socket =
+            raw_hello(listener.address(), glockworks_net::Build::this().levels.newest).await;
         socket.write_u32(u32::MAX).await.unwrap();
         let mut server = listener.accept().await;
         assert!(matches!(server.receiver.receive::<u8>().await, Err(NetError::OversizedFrame(_))));
@@ -154,7 +157,8 @@ fn a_malformed_message_is_an_error() {
 fn a_frame_may_be_cut_anywhere() {
     run(async {
         let mut listener = listen(&PLAIN);
-        let mut socket = raw_hello(listener.address(), glockworks_net::PROTOCOL_VERSION).await;
+        let mut socket =
+            raw_hello(listener.address(), glockworks_net::Build::this().levels.newest).await;
         socket.set_nodelay(true).unwrap();
         let mut server = listener.accept().await;
         let frames = b"\0\0\0\x03\x02ab\0\0\0\0\0\0\0\x02\x01c";

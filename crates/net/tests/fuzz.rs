@@ -2,7 +2,7 @@
 
 use glockworks_fuzz::{Fuzzer, run};
 use glockworks_net::{
-    Authority, MAX_FRAME_BYTES, Network, PROTOCOL_VERSION, Service, TcpNetwork, Tls, Transport,
+    Authority, Build, MAX_FRAME_BYTES, Network, Service, TcpNetwork, Tls, Transport,
 };
 use glockworks_runtime::block_on;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -11,7 +11,7 @@ use tokio::net::TcpStream;
 const CLUSTER: u128 = 7;
 
 fn conversation(fuzzer: &mut Fuzzer) -> Vec<u8> {
-    let version = PROTOCOL_VERSION.to_be_bytes();
+    let version = Build::this().levels.newest.to_be_bytes();
     let mut bytes = [b"glockwrk", &version[..], &CLUSTER.to_be_bytes(), &[1]].concat();
     bytes.extend(glockworks_net::full_size_padding());
     for _ in 0..fuzzer.few(8) {

@@ -119,6 +119,7 @@ pub async fn answer_attach(
 ) -> io::Result<Arc<Gate>> {
     let gate = export.attach(attach).await;
     let attached = Attached {
+        build: glockworks_net::Build::this(),
         size_bytes: export.volume.size_bytes(),
         witness: export.volume.witness(),
         writes_in_steps: true,

@@ -285,7 +285,7 @@ impl Up {
                 self.folder.0.display()
             ),
             Err(StoreError::EarlierView) => Ok(replace_earlier_view(&*store).await.map(drop)?),
-            Err(unknown @ StoreError::UnknownView) => bail!(unknown),
+            Err(unknown @ (StoreError::UnknownView | StoreError::WrongLevel(_))) => bail!(unknown),
             // etcd may have been paused on purpose.
             Ok(_) | Err(StoreError::Unavailable(_)) => Ok(()),
         }

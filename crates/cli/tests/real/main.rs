@@ -22,6 +22,7 @@ mod orders;
 mod permissions;
 mod publishers;
 mod rejoining;
+mod releases;
 mod revoking;
 mod seeing;
 mod self_checks;

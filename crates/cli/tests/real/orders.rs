@@ -7,7 +7,7 @@ use nix::sys::signal::Signal::{SIGCONT, SIGSTOP, SIGTERM};
 use crate::farm::{Farm, eventually, is_running, seconds};
 use crate::workloads::render;
 
-fn stop(farm: &Farm, name: &str) {
+pub fn stop(farm: &Farm, name: &str) {
     let pid = farm.pid(name);
     farm.signal(name, SIGTERM);
     eventually(&format!("{name} ends"), seconds(30), || !is_running(pid));

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use glockworks_lock::{Incarnation, MasterId};
+use glockworks_net::Build;
 use glockworks_runtime::Instant;
 
 use super::evidence::{Evidence, Trouble, Witness};
@@ -21,7 +22,9 @@ pub struct Judge {
     pub id: MasterId,
     pub name: String,
     pub address: SocketAddr,
+    pub build: Build,
     pub intent: Cell<Intent>,
+    pub ordered_level: Cell<u16>,
 }
 
 /// What this master's operator wants of it.
@@ -44,7 +47,13 @@ struct Hearing<'a> {
 }
 
 impl Judge {
+    pub fn new(id: MasterId, name: String, address: SocketAddr) -> Self {
+        let (intent, ordered_level) = Default::default();
+        Self { id, name, address, build: Build::this(), intent, ordered_level }
+    }
+
     pub fn decide(&self, view: &View, evidence: &Evidence, now: Instant) -> Option<Draft> {
+        self.build.require(view.level).ok()?;
         let mut hearing = Hearing {
             me: self.id,
             intent: self.intent.get(),
@@ -59,6 +68,7 @@ impl Judge {
         if !view.masters.contains_key(&self.id) {
             self.enlist(view, &mut hearing.draft);
         }
+        self.raise_level(&mut hearing.draft);
         hearing.judge_masters(view);
         hearing.take_reports();
         hearing.obey_orders();
@@ -69,13 +79,23 @@ impl Judge {
         Some(hearing.draft).filter(|draft| !draft.changes().is_empty())
     }
 
+    /// An order that waited would take effect by surprise, when some old node next left.
+    fn raise_level(&self, draft: &mut Draft) {
+        let level = self.ordered_level.get();
+        if level > draft.view().level && draft.view().unable_to_speak(level).next().is_none() {
+            draft.push(Change::RaiseLevel(level));
+        } else {
+            self.ordered_level.take();
+        }
+    }
+
     /// Having an address proves that whoever had it before is gone.
     fn enlist(&self, view: &View, draft: &mut Draft) {
         for (&master, _) in view.masters.iter().filter(|(_, it)| it.address == self.address) {
             draft.push(Change::RemoveMaster(master));
         }
         let (name, address) = (self.name.clone(), self.address);
-        draft.push(Change::AddMaster { master: self.id, name, address });
+        draft.push(Change::AddMaster { master: self.id, name, build: self.build, address });
     }
 }
 
@@ -287,6 +307,7 @@ impl Hearing<'_> {
                 && !self.view().has_removals_after(witness.pulse.epoch)
                 && !self.should_stay_out(member, witness)
                 && let Some(candidate) = witness.candidate.clone()
+                && candidate.build.speaks(self.view().level)
             {
                 self.draft.push(Change::Admit { member, candidate });
             }

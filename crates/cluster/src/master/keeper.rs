@@ -5,6 +5,7 @@
 use std::mem::{Discriminant, discriminant};
 use std::rc::Rc;
 
+use glockworks_net::WrongLevel;
 use glockworks_runtime::{Instant, now, random, sleep_until, timeout_at};
 
 use super::{Server, State};
@@ -15,7 +16,7 @@ use crate::view::{Change, Kinship};
 use crate::{StoreError, View, ViewStore, read_view};
 
 /// Reads the view, or begins an era if there is none.
-pub async fn first_view(store: &dyn ViewStore) -> View {
+pub async fn first_view(store: &dyn ViewStore) -> Result<View, WrongLevel> {
     let mut outage = Outage::default();
     loop {
         let attempt = async {
@@ -25,10 +26,21 @@ pub async fn first_view(store: &dyn ViewStore) -> View {
             let view = dawn(0);
             Ok(swap_view(store, None, &view).await?.then_some(view))
         };
-        if let Some(Some(view)) = outage.note(attempt.await).await {
-            return view;
+        let outcome = attempt.await;
+        if let Err(StoreError::WrongLevel(refusal)) = outcome {
+            return Err(refusal);
+        }
+        if let Some(Some(view)) = outage.note(outcome).await {
+            return Ok(view);
         }
     }
+}
+
+/// A new era in place of two lines of views, which keeps the higher level and serial.
+fn dawn_after(one: &View, other: &View) -> View {
+    let mut view = dawn(one.disk_serial.max(other.disk_serial));
+    view.level = one.level.max(other.level);
+    view
 }
 
 /// Whether a starting master has made this view for an empty store, and no member has entered it.
@@ -78,7 +90,7 @@ async fn propose(server: &Server) -> Result<Proposal, StoreError> {
             return Ok(Proposal::NotBefore(*adopted_at + spacing));
         } else if evidence.saw_fork() {
             tracing::error!("the disk shows changes that the view store has forgotten");
-            (dawn(view.disk_serial), Vec::new())
+            (dawn_after(&view, &view), Vec::new())
         } else if let Some(draft) = server.judge.decide(&view, evidence, server.clock.now()) {
             let changes = draft.changes().to_vec();
             // Longer, so that one master's routine cannot crowd out another's urgent change.
@@ -128,7 +140,7 @@ async fn reconcile(server: &Server) -> Result<bool, StoreError> {
         Kinship::Later | Kinship::FarLater | Kinship::OtherEra => server.adopt(stored),
         Kinship::Fork => {
             tracing::error!("the view store went back in time, and has been changed since");
-            let dawn = dawn(view.disk_serial.max(stored.disk_serial));
+            let dawn = dawn_after(&view, &stored);
             swap_view(&*server.store, Some(&stored), &dawn).await?;
             return Ok(false);
         }
@@ -176,6 +188,7 @@ fn log(change: &Change, before: &View, after: &View) {
         Change::Remove(member) => {
             tracing::info!(epoch, node = node(member), %member, "member removed; its locks are free");
         }
+        Change::RaiseLevel(level) => tracing::info!(epoch, level, "the protocol's level is raised"),
         Change::Swept => tracing::info!(epoch, "the disk is swept; slots are given out"),
         Change::DiskSerial(serial) => tracing::debug!(epoch, serial, "the ledger advanced"),
     }

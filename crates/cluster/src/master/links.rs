@@ -136,6 +136,7 @@ pub async fn serve(server: Rc<Server>, connection: Connection) {
                 link.epoch = link.epoch.max(update.epoch());
                 // One that does not fit is left to the keeper, which has the store's word.
                 let newer = state.view.updated(update).ok().flatten();
+                let newer = newer.filter(|view| server.judge.build.speaks(view.level));
                 drop(state);
                 newer.into_iter().for_each(|view| server.adopt(view));
             }

@@ -12,7 +12,7 @@ mod links;
 #[cfg(test)]
 mod tests;
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::convert::Infallible;
 use std::future::pending;
 use std::net::SocketAddr;
@@ -67,12 +67,12 @@ pub async fn run_master_until<T>(
     let mut listener = network.listen(settings.address, Service::Locks)?;
     let pledges = Pledges::new(now());
     let (id, address) = (MasterId(random() >> 1), listener.address());
-    let judge = Judge { id, name: settings.name, address, intent: Cell::default() };
+    let judge = Judge::new(id, settings.name, address);
     tracing::info!(name = judge.name, id = %judge.id, address = %judge.address, "master starting");
     let view = tokio::select! {
         biased;
         stopped = &mut stop => return Ok(stopped),
-        view = keeper::first_view(&*store) => view,
+        view = keeper::first_view(&*store) => view?,
     };
     let clock = AttentiveClock::new(JUDGEMENT);
     let state = State {
@@ -155,6 +155,7 @@ impl Server {
     fn take_order(&self, order: Order) {
         match order {
             Order::Fence(member) => self.state.borrow_mut().evidence.condemn(member),
+            Order::RaiseLevel(level) => self.judge.ordered_level.set(level),
             _ if self.judge.intent.get() == Intent::Retire => {}
             Order::Drain => self.judge.intent.set(Intent::Drain),
             Order::Serve => self.judge.intent.set(Intent::Serve),

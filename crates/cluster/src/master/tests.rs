@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use glockworks_lock::{Incarnation, Kind, LockId, MasterId, ShardId};
+use glockworks_net::Build;
 use glockworks_runtime::Instant;
 
 use super::evidence::Evidence;
@@ -33,6 +34,21 @@ fn nobody(_member: u64) -> bool {
     false
 }
 
+fn candidate(build: Build) -> Candidate {
+    Candidate {
+        name: "n".into(),
+        build,
+        address: ([10, 0, 1, 0], 1).into(),
+        lease: LEASE,
+        volume_slots: 99,
+        shunned_slots: Vec::new(),
+        has_mount: true,
+        origin: None,
+        sentry: None,
+        predecessors: Vec::new(),
+    }
+}
+
 impl Farm {
     fn of(members: u64) -> Self {
         let (view, now) = (View::dawn(Era(1), 0), Instant::ORIGIN);
@@ -40,20 +56,9 @@ impl Farm {
             let (id, address) = (MasterId(number), ([10, 0, 0, number as u8], 1).into());
             let mut evidence = Evidence::new(id, crate::Timing::default(), &view, now);
             for member in 0..members {
-                let candidate = Candidate {
-                    name: "n".into(),
-                    address,
-                    lease: LEASE,
-                    volume_slots: 99,
-                    shunned_slots: Vec::new(),
-                    has_mount: true,
-                    origin: None,
-                    sentry: None,
-                    predecessors: Vec::new(),
-                };
-                evidence.linked(Incarnation(member), candidate);
+                evidence.linked(Incarnation(member), candidate(Build::this()));
             }
-            (Judge { id, name: "m".into(), address, intent: Default::default() }, evidence)
+            (Judge::new(id, "m".into(), address), evidence)
         };
         let masters = (0..MASTERS).map(master).collect();
         let members = vec![(0, [now; MASTERS as usize]); members as usize];
@@ -272,4 +277,32 @@ fn a_member_whose_pulses_are_stuck_behind_its_own_messages_is_not_silent() {
         farm.masters.iter_mut().for_each(|(_, evidence)| evidence.flooded_by(Incarnation(3)));
     }
     assert_eq!(farm.dead(), []);
+}
+
+#[test]
+fn the_level_rises_only_on_an_order_that_all_can_obey_and_then_keeps_old_builds_out() {
+    let (mut farm, old) = (Farm::of(2), Build::this());
+    let (first, mut new) = (farm.view.level, old);
+    new.levels.newest += 1;
+    let order = |farm: &mut Farm| {
+        farm.masters[0].0.ordered_level.set(new.levels.newest);
+        farm.pass(1.0, no_link, nobody);
+    };
+    farm.masters.iter_mut().for_each(|(judge, _)| judge.build = new);
+    farm.view.masters.values_mut().for_each(|entry| entry.build = new);
+    order(&mut farm);
+    farm.view.members.values_mut().for_each(|entry| entry.build = new);
+    farm.pass(1.0, no_link, nobody);
+    assert_eq!(farm.view.level, first);
+
+    // These two read the view before the order, and ask to join together with it.
+    for (member, build) in [(2, old), (3, new)] {
+        farm.members.push((0, [farm.now; MASTERS as usize]));
+        for (_, evidence) in &mut farm.masters {
+            evidence.linked(Incarnation(member), candidate(build));
+        }
+    }
+    order(&mut farm);
+    assert_eq!(farm.view.level, new.levels.newest);
+    assert_eq!(Vec::from_iter(farm.view.members.keys().map(|it| it.0)), [0, 1, 3]);
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use glockworks_disk::{Disk, DiskError, DiskFuture, HoldableDisk, Key};
 use glockworks_lock::{Client, ClientSettings};
-use glockworks_net::{NetError, Network, Service};
+use glockworks_net::{Build, NetError, Network, Service, WrongLevel};
 use glockworks_runtime::{Tasks, now, random, sleep, timeout};
 use tokio::sync::Notify;
 
@@ -25,7 +25,9 @@ use crate::observer::Observer;
 use crate::protocol::Wish;
 use crate::timing::{ATTEMPT, Backoff, NODE_SILENCE, PULSE};
 use crate::view::Candidate;
-use crate::{FenceAgent, ModeTrace, Origin, Timing, TraceEvent, View, ViewStore, read_view};
+use crate::{
+    FenceAgent, ModeTrace, Origin, StoreError, Timing, TraceEvent, View, ViewStore, read_view,
+};
 
 /// Long enough for members that are gone to be found out, and their slots freed.
 const SLOT_PATIENCE: Duration = Duration::from_secs(25);
@@ -166,6 +168,8 @@ pub enum JoinError {
     Disk(#[from] DiskError),
     #[error(transparent)]
     Listen(#[from] NetError),
+    #[error(transparent)]
+    WrongLevel(#[from] WrongLevel),
 }
 
 impl Member {
@@ -232,7 +236,7 @@ impl Member {
             let view = tokio::select! {
                 biased;
                 () = &mut stop => return Err(JoinError::Stopped),
-                view = first_view(&*environment.store, &settings.name) => view,
+                view = first_view(&*environment.store, &settings.name) => view?,
             };
             if view.swept && !view.has_to_fence(&settings.name, &view.predecessors_of(settings)) {
                 return Ok(());
@@ -259,7 +263,7 @@ impl Member {
     ) -> Result<Option<Self>, JoinError> {
         let began = now();
         environment.outwait_agents().await;
-        let view = first_view(&*environment.store, &settings.name).await;
+        let view = first_view(&*environment.store, &settings.name).await?;
         environment.power_cut.update(|known| known.or_else(|| PowerCut::shown_by(&view, settings)));
         let disk = (environment.open_disk)().await?;
         if settings.slots > ledger::capacity(&*disk) {
@@ -283,6 +287,7 @@ impl Member {
             incarnation,
             candidate: Candidate {
                 name: settings.name.clone(),
+                build: Build::this(),
                 address: listener.address(),
                 lease: settings.timing.lease,
                 volume_slots: settings.slots,
@@ -322,8 +327,10 @@ impl Member {
         core.tasks.spawn(Rc::clone(&core).accept_peers(listener));
 
         // Masters that cannot admit this member cannot free its predecessor's slot either.
-        let is_admitted = || core.is_over() || core.view.borrow().is_live(incarnation);
-        while timeout(SLOT_PATIENCE, core.until(is_admitted)).await.is_err() {
+        let fit = || Build::this().require(core.view.borrow().level);
+        let is_answered =
+            || core.is_over() || fit().is_err() || core.view.borrow().is_live(incarnation);
+        while timeout(SLOT_PATIENCE, core.until(is_answered)).await.is_err() {
             if core.has_troubled_links() || core.pace_of_renewals() != Grade::Good {
                 tracing::warn!(
                     node = settings.name,
@@ -333,6 +340,7 @@ impl Member {
                 tracing::warn!(node = settings.name, "no master has admitted this node yet");
             }
         }
+        fit()?;
         let ready = || core.anchor.epoch().is_some() && !core.lease.left().is_zero();
         while timeout(SLOT_PATIENCE, core.until(|| core.is_over() || ready())).await.is_err() {
             let view = core.view();
@@ -408,11 +416,12 @@ async fn withdraw_key(disk: &dyn Disk, key: Key) {
     }
 }
 
-async fn first_view(store: &dyn ViewStore, node: &str) -> View {
+async fn first_view(store: &dyn ViewStore, node: &str) -> Result<View, WrongLevel> {
     let (mut backoff, mut quiet_until) = (Backoff::new(), now() + ATTEMPT);
     loop {
         let problem = match read_view(store).await {
-            Ok(Some(view)) => return view,
+            Ok(Some(view)) => return Ok(view),
+            Err(StoreError::WrongLevel(refusal)) => return Err(refusal),
             Ok(None) => "no master has started".to_owned(),
             Err(error) => error.to_string(),
         };

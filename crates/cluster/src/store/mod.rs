@@ -7,6 +7,7 @@ mod relayed;
 
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
+use glockworks_net::{Build, WrongLevel};
 use glockworks_runtime::{random, timeout};
 
 pub use etcd::{EtcdSettings, EtcdStore, EtcdTls};
@@ -32,6 +33,8 @@ pub enum StoreError {
          install that, or else stop every node and master, and empty etcd"
     )]
     UnknownView,
+    #[error(transparent)]
+    WrongLevel(#[from] WrongLevel),
 }
 
 impl StoreError {
@@ -50,8 +53,8 @@ pub trait ViewStore {
     fn swap(&self, expected: Option<Bytes>, value: Bytes) -> StoreFuture<bool>;
 }
 
-/// Leads the stored value, and changes with the view's encoding.
-const ENCODING: u8 = 4;
+/// Leads the stored value, and is followed by the view's level, which decides the rest of the encoding.
+const ENCODING: u8 = 5;
 
 /// Ends within [`ATTEMPT`].
 pub async fn read_view(store: &dyn ViewStore) -> Result<Option<View>, StoreError> {
@@ -95,6 +98,9 @@ fn encode(view: &View) -> Bytes {
 }
 
 fn decode(bytes: &[u8]) -> Result<View, StoreError> {
+    if let Ok((ENCODING, level)) = postcard::from_bytes(bytes) {
+        Build::this().require(level)?;
+    }
     match postcard::from_bytes(bytes) {
         Ok((ENCODING, view)) => Ok(view),
         _ if matches!(bytes, [1..ENCODING, ..]) => Err(StoreError::EarlierView),

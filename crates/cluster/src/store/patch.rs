@@ -69,6 +69,7 @@ mod tests {
             candidate: Candidate {
                 name: format!("render-{number}"),
                 address: ([192, 0, 2, 1], 40_000).into(),
+                build: glockworks_net::Build::this(),
                 lease: LEASE,
                 volume_slots: 4096,
                 shunned_slots: Vec::new(),

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use glockworks_lock::{Epoch, Incarnation, MasterId};
+use glockworks_net::Build;
 use serde::{Deserialize, Serialize};
 
 use super::history::Step;
@@ -18,6 +19,7 @@ pub enum Change {
     AddMaster {
         master: MasterId,
         name: String,
+        build: Build,
         address: SocketAddr,
     },
     Promote(MasterId),
@@ -53,6 +55,7 @@ pub enum Change {
     DiskSerial(u64),
     /// As `Bench`, at the master's own wish.
     Drain(MasterId),
+    RaiseLevel(u16),
 }
 
 impl Change {
@@ -110,8 +113,8 @@ impl View {
 
     fn apply(&mut self, change: &Change) {
         match *change {
-            Change::AddMaster { master, ref name, address } => {
-                let entry = MasterEntry { name: name.clone(), address, serving: false };
+            Change::AddMaster { master, ref name, build, address } => {
+                let entry = MasterEntry { name: name.clone(), build, address, serving: false };
                 self.masters.insert(master, entry);
             }
             Change::Promote(master) => self.set_serving(master, true),
@@ -145,6 +148,7 @@ impl View {
                 self.history.last_removal = self.epoch;
                 self.members.remove(&member);
             }
+            Change::RaiseLevel(level) => self.level = level,
             Change::Swept => self.swept = true,
             Change::DiskSerial(serial) => self.disk_serial = self.disk_serial.max(serial),
         }
@@ -168,6 +172,7 @@ impl View {
     fn admit(&mut self, member: Incarnation, candidate: Candidate) {
         let Candidate {
             name,
+            build,
             address,
             lease,
             volume_slots,
@@ -180,6 +185,7 @@ impl View {
         self.roster_epoch = self.epoch;
         self.members.entry(member).or_insert(MemberEntry {
             name,
+            build,
             address,
             lease,
             volume_slots,

@@ -12,6 +12,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use glockworks_lock::{Epoch, Incarnation, LockId, MasterId, MasterView, SHARD_COUNT, ShardId};
+use glockworks_net::Build;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use change::{Change, Draft};
@@ -43,6 +44,8 @@ impl Era {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {
+    /// Of the protocol. All members and masters speak it. It comes first, so that any release can read it.
+    pub level: u16,
     pub era: Era,
     /// Rises by one with each change.
     pub epoch: u64,
@@ -63,6 +66,7 @@ pub struct View {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Candidate {
     pub name: String,
+    pub build: Build,
     pub address: SocketAddr,
     pub lease: Duration,
     pub volume_slots: u32,
@@ -92,6 +96,7 @@ impl Candidate {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MemberEntry {
     pub name: String,
+    pub build: Build,
     /// Where it takes calls.
     pub address: SocketAddr,
     pub lease: Duration,
@@ -164,6 +169,7 @@ impl fmt::Display for Cause {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MasterEntry {
     pub name: String,
+    pub build: Build,
     pub address: SocketAddr,
     /// Otherwise it is a standby: it has no shards until every member can reach it.
     pub serving: bool,
@@ -179,6 +185,7 @@ impl View {
     /// The first view of an era.
     pub(crate) fn dawn(era: Era, disk_serial: u64) -> Self {
         Self {
+            level: Build::this().levels.oldest,
             era,
             epoch: 0,
             roster_epoch: 0,
@@ -189,6 +196,13 @@ impl View {
             shards: vec![None; SHARD_COUNT],
             history: History::new(),
         }
+    }
+
+    /// The names of the masters and members that keep the cluster from rising to `level`.
+    pub fn unable_to_speak(&self, level: u16) -> impl Iterator<Item = &str> {
+        let masters = self.masters.values().map(|it| (&*it.name, it.build));
+        let all = masters.chain(self.members.values().map(|it| (&*it.name, it.build)));
+        all.filter(move |(_, build)| !build.speaks(level)).map(|(name, _)| name)
     }
 
     pub fn is_live(&self, member: Incarnation) -> bool {

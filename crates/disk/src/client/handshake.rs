@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 
-use glockworks_net::{NetError, Stream, Transport};
+use glockworks_net::{Build, NetError, Stream, Transport};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::DiskError;
@@ -81,7 +81,15 @@ pub async fn attach(
         (option_reply::ATTACH, data) => {
             let answer: Result<Attached, Refusal> = postcard::from_bytes(&data)
                 .map_err(|_| unreachable_store("its answer is malformed"))?;
-            Ok((stream, answer?))
+            let attached = answer?;
+            let (ours, theirs) = (Build::this().levels, attached.build.levels);
+            let misfit = NetError::WrongVersion { ours, theirs };
+            match attach.key {
+                _ if ours.overlap(theirs) => Ok((stream, attached)),
+                // A node that is at work loses nothing by waiting for the right store to be put back.
+                Some(_) => Err(HandshakeError::Passing(misfit)),
+                None => Err(unreachable_store(&misfit.to_string())),
+            }
         }
         (option_reply::TLS_REQUIRED, _) => {
             Err(unreachable_store("it runs with TLS, and this process without"))

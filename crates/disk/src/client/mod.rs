@@ -51,6 +51,10 @@ impl StoreClient {
         Box::pin(self.clone().connect().map_ok(|disk| Rc::new(disk) as Rc<dyn Disk>))
     }
 
+    pub async fn build(&self) -> Result<glockworks_net::Build, DiskError> {
+        Ok(Session::new(self.clone()).connect().await?.1.build)
+    }
+
     /// Makes the disk at least this large, durably, while it is in use.
     pub async fn grow(&self, size_bytes: u64) -> Result<(), DiskError> {
         self.clone().connect().await?.command(Operation::Grow { size_bytes }).await

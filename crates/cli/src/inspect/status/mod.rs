@@ -49,6 +49,8 @@ struct Status {
     problems: Vec<String>,
     /// Of the view. `None` if the cluster is not running.
     epoch: Option<u64>,
+    /// Of the protocol that the cluster speaks.
+    level: Option<u16>,
     #[serde(skip)]
     view_error: Option<StoreError>,
     #[serde(skip)]
@@ -131,13 +133,14 @@ async fn gather(config: &Config) -> Result<Status> {
         };
         Process::new(format!("etcd-{index}"), address, state)
     });
-    let (mut space, mut headroom) = (None, None);
+    let (mut space, mut headroom, mut build) = (None, None, None);
     let store = ask(async {
         let disk = wiring.reach_disk().await?;
         glockworks_format::check_cluster(&*disk, config.cluster_id).await?;
         let volume = glockworks_format::read_geometry(&*disk).await?;
         space = glockworks_fs::read_usage(&*disk).await.ok().map(Space::from);
         headroom = disk.headroom().await.ok().flatten().zip(Some(volume));
+        build = wiring.build_of_store().await?;
         Ok(format!("a volume of {}", HumanBytes(volume.volume_bytes())))
     });
     let summaries = async {
@@ -147,8 +150,15 @@ async fn gather(config: &Config) -> Result<Status> {
     let ceph = async { timeout(PATIENCE, config.ceph_client()?.review()).await.ok()?.ok() };
     let (store, ceph, etcd, survey, asked) =
         join5(store, ceph, join_all(etcd), wiring.survey(0), summaries).await;
-    let survey = survey?;
+    let mut survey = survey?;
     let misfit = asked.as_ref().err().filter(|it| it.is::<Misfit>()).map(ToString::to_string);
+    let misfit = match &survey.store_error {
+        Some(StoreError::WrongLevel(refusal)) => {
+            survey.view = None;
+            Some(refusal.to_string())
+        }
+        _ => misfit,
+    };
     let (summaries, asked) =
         asked.ok().map_or_else(Default::default, |(all, view)| (all, Some(view)));
     let headroom = headroom.map(|(headroom, volume)| match &survey.view {
@@ -160,8 +170,9 @@ async fn gather(config: &Config) -> Result<Status> {
         healthy: false,
         problems: Vec::new(),
         epoch: survey.view.as_ref().map(|view| view.epoch),
+        level: survey.view.as_ref().map(|view| view.level),
         store: match (&config.store, &config.device) {
-            (Some(configured), _) => Process::new("store", configured.address, store),
+            (Some(configured), _) => Process::new("store", configured.address, store).of(build),
             (_, Some(device)) if !device.path.exists() => {
                 let detail = "not attached to this machine; the nodes' leases show its health";
                 Process::new("device", None, (State::Elsewhere, detail.into()))
@@ -299,6 +310,23 @@ impl Status {
         problems
     }
 
+    fn print_releases(&self, level: u16) {
+        let mut alike = BTreeMap::<_, Vec<_>>::new();
+        for process in self.all() {
+            if let Some(build) = process.levels.zip(process.release.as_ref()) {
+                alike.entry(build).or_default().push(&process.name);
+            }
+        }
+        for ((levels, release), names) in &alike {
+            let who = if alike.len() == 1 { "all".into() } else { some_of(names) };
+            println!("Release  {release}, for protocol {levels}: {who}");
+        }
+        match alike.keys().all(|(levels, _)| levels.newest > level) {
+            true => println!("Protocol {level}; to end the upgrade, run `glockworks raise-level`"),
+            false => println!("Protocol {level}"),
+        }
+    }
+
     fn print(&self) {
         let rows = self.all().map(|process| {
             let address = process.address.map(|address| address.to_string()).unwrap_or_default();
@@ -313,7 +341,8 @@ impl Status {
             println!();
         }
         println!("Version  {}", self.version);
-        if self.epoch.is_some() {
+        if let Some(level) = self.level {
+            self.print_releases(level);
             let Shards { granting, rebuilding, unserved } = self.shards;
             println!("Shards   {granting} granting, {rebuilding} rebuilding, {unserved} unserved");
         }

@@ -7,6 +7,7 @@ use glockworks_cluster::{
     ClusterStatus, Incarnation, MasterReport, MemberEntry, MemberState, View,
 };
 use glockworks_lock::MasterCounters;
+use glockworks_net::{Build, Levels};
 use indicatif::HumanCount;
 use serde::Serialize;
 
@@ -20,6 +21,11 @@ pub struct Process {
     pub address: Option<SocketAddr>,
     pub state: State,
     pub detail: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub release: Option<String>,
+    /// Of the protocol.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub levels: Option<Levels>,
     #[serde(skip_serializing_if = "Option::is_none")]
     incarnation: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -57,11 +63,18 @@ impl Process {
             address: address.into(),
             state,
             detail,
+            release: None,
+            levels: None,
             incarnation: None,
             lease_left_ms: None,
             longest_wait_ms: None,
             counters: None,
         }
+    }
+
+    pub fn of(self, build: Option<Build>) -> Self {
+        let (release, levels) = build.map(|it| (it.release.to_string(), it.levels)).unzip();
+        Self { release, levels, ..self }
     }
 }
 
@@ -83,7 +96,9 @@ pub fn masters(survey: &ClusterStatus) -> Vec<Process> {
     let master = |(index, (address, report)): (usize, &(SocketAddr, Result<_, String>))| {
         let state = report.as_ref().map_or_else(|error| (State::Down, error.clone()), describe);
         let counters = report.as_ref().ok().map(|report| report.counters);
-        Process { counters, ..Process::new(format!("master-{index}"), *address, state) }
+        let mut listed = survey.view.iter().flat_map(|view| view.masters.values());
+        let build = listed.find(|entry| entry.address == *address).map(|entry| entry.build);
+        Process { counters, ..Process::new(format!("master-{index}"), *address, state).of(build) }
     };
     survey.masters.iter().enumerate().map(master).collect()
 }
@@ -112,7 +127,7 @@ pub fn nodes(
             incarnation: Some(member.0),
             lease_left_ms: summary.map(|summary| milliseconds(summary.lease_left)),
             longest_wait_ms: summary.map(|summary| milliseconds(summary.longest_wait)),
-            ..Process::new(&entry.name, entry.address, state)
+            ..Process::new(&entry.name, entry.address, state).of(Some(entry.build))
         }
     };
     let mut nodes: Vec<_> = survey.view.iter().flat_map(|view| &view.members).map(node).collect();
