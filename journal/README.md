@@ -117,6 +117,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Locks that end with a close](locks-that-end-with-a-close.md): with `ETXTBSY`
 - [Looking into a stuck farm](looking-into-a-stuck-farm.md)
 - [Mounting from fstab](mounting-from-fstab.md)
+- [Protocol levels](protocol-levels.md): how two releases share a cluster, and why an operator raises the level
 - [Quotas and restarts: two designs that are not built](quotas-and-restarts-unbuilt.md): designs for quotas and for handing a mount to a new daemon, neither of which is built
 - [What a request leaves out](what-a-request-leaves-out.md): `RWF_APPEND`, and reads into mappings
 - [What an ordinary user could do](what-an-ordinary-user-could-do.md)
