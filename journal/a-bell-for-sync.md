@@ -56,5 +56,5 @@ A thread that is running shows no call, and on one processor the caller often is
 
 ## Why it does not serve every kernel
 
-From Linux 6.16 on there can be no tripwire, so a dead mount would confirm syncs. The bell also has [a hole](bugs/old-kernels-detached-syncfs.md), and costs a second mount, two threads that wake twice a second, and a commit whenever the kernel writes old sectors. So `SYNCFS` stays where the trial at mount sees it come,
+From Linux 6.16 on there can be no tripwire, so a dead mount would confirm syncs. The bell can also [cost a detached mount its life](bugs/old-kernels-detached-syncfs.md), and costs a second mount, two threads that wake twice a second, and a commit whenever the kernel writes old sectors. So `SYNCFS` stays where the trial at mount sees it come,
 and such a node has none of this. Committing each change is gone.

@@ -1164,3 +1164,7 @@ The third remains: rot no longer lasts into later faults or the final reads.
 ## Protocol levels
 
 `net`'s `another_protocol_version_is_hung_up_on` sends two more bytes, with which a later release says how many earlier levels it speaks. It still must be hung up on.
+## A detached mount may end
+
+In `guest/detached`, a job whose `open` finds the mount dead now counts as told, since [the fix](bugs/old-kernels-detached-syncfs.md) ends the mount. No `syncfs` may give 0, as before.
+It now also demands that at least half of the jobs reach their `syncfs`, that a lone caller leaves the mount working 2 s later, and that a change made then is kept. No second reader has judged it yet.

@@ -1,6 +1,7 @@
 /* Usage: outlive CASE COMMAND. Jobs on node 0 outlive COMMAND, which loses changes there, and then call `syncfs`. */
 #include "checks.h"
 #include <sys/mount.h>
+#include <sys/stat.h>
 
 enum { JOBS = 8 };
 
@@ -29,9 +30,26 @@ int main(int count, char **words) {
         MUST(chdir("farm/mnt/0")), MUST(umount2(".", MNT_DETACH));
         for (int job = 1; job <= 2 * JOBS; job++) IN_A_CHILD(
             while (!turn[0]) usleep(10000);
-            if (sync_through_a_new_handle() == 0) turn[1] = 1);
+            /* The node may end its mount in order to tell them. */
+            int top = open(".", O_RDONLY);
+            CHECK(top != -1 || errno == ENOTCONN || errno == ECONNABORTED);
+            if (top != -1 && ++turn[2] && syncfs(top) == 0) turn[1] = 1);
+        /* It does not for a lone caller. */
         CHECK(sync_through_a_new_handle() == -1);
+        sleep(2), MUST(mkdir("alive", 0777));
         turn[0] = 1, await_children();
+        CHECK(turn[2] >= JOBS);
+        return turn[1] && puts("BUG SHOWN");
+    }
+    if (!strcmp(words[1], "frozen")) {
+        int tops[2 * JOBS];
+        MUST(chdir("farm/mnt/0")), MUST(umount2(".", MNT_DETACH));
+        for (int job = 0; job < 2 * JOBS; job++) tops[job] = MUST(open(".", O_RDONLY | O_CLOEXEC));
+        CHECK(system(words[2]) == 0);
+        double began = now();
+        for (int job = 0; job < 2 * JOBS; job++) IN_A_CHILD(if (syncfs(tops[job]) == 0) turn[1] = 1);
+        await_children();
+        CHECK(turn[1] || now() - began < 30);
         return turn[1] && puts("BUG SHOWN");
     }
     /* Three take turns, and the others then overlap. */

@@ -81,6 +81,11 @@ pub enum MountError {
     #[error("the supervisor has died and cannot be replaced, so the node is not safe; mount again")]
     SupervisorGone,
     #[error(
+        "this kernel had no other way to fail overlapping calls of `syncfs`; mount again, and keep \
+         the mount point in place and writable while binds of it are in use, or use Linux 6.18"
+    )]
+    SyncsUntold,
+    #[error(
         "the mount was aborted while it was in use, so its programs may read old data; the fence \
          agent will cut this machine's power. Next time use `umount -f`, which empties the cache first"
     )]

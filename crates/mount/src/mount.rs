@@ -30,6 +30,7 @@ use crate::linux::{
     abort_switch, alarm, blocking, killer, mount_table, procfs, starvation, tuning,
 };
 use crate::machine::Machine;
+use crate::old_kernels::syncers;
 use crate::requirements::{self, Fit, Unfit};
 use crate::service::{Ended, Membership, Service};
 use crate::session::identify;
@@ -111,7 +112,7 @@ impl Mount {
         let (rings, loop_device) = match loop_device {
             Some(plain) => (None, plain),
             None => {
-                let started = Rings::start(device.clone(), &mount_point);
+                let started = Rings::start(device.clone(), &mount_point, syncers::may_overlap);
                 let (rings, loop_device) = started.map_err(Unfit::LoopDevice)?;
                 (Some(Rc::new(rings)), loop_device)
             }

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::{LocalBoxFuture, join};
+use futures::future::{LocalBoxFuture, OptionFuture, join};
 use glockworks_cluster::observer::Observer;
 use glockworks_cluster::{RecordLocks, Silences};
 use glockworks_fs::interface::{Error, Operations, UpperCache};
@@ -234,12 +234,14 @@ impl Service {
         let link = &self.cache.link;
         let mut serving = pin!(serve_requests(reader, session, link, membership));
         let (mut unmounted, mut outcome) = (false, Ok(Ended::Stopped));
+        let must_end = self.rings.as_ref().map(|rings| rings.must_end.notified());
         let end = async {
             tokio::select! {
                 biased;
                 () = membership.fenced() => Ok(Ended::Fenced),
                 () = stop => Ok(Ended::Stopped),
                 () = link.gone() => Err(MountError::SupervisorGone),
+                Some(()) = OptionFuture::from(must_end) => Err(MountError::SyncsUntold),
             }
         };
         tokio::select! {

@@ -7,6 +7,7 @@
 //!
 //! A thread of the daemon keeps the bell, and one of the supervisor fails the rings while the daemon is
 //! frozen. Overlapping syncs share one ring's error, so the [`alarm`] is sounded before a ring is failed.
+//! If it cannot be, the mount is ended first, and its tripwire tells them all.
 
 use std::fs::File;
 use std::io;
@@ -25,8 +26,8 @@ use nix::sys::memfd::{MFdFlags, memfd_create};
 use nix::time::ClockId;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{major, minor};
-use tokio::sync::Mutex;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::sync::{Mutex, Notify};
 use zerocopy::IntoBytes;
 
 use super::loop_device::LoopDevice;
@@ -76,11 +77,24 @@ pub struct Rings {
     pub bell: Arc<Bell>,
     rings: Mutex<UnboundedReceiver<Ring>>,
     resident: OnceLock<MmapRaw>,
+    /// Notified when the node must end its mount. A ring waits for that.
+    pub must_end: Arc<Notify>,
+}
+
+/// What the keeper of a bell needs when the alarm does not sound.
+pub struct LastResort {
+    /// Whether several calls of `syncfs` may be waiting on this connection. It can block.
+    pub may_overlap: fn(&Device, u64) -> bool,
+    pub end_the_mount: Box<dyn Fn() + Send>,
 }
 
 impl Rings {
     /// Blocks. The file system must be mounted on the device that this gives.
-    pub fn start(main_device: Device, mount_point: &Path) -> io::Result<(Self, LoopDevice)> {
+    pub fn start(
+        main_device: Device,
+        mount_point: &Path,
+        may_overlap: fn(&Device, u64) -> bool,
+    ) -> io::Result<(Self, LoopDevice)> {
         let device = Device::open()?;
         let root = mount_table::make_file(device.as_raw_fd())?;
         let switch = abort_switch::open(mount_table::number_of(&root)?)?;
@@ -103,9 +117,14 @@ impl Rings {
         let bell = Bell::over([ours?, second?, desk, switch.into()], main_device, mount_point)?;
         bell.note_idle();
         let (buffer, (sender, rings)) = (bell.map_buffer()?, unbounded_channel());
-        let keeper = Arc::clone(&bell);
-        thread::Builder::new().name("bell".into()).spawn(move || keeper.keep(buffer, &sender))?;
-        Ok((Self { bell, rings: rings.into(), resident: OnceLock::new() }, loop_device))
+        let (keeper, must_end) = (Arc::clone(&bell), Arc::new(Notify::new()));
+        let order = Arc::clone(&must_end);
+        let resort =
+            LastResort { may_overlap, end_the_mount: Box::new(move || order.notify_one()) };
+        thread::Builder::new()
+            .name("bell".into())
+            .spawn(move || keeper.keep(buffer, &sender, &resort))?;
+        Ok((Self { bell, rings: rings.into(), resident: OnceLock::new(), must_end }, loop_device))
     }
 
     /// Call once the file system is on the device, since that empties the device's cache.
@@ -167,7 +186,7 @@ impl Bell {
     }
 
     /// Starts a thread that fails the rings whenever the daemon has left them for too long.
-    pub fn stand_by(self: Arc<Self>) -> io::Result<()> {
+    pub fn stand_by(self: Arc<Self>, resort: LastResort) -> io::Result<()> {
         let mut buffer = vec![0; BUFFER_BYTES];
         let work = move || -> io::Result<()> {
             loop {
@@ -182,15 +201,16 @@ impl Bell {
                 let left = Request::parse(head.into())?;
                 let is_news = self.word(FOLLOWED_RING) <= left.header.unique;
                 let left = is_news.then(|| answer_unless_a_ring(&self.device, left)).flatten();
-                left.inspect(|ring| self.refuse(ring));
-                next_ring(&self.device, &mut buffer, LOOK_INTERVAL)?.inspect(|it| self.refuse(it));
+                left.inspect(|ring| self.refuse(ring, &resort));
+                next_ring(&self.device, &mut buffer, LOOK_INTERVAL)?
+                    .inspect(|it| self.refuse(it, &resort));
             }
         };
         thread::Builder::new().name("bell".into()).spawn(work).map(drop)
     }
 
     /// Ends when the bell has been aborted.
-    fn keep(&self, mut buffer: MmapMut, node: &UnboundedSender<Ring>) {
+    fn keep(&self, mut buffer: MmapMut, node: &UnboundedSender<Ring>, resort: &LastResort) {
         let (mut sounded, mut fails_until) = (0, Instant::now());
         while let Ok(ring) = next_ring(&self.device, &mut buffer, LOOK_INTERVAL) {
             if let Some(ring) = ring {
@@ -208,11 +228,11 @@ impl Bell {
                         let _too_late =
                             self.device.reply(ring.header.unique, written.as_bytes(), &[]);
                     }
-                    Ok(due) if self.sound_the_alarm() => {
+                    Ok(due) if self.sound_the_alarm(ALARM_PATIENCE) => {
                         sounded = due;
                         self.device.fail(ring.header.unique, Errno::EIO);
                     }
-                    _ => self.refuse(&ring),
+                    _ => self.refuse(&ring, resort),
                 }
                 if verdict == Err(Errno::ETIMEDOUT) {
                     fails_until = Instant::now() + AFTERMATH;
@@ -240,21 +260,37 @@ impl Bell {
         }
     }
 
-    fn refuse(&self, ring: &Request) {
+    fn refuse(&self, ring: &Request, resort: &LastResort) {
         let _fails_anyway = self.follow(ring);
-        self.sound_the_alarm();
+        let is_mounted = || self.main_device.is_connected();
+        // A lone caller gets the ring's own error. An alarm that is only slow is waited for.
+        if !self.sound_the_alarm(ALARM_PATIENCE)
+            && is_mounted()
+            && (resort.may_overlap)(&self.main_device, self.connection())
+            && !self.sound_the_alarm(Deadline::LIMIT)
+        {
+            tracing::error!("ending the mount, since a `syncfs` could otherwise hide a failure");
+            (resort.end_the_mount)();
+            while is_mounted() {
+                thread::sleep(LOOK_INTERVAL / 10);
+            }
+        }
         self.device.fail(ring.header.unique, Errno::EIO);
     }
 
-    /// Returns whether it has sounded.
-    fn sound_the_alarm(&self) -> bool {
+    fn connection(&self) -> u64 {
         let number = self.loop_device.metadata().map_or(0, |it| it.rdev());
-        let connection = mount_table::device_number(major(number).into(), minor(number).into());
+        mount_table::device_number(major(number).into(), minor(number).into())
+    }
+
+    /// Returns whether it has sounded.
+    fn sound_the_alarm(&self, patience: Duration) -> bool {
+        let connection = self.connection();
         let (device, mount_point) = (self.main_device.clone(), self.mount_point.clone());
         let (done, outcome) = mpsc::channel();
         let sound = move || done.send(alarm::sound(&device, &mount_point, connection));
         let _shows_in_the_outcome = thread::Builder::new().name("alarm".into()).spawn(sound);
-        let outcome = outcome.recv_timeout(ALARM_PATIENCE).map_err(io::Error::other).flatten();
+        let outcome = outcome.recv_timeout(patience).map_err(io::Error::other).flatten();
         outcome
             .inspect_err(|error| tracing::warn!(%error, "cannot tell every sync of a failure"))
             .is_ok()

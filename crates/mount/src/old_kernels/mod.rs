@@ -1,4 +1,4 @@
 //! Serving what only an old kernel sends.
 
 pub(crate) mod ringing;
-mod syncers;
+pub(crate) mod syncers;

@@ -10,6 +10,8 @@ use glockworks_fs::interface::Deadline;
 use crate::callers::intents::Arguments;
 use crate::callers::stacks::is_outside;
 use crate::callers::watches::{TICK, processor_time_in};
+use crate::fuse::device::Device;
+use crate::linux::machine::Linux;
 use crate::linux::procfs;
 use crate::machine::{Unseen, Worker};
 
@@ -19,6 +21,13 @@ const FUNCTION: &str = "sys_syncfs";
 pub struct Syncer {
     pub process: u32,
     pub thread: u32,
+}
+
+/// Blocks. Call while the ring is unanswered.
+pub fn may_overlap(device: &Device, connection: u64) -> bool {
+    let worker = Linux::new(device.clone());
+    let search = async { among(&worker, &worker.processes().await.ok()?, connection).await.ok() };
+    futures::executor::block_on(search).is_none_or(|syncers| syncers.len() > 1)
 }
 
 /// Call while the ring is unanswered.

@@ -56,7 +56,7 @@ use crate::fuse::device::Device;
 use crate::fuse::request::Request;
 use crate::linux::abort_switch::AbortSwitch;
 use crate::linux::background::BackgroundLimit;
-use crate::linux::bell::Bell;
+use crate::linux::bell::{Bell, LastResort};
 use crate::linux::machine::Linux;
 use crate::linux::{blocking, mount_table};
 use crate::machine::{Machine, Requests};
@@ -142,7 +142,9 @@ async fn supervise_over(
         ([&device, &board, &post, &proof].map(AsRawFd::as_raw_fd), board.into());
     let device = Device::from(device);
     let bell = bell.map(|it| Bell::over(it, device.clone(), mount_point)).transpose()?;
-    bell.clone().map(Bell::stand_by).transpose()?;
+    let end_the_mount = Box::new(|| _ = nix::sys::signal::raise(forcing::ORDER));
+    let resort = LastResort { may_overlap: |_, _| true, end_the_mount };
+    bell.clone().map(|it| it.stand_by(resort)).transpose()?;
     let machine: Rc<dyn Machine> = Rc::new(Linux::new(device.clone()));
     let board = Board::open(&file, Rc::clone(&machine))?;
     // It stays open, and so locked, after the switch has been used.
