@@ -198,7 +198,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A SAN device that has gone back by a moment is believed](bugs/device-goes-back-unnoticed.md)
 - [A read-only remount that bypasses the helper hides a loss from `syncfs`](bugs/direct-remount-hides-loss.md)
 - [A dead mount fails one `syncfs` for each handle](bugs/old-kernels-dead-handle.md)
-- [Overlapping `syncfs` calls share an error on a detached mount](bugs/old-kernels-detached-syncfs.md)
 - [A page can be missed by its catch](bugs/old-kernels-miss-a-page.md)
 - [An old copy of the disk is believed](bugs/recent-copy-of-disk-believed.md)
 - [The block store misses two kinds of double damage](bugs/store-misses-paired-rot.md)
@@ -469,6 +468,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A lock that outlived its close when a node was slow](bugs/ofd-lock-outlives-close.md)
 - [An old copy of an inode showed another file's data](bugs/old-inode-shows-other-file.md)
 - [On old kernels, a recall went on without waiting for writeback](bugs/old-kernel-recall-goes-on.md)
+- [Overlapping `syncfs` calls shared an error on a detached mount](bugs/old-kernels-detached-syncfs.md)
 - [A page could go before it was retained](bugs/old-kernels-drop-pinned-page.md)
 - [A call waits until a frozen daemon wakes](bugs/old-kernels-frozen-call.md)
 - [Shared writable mappings were refused on older kernels](bugs/old-kernels-refuse-mappings.md)
