@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::{OptionFuture, join_all};
-use glockworks_fs::interface::{Error, InodeId, Operations, SpaceChange};
+use glockworks_fs::interface::{Error, InodeId, Operations, PAGE_BYTES, SpaceChange};
 use glockworks_runtime::{sleep, spawn, timeout};
 use nix::errno::Errno;
 
@@ -56,6 +56,9 @@ impl<F: Operations> FileData<F> {
 
         let earlier = self.cache.punch_of(inode);
         in_time(OptionFuture::from(earlier.as_ref().map(|it| it.reach(Phase::Over)))).await?;
+        if !keep_size {
+            self.check_last_page(inode, bytes.end, hold.attributes.size).await?;
+        }
         let (cache, may_be_mapped) = (Rc::clone(&self.cache), self.fills_writable(inode));
         let punch = scopeguard::guard(cache.begin_punch(inode, &bytes, thread), move |punch| {
             cache.end_punch(&punch);
@@ -98,6 +101,22 @@ impl<F: Operations> FileData<F> {
             }
         });
         call.reply(&())
+    }
+
+    /// For a zeroing up to `end` that may extend a file of this `size`. The kernel takes no smaller size
+    /// until its wipe is over, which can wait for a fill of the file's last page. Under too great a
+    /// size, as during another node's truncate, that page would show zeros past the end.
+    async fn check_last_page(&self, inode: InodeId, end: u64, size: u64) -> Outcome {
+        let size = size.max(end);
+        let is_too_great = || self.cache.size_bounds(inode).ceiling > size;
+        if size < end.next_multiple_of(PAGE_BYTES) && is_too_great() {
+            let _the_ledger_has_it = in_time(self.cache.read_size(inode)).await?;
+            if is_too_great() {
+                drop(self.cache.have_size_reviewed(inode));
+                return Err(Errno::EBUSY.into());
+            }
+        }
+        Ok(())
     }
 
     /// For a fill through a handle. Ends when it is worth fetching the pages.
