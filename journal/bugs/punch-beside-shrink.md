@@ -17,7 +17,7 @@ But during any other punch the kernel takes the end of a short page for the file
 ## The fix
 
 Such a page lowers the floor to its end, and no size that was on its way by then can raise the floor again. A look that finds the kernel's size below the floor lowers that too,
-so the daemon cannot spin.
+so the daemon cannot spin. [A later fix](punch-shows-zeros-past-the-end.md) left such pages only to zeroings that may extend the file.
 
 ## The test
 

@@ -1,9 +1,8 @@
 +++
 status = "open"
 class = "wrong-data"
-issue = "**A cached read shows zeros past the end** if a write or a punch on this node overlaps another node's truncate. Read through a handle that is open for writing too."
+issue = "**A cached read shows zeros past the end** if a write on this node overlaps another node's truncate. Read through a handle that is open for writing too."
 stories = ["zeros::a_reader_sees_no_zeros_past_the_end_when_a_truncate_overlaps_a_write"]
-races = ["punch-beside-truncate-shows-zeros"]
 +++
 
 # A cached read shows zeros past the end
@@ -16,7 +15,7 @@ A cached read shows zeros past the end if a write on this node overlaps another 
 
 One page past the new end is still handed out, and a writer on this node raises the kernel's size before the reader has looked at it.
 
-A punch of that page does the same. Its reply makes the kernel ignore that the page came short, so the old size stands until the daemon has lowered it. One of 1,000 seeds of `old-sizes` showed that.
+[A punch used to do the same](punch-shows-zeros-past-the-end.md). By reading, a zeroing without `FALLOC_FL_KEEP_SIZE` still can, but only to a `sendfile` or `splice` through a handle whose reads bypass the cache.
 
 The background is in [Readers of a growing file](../readers-of-a-growing-file.md).
 
@@ -38,6 +37,3 @@ This is nearly the same as a local disk. Beside writes and truncates, ext4 showe
 ## The test
 
 The simulator's `zeros::a_reader_sees_no_zeros_past_the_end_when_a_truncate_overlaps_a_write` is expected to fail. The reader must read the size just after the writer has raised it, since the truncate's review soon lowers it again.
-
-[`punch-beside-truncate-shows-zeros`](../../tests/bugs/wrong/punch-beside-truncate-shows-zeros.py) shows the punch's case on Linux 7.3: in 16 crowded runs of 20, and in none of 20 without the punches.
-On that load 8537db94 gave zeros in 2 of 5.8 million reads, and b5df9ad1 in 6 of 4.6 million. The verdict above was reached for writes. No cure has been tried for punches.

@@ -56,13 +56,12 @@ impl<F: Operations> FileData<F> {
 
         let earlier = self.cache.punch_of(inode);
         in_time(OptionFuture::from(earlier.as_ref().map(|it| it.reach(Phase::Over)))).await?;
-        if !keep_size {
+        if !keep_size && self.cache.readers.borrow().has(inode) {
             self.check_last_page(inode, bytes.end, hold.attributes.size).await?;
         }
         let (cache, may_be_mapped) = (Rc::clone(&self.cache), self.fills_writable(inode));
-        let punch = scopeguard::guard(cache.begin_punch(inode, &bytes, thread), move |punch| {
-            cache.end_punch(&punch);
-        });
+        let punch = cache.begin_punch(inode, &bytes, keep_size, thread);
+        let punch = scopeguard::guard(punch, move |punch| cache.end_punch(&punch));
         in_time(self.cache.recall_pages(inode, punch.pages.clone(), false)).await?;
         let mut dropped = None;
         if may_be_mapped {

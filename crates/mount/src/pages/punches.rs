@@ -39,6 +39,8 @@ pub struct Punch {
     /// All that the range touches, and those that lie wholly within it.
     pub pages: Range<u64>,
     pub whole: Range<u64>,
+    /// Otherwise the kernel takes no size from us until the wipe is over.
+    pub keeps_size: bool,
     /// A handle that can be mapped has asked for one of its pages.
     pub is_in_use: Cell<bool>,
     /// A whole page has been handed out writable before the wipe was known to be over.
@@ -66,12 +68,19 @@ impl Punch {
 
 impl PageCache {
     /// From now until [`Self::end_punch`], fills in the range must go by the result.
-    pub fn begin_punch(&self, inode: InodeId, bytes: &Range<u64>, thread: u32) -> Rc<Punch> {
+    pub fn begin_punch(
+        &self,
+        inode: InodeId,
+        bytes: &Range<u64>,
+        keeps_size: bool,
+        thread: u32,
+    ) -> Rc<Punch> {
         let punch = Rc::new(Punch {
             inode,
             thread,
             pages: bytes.start / PAGE_BYTES..bytes.end.div_ceil(PAGE_BYTES),
             whole: bytes.start.div_ceil(PAGE_BYTES)..bytes.end / PAGE_BYTES,
+            keeps_size,
             is_in_use: Cell::new(false),
             may_drop_stores: Cell::new(false),
             phase: Cell::new(Phase::Begun),

@@ -74,13 +74,18 @@ impl<F: Operations> FileData<F> {
             let given = (parts[0].len() + parts[1].len()).min(length as usize) as u64;
             let end = offset + given;
             if given < length.into() && end < self.cache.ceiling_without(inode, &passed) {
-                // The kernel takes no smaller size during a zeroing that may extend the file, and that may
-                // be waiting for another of these pages. It was refused if it could wait for the short one.
-                if pages.end - pages.start > 1 && self.cache.punch_over(inode, &pages).is_some() {
+                // The kernel takes no smaller size during a zeroing that may extend the file, which may
+                // be waiting for this page. But the file reaches into each page of the range, those are
+                // recalled, and the zeroing was refused if a `read` could see this one.
+                let punch = self.cache.punch_over(inode, &pages);
+                if punch.is_some() && pages.end - pages.start > 1 {
                     return Err(Error::OnePageAtATime.into());
                 }
-                Box::pin(self.lower_for_fill(inode, &pages, &mut passed)).await?;
-                continue;
+                if punch.is_none_or(|it| it.keeps_size) || given == 0 {
+                    Box::pin(self.lower_for_fill(inode, &pages, &mut passed)).await?;
+                    continue;
+                }
+                self.cache.note_short_page(inode, end);
             }
             if given == u64::from(length) && end > self.cache.size_bounds(inode).floor {
                 Box::pin(self.raise_for_fill(inode)).await?;

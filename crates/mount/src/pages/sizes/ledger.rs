@@ -83,6 +83,8 @@ pub struct Pending {
     pub thread: u32,
     pub size: u64,
     pub effect: Effect,
+    /// It is less than `size` if a short page may have lowered the kernel's size after this landed.
+    least_left: u64,
     /// Somebody is already finding out when it lands.
     pub is_chased: bool,
     /// The kernel has been given a greater size, before or after it took this one.
@@ -177,8 +179,16 @@ impl Ledger {
         }
         let may_be_cut = effect == Effect::Extend && pending.iter().any(|it| it.effect.cuts());
         let effect = if may_be_cut { Effect::MayHaveExtended } else { effect };
-        let (is_chased, may_be_undone) = (false, false);
-        pending.push(Pending { number, thread, size, effect, is_chased, may_be_undone });
+        let (least_left, is_chased, may_be_undone) = (size, false, false);
+        pending.push(Pending {
+            number,
+            thread,
+            size,
+            effect,
+            least_left,
+            is_chased,
+            may_be_undone,
+        });
         number
     }
 
@@ -187,6 +197,14 @@ impl Ledger {
         let pending = self.pending.get_mut(&inode).into_iter().flatten();
         let doubted = pending.filter(|it| it.effect == Effect::Extend && which(it));
         doubted.for_each(|it| it.effect = Effect::MayHaveExtended);
+    }
+
+    /// The kernel is given a page that ends at `end`. It may take that for its size, and cuts nothing.
+    pub fn note_short_page(&mut self, inode: InodeId, end: u64) {
+        self.landed.entry(inode).and_modify(|landed| landed.floor = landed.floor.min(end));
+        for entry in self.pending.get_mut(&inode).into_iter().flatten() {
+            entry.least_left = entry.least_left.min(end);
+        }
     }
 
     /// The kernel is given `size` ahead of the replies on their way, so those that would have kept a
@@ -251,7 +269,7 @@ impl Ledger {
     }
 
     fn land(&mut self, inode: InodeId, entry: Pending) {
-        let Pending { number, size, effect, may_be_undone, .. } = entry;
+        let Pending { number, size, effect, least_left, may_be_undone, .. } = entry;
         tracing::trace!(inode = inode.0, number, size, ?effect, "a size has landed");
         if effect == Effect::Seek {
             return;
@@ -268,7 +286,7 @@ impl Ledger {
         let is_last_word = effect == Effect::Cut && !may_be_undone;
         landed.ceiling = if is_last_word { size } else { landed.ceiling.max(size) };
         if matches!(effect, Effect::Extend | Effect::OwnRaise | Effect::Cut) {
-            landed.floor = landed.floor.max(size.min(least_to_be_set));
+            landed.floor = landed.floor.max(least_left.min(least_to_be_set));
         }
     }
 }
@@ -314,6 +332,15 @@ mod tests {
         ledger.land_all(FILE, |it| it.number == cut);
         ledger.land_all(FILE, |it| it.thread == 1);
         assert_eq!(ledger.bounds(FILE), Bounds { floor: 5, ceiling: 30 });
+    }
+
+    #[test]
+    fn a_short_page_lowers_the_floor_for_good_even_if_an_earlier_raise_is_seen_to_land_later() {
+        let mut ledger = ledger_of(10);
+        ledger.send(FILE, 0, 30, Effect::OwnRaise);
+        ledger.note_short_page(FILE, 4);
+        ledger.land_all(FILE, |_| true);
+        assert_eq!(ledger.bounds(FILE), Bounds { floor: 4, ceiling: 30 });
     }
 
     #[test]

@@ -167,6 +167,11 @@ impl SizeCache {
             && self.machine.invalidate_attributes(self.node_of(file.inode)).is_ok()
     }
 
+    /// Call before handing out a page that ends short of the kernel's size.
+    pub fn note_short_page(&self, inode: InodeId, end: u64) {
+        self.sizes.ledger.borrow_mut().note_short_page(inode, end);
+    }
+
     /// Raises the kernel's size to at least `size`, once nothing can take it back below that. It
     /// goes on if the result is dropped. It never waits for a page.
     pub fn raise_size(&self, inode: InodeId, size: u64) -> LocalBoxFuture<'static, ()> {

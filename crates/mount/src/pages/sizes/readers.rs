@@ -73,6 +73,10 @@ impl Reader {
 }
 
 impl Readers {
+    pub fn has(&self, inode: InodeId) -> bool {
+        self.files.contains_key(&inode)
+    }
+
     pub fn note_use(&mut self, handle: u64, thread: u32) {
         let file = self.handles.get(&handle).and_then(|inode| self.files.get_mut(inode));
         if let Some(file) = file.filter(|_| thread != 0) {
