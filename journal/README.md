@@ -290,6 +290,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A mapper was killed though its last store survived](bugs/surviving-stores-kill-mapper.md)
 - [`msync` gives `EIO` though nothing is lost](bugs/suspect-flood-fails-sync.md)
 - [A range of user numbers that a node does not know of can deny everybody record locks](bugs/unknown-user-numbers-deny-locks.md)
+- [A zeroing gives `EBUSY` during another node's truncate](bugs/zeroing-beside-truncate-gives-ebusy.md)
 
 ## Fixed bugs
 
@@ -495,6 +496,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A punch that starts or ends within a page can wipe a store that another thread makes during the call](bugs/punch-edge-is-not-atomic.md)
 - [A writeback that waited for a punch through a whole outage](bugs/punch-holds-up-writeback.md)
 - [A replay that put an old page over another node's](bugs/punch-replayed-over-others.md)
+- [A punch beside a truncate showed zeros past the end](bugs/punch-shows-zeros-past-the-end.md)
 - [A punch that failed after it had returned 0](bugs/punch-undone-by-outage.md)
 - [Silent nodes kept dead masters in office](bugs/rack-loss-stops-farm.md)
 - [A read gave `EIO` beside a `chown` that had waited out a lapse](bugs/read-behind-chown-gives-eio.md)
