@@ -41,8 +41,9 @@ impl Hosts {
             Part::Alone => {}
             Part::Leader => {
                 yield_now().await;
-                let _fenced =
-                    self.storage.commit_through(deferred.gathering.awaited_commit.get()).await;
+                if !glockworks_runtime::trial('w') {
+                    _ = self.storage.commit_through(deferred.gathering.awaited_commit.get()).await;
+                }
                 followers = deferred.gathering.take();
             }
             Part::Follower(placed) => {
@@ -114,10 +115,14 @@ impl Hosts {
             }
         }
         // A layout is of the present size, but is otherwise committed only as far as its pages go.
+        is_early |= !appended.is_empty() && glockworks_runtime::trial('n');
         if site.needs_a_commit.get() && !is_early
             || matches!(work, Work::Locate(_) | Work::MayStore(_)) && untold().is_some()
         {
             self.storage.commit(owner).await?;
+            if glockworks_runtime::trial('f') {
+                glockworks_runtime::next_turn().await;
+            }
         }
         if let Some((watchers, size)) = untold() {
             self.tell_watchers(state.id, watchers, *size, Whom::Readers).await;
