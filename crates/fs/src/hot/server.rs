@@ -41,7 +41,12 @@ impl Hosts {
             Part::Alone => {}
             Part::Leader => {
                 yield_now().await;
-                if !glockworks_runtime::trial('w') {
+                if glockworks_runtime::trial('g') {
+                    _ = self
+                        .storage
+                        .outwait_if_begun(deferred.gathering.awaited_commit.get())
+                        .await;
+                } else if !glockworks_runtime::trial('w') {
                     _ = self.storage.commit_through(deferred.gathering.awaited_commit.get()).await;
                 }
                 followers = deferred.gathering.take();
