@@ -122,9 +122,6 @@ fn tune(socket: TcpStream) -> io::Result<TcpStream> {
     let keepalive =
         TcpKeepalive::new().with_time(DEAD_PEER_TIMEOUT / 2).with_interval(DEAD_PEER_TIMEOUT / 6);
     let options = SockRef::from(&socket);
-    if glockworks_runtime::trial('r') {
-        options.set_tcp_congestion(b"reno")?;
-    }
     options.set_tcp_keepalive(&keepalive)?;
     options.set_tcp_user_timeout(Some(DEAD_PEER_TIMEOUT))?;
     Ok(socket)

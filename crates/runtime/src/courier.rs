@@ -13,13 +13,9 @@ use rustix::io::Errno;
 use rustix::net::{SendFlags, Shutdown, send, shutdown};
 
 /// `None` if the thread could not be started.
-static COURIER: LazyLock<Option<Vec<mpsc::Sender<Arc<Parcel>>>>> = LazyLock::new(|| {
-    (0..if crate::trial('c') { 3 } else { 1 })
-        .map(|_| {
-            let (sender, parcels) = mpsc::channel();
-            start(move || parcels.into_iter().for_each(Parcel::deliver)).then_some(sender)
-        })
-        .collect()
+static COURIER: LazyLock<Option<mpsc::Sender<Arc<Parcel>>>> = LazyLock::new(|| {
+    let (sender, parcels) = mpsc::channel();
+    start(move || parcels.into_iter().for_each(Parcel::deliver)).then_some(sender)
 });
 
 fn start(work: impl FnOnce() + Send + 'static) -> bool {
@@ -64,8 +60,6 @@ impl Parcel {
             contents.bytes.extend_from_slice(bytes);
             self.is_out.store(true, Ordering::Release);
         }
-        let courier =
-            &courier[std::os::fd::AsRawFd::as_raw_fd(&*self.socket) as usize % courier.len()];
         courier.send(Arc::clone(self)).expect("the courier never ends");
         true
     }

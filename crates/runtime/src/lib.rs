@@ -60,10 +60,3 @@ fn simulation() -> Option<Rc<dyn Simulation>> {
 pub fn random() -> u64 {
     simulation().map_or_else(rand::random, |simulation| simulation.random())
 }
-
-/// A trial's switches. Some are unsafe.
-pub fn trial(letter: char) -> bool {
-    static ALL: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("TRIAL").unwrap_or_default());
-    ALL.contains(letter)
-}

@@ -41,14 +41,8 @@ impl Hosts {
             Part::Alone => {}
             Part::Leader => {
                 yield_now().await;
-                if glockworks_runtime::trial('g') {
-                    _ = self
-                        .storage
-                        .outwait_if_begun(deferred.gathering.awaited_commit.get())
-                        .await;
-                } else if !glockworks_runtime::trial('w') {
-                    _ = self.storage.commit_through(deferred.gathering.awaited_commit.get()).await;
-                }
+                let _fenced =
+                    self.storage.commit_through(deferred.gathering.awaited_commit.get()).await;
                 followers = deferred.gathering.take();
             }
             Part::Follower(placed) => {
@@ -120,14 +114,10 @@ impl Hosts {
             }
         }
         // A layout is of the present size, but is otherwise committed only as far as its pages go.
-        is_early |= !appended.is_empty() && glockworks_runtime::trial('n');
         if site.needs_a_commit.get() && !is_early
             || matches!(work, Work::Locate(_) | Work::MayStore(_)) && untold().is_some()
         {
             self.storage.commit(owner).await?;
-            if glockworks_runtime::trial('f') {
-                glockworks_runtime::next_turn().await;
-            }
         }
         if let Some((watchers, size)) = untold() {
             self.tell_watchers(state.id, watchers, *size, Whom::Readers).await;

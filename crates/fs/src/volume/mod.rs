@@ -250,12 +250,6 @@ impl Storage {
         self.wait(|| self.cache.borrow().durable() >= number).await
     }
 
-    /// Ends when commit `number` is durable. If that has not begun, it ends just in time to join it.
-    pub(crate) async fn outwait_if_begun(&self, number: u64) -> Result<()> {
-        let latest_begun = self.cache.borrow().gathering() - 1;
-        self.commit_through(number.min(latest_begun)).await
-    }
-
     /// File data that has been accepted, and that the disk may not have yet.
     pub(crate) fn unwritten_bytes(&self) -> u64 {
         self.buffer.borrow().unwritten_bytes() as u64

@@ -88,8 +88,7 @@ impl<F: Operations> FileData<F> {
                 if write.handle_appends
                     && previous.is_none()
                     && length < (SEGMENTS_IN_A_PIECE - 1) * PAGE_BYTES
-                    && (glockworks_runtime::trial('s')
-                        || is_seen_in(&*call.machine, thread, PLAIN_WRITE)) =>
+                    && is_seen_in(&*call.machine, thread, PLAIN_WRITE) =>
             {
                 return Ok(self.write_at(inode, WriteAt::End, write).await?);
             }
