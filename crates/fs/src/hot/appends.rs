@@ -1,9 +1,9 @@
 //! Joining the short appends that reach a host together, so that they cost it one transaction.
 //!
-//! The first to come *leads*: it lets the rest of its turn run, takes all that have come meanwhile,
+//! The first to come *leads*: it waits for the commit before it, takes all that have come meanwhile,
 //! and writes their bytes ahead of its own. If anything is unusual, each is sent back to go alone.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 
 use bytes::Bytes;
 use glockworks_cluster::Incarnation;
@@ -39,6 +39,8 @@ pub(super) enum Part {
 pub(super) struct Gathering {
     /// The leader's slot and its followers, while there is a leader.
     group: RefCell<Option<(u32, Vec<Follower>)>>,
+    /// The number of the last commit that an append has waited for.
+    pub(super) awaited_commit: Cell<u64>,
 }
 
 impl Gathering {

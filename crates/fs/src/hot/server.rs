@@ -41,6 +41,8 @@ impl Hosts {
             Part::Alone => {}
             Part::Leader => {
                 yield_now().await;
+                let _fenced =
+                    self.storage.commit_through(deferred.gathering.awaited_commit.get()).await;
                 followers = deferred.gathering.take();
             }
             Part::Follower(placed) => {
@@ -107,6 +109,9 @@ impl Hosts {
             is_early = appended[0].1.end == *size
                 && untold().is_none()
                 && site.admit_to_tail(&deferred, (work, offset), &followers);
+            if !is_early {
+                deferred.gathering.awaited_commit.set(self.storage.last_commit(owner));
+            }
         }
         // A layout is of the present size, but is otherwise committed only as far as its pages go.
         if site.needs_a_commit.get() && !is_early
