@@ -43,6 +43,6 @@ The couriers (`6b1e76e5`) were taken out again. The leader's new order does no h
 
 **An append takes as long as four commits, and should take under three.** With one program on each node nothing spins, two thirds of the processors are idle, and there are 39,533 a second, at a p50 of 2.4 ms.
 A commit starts 18 µs after the one before, which is too soon to hold the group that waited for that one. So each group seems to miss a commit, and the leader's yield was not the only cause.
-I did not trace the other. The next thing to try is to write each turn's appends at once.
+I did not trace the other. Writing each turn's appends at once has [since been tried](scheduling-and-groups-of-appends.md#appends).
 
 Without the spinning, the host's thread would bind near 52,000 a second.
