@@ -148,6 +148,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Moves between directories: one host for both](moves-between-hot-directories.md)
 - [TLS records in shared buffers](records-in-shared-buffers.md): rustls works in buffers that a thread's connections share; records of our own gained 2.5% more, and were left
 - [Round trips on separate machines](round-trips-on-separate-machines.md)
+- [Scheduling, and groups of appends](scheduling-and-groups-of-appends.md): no scheduling of our own threads gained; writing appends at once did, at a price, and was not kept
 - [Searching only our own callers](searching-only-our-own-callers.md)
 - [Spans of pages, which split where nodes meet](spans-of-pages.md)
 - [Spares and tips](spares-and-tips.md): every message of a render task, and those that went
