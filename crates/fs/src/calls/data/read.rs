@@ -25,10 +25,11 @@ impl Data {
         length: u64,
         mode: Mode,
     ) -> Attempt<Bytes> {
+        let pages = pages_of(offset, length as usize);
         if let Some(deferred) = state.deferred() {
-            deferred.outbox.drain().await;
+            deferred.outbox.drain_pages(&pages).await;
         }
-        let layout = self.layout_of(state, pages_of(offset, length as usize), mode).await?;
+        let layout = self.layout_of(state, pages, mode).await?;
         Ok(self.storage.fetch(layout, offset, length).await?)
     }
 
@@ -58,7 +59,7 @@ impl Data {
         pages: Range<u64>,
         foreseen: Layout,
     ) -> Attempt<Bytes> {
-        deferred.outbox.drain().await;
+        deferred.outbox.drain_pages(&pages).await;
         let (offset, length) = (pages.start * PAGE_BYTES, (pages.end - pages.start) * PAGE_BYTES);
         let foreseen = foreseen.cut_to(&pages);
         if foreseen.is_final(&pages) {
