@@ -35,7 +35,3 @@ pub use filesystem::{Filesystem, JournalRecovery, StartError};
 pub use node::backing::usable_headroom;
 pub use node::usage::read_usage;
 pub use settings::Settings;
-
-pub(crate) fn trial(name: &str) -> u64 {
-    std::env::var(name).map_or(0, |it| it.parse().unwrap())
-}

@@ -59,9 +59,6 @@ impl Outbox {
 
     /// As [`Self::drain`], but only as far as the last write to any of `pages`.
     pub(crate) async fn drain_pages(&self, pages: &Range<u64>) {
-        if crate::trial("T_DRAIN") == 0 {
-            return self.drain().await;
-        }
         let overlaps = |run: &Range<u64>| run.start < pages.end && pages.start < run.end;
         let Some(place) = self.on_their_way.borrow().iter().rposition(overlaps) else { return };
         let last = self.delivered.get() + place as u64;

@@ -442,8 +442,6 @@ impl Storage {
         let ticket = self.data_reads.join();
         async move {
             let _reading = ticket;
-            glockworks_runtime::sleep(std::time::Duration::from_millis(crate::trial("T_SLOW")))
-                .await;
             let mut data = match read {
                 Some(read) if newer.is_empty() => return Ok(Deadline::at_the_disk(read).await?),
                 Some(read) => BytesMut::from(Deadline::at_the_disk(read).await?),

@@ -36,7 +36,6 @@ impl PatientDisk {
 
     /// As [`Disk::write_in_steps`], but for any disk and any size.
     pub(super) async fn write_in_steps(&self, steps: Steps) -> Outcome {
-        sleep(Duration::from_millis(4 * crate::trial("T_SLOW"))).await;
         if self.writes_in_steps() && steps.fit_one_request() {
             return self.request(steps).await;
         }
