@@ -5,7 +5,7 @@ about = "a tile's tail on a slow disk"
 
 # Waiting only for a page's own writes
 
-**Conclusion.** A fill, a read or a demote of a hot file's pages waits only until the last write to those pages has left the outbox. On a slow disk that took a tile's p99 from 1.4 s to 0.6. It saves no processor time.
+**Conclusion.** A fill, a read or a demote of a hot file's pages waits only until the last write to those pages has left the outbox. On a slow disk that took a tile's p99 from 1.4 s to 0.6. It saves no processor time, and no gain has been seen in the whole task.
 
 ## The problem
 
@@ -25,7 +25,10 @@ The main job ran on 12 nodes with 240 processes, at 100 tasks a second. Each dis
 | **Only the page's own writes** | 95 | 540 | 94 | 162 | 310 | 4,347 |
 | Both | 107 | 612 | 133 | 164 | 323 | 4,097 |
 
-`msync` got slower, and the whole task shows no gain beyond the noise, since its other steps took far longer on that disk.
+Two more pairs, in release builds, gave tiles a p99 of 1,448 and 1,592 before, and 615 and 535 after. **But the whole task was worse in both:** 4,477 and 5,346 before, and 7,400 and 6,383 after, with 1 and 3 tasks missed against 106 and 4.
+Its other steps overload that disk at this rate, and take nine tenths of its time.
+
+On the usual disk, with 48 nodes at 1,000 tasks a second, one run of each gave tiles a p99 of 99 and 86 ms, and tasks 397 and 421. With no pauses as well, a run gave 236 and 907, but all of its calls were slower.
 
 **My wrong guesses** were the pauses, and a new frame's truncates. The first made no difference here, and the second had no part in the tail.
 
