@@ -27,6 +27,7 @@ The main job ran on 12 nodes with 240 processes, at 100 tasks a second. Each dis
 
 Two more pairs, in release builds, gave tiles a p99 of 1,448 and 1,592 before, and 615 and 535 after. **But the whole task was worse in both:** 4,477 and 5,346 before, and 7,400 and 6,383 after, with 1 and 3 tasks missed against 106 and 4.
 Its other steps overload that disk at this rate, and take nine tenths of its time.
+At 60 tasks a second, tiles went from 777 and 1,232 to 567 and 395, and tasks from 2,553 and 2,790 to 3,234 and 2,407. None was missed.
 
 On the usual disk, with 48 nodes at 1,000 tasks a second, one run of each gave tiles a p99 of 99 and 86 ms, and tasks 397 and 421. With no pauses as well, a run gave 236 and 907, but all of its calls were slower.
 
