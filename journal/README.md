@@ -33,6 +33,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [No lock leaves a machine that has power](no-lock-leaves-a-machine-with-power.md)
 - [Running a cluster on one machine](running-a-cluster-on-one-machine.md)
 - [Shortening the stall](shortening-the-stall.md)
+- [What a backlog costs](what-a-backlog-costs.md): kills at the peak; a late task costs no more; one new host for all of a stalled one's callers
 - [When etcd, or the disk, comes back from the past](when-etcd-forgets.md)
 - [Who writes the view, and how it spreads](who-writes-the-view.md)
 

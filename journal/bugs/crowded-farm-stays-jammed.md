@@ -47,6 +47,9 @@ With 12 nodes on four cores and `--seconds 150`, every node worked within 2.3 s 
 - A truncate into a page, and a store that faulted on it, were under way on one node when an outage of the store hid the file's end. For 14 s after the outage the node kept taking the file's lock,
   and neither call ended until the fault got `SIGBUS` at 25 s. That has not been traced.
 
+Later errors were traced to [every caller taking a turn as host](../what-a-backlog-costs.md). With that cured, the seed passed once on 96 nodes with `--seconds 20`, which is its first two faults. The frozen machine cost another node 10.6 s.
+On 48 nodes it failed only for that machine's stale reads as it woke. The whole 600 s have not been run again.
+
 ## The test
 
 The command above shows it. It is not part of `make test`, since it takes the whole machine for 13 minutes. The part that is cured has [a script](../../tests/bugs/stuck/other-mounts-caller-fails-calls.py).
