@@ -27,9 +27,9 @@ impl Site<'_> {
     async fn take_pages(&self, pages: Range<u64>, mode: Mode) -> Attempt<Vec<Holder>> {
         let take = async {
             let holders = self.node.lock_pages(self.state, pages.clone(), mode).await?;
-            self.node.recall_pages(self.state, pages.clone(), mode == Mode::Shared).await;
+            self.node.recall_pages(self.state, pages, mode == Mode::Shared).await;
             if let Some(deferred) = self.deferred() {
-                deferred.outbox.drain_pages(&pages).await;
+                deferred.outbox.drain().await;
             }
             Ok(holders)
         };

@@ -137,7 +137,7 @@ impl Demoting {
         let least_size = match deferred {
             Some(deferred) => {
                 // The host's answers bring the turn.
-                deferred.outbox.drain_pages(&pages).await;
+                deferred.outbox.drain().await;
                 deferred.last_seen.size()
             }
             None => {

@@ -6,7 +6,6 @@
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::future::poll_fn;
-use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
 use std::task::Poll;
@@ -42,8 +41,6 @@ struct Posted {
 #[derive(Default)]
 pub(crate) struct Outbox {
     queue: RefCell<VecDeque<Posted>>,
-    /// The pages of each segment that has been posted and not yet delivered, oldest first.
-    on_their_way: RefCell<VecDeque<Range<u64>>>,
     bytes: Cell<usize>,
     posted: Cell<u64>,
     delivered: Cell<u64>,
@@ -55,14 +52,6 @@ impl Outbox {
     pub(crate) async fn drain(&self) {
         let posted = self.posted.get();
         self.progress.until(|| self.delivered.get() >= posted).await;
-    }
-
-    /// As [`Self::drain`], but only as far as the last write to any of `pages`.
-    pub(crate) async fn drain_pages(&self, pages: &Range<u64>) {
-        let overlaps = |run: &Range<u64>| run.start < pages.end && pages.start < run.end;
-        let Some(place) = self.on_their_way.borrow().iter().rposition(overlaps) else { return };
-        let last = self.delivered.get() + place as u64;
-        self.progress.until(|| self.delivered.get() > last).await;
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -94,11 +83,7 @@ impl Hosts {
         deadline: Option<Deadline>,
     ) -> oneshot::Receiver<Attempt<()>> {
         let (outbox, (waiter, outcome)) = (&deferred.outbox, oneshot::channel());
-        let pages = pages_of(segment.offset, segment.data.len());
-        deferred.guesses.spoil(pages.clone());
-        // A write past the end also changes the page in which the file ended.
-        let first = segment.last_page.map_or(pages.start, |page| page.min(pages.start));
-        outbox.on_their_way.borrow_mut().push_back(first..pages.end);
+        deferred.guesses.spoil(pages_of(segment.offset, segment.data.len()));
         outbox.bytes.update(|bytes| bytes + segment.data.len());
         outbox.queue.borrow_mut().push_back(Posted { segment, waiter, deadline });
         if outbox.posted.replace(outbox.posted.get() + 1) == outbox.delivered.get() {
@@ -130,7 +115,6 @@ impl Hosts {
                 }
             };
             outbox.bytes.update(|queued| queued - bytes);
-            outbox.on_their_way.borrow_mut().drain(..count as usize);
             outbox.delivered.update(|delivered| delivered + count);
             for (Posted { segment, waiter, .. }, outcome) in batch.into_iter().zip(outcomes) {
                 if let Err(Err(Setback::Failed(error))) = waiter.send(outcome)

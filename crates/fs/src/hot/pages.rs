@@ -130,7 +130,7 @@ impl Demoting {
         if state.deferred().is_some_and(|present| std::ptr::eq(&*present, deferred)) {
             self.let_pages_go(state, pages.clone()).await;
         }
-        deferred.outbox.drain_pages(&pages).await;
+        deferred.outbox.drain().await;
         self.drop_refused_pages(state, pages).await;
         self.tell_if_durable(state.id);
     }

@@ -1,12 +1,10 @@
 //! The disk is slow. A node is fenced for that only if the fault is on its own path.
 
-use std::cell::Cell;
 use std::time::Duration;
 
 use futures::future::join_all;
 use futures::join;
-use glockworks_fs::Filesystem;
-use glockworks_fs::interface::{ExtendedAttributeMode, Operations, SpaceChange, WriteAt};
+use glockworks_fs::interface::{ExtendedAttributeMode, SpaceChange, WriteAt};
 use glockworks_sim::devices::Host;
 use glockworks_sim::farm::Fault;
 use glockworks_sim::files::Shape;
@@ -287,43 +285,6 @@ fn a_node_that_waits_for_a_slow_host_is_not_fenced() {
             };
             let farm = &simulation.farm;
             farm.episode(Vec::new(), true, farm.disk.fill_link(80 << 10, work)).await;
-        }
-    });
-}
-
-/// Each node takes a turn, so that one of them is the host. The other pages are holes, and need no disk.
-#[test]
-fn a_page_that_waits_for_its_commit_holds_up_only_those_who_want_it() {
-    const MEBIBYTE: u64 = 1 << 20;
-    tell_once(ROOMY, async |simulation, nodes| {
-        for (writer, other) in nodes.iter().zip(nodes.iter().cycle().skip(1)) {
-            let file = nodes[0].create(writer.root, writer.host).await;
-            nodes[0].write(file, 4 * MEBIBYTE, bytes(0, 1)).await;
-            heat(file, [&nodes[0], &nodes[1]]).await;
-            let store = async |node: &Node, place: u64| {
-                node.does(Call::Store(file, place * MEBIBYTE, Data(bytes(7, 1)))).await;
-            };
-            assert_eq!(other.word(file, 0).await, 0);
-            let fill = async move |files: &Filesystem| files.fill(file, 768..769, true).await;
-            writer.mount.beneath_kernel(fill).await.unwrap();
-            store(writer, 1).await;
-            simulation.farm.disk.stall();
-            let (pause, is_stalled) = (Duration::from_millis(100), Cell::new(true));
-            let resume = async {
-                world().sleep(5 * pause).await;
-                is_stalled.set(false);
-                simulation.farm.disk.resume();
-            };
-            let meanwhile = async {
-                world().sleep(pause).await;
-                store(writer, 2).await;
-                assert!(is_stalled.get(), "a fault has waited for another page");
-                store(other, 3).await;
-                assert!(is_stalled.get(), "a demote has waited for another page");
-                assert_eq!(other.word(file, MEBIBYTE).await, 7);
-                assert!(!is_stalled.get(), "a page has left before its commit");
-            };
-            join!(writer.does(Call::Sync(file)), meanwhile, resume);
         }
     });
 }

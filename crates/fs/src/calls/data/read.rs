@@ -25,11 +25,10 @@ impl Data {
         length: u64,
         mode: Mode,
     ) -> Attempt<Bytes> {
-        let pages = pages_of(offset, length as usize);
         if let Some(deferred) = state.deferred() {
-            deferred.outbox.drain_pages(&pages).await;
+            deferred.outbox.drain().await;
         }
-        let layout = self.layout_of(state, pages, mode).await?;
+        let layout = self.layout_of(state, pages_of(offset, length as usize), mode).await?;
         Ok(self.storage.fetch(layout, offset, length).await?)
     }
 
@@ -59,7 +58,7 @@ impl Data {
         pages: Range<u64>,
         foreseen: Layout,
     ) -> Attempt<Bytes> {
-        deferred.outbox.drain_pages(&pages).await;
+        deferred.outbox.drain().await;
         let (offset, length) = (pages.start * PAGE_BYTES, (pages.end - pages.start) * PAGE_BYTES);
         let foreseen = foreseen.cut_to(&pages);
         if foreseen.is_final(&pages) {
