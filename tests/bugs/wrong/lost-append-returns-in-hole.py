@@ -14,8 +14,9 @@ def main():
     for step in (1 << 20, PAGE):
         while libc.fallocate(filler, 0, end, step) == 0: end += step
     os.pwrite(f, b"b" * PAGE, 24 * PAGE), os.fsync(f)
-    os.close(filler), os.unlink(M[0] + "/filler"), time.sleep(5)                 # the volume need not stay full
+    os.close(filler), os.unlink(M[0] + "/filler")                                # the volume need not stay full
     other = os.open(M[0] + "/other", os.O_CREAT | os.O_WRONLY); os.fsync(other)
+    time.sleep(5)                                                                # a commit that is still under way would stall ahead of the append's
     resume = stall_flushes()                                                     # only so that the crash falls between the data and its record
     os.write(other, bytes(1 << 20))                                              # a shorter commit would be one request
     os.pwrite(f, b"X" * 16 * PAGE, 25 * PAGE), threading.Thread(target=attempt, args=(os.fsync, f), daemon=True).start()
