@@ -1,12 +1,12 @@
 +++
 topic = "speed"
-about = "the peak's first two seconds, which set its p99, and five cures of which one was kept"
+about = "the peak's first two seconds, which set its p99, and the cures that were tried and left"
 +++
 
 # A cold start
 
 **Conclusion.** A task in the first 2 s costs only a tenth more than a later one. But the later ones already fill 25.4 of 32 cores, so that tenth is a queue, and it holds most of the tasks that take over 250 ms.
-The largest part is lookups. A quarter of the first second's are now gone. **No gain in the p99 was shown for that.**
+The largest part is lookups. Two changes took a quarter of them from the first second, and most callbacks. **They showed no gain in the p99, and neither is merged.**
 
 All builds here are unguided, with frame pointers. The tools and the imitations are in 915431cd. Each "p99" is the time of the task that would be the p99 of a run of 20 s, if no later task were slower.
 
@@ -40,9 +40,10 @@ One run of 8 s each, on 96 nodes. The host was quieter in the last three, so onl
 
 ## What was built
 
-1. **Kept: names in a quiet tree.** A directory that had changed in the last 10 s gave timeouts of half the time since *this node* got its lock, so each node began at nothing. Its own age now counts too.
+1. **Names in a quiet tree** (4a7bf4ee). A directory that has changed in the last 10 s gives timeouts of half the time since *this node* got its lock, so each node begins at nothing. The change counts its own age too.
    And a subdirectory of a quiet directory is cached at first sight. Files and missing names still earn their time: by reasoning, nodes that race to make or take one name would otherwise wait out its timeout.
-2. **Left: sharing in a rush** (2cc28765, never merged, its test not run). After 64 first readers in a second, a writer shares up to 2,048 finished files unasked.
+   It fails `the_maker_of_a_directory_keeps_names_only_briefly_once_others_come_to_it`, and its own new test (80d81ae1). Neither failure is traced.
+2. **Sharing in a rush** (2cc28765; its test, in a6e07e28, was not run). After 64 first readers in a second, a writer shares up to 2,048 finished files unasked.
 
 They were measured only together. The lookups should be the first's doing, and the rest the second's.
 
