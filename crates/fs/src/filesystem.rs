@@ -208,11 +208,13 @@ async fn write_commits(node: Rc<Node>, ring: Ring) {
     node.end();
 }
 
-async fn commit_now_and_then(node: Rc<Node>) {
+async fn commit_now_and_then(node: Rc<Locks>) {
     let mut commit_at_interval = [0; PLACE_AFTER_INTERVALS];
     for index in (0..PLACE_AFTER_INTERVALS).cycle() {
         beat(COMMIT_INTERVAL).await;
         commit_at_interval[index] = node.storage.catch_up(commit_at_interval[index]);
+let on = { static S: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("GW_SHARE").is_some()); *S };
+if on { for state in node.inodes.all() { if state.mode() == Mode::Exclusive && state.opens.get() == 0 && node.inodes.count() > 4000 { node.member.share(lock_of(Kind::Inode, state.id)); } } }
         // Other nodes read this slot's counters in place.
         let slot = Owner::Inode(node.space.slot_inode());
         if node.storage.commit(slot).await.is_ok() {

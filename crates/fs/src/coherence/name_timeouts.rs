@@ -57,7 +57,7 @@ impl Locks {
             Duration::ZERO
         } else if self.lost_directories.was_lost_lately(directory.id) {
             undisturbed.saturating_sub(PROBATION) / 8
-        } else if age >= QUIET.as_secs() as i64 {
+        } else if age >= (if { static S: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("GW_NAMES").is_some()); *S } {3} else {QUIET.as_secs() as i64}) {
             return answer;
         } else if directory.only_here.get() {
             (undisturbed + HEAD_START) / 2

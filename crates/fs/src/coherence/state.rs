@@ -56,6 +56,7 @@ impl InodeTable {
         }
     }
 
+    pub(crate) fn count(&self) -> usize { self.0.borrow().len() }
     pub(crate) fn all(&self) -> Vec<Rc<InodeState>> {
         self.0.borrow().values().cloned().collect()
     }

@@ -211,6 +211,10 @@ impl Client {
         self.update(lock, now, Glock::release).unwrap_or(true)
     }
 
+    pub fn share(&mut self, lock: LockId, now: Instant) {
+ self.update(lock, now, |glock, context| glock.handle(crate::message::ToGlock::Share, context));
+ }
+
     /// From now on, gives back every lock as soon as it is idle. See [`is_empty`](Self::is_empty).
     pub fn release_all(&mut self, now: Instant) {
         self.leaving = true;

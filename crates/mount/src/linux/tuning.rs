@@ -5,6 +5,8 @@
 #[expect(unsafe_code, reason = "there is no safe wrapper for this option")]
 pub fn join_the_writeback_path() {
     const PR_SET_IO_FLUSHER: i32 = 57;
+    if { static S: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("GW_HEAP").is_some()); *S } { unsafe { libc::mallopt(libc::M_MMAP_THRESHOLD, 32 << 20); libc::mallopt(libc::M_TRIM_THRESHOLD, 256 << 20); }
+ drop(std::hint::black_box(vec![1_u8; 24 << 20])); }
     // SAFETY: the option takes only numbers.
     if unsafe { libc::prctl(PR_SET_IO_FLUSHER, 1_u64, 0_u64, 0_u64, 0_u64) } != 0 {
         tracing::info!("without CAP_SYS_RESOURCE, a shortage of memory may stall this node");
