@@ -62,7 +62,9 @@ impl Locks {
         } else if directory.only_here.get() {
             (undisturbed + HEAD_START) / 2
         } else {
-            undisturbed / 2
+            // A node that has only just come to the directory need not watch it for itself.
+            // The age is in whole seconds, and so may be one too many.
+            undisturbed.max(Duration::from_secs(age.max(1) as u64 - 1)) / 2
         };
         answer.keep_for = answer.keep_for.min(earned);
         answer

@@ -3,6 +3,8 @@
 //! A cached name cannot be recalled while a local call waits in its directory, and then others may
 //! wait for its timeout. Most names in a busy directory are asked for once, just before they are
 //! created. So a name earns its timeout: the longer it has been in use, the longer it may stay.
+//!
+//! A subdirectory of a quiet directory is trusted at first sight, since paths will lead through it again.
 
 use std::hash::BuildHasher;
 use std::time::Duration;
@@ -13,6 +15,9 @@ use rustc_hash::FxBuildHasher;
 
 const SLOTS: usize = 1 << 15;
 const TIMEOUT_PER_AGE: u32 = 4;
+
+/// A directory allows its names this long only when it has been left alone for a while.
+pub const QUIET_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// When names were first asked for. A collision only costs a lookup.
 pub struct Familiarity(Box<[Sighting]>);

@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 
 use super::absences::{Absences, LASTING_TIMEOUT};
 use super::changes::{Place, Unseen};
+use super::familiarity::QUIET_TIMEOUT;
 use super::lapses::Lapse;
 use super::names::NameCache;
 use super::receipts::Answer;
@@ -142,6 +143,7 @@ impl NameCache {
         &self,
         (directory, name): Place,
         child: Option<InodeId>,
+        has_found_directory: bool,
         keep_for: Duration,
         caller: Caller,
     ) -> Duration {
@@ -153,7 +155,11 @@ impl NameCache {
         let is_lasting = child.is_none()
             && self.records.existing(directory, |cached| cached.absences.has_room()) == Some(true);
         let earned = self.familiarity.borrow_mut().earned(directory, name, now());
-        let timeout = if is_lasting { LASTING_TIMEOUT } else { with_margin(keep_for).min(earned) };
+        let timeout = match with_margin(keep_for) {
+            _ if is_lasting => LASTING_TIMEOUT,
+            full if has_found_directory && keep_for >= QUIET_TIMEOUT => full,
+            full => full.min(earned),
+        };
         if !timeout.is_zero() {
             let given = Given { is_lasting, ..Given::new(timeout, child) };
             self.note_name(directory, name, given);

@@ -117,8 +117,13 @@ impl<F: Operations> Names<F> {
 
     fn new_link(&self, call: &Call, name: &Bytes, entry: &Entry) -> EntryOut {
         let child = Some(entry.value.value.inode);
-        let timeout =
-            self.cache.names.give_name((call.inode, name), child, entry.keep_for, call.caller());
+        let timeout = self.cache.names.give_name(
+            (call.inode, name),
+            child,
+            false,
+            entry.keep_for,
+            call.caller(),
+        );
         self.entry(call, &entry.value.value, timeout)
     }
 
@@ -241,6 +246,7 @@ impl<F: Operations> Names<F> {
                     let timeout = self.cache.names.give_name(
                         (call.inode, &name),
                         None,
+                        false,
                         found.keep_for,
                         call.caller(),
                     );
@@ -262,7 +268,9 @@ impl<F: Operations> Names<F> {
             let caller = Caller { may_block: self.cache.has_pages(inode), ..call.caller() };
             let may_keep = !found.keep_for.is_zero() && self.may_cache_name(place, inode);
             let keep_for = if may_keep { found.keep_for } else { Duration::ZERO };
-            let name_timeout = self.cache.names.give_name(place, Some(inode), keep_for, caller);
+            let is_directory = has_type(&attributes.value, libc::S_IFDIR);
+            let name_timeout =
+                self.cache.names.give_name(place, Some(inode), is_directory, keep_for, caller);
             let size = attributes.value.size;
             self.admit_unseen(&mut attributes.value);
             if self.would_drop_pages(&attributes) {
