@@ -136,6 +136,7 @@ impl Filesystem {
         housekeeping.spawn(Rc::<Node>::clone(&node).keep_backing());
         housekeeping.spawn(Rc::<Node>::clone(&node).keep_spare_group());
         housekeeping.spawn(Rc::<Locks>::clone(&node).let_go_of_the_unused());
+        housekeeping.spawn(Rc::<Locks>::clone(&node).share_ahead_of_readers());
         housekeeping.spawn(Rc::<Sizes>::clone(&node).review_sizes_after_recoveries());
         housekeeping.spawn(Rc::clone(&reaper).reap_own_slot());
         housekeeping.spawn(Rc::clone(&reaper).reap_vacant_slots());

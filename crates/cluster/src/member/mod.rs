@@ -307,6 +307,11 @@ impl Member {
         self.core.drive(|client, _| client.offer_value(lock, value));
     }
 
+    /// See [`glockworks_lock::Client::share`].
+    pub fn share(&self, lock: LockId) {
+        self.core.drive(|client, now| client.share(lock, now));
+    }
+
     /// Gives up a cached lock as if it had been called back. It starts when this is called.
     pub fn release(&self, lock: LockId) -> impl Future<Output = ()> + use<> {
         self.core.release(lock)

@@ -10,6 +10,7 @@ mod notes;
 mod recalls;
 mod recent;
 mod refused;
+mod sharing;
 mod size_hold;
 pub(crate) mod spans;
 mod state;
@@ -25,6 +26,7 @@ use self::in_use::Lingering;
 use self::name_timeouts::LostDirectories;
 use self::recalls::Recalls;
 pub(crate) use self::recent::RecentPages;
+use self::sharing::FirstReaders;
 pub(crate) use self::state::{InodeState, InodeTable};
 use crate::interface::{InodeId, Result, UpperCache};
 use crate::node::{Node, lock_of, patient, stands_on};
@@ -74,6 +76,7 @@ pub(crate) struct Locks {
     pub(crate) recent_pages: RecentPages,
     lost_directories: LostDirectories,
     lingering: Lingering,
+    first_readers: FirstReaders,
 }
 
 stands_on!(Locks.node: Node);
@@ -88,6 +91,7 @@ impl Locks {
             recalls: Default::default(),
             lost_directories: Default::default(),
             lingering: Default::default(),
+            first_readers: Default::default(),
         })
     }
 

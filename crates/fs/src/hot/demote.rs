@@ -183,6 +183,9 @@ impl Demoting {
         let (inode, owner) = (state.id, Owner::Inode(state.id));
         // Its mode is unlocked already if the call that asked for the lock was dropped.
         let _pinned = self.inodes.pin(inode);
+        if to == Mode::Shared {
+            self.note_if_first_reader(&state);
+        }
         state.start_recall();
         if (state.mode(), to) == (Mode::Exclusive, Mode::Shared) {
             self.recall_pages(&state, ALL_PAGES, true).await;

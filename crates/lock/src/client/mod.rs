@@ -20,7 +20,7 @@ use self::excuses::Excuses;
 use self::glock::Glock;
 pub use self::inspect::{ClientCounters, GlockDump, LocalWaiterDump};
 use self::records::Records;
-use crate::message::{Report, Session, Value};
+use crate::message::{Report, Session, ToGlock, Value};
 use crate::records::RecordResult;
 use crate::{
     Incarnation, LockError, LockId, MasterId, Mode, Request, ShardId, Tenure, Ticket, ToClient,
@@ -209,6 +209,11 @@ impl Client {
     /// give up. Otherwise one [`ClientAction::Released`] answers all the calls made until then.
     pub fn release(&mut self, lock: LockId, now: Instant) -> bool {
         self.update(lock, now, Glock::release).unwrap_or(true)
+    }
+
+    /// Lowers an exclusive lock to shared, if it has been idle for [`ClientSettings::share_after`].
+    pub fn share(&mut self, lock: LockId, now: Instant) {
+        self.update(lock, now, |glock, context| glock.handle(ToGlock::Share, context));
     }
 
     /// From now on, gives back every lock as soon as it is idle. See [`is_empty`](Self::is_empty).
