@@ -6,6 +6,7 @@ mod bad_links;
 mod births;
 mod bridges;
 mod claims;
+mod cold_starts;
 mod contention;
 mod crashes;
 mod crowds;
