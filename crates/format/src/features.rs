@@ -9,7 +9,8 @@ use crate::{ToolKey, VolumeError, read_geometry, superblock};
 pub(crate) const UNFINISHED_UPGRADE: u64 = 1;
 
 /// Every incompatible bit that this program knows.
-const KNOWN_INCOMPATIBLE: u64 = UNFINISHED_UPGRADE | Features::OF_A_NEW_VOLUME.incompatible;
+const KNOWN_INCOMPATIBLE: u64 =
+    UNFINISHED_UPGRADE | Features::QUOTAS | Features::OF_A_NEW_VOLUME.incompatible;
 
 /// Set a feature's bit, durably, before anything that needs it is written.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -26,6 +27,9 @@ impl Features {
     pub const INTENTS: u64 = 2;
     /// An incompatible bit: inodes may have [`crate::access_lists`], which an earlier program would ignore.
     pub const ACCESS_LISTS: u64 = 4;
+    /// An incompatible bit, set with a volume's first quota: slots may hold [`crate::counts`], which
+    /// an earlier program would not keep up.
+    pub const QUOTAS: u64 = 8;
     pub const OF_A_NEW_VOLUME: Self =
         Self { compatible: 0, incompatible: Self::INTENTS | Self::ACCESS_LISTS };
 
@@ -35,6 +39,20 @@ impl Features {
 
     pub fn has_intents(self) -> bool {
         self.incompatible & Self::INTENTS != 0
+    }
+
+    pub fn has_quotas(self) -> bool {
+        self.incompatible & Self::QUOTAS != 0
+    }
+
+    /// For a volume that may be mounted. No growth may run meanwhile.
+    pub async fn allow_quotas(disk: &dyn Disk) -> Result<(), VolumeError> {
+        let mut geometry = read_geometry(disk).await?;
+        if !geometry.features.has_quotas() {
+            geometry.features.incompatible |= Self::QUOTAS;
+            superblock::write(disk, geometry.to_superblock()).await?;
+        }
+        Ok(())
     }
 
     /// With every bit that a new volume has.

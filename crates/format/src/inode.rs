@@ -7,6 +7,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use crate::access_lists::Lists;
 use crate::block::{Check, require, view, view_mut};
+use crate::counts::Account;
 use crate::{Geometry, Header, tree};
 
 pub(crate) const SECTOR_NUMBER_BITS: u32 = 41;
@@ -190,6 +191,24 @@ impl Inode {
 
     pub fn set_claims_granted(&mut self, count: u64) {
         self.slot_inodes.set(count as i64);
+    }
+
+    /// The innermost tree with a quota that a live inode is counted in. It is the same field as a
+    /// directory's parent, and in a directory the same as a slot inode's count of blocks.
+    pub fn quota_tree(&self) -> Option<Account> {
+        let top = match self.file_type()? {
+            FileType::Directory => self.slot_blocks.get() as u64,
+            _ => self.parent.get(),
+        };
+        Some(Account(top)).filter(|&tree| tree >= Account::LEAST_TREE)
+    }
+
+    pub fn set_quota_tree(&mut self, tree: Option<Account>) {
+        let top = tree.map_or(0, |tree| tree.0);
+        match self.file_type() {
+            Some(FileType::Directory) => self.slot_blocks.set(top as i64),
+            _ => self.parent.set(top),
+        }
     }
 
     /// Makes `sector` an unsealed inode with an empty tree, and zeros in all other fields.

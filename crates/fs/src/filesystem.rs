@@ -20,6 +20,7 @@ use crate::calls::Calls;
 use crate::calls::attributes::Audience;
 use crate::calls::data::Data;
 use crate::calls::names::Names;
+use crate::calls::quotas::Quotas;
 use crate::calls::reaper::Reaper;
 use crate::coherence::Locks;
 use crate::hot::sizes::Sizes;
@@ -32,6 +33,7 @@ use crate::interface::{
 use crate::node::backing::fit_journal_to_backing;
 use crate::node::{Node, lock_of, patient};
 use crate::peers::Peers;
+use crate::quotas::Subject;
 use crate::serving::start_serving;
 use crate::volume::{Committer, Owner, PatientDisk};
 
@@ -84,6 +86,7 @@ struct Running {
     names: Rc<Names>,
     data: Rc<Data>,
     reaper: Rc<Reaper>,
+    quotas: Rc<Quotas>,
     slot_holder: std::cell::Cell<Option<Holder>>,
     /// Ends before the node's other tasks, because it makes changes of its own.
     housekeeping: Tasks,
@@ -140,7 +143,11 @@ impl Filesystem {
         housekeeping.spawn(Rc::clone(&reaper).reap_own_slot());
         housekeeping.spawn(Rc::clone(&reaper).reap_vacant_slots());
         housekeeping.spawn(Rc::clone(&reaper).sweep_when_room_is_low());
-        Ok(Self(Rc::new(Running { node, names, data, reaper, slot_holder, housekeeping })))
+        let quotas = Quotas::new(Rc::clone(&node));
+        housekeeping.spawn(Rc::clone(&quotas).keep_current());
+        let running = Running { node, names, data, reaper, quotas, slot_holder, housekeeping };
+        Box::pin(running.quotas.load()).await;
+        Ok(Self(Rc::new(running)))
     }
 
     /// Writes everything back and leaves the cluster, with no journal to replay. No call may be
@@ -243,6 +250,10 @@ impl Filesystem {
         value: Option<&[u8]>,
         mode: ExtendedAttributeMode,
     ) -> Result<()> {
+        if let Some(subject) = Subject::named(name) {
+            let (about, value) = ((inode, subject), value.unwrap_or_default());
+            return Box::pin(async { call!(self.quotas.change(caller, about, value)) }).await;
+        }
         let Some(kind) = ListKind::named(name) else {
             return call!(self.node.change_extended_attribute(caller, inode, name, value, mode));
         };
@@ -526,6 +537,9 @@ impl Operations for Filesystem {
         inode: InodeId,
         name: &[u8],
     ) -> Result<Bytes> {
+        if let Some(subject) = Subject::named(name) {
+            return Box::pin(async { call!(self.quotas.report(caller, (inode, subject))) }).await;
+        }
         match ListKind::named(name) {
             Some(kind) => call!(self.node.show_list(inode, kind)),
             None => call!(self.node.extended_attribute(caller, inode, name)),

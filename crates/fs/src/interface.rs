@@ -13,6 +13,7 @@ use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use glockworks_cluster::records::Target;
 use glockworks_cluster::{Incarnation, Keeper};
+use glockworks_format::counts::Account;
 use glockworks_runtime::Instant;
 use serde::{Deserialize, Serialize};
 
@@ -57,6 +58,8 @@ pub struct Attributes {
     pub contents_version: i64,
     /// Of a regular file. While it stays the same, only one node replaces bytes or cuts them off.
     pub writers_turn: u64,
+    /// See [`glockworks_format::Inode::quota_tree`]. No host changes it.
+    pub quota_tree: Option<Account>,
 }
 
 /// An answer, and the longest that the caller may keep it, which may be zero.
@@ -280,6 +283,14 @@ pub enum Error {
     Misplaced,
     #[error("the volume takes no access control lists; unmount and run `glockworks upgrade`")]
     NoLists,
+    #[error("a quota is used up; see `glockworks quota get`")]
+    OverQuota,
+    #[error("the two directories are under different quotas; copy the file instead")]
+    CrossesTrees,
+    #[error("a tree is being counted for its quota; ask again")]
+    Counting,
+    #[error("the volume has as many quotas as it can; remove one")]
+    TooManyQuotas,
 }
 
 impl Error {
@@ -299,6 +310,10 @@ impl Error {
             Self::NoSuchAttribute => libc::ENODATA,
             Self::PastTheEnd => libc::ENXIO,
             Self::NoSpace => libc::ENOSPC,
+            Self::OverQuota => libc::EDQUOT,
+            Self::CrossesTrees => libc::EXDEV,
+            Self::Counting => libc::EINPROGRESS,
+            Self::TooManyQuotas => libc::E2BIG,
             Self::Stale | Self::Unexpected => libc::ESTALE,
             Self::NoLists => libc::EOPNOTSUPP,
             Self::Misplaced => libc::EAGAIN,

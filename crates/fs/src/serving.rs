@@ -10,6 +10,7 @@ use serde::Serialize;
 use crate::calls::reaper::Reaper;
 use crate::hot::{Reply, Work};
 use crate::interface::Error;
+use crate::peers::allowances::{hear_of_table, report_counts, serve_draw};
 use crate::peers::messages::Message;
 use crate::setback::Setback;
 
@@ -85,6 +86,19 @@ pub(crate) fn start_serving(node: &Rc<Reaper>) {
                 }
                 (Some(node), Ok(Message::ReadChunk(inode, bytes))) => {
                     return encode(&Box::pin(node.read_as_home(inode, bytes)).await);
+                }
+                (Some(node), Ok(Message::Quotas(table))) => {
+                    return encode(&hear_of_table(&node, table));
+                }
+                (Some(node), Ok(Message::Draw(draw))) => {
+                    return encode(&Box::pin(serve_draw(&node, caller, draw)).await.ok());
+                }
+                (Some(node), Ok(Message::Recount(recount))) => {
+                    return encode(&Box::pin(report_counts(&node, recount)).await.ok());
+                }
+                (Some(node), Ok(Message::Unwalked(top, inode))) => {
+                    node.unwalked.add(top, inode);
+                    return Bytes::new();
                 }
                 (None, _) => Err(Setback::NotHost),
                 (_, Err(_)) => Err(Error::Invalid.into()),

@@ -12,7 +12,7 @@ mod snapshot;
 pub mod status;
 #[cfg(test)]
 mod tests;
-mod text;
+pub mod text;
 pub mod top;
 
 use std::io::ErrorKind;

@@ -87,6 +87,7 @@ impl Tally<'_, '_> {
             ItemKind::Orphan
             | ItemKind::PendingFree
             | ItemKind::PendingInode
+            | ItemKind::Count
             | ItemKind::Offcut => is_slot,
             ItemKind::UnsureLink | ItemKind::Receipt | ItemKind::ExtendedAttribute => !is_slot,
             ItemKind::Entry => file_type == FileType::Directory,
@@ -117,6 +118,7 @@ impl Tally<'_, '_> {
             ItemKind::Entry
             | ItemKind::Claimant
             | ItemKind::Intent
+            | ItemKind::Count
             | ItemKind::Orphan
             | ItemKind::PendingFree
             | ItemKind::PendingInode

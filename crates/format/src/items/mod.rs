@@ -4,6 +4,7 @@
 
 pub mod access_lists;
 pub mod claimants;
+pub mod counts;
 pub mod directory;
 pub mod extended_attributes;
 pub mod extents;
@@ -38,10 +39,11 @@ pub enum ItemKind {
     Offcut,
     Intent,
     Claimant,
+    Count,
 }
 
 impl ItemKind {
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 13] = [
         Self::UnsureLink,
         Self::Receipt,
         Self::ExtendedAttribute,
@@ -54,6 +56,7 @@ impl ItemKind {
         Self::Offcut,
         Self::Intent,
         Self::Claimant,
+        Self::Count,
     ];
 
     pub fn key(self, number: u64) -> Key {
@@ -101,6 +104,7 @@ pub(crate) fn check(key: Key, value: &[u8], geometry: &Geometry) -> Check {
         }
         ItemKind::Intent => intents::check(value, geometry),
         ItemKind::Claimant => claimants::check(key.number, value, geometry),
+        ItemKind::Count => counts::check(value),
         ItemKind::Offcut => offcuts::check(key.number, value, geometry),
         ItemKind::PendingFree => pending_frees::check(key.number, value, geometry),
     }

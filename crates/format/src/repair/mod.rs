@@ -25,6 +25,7 @@ use glockworks_disk::{Disk, DiskError, OnRot};
 use glockworks_runtime::random;
 use serde::Serialize;
 
+use crate::counts::Totals;
 use crate::fsck::{Meter, Overlay, Reader, check, check_superblocks};
 use crate::journal::Write;
 use crate::mkfs::empty_journals;
@@ -138,6 +139,8 @@ struct Mender<'a> {
     census: Census,
     /// The inodes to be written again, by id.
     changed: BTreeMap<u64, Contents>,
+    /// Of the live inodes. One that is to be changed counts as it was, until it has been rebuilt.
+    charges: Totals,
     actions: Vec<Action>,
     writes: Writes,
 }
@@ -165,8 +168,8 @@ impl Mender<'_> {
         self.read_directories().await?;
         self.place_every_inode().await?;
         self.count_links().await?;
-        self.rebuild_changed()?;
-        self.rebuild_space().await?;
+        let slots = self.rebuild_changed()?;
+        self.rebuild_space(slots).await?;
         Ok(())
     }
 }
@@ -328,6 +331,7 @@ async fn work_out(
             space: Space::new(volume.geometry),
             census: Census::new(volume.geometry),
             changed: BTreeMap::new(),
+            charges: Totals::default(),
             actions: Vec::new(),
             writes: Writes::default(),
         };

@@ -6,11 +6,13 @@ use bytes::Bytes;
 use glockworks_runtime::random;
 
 use super::{Contents, Mender, RepairError, Space};
+use crate::counts::{self, Charge};
 use crate::extents::{self, Extent};
 use crate::items::Collision;
 use crate::journal::{RecordBuilder, Ring};
+use crate::mkfs::empty_slot;
 use crate::{
-    BLOCK_BYTES, Blocks, BlocksMut, Damage, Geometry, Inode, Place, Run, directory,
+    BLOCK_BYTES, Blocks, BlocksMut, Damage, Geometry, Inode, Place, Run, Tree, directory,
     extended_attributes, inline, seal,
 };
 
@@ -38,6 +40,18 @@ impl Room for Space {
 struct Draft<'a, R> {
     room: &'a mut R,
     blocks: BTreeMap<u64, Vec<u8>>,
+}
+
+impl<R> Draft<'_, R> {
+    /// Adds the sealed nodes to `writes`, and returns the inode's sector, unsealed.
+    fn finish(mut self, tree: Tree, writes: &mut Vec<(u64, Bytes)>) -> Vec<u8> {
+        let sector = self.blocks.remove(&tree.root().address).expect("the root is never freed");
+        for (address, mut node) in self.blocks {
+            seal(&mut node);
+            writes.push((address, node.into()));
+        }
+        sector
+    }
 }
 
 impl<R: Room> Blocks for Draft<'_, R> {
@@ -73,23 +87,45 @@ impl From<Collision> for RepairError {
 }
 
 impl Mender<'_> {
-    pub(super) fn rebuild_changed(&mut self) -> Result<(), RepairError> {
+    /// Returns the unsealed sectors of the first few slots, which hold the counts.
+    pub(super) fn rebuild_changed(&mut self) -> Result<Vec<Vec<u8>>, RepairError> {
         for (id, mut contents) in std::mem::take(&mut self.changed) {
             self.copy_shared(&mut contents);
             self.actions.extend(contents.take_actions());
+            self.charges.add(contents.charge.refunds());
             let mut sector = if contents.needs_new_tree {
                 contents.nodes.iter().for_each(|&run| self.space.release(run));
                 contents.build_tree(self.geometry, &mut self.space, &mut self.writes.nodes)?
             } else {
                 contents.sector
             };
+            self.charges.add(Charge::of(Inode::view(&sector)).parts());
             seal(&mut sector);
             self.writes.inodes.push((self.geometry.inode_address(id), sector.into()));
         }
+        let slots = self.rebuild_counts()?;
         if self.space.has_reused {
             self.journal_new_trees();
         }
-        Ok(())
+        Ok(slots)
+    }
+
+    /// They are spread over the slots, so that over a thousand need no block.
+    fn rebuild_counts(&mut self) -> Result<Vec<Vec<u8>>, RepairError> {
+        let (all, mut sectors) = (Vec::from_iter(std::mem::take(&mut self.charges).0), Vec::new());
+        if all.is_empty() {
+            return Ok(sectors);
+        }
+        self.mend(format_args!("count what {} users and trees have, for their quotas", all.len()));
+        let in_each = all.len().div_ceil(self.geometry.slots() as usize);
+        for (slot, share) in (0..).zip(all.chunks(in_each)) {
+            let tree = self.geometry.tree(self.geometry.slot_inode(slot));
+            let blocks = BTreeMap::from([(tree.root().address, empty_slot(self.geometry, slot))]);
+            let mut draft = Draft { room: &mut self.space, blocks };
+            share.iter().try_for_each(|&count| counts::add(&mut draft, tree, count))?;
+            sectors.push(draft.finish(tree, &mut self.writes.nodes));
+        }
+        Ok(sectors)
     }
 
     /// Trees that go over old ones must all take effect at once. So they are first written to the
@@ -167,12 +203,6 @@ impl Contents {
         for &extent in &self.extents {
             extents::insert(&mut draft, tree, extent)?;
         }
-
-        let sector = draft.blocks.remove(&tree.root().address).expect("the root is never freed");
-        for (address, mut node) in draft.blocks {
-            seal(&mut node);
-            writes.push((address, node.into()));
-        }
-        Ok(sector)
+        Ok(draft.finish(tree, writes))
     }
 }

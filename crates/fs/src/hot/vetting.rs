@@ -78,6 +78,8 @@ impl Message<Work> {
             }
             Self::Count(orphans) => orphans.iter().all(|&it| is_inode(it, geometry)),
             Self::ReadChunk(inode, bytes) => is_inode(*inode, geometry) && is_within_a_chunk(bytes),
+            Self::Quotas(table) => table.fits(geometry),
+            Self::Draw(_) | Self::Recount(_) => true,
             Self::Grown(growth) => growth.is_well_formed(),
             Self::Moving { from, to } => {
                 [from.0, to.directory, to.parent].iter().all(|&it| is_inode(it, geometry))
@@ -90,6 +92,7 @@ impl Message<Work> {
             | Self::ReportTail(inode)
             | Self::Durable { inode, .. }
             | Self::Shrunk(inode)
+            | Self::Unwalked(_, inode)
             | Self::SendStores(inode)
             | Self::ReportStores(inode)
             | Self::Removing(inode)

@@ -6,12 +6,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use glockworks_cluster::records::Target;
 use glockworks_cluster::{Incarnation, Tenure};
+use glockworks_format::counts::Account;
+use glockworks_format::quotas::Table;
 use glockworks_lock::claims::Claimant;
 use glockworks_runtime::{sleep, timeout};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::Peers;
+use super::allowances::{Draw, Recount};
 use super::watchers::Word;
 use crate::interface::{InodeId, MovedDirectory};
 use crate::volume::file::SIZE_MAX;
@@ -66,6 +69,14 @@ pub(crate) enum Message<W> {
     Recall(Recall),
     /// For the home of these bytes in the [shared cache](super::shared_cache).
     ReadChunk(InodeId, Range<u64>),
+    /// The answer is the receiver's own table, if that is newer.
+    Quotas(Table),
+    /// For the treasurer of [allowances](super::allowances).
+    Draw(Draw),
+    /// For every node. The answer is its slot's counts.
+    Recount(Recount),
+    /// For the walker of this tree, before the inode gets a new name in it. Its answer is empty.
+    Unwalked(Account, InodeId),
 }
 
 impl<W: Serialize> Message<W> {

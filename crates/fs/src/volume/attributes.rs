@@ -65,6 +65,7 @@ pub(crate) fn attributes_of(inode: &Inode) -> Attributes {
         changed: time(inode.changed),
         contents_version: inode.contents_version(),
         writers_turn: inode.writers_turn(),
+        quota_tree: inode.quota_tree(),
     }
 }
 
@@ -111,6 +112,9 @@ pub(crate) fn apply(
     changes: &AttributeChanges,
 ) -> Step<()> {
     require_sure(change, inode)?;
+    if changes.user.is_some() {
+        change.answer_to_quotas(inode);
+    }
     if let Some(size) = changes.size {
         touch(change.inode_mut(inode)?);
         if size < change.inode(inode)?.size.get() {

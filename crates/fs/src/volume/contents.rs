@@ -80,6 +80,7 @@ pub(crate) fn fill_hole(
     unwritten: bool,
 ) -> Step<Extent> {
     let tree = change.tree(inode);
+    change.answer_to_quotas(inode);
     let before = extents::floor(change, tree, hole.start)?;
     let goal = before.filter(|before| before.logical_end() == hole.start);
     let wanted = (hole.end - hole.start).try_into().unwrap_or(u32::MAX);

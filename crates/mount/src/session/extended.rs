@@ -7,6 +7,7 @@
 use bytes::Bytes;
 use glockworks_fs::access::{Credentials, ListKind};
 use glockworks_fs::interface::{Error, ExtendedAttributeMode, Operations};
+use glockworks_fs::quotas::Subject;
 use nix::errno::Errno;
 
 use crate::admission::deadlines::in_time;
@@ -23,6 +24,7 @@ fn take_supported_name(call: &mut Call, otherwise: Errno) -> Result<Bytes, Errno
     let namespaces: [&[u8]; 3] = [b"user.", b"trusted.", b"security."];
     if !namespaces.iter().any(|namespace| name.starts_with(namespace))
         && ListKind::named(&name).is_none()
+        && Subject::named(&name).is_none()
     {
         return Err(Errno::EOPNOTSUPP);
     }

@@ -13,6 +13,7 @@ use glockworks_format::Inode;
 
 use self::ancestry::Ancestry;
 use self::hosted::{SentRename, count_move, whose_host, worth_attracting};
+use super::borders::Borders;
 use super::remove::{check_expected, check_type};
 use super::{Names, links};
 use crate::access::Credentials;
@@ -136,6 +137,7 @@ impl Names {
         expected: Expected,
     ) -> Attempt<Renamed> {
         check_name(from.1).and(check_name(to.1))?;
+        let borders = Borders::around(self, [from.0, to.0]).await?;
         let mut hosts_can_do_it = mode != RenameMode::Exchange;
         let (mut ancestry, mut may_attract) = (None, hosts_can_do_it);
         // A host is first asked on the guess that the new name is free, and tells if it is not.
@@ -179,6 +181,9 @@ impl Names {
                 self.check_rename(caller, &locks, &rename).await?;
                 check_expected(Some(child), expected.from)?;
                 check_expected(other, expected.to)?;
+                if Borders::may_matter(self) {
+                    Box::pin(borders.admit_rename(self, &locks, rename.inodes())).await?;
+                }
                 self.once_renamed(&rename).await
             };
             let renamed = match judge.await {
