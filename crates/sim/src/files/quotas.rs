@@ -9,6 +9,7 @@ use glockworks_fs::access::Credentials;
 use glockworks_fs::interface::{Error, ExtendedAttributeMode, InodeId, Operations, Result};
 use glockworks_fs::quotas::{Amount, Change, Standing, Subject};
 
+use super::call::FIRST_OWNERSHIP;
 use super::mount::Mount;
 use super::{Shape, Simulation, Upper, work_under_faults};
 use crate::world::world;
@@ -79,7 +80,7 @@ pub async fn simulate() {
     let simulation = Simulation::start_under(Upper::StandIn, Shape::draw()).await;
     let (empty, root) = (simulation.usage().await, simulation.root());
     let blocks = Some((2 * simulation.shape.volume.size_bytes / BLOCK_BYTES) as i64);
-    for subject in [Subject::Tree, Subject::User(0)] {
+    for subject in [Subject::Tree, Subject::User(FIRST_OWNERSHIP.user)] {
         let change = Change::Set { blocks, files: blocks };
         simulation.any_mount().await.change_quota(root, subject, change).await;
     }

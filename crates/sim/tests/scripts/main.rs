@@ -26,6 +26,7 @@ mod moves;
 mod outages;
 mod overlaps;
 mod punches;
+mod quotas;
 mod races;
 mod reaping;
 mod refusals;
