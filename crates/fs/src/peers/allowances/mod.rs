@@ -29,7 +29,6 @@ use super::messages::Message;
 use crate::interface::Error;
 use crate::setback::Attempt;
 use crate::volume::charges::{Budget, Round, spent};
-use crate::volume::shortage::Search;
 
 /// Between two recounts of a budget. It bounds what a program costs the farm by ignoring `EDQUOT`.
 const PAUSE_FOR_EACH_NODE: Duration = Duration::from_millis(1);
@@ -98,24 +97,19 @@ async fn ask<T: DeserializeOwned>(node: &Peers, to: Incarnation, what: Message<(
 }
 
 /// Ends when this node may add `growth` to its count, or fails with [`Error::OverQuota`].
-pub(crate) async fn draw(
-    node: &Rc<Peers>,
-    budget: Budget,
-    growth: i64,
-    search: Search,
-) -> Attempt<()> {
+pub(crate) async fn draw(node: &Rc<Peers>, budget: Budget, growth: i64) -> Attempt<()> {
     let (limits, reaper, here) =
         (&node.space.limits, &node.space.reaper, node.member.incarnation());
     let (allowance, started, mut has_reaped) = (limits.allowance(budget), now(), false);
-    if search != Search::Always && allowance.shortage.has_just_failed(reaper.has_litter()) {
-        return Err(Error::OverQuota.into());
-    }
     loop {
         let (table, had_litter) = (limits.table().unwrap_or_default(), reaper.has_litter());
         let count = node.inspect(crate::volume::View::Current, |at| spent(at, &table, budget));
         let wanted = count.await?.saturating_add(growth);
         if Some(wanted) <= allowance.ceiling.get() {
             return Ok(());
+        }
+        if allowance.was_just_refused(wanted, had_litter) {
+            return Err(Error::OverQuota.into());
         }
         let request = Draw { budget, version: table.version, wanted };
         let other = treasurer(&node.member.view()).filter(|&it| it != here);
@@ -134,7 +128,7 @@ pub(crate) async fn draw(
                 has_reaped = true;
             }
             Some(Drawn::Refused) => {
-                allowance.shortage.note_failure(search, started);
+                allowance.note_refusal(wanted, started, has_reaped);
                 return Err(Error::OverQuota.into());
             }
             Some(Drawn::OutOfStep) if let Some(treasurer) = other => {
