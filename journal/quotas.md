@@ -1,0 +1,47 @@
++++
+topic = "running"
+about = "how quotas are counted without a lock, shared among nodes, and put on a tree that is in use"
++++
+
+# Quotas
+
+One show or one user could fill the volume for everybody. The aim was a hard limit that takes no lock for a write, and costs a volume without quotas nothing.
+Only the chosen design was built. The figures for the others are arithmetic.
+
+## Counting
+
+Each inode names its innermost tree, in a field that it had spare. One hook at the end of a transaction compares each changed inode with what it was, and adds the difference to the node's own slot.
+So a count commits with its change, and hosts, tails, intents and the reaper needed no code of their own. A table of counts under one lock would have put that lock into every write and every demote.
+
+The counts do not depend on the limits, so `fsck` needs only the inodes. The feature bit is set by the first quota, under the lock that `grow` takes, so an old volume needs no upgrade.
+
+## Sharing what is left
+
+| Design | Overshoot | Messages to use up one quota on 1,000 nodes |
+|---|---|---|
+| Each node asks all the others, and takes a twentieth of its even share | 5% | 20,000 censuses, or 20 million calls, between every pair |
+| **The oldest node gives out allowances, and takes all back before it refuses** | None while all answer | Some tens of thousands |
+
+The unit test of the book fills a million units on 96 nodes of very uneven speeds with under 60 draws for each node, and under 20 recounts.
+The book is only in memory, and any change of the view voids it, so a new treasurer is no special case. An allowance is a ceiling on the slot's count, so a node that makes and deletes files never asks again.
+
+A recount waits 1 s for a silent node and then reads its slot from the disk. Waiting for its fencing would be exact, but would stall writes that need nothing of that node.
+
+At first every refusal earned a recount. Calls that queue for one lock would then have been refused ten a second on 96 nodes, so a node now repeats a refusal for as long again as it took.
+
+Stores into mapped holes are refused at their writeback, as on a full volume. Never refusing them would lose nothing, but the main job writes its frames that way, and would have had no limit.
+
+## A tree that is in use
+
+Comparing two directories' trees gives false `EXDEV`s while a walk is half done, so a rename then goes by their ancestors. I first meant to walk again until a pass changed nothing, but a name can slip past every pass.
+Instead a rename tells the walker. If the walker dies, the treasurer starts again.
+
+By reasoning, one window is left, and no test has met it. A directory leaves the tree on a node that has not yet heard of the walk, while a node that has renames something inside it. That inode is then charged to the tree that it has left.
+
+## Cost
+
+## Not done
+
+- `df` inside a tree shows the volume, not the quota. There are no soft limits, groups' quotas or metrics.
+- `df` takes the few blocks of a node's own counts for free, once its slot has more than about ten accounts.
+- No farm larger than the one above has run with quotas, and none has run the main job into its limit.
