@@ -9,11 +9,10 @@ use std::rc::Rc;
 
 use glockworks_format::counts::{self, Account, Amount, Charge};
 use glockworks_format::quotas::{NO_LIMIT, Table};
-use glockworks_runtime::Instant;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::shortage::{Search, Shortage};
+use super::shortage::Shortage;
 use super::{Step, Stop, Transaction, Want};
 use crate::signal::Signal;
 
@@ -44,23 +43,7 @@ pub(crate) struct Allowance {
     pub(crate) ceiling: Cell<Option<i64>>,
     /// A grant from before this is void.
     pub(crate) recalled_in: Cell<Round>,
-    /// The count that it was last refused.
-    refused: Cell<Option<i64>>,
-    shortage: Shortage,
-}
-
-/// A refusal costs a recount, so calls that are queued for one lock must not each earn their own.
-impl Allowance {
-    pub(crate) fn note_refusal(&self, wanted: i64, started: Instant, despite_deletes: bool) {
-        self.refused.set(Some(wanted));
-        let search = if despite_deletes { Search::UnlessJustFailed } else { Search::Always };
-        self.shortage.note_failure(search, started);
-    }
-
-    pub(crate) fn was_just_refused(&self, wanted: i64, has_litter: bool) -> bool {
-        self.refused.get().is_some_and(|it| it <= wanted)
-            && self.shortage.has_just_failed(has_litter)
-    }
+    pub(crate) shortage: Shortage,
 }
 
 /// What a node knows of the volume's quotas.
@@ -85,10 +68,7 @@ impl Limits {
     /// Returns whichever is newer.
     pub(crate) fn adopt(&self, table: Table) -> Rc<Table> {
         self.table().filter(|known| known.version >= table.version).unwrap_or_else(|| {
-            for allowance in self.allowances.borrow().values() {
-                allowance.ceiling.set(None);
-                allowance.refused.set(None);
-            }
+            self.allowances.borrow().values().for_each(|allowance| allowance.ceiling.set(None));
             self.changed.raise();
             Rc::clone(self.table.borrow_mut().insert(Rc::new(table)))
         })
@@ -149,7 +129,8 @@ pub(super) fn enter(
                 && measure.of(quota.limit) != NO_LIMIT
                 && Some(spent(change, &table, budget)?) > limits.allowance(budget).ceiling.get()
             {
-                return Err(Stop::Wants(Want::Allowance { account, measure, growth }));
+                let search = change.search;
+                return Err(Stop::Wants(Want::Allowance { account, measure, growth, search }));
             }
         }
     }

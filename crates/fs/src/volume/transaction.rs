@@ -51,6 +51,7 @@ pub(crate) enum Want {
         account: Account,
         measure: Measure,
         growth: i64,
+        search: Search,
     },
     /// Room for a tree node, only to split the unwritten extent that has this page.
     RoomToSplit {

@@ -25,6 +25,7 @@ use crate::node::{Remedies, Remedy, stands_on};
 use crate::peers::allowances::draw;
 use crate::setback::Attempt;
 use crate::volume::charges::Budget;
+use crate::volume::shortage::Search;
 use crate::volume::{Owner, Step, Transaction};
 
 /// The calls on names.
@@ -74,8 +75,8 @@ impl Remedies for Names {
         Box::pin(async move { self.save_new_version(inode).await })
     }
 
-    fn draw_allowance(self: Rc<Self>, budget: Budget, growth: i64) -> Remedy {
-        Box::pin(async move { draw(&self, budget, growth).await })
+    fn draw_allowance(self: Rc<Self>, budget: Budget, growth: i64, search: Search) -> Remedy {
+        Box::pin(async move { draw(&self, budget, growth, search).await })
     }
 
     fn recall_claims(self: Rc<Self>, directory: InodeId, slot: Option<u32>) -> Remedy {

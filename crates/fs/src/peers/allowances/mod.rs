@@ -29,6 +29,7 @@ use super::messages::Message;
 use crate::interface::Error;
 use crate::setback::Attempt;
 use crate::volume::charges::{Budget, Round, spent};
+use crate::volume::shortage::Search;
 
 /// Between two recounts of a budget. It bounds what a program costs the farm by ignoring `EDQUOT`.
 const PAUSE_FOR_EACH_NODE: Duration = Duration::from_millis(1);
@@ -97,19 +98,24 @@ async fn ask<T: DeserializeOwned>(node: &Peers, to: Incarnation, what: Message<(
 }
 
 /// Ends when this node may add `growth` to its count, or fails with [`Error::OverQuota`].
-pub(crate) async fn draw(node: &Rc<Peers>, budget: Budget, growth: i64) -> Attempt<()> {
+pub(crate) async fn draw(
+    node: &Rc<Peers>,
+    budget: Budget,
+    growth: i64,
+    search: Search,
+) -> Attempt<()> {
     let (limits, reaper, here) =
         (&node.space.limits, &node.space.reaper, node.member.incarnation());
     let (allowance, started, mut has_reaped) = (limits.allowance(budget), now(), false);
+    if search != Search::Always && allowance.shortage.has_just_failed(reaper.has_litter()) {
+        return Err(Error::OverQuota.into());
+    }
     loop {
         let (table, had_litter) = (limits.table().unwrap_or_default(), reaper.has_litter());
         let count = node.inspect(crate::volume::View::Current, |at| spent(at, &table, budget));
         let wanted = count.await?.saturating_add(growth);
         if Some(wanted) <= allowance.ceiling.get() {
             return Ok(());
-        }
-        if allowance.was_just_refused(wanted, had_litter) {
-            return Err(Error::OverQuota.into());
         }
         let request = Draw { budget, version: table.version, wanted };
         let other = treasurer(&node.member.view()).filter(|&it| it != here);
@@ -128,7 +134,7 @@ pub(crate) async fn draw(node: &Rc<Peers>, budget: Budget, growth: i64) -> Attem
                 has_reaped = true;
             }
             Some(Drawn::Refused) => {
-                allowance.note_refusal(wanted, started, has_reaped);
+                allowance.shortage.note_failure(search, started);
                 return Err(Error::OverQuota.into());
             }
             Some(Drawn::OutOfStep) if let Some(treasurer) = other => {
