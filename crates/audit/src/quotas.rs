@@ -78,7 +78,8 @@ impl<'a> CappedTree<'a> {
     pub fn check_and_refill(&mut self) -> Result<()> {
         let cluster = self.cluster;
         for (owner, &confirmed) in (0..).zip(&self.confirmed_bytes) {
-            let found = fs::read(hoard(cluster, (owner + 1) % cluster.nodes, owner))?;
+            let found = fs::read(hoard(cluster, (owner + 1) % cluster.nodes, owner))
+                .context("cannot read the capped tree")?;
             let sound = found.iter().take_while(|&&byte| byte == PIECE[0]).count() as u64;
             ensure!(sound >= confirmed, "capped/{owner} has {sound} of {confirmed} synced bytes");
         }
@@ -88,7 +89,7 @@ impl<'a> CappedTree<'a> {
             let mut writes = (0..=LIMIT_BYTES).step_by(PIECE.len()).map(|_| file.write_all(&PIECE));
             let refusal = writes.find_map(Result::err).context("the quota refused nothing")?;
             ensure!(refusal.kind() == ErrorKind::QuotaExceeded, "a full quota gave: {refusal}");
-            file.sync_all()?;
+            file.sync_all().context("cannot sync what the quota admitted")?;
             Ok(file)
         };
         let files: Result<Vec<File>> = thread::scope(|scope| {
@@ -101,7 +102,7 @@ impl<'a> CappedTree<'a> {
         self.confirmed_bytes.clear();
         for file in files {
             let kept = file.metadata()?.len() / 2;
-            file.set_len(kept)?;
+            file.set_len(kept).context("cannot truncate at the quota")?;
             self.confirmed_bytes.push(kept);
         }
         Ok(())

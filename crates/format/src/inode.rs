@@ -115,6 +115,8 @@ impl Inode {
     pub const WAS_EXECUTABLE: u32 = 8;
     /// A flag: the directory has [`crate::claimants`], so its entries may not be its true names.
     pub const CLAIMED: u32 = 16;
+    /// A flag: the inode has a [`Self::quota_tree`].
+    const COUNTED: u32 = 32;
     /// A flag: no node has ever set out to take a name from the inode, unless it died doing so.
     /// It is set only on a volume with intents, which no program that would fail to clear it can open.
     pub const HAS_EVERY_NAME: u32 = 64;
@@ -200,10 +202,12 @@ impl Inode {
             FileType::Directory => self.slot_blocks.get() as u64,
             _ => self.parent.get(),
         };
-        Some(Account(top)).filter(|&tree| tree >= Account::LEAST_TREE)
+        Some(Account(top))
+            .filter(|&tree| self.has_flag(Self::COUNTED) && tree >= Account::LEAST_TREE)
     }
 
     pub fn set_quota_tree(&mut self, tree: Option<Account>) {
+        self.set_flag(Self::COUNTED, tree.is_some());
         let top = tree.map_or(0, |tree| tree.0);
         match self.file_type() {
             Some(FileType::Directory) => self.slot_blocks.set(top as i64),

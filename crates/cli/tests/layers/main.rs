@@ -42,7 +42,7 @@ const FS: &Layers = &[
     &["coherence"],
     &["node"],
     &["volume"],
-    &["interface", "access", "setback", "settings", "signal"],
+    &["interface", "access", "quotas", "setback", "settings", "signal"],
 ];
 
 #[test]
