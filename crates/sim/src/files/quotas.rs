@@ -3,16 +3,22 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use glockworks_format::BLOCK_BYTES;
+use glockworks_disk::Disk;
+use glockworks_format::counts::read_in_place;
+use glockworks_format::{BLOCK_BYTES, Inode, read_geometry};
 use glockworks_fs::Filesystem;
 use glockworks_fs::access::Credentials;
-use glockworks_fs::interface::{Error, ExtendedAttributeMode, InodeId, Operations, Result};
+use glockworks_fs::interface::{Error, ExtendedAttributeMode, InodeId, Operations, Result, Usage};
 use glockworks_fs::quotas::{Amount, Change, Standing, Subject};
 
-use super::call::FIRST_OWNERSHIP;
+use super::call::{Call, FIRST_OWNERSHIP};
 use super::mount::Mount;
+use super::volume::LONGEST_RETURN_OF_SPACE;
 use super::{Shape, Simulation, Upper, work_under_faults};
 use crate::world::world;
+
+/// Fewer move back into a sector of 512 bytes.
+const FEWEST_COUNTS_IN_A_BLOCK: usize = 10;
 
 impl Mount {
     /// Fails with [`Error::Counting`] until the change is complete.
@@ -87,5 +93,33 @@ pub async fn simulate() {
     let mut tenants = work_under_faults(&simulation).await;
     simulation.restart_and_take_stock(&mut tenants).await;
     simulation.any_mount().await.check_count(root).await;
-    simulation.check_space_comes_back(empty).await;
+    check_only_counts_stay(&simulation, empty).await;
+}
+
+/// As [`Simulation::check_space_comes_back`]. But what one slot has charged and another refunded stays
+/// in both, so a slot keeps its tree if it has more counts than fit in its sector.
+async fn check_only_counts_stay(simulation: &Simulation, empty: Usage) {
+    let (mount, root) = (simulation.any_mount().await, simulation.root());
+    mount.remove_contents(root).await.expect("nothing is wrong with the farm");
+    world().sleep(LONGEST_RETURN_OF_SPACE).await;
+    assert_eq!(mount.check_count(root).await, Amount { blocks: 0, files: 1 });
+    let mut missing_bytes = 0;
+    for host in simulation.farm.nodes() {
+        let mount = simulation.mount_where(|mount| mount.life.host == host).await;
+        let usage = mount.must(Call::Usage).await.expect("nothing is wrong with the farm").usage();
+        assert_eq!(Usage { free_bytes: empty.free_bytes, ..usage }, empty);
+        missing_bytes = missing_bytes.max(empty.free_bytes - usage.free_bytes);
+    }
+    let (report, disk) = (simulation.stop().await, simulation.farm.plan.medium.open());
+    let (geometry, mut kept) = (read_geometry(&*disk).await.expect("fsck has read it"), 0);
+    for address in geometry.slot_table().step_by(geometry.sector_bytes()) {
+        let sector = disk.read(address, geometry.sector_bytes()).await.expect("fsck has read it");
+        let counts = read_in_place(&*disk, &geometry, &sector).await.ok().flatten();
+        if counts.expect("fsck has read them").len() >= FEWEST_COUNTS_IN_A_BLOCK {
+            kept += Inode::view(&sector).blocks.get();
+        }
+    }
+    assert!(missing_bytes <= kept * BLOCK_BYTES, "{missing_bytes} bytes did not come back");
+    assert_eq!((report.used_inodes, report.used_blocks, report.pending_blocks), (1, kept, 0));
+    assert_eq!((report.directories, report.files, report.orphans), (1, 0, 0), "{report}");
 }
