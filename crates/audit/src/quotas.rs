@@ -86,6 +86,8 @@ impl<'a> CappedTree<'a> {
         let fill = |node| {
             let mut file =
                 File::options().create(true).append(true).open(hoard(cluster, node, node))?;
+            // A node that has failed tells once that the truncate may have been lost.
+            file.sync_all().or_else(|_| file.sync_all()).context("a loss was told twice")?;
             let mut writes = (0..=LIMIT_BYTES).step_by(PIECE.len()).map(|_| file.write_all(&PIECE));
             let refusal = writes.find_map(Result::err).context("the quota refused nothing")?;
             ensure!(refusal.kind() == ErrorKind::QuotaExceeded, "a full quota gave: {refusal}");
