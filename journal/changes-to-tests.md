@@ -1168,3 +1168,11 @@ The third remains: rot no longer lasts into later faults or the final reads.
 
 In `guest/detached`, a job whose `open` finds the mount dead now counts as told, since [the fix](bugs/old-kernels-detached-syncfs.md) ends the mount. No `syncfs` may give 0, as before.
 It now also demands that at least half of the jobs reach their `syncfs`, that a lone caller leaves the mount working 2 s later, and that a change made then is kept. No second reader has judged it yet.
+
+## Quotas
+
+Both tests were new, failed, and were changed by the author of the feature. Nobody else has checked that yet.
+
+- The simulation `quotas` demanded that every block come back. It now allows exactly the blocks of slots that have ten counts or more.
+- The audit's `quotas` took any failed `fsync` for a violation, though it leaves a truncate unsynced on a node that is then killed. It now allows one failure before it writes, and none after.
+- P67 said that quotas are refused. It now says that of `quotactl`.

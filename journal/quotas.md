@@ -27,7 +27,9 @@ The book is only in memory, and any change of the view voids it, so a new treasu
 
 A recount waits 1 s for a silent node and then reads its slot from the disk. Waiting for its fencing would be exact, but would stall writes that need nothing of that node.
 
-At first every refusal earned a recount. Calls that queue for one lock would then have been refused ten a second on 96 nodes, so a node now repeats a refusal for as long again as it took.
+Every refused call earns a recount. By arithmetic, calls that queue for one lock are then refused ten a second on 96 nodes, and a long queue times out.
+In a0fd6a90 a node repeated a refusal for as long again as it took. That refused a write just after another node had made room, so only writebacks do it now.
+The right cure is to share a refusal among the calls that began before its recount.
 
 Stores into mapped holes are refused at their writeback, as on a full volume. Never refusing them would lose nothing, but the main job writes its frames that way, and would have had no limit.
 
@@ -40,8 +42,19 @@ By reasoning, one window is left, and no test has met it. A directory leaves the
 
 ## Cost
 
+The main job on 24 nodes at 400 tasks/s, for each task, in this order. The machine grew busier from run to run, so the times say nothing. The events differ by no more than between the two runs without quotas.
+
+| | Packets | Calls | Places written | Processor ms | p99 ms |
+|---|---|---|---|---|---|
+| No quota | 62.1 | 9.59 | 10.9 | 10.0 | 50 |
+| A tree's and a user's, each with both limits | 63.3 | 9.94 | 11.3 | 11.7 | 90 |
+| No quota | 63.0 | 9.83 | 11.2 | 12.6 | 76 |
+
+Setting both quotas on 4,374 inodes took 0.18 s.
+
 ## Not done
 
 - `df` inside a tree shows the volume, not the quota. There are no soft limits, groups' quotas or metrics.
 - `df` takes the few blocks of a node's own counts for free, once its slot has more than about ten accounts.
+- What one slot has charged and another refunded stays in both, with any blocks that it takes.
 - No farm larger than the one above has run with quotas, and none has run the main job into its limit.
