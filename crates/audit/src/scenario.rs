@@ -225,6 +225,11 @@ pub fn all() -> Vec<Scenario> {
             "An operator fences a node, drains and restarts masters, and grows the volume",
             &[FenceNode, DrainMaster, RollMasters, GrowVolume, GrowFullVolume],
         ),
+        farm(
+            "handover",
+            "An operator restarts nodes' daemons under their programs",
+            &[RestartNodes],
+        ),
         Scenario {
             seconds: 180,
             ..farm(

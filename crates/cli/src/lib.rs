@@ -53,7 +53,9 @@ enum Command {
     /// Watch the hottest paths and the busiest nodes
     Top(inspect::top::Arguments),
     /// Cut a node off from the disk and free its locks; it loses what it has not synced
-    Fence(orders::FenceArguments),
+    Fence(orders::NodeArguments),
+    /// Replace a node's daemon with the program now installed there, while its jobs keep their files and locks
+    Restart(orders::NodeArguments),
     /// Have a master hand its locks to the others, and stand by
     Drain(orders::DrainArguments),
     /// Check the volume, or repair it; exit with 0 only if it is clean
@@ -140,6 +142,7 @@ fn run(command: &Command) -> Result<()> {
         Command::Locks(arguments) => inspect::locks::run(arguments),
         Command::Top(arguments) => inspect::top::run(arguments),
         Command::Fence(arguments) => orders::fence(arguments),
+        Command::Restart(arguments) => orders::restart(arguments),
         Command::Drain(arguments) => orders::drain(arguments),
         Command::Fsck(arguments) => volume::fsck(arguments),
         Command::Init(arguments) => init::run(arguments),

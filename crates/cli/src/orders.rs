@@ -1,11 +1,15 @@
-//! `fence`, `drain` and `raise-level`: telling the masters to act, and waiting until the view shows that they have.
+//! `fence`, `restart`, `drain` and `raise-level`: telling masters or nodes to act, and waiting until the view shows that they have.
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
-use glockworks_cluster::{Incarnation, Order, StoreError, View, give_order, read_view};
+use glockworks_cluster::observer::{Question, Summary};
+use glockworks_cluster::timing::HEIR_PATIENCE;
+use glockworks_cluster::{
+    Incarnation, Order, StoreError, View, ask_member, give_order, order_restart, read_view,
+};
 use glockworks_net::Build;
 use glockworks_runtime::{block_on, now, sleep, timeout};
 
@@ -19,7 +23,7 @@ const VIEW_ATTEMPTS: u32 = 4;
 const POLL: Duration = Duration::from_millis(50);
 
 #[derive(clap::Args)]
-pub struct FenceArguments {
+pub struct NodeArguments {
     #[command(flatten)]
     config: ConfigArgument,
     /// Its name, as `status` shows it, or the number of its incarnation
@@ -40,7 +44,7 @@ pub struct DrainArguments {
     undo: bool,
 }
 
-pub fn fence(arguments: &FenceArguments) -> Result<()> {
+pub fn fence(arguments: &NodeArguments) -> Result<()> {
     let wiring = Wiring::new(&arguments.config.load()?, None)?;
     let node = &arguments.node;
     block_on(async {
@@ -59,6 +63,56 @@ pub fn fence(arguments: &FenceArguments) -> Result<()> {
             began.elapsed().as_secs_f64()
         );
         Ok(())
+    })
+}
+
+pub fn restart(arguments: &NodeArguments) -> Result<()> {
+    let wiring = Wiring::new(&arguments.config.load()?, None)?;
+    let (node, network) = (&arguments.node, wiring.network());
+    block_on(async {
+        let (began, view) = (now(), current_view(&wiring).await?);
+        let member = find_member(&view, node)?;
+        let entry = &view.members[&member];
+        ensure!(entry.has_mount, "{node} is a command, and has no mount to hand over");
+        ensure!(entry.is_live(), "{node} is being restarted or fenced; see `glockworks status`");
+        let is_awake = async |member, address| {
+            let summary = ask_member::<Summary>(&*network, (member, address), Question::Summary);
+            matches!(timeout(ANSWER_PATIENCE, summary).await, Ok(Ok(it)) if !it.lease_left.is_zero())
+        };
+        ensure!(
+            is_awake(member, entry.address).await,
+            "{node} is silent or has no lease; see `glockworks status`"
+        );
+        let answer =
+            timeout(2 * OUTCOME_PATIENCE, order_restart(&*network, (member, entry.address))).await;
+        if let Some(why) = answer
+            .ok()
+            .with_context(|| format!("{node} has not obeyed yet, but the order stands"))??
+        {
+            bail!("{node} keeps its daemon: {why}");
+        }
+        // A daemon that has had to try again is the heir of its own heir.
+        let heir_in = |now: &View| {
+            let mut new = now.live().filter(|(id, _)| !view.members.contains_key(id));
+            let found = new.find(|(_, it)| {
+                it.heir_of.is_some()
+                    && it.name == entry.name
+                    && it.address.ip() == entry.address.ip()
+            });
+            found.map(|(id, it)| (id, it.clone()))
+        };
+        let hung_up = now();
+        while hung_up.elapsed() < 2 * HEIR_PATIENCE {
+            if let Some((heir, its)) = heir_in(&current_view(&wiring).await?)
+                && is_awake(heir, its.address).await
+            {
+                let (took, release) = (began.elapsed().as_secs_f64(), its.build.release);
+                println!("Restarted {node} in {took:.1} s. It runs release {release}.");
+                return Ok(());
+            }
+            sleep(POLL).await;
+        }
+        bail!("no new daemon has taken {node} over; see its log, and `glockworks status`")
     })
 }
 

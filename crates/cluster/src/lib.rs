@@ -45,9 +45,9 @@ pub use hold::{Hold, HoldError, LONGEST_HOLD};
 pub use ledger::{slots_recorded, slots_taken};
 pub use master::{MasterSettings, run_master, run_master_until};
 pub use member::{
-    CallError, CallHandler, DemoteFailed, Demoter, Environment, Hindsight, Holder, JoinError,
-    Keeper, LateHost, LongJob, Member, MemberSettings, OpenDisk, RecordCall, RecordLocks, Recovery,
-    Silences,
+    CallError, CallHandler, DemoteFailed, Demoter, Environment, Estate, Hindsight, Holder,
+    JoinError, Keeper, LateHost, LongJob, Member, MemberSettings, OpenDisk, RecordCall,
+    RecordLocks, Recovery, RestartOrders, Silences, order_restart,
 };
 pub use orders::{Order, give_order};
 pub use sentry::{Remains, Sentry};

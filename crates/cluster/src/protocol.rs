@@ -20,6 +20,7 @@ const MOST_MASTERS: usize = 1024;
 
 /// The first message to a master.
 #[derive(Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "a connection has only one")]
 pub enum Opening {
     Member {
         to: MasterId,
@@ -177,6 +178,14 @@ pub enum Wish {
         anchored_epoch: u64,
     },
     Quit,
+    /// As `Leave`, but its programs' locks are to be kept for its heir.
+    Bequeath,
+}
+
+impl Wish {
+    pub fn is_to_leave(self) -> bool {
+        matches!(self, Self::Leave { .. } | Self::Bequeath)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -204,6 +213,10 @@ pub enum CallOpening {
     Hold {
         to: Incarnation,
         length: std::time::Duration,
+    },
+    /// Answered only if the daemon stays, with a `String` that says why.
+    Restart {
+        to: Incarnation,
     },
 }
 

@@ -36,6 +36,8 @@ pub const MASTER_SILENCE: Duration = milliseconds(3_000);
 pub const PROBATION: Duration = milliseconds(3_000);
 /// How long a master that is told to stop spends on handing over.
 pub const RETIREMENT: Duration = milliseconds(1_200);
+/// How long a restarting member's place is kept, before it is fenced like any other.
+pub const HEIR_PATIENCE: Duration = Duration::from_secs(6);
 /// A standby master that nobody can reach is dropped from the view.
 pub const FORGET_MASTER: Duration = milliseconds(300_000);
 

@@ -127,6 +127,7 @@ impl Filesystem {
         let ring = begin_journal(&*node.member.disk(), &geometry, slot).await?;
 
         node.member.set_demoter(Rc::new(Demotions(Rc::downgrade(&node.hosts))));
+        node.member.take_inherited().into_iter().for_each(|holder| node.inherit(holder));
         start_serving(&reaper);
         node.tasks.spawn(write_commits(Rc::clone(&node), ring));
         node.tasks.spawn(commit_now_and_then(Rc::clone(&node)));
@@ -146,9 +147,30 @@ impl Filesystem {
     /// Writes everything back and leaves the cluster, with no journal to replay. No call may be
     /// running or follow.
     pub async fn stop(&self) -> Result<()> {
-        let Running { node, reaper, slot_holder, housekeeping, .. } = &*self.0;
+        let Running { node, reaper, .. } = &*self.0;
         node.end_all_uses();
         _ = timeout(LAST_REAPING, reaper.reap_everything()).await;
+        self.give_everything_back().await?;
+        node.member.leave().await;
+        node.end();
+        Ok(())
+    }
+
+    /// As [`Self::stop`], for a restart. What is open stays so, and the heir must close each of the
+    /// estate's glocks once, when it has opened the files for itself.
+    pub async fn bequeath(&self) -> Result<glockworks_cluster::Estate> {
+        let node = self.node();
+        node.is_restarting.set(true);
+        self.give_everything_back().await?;
+        let kept = node.take_locks_of_programs();
+        node.end_all_uses();
+        let estate = node.member.bequeath(kept).await;
+        node.end();
+        estate.ok_or(Error::Fenced)
+    }
+
+    async fn give_everything_back(&self) -> Result<()> {
+        let Running { node, slot_holder, housekeeping, .. } = &*self.0;
         housekeeping.stop();
         let release = |state: &Rc<crate::coherence::InodeState>| {
             node.member.release(lock_of(Kind::Inode, state.id))
@@ -156,8 +178,6 @@ impl Filesystem {
         join_all(node.inodes.all().iter().map(release)).await;
         node.storage.empty_journal().await?;
         drop(slot_holder.take());
-        node.member.leave().await;
-        node.end();
         Ok(())
     }
 

@@ -27,6 +27,11 @@ pub(crate) fn start_serving(node: &Rc<Reaper>) {
                     Err(Error::Invalid.into())
                 }
                 (Some(node), Ok(Message::Call(call))) => node.serve(caller, &call).await,
+                (Some(node), Ok(message))
+                    if node.is_restarting.get() && message.waits_for_an_heir() =>
+                {
+                    std::future::pending().await
+                }
                 (Some(node), Ok(Message::Moving { from, to })) => {
                     let receipt = node.upper.directory_will_move(from, to);
                     return postcard::to_stdvec(&receipt).unwrap_or_default().into();

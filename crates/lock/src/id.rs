@@ -45,6 +45,11 @@ impl Kind {
     pub fn is_evictable(self) -> bool {
         !matches!(self, Self::Host | Self::Group)
     }
+
+    /// Whether it stands for a node's programs, and so outlasts a restart of the daemon.
+    pub fn is_inherited(self) -> bool {
+        matches!(self, Self::Open | Self::Watch)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -30,8 +30,8 @@ pub mod records;
 pub mod rivalry;
 
 pub use client::{
-    Acquired, Client, ClientAction, ClientCounters, ClientSettings, GlockDump, ImpossibleGrant,
-    LocalWaiterDump, Told,
+    Acquired, Bequest, Client, ClientAction, ClientCounters, ClientSettings, GlockDump,
+    ImpossibleGrant, LocalWaiterDump, Told,
 };
 pub use id::{
     Epoch, Incarnation, Kind, LockId, MasterId, RequestId, SHARD_COUNT, ShardId, Tenure, Ticket,

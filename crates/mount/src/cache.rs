@@ -13,6 +13,7 @@ use rustc_hash::FxHashSet;
 use crate::barriers::gateway::Gateway;
 use crate::handles::UnsentClaims;
 use crate::handles::closes::Closes;
+use crate::handover::pause::Pause;
 use crate::linux::background::BackgroundLimit;
 use crate::machine::Machine;
 use crate::metadata::MetadataCache;
@@ -31,6 +32,7 @@ pub struct KernelCache {
     pub background: BackgroundLimit,
     pub closes: Rc<Closes>,
     pub unsent_claims: UnsentClaims,
+    pub pause: Pause,
 }
 
 rests_on!(KernelCache, files: Rc<SizeCache>);
@@ -43,6 +45,7 @@ impl KernelCache {
             files: SizeCache::new(PageCache::new(MetadataCache::new(gateway), buffer_bytes)),
             background: BackgroundLimit::default(),
             unsent_claims: Rc::default(),
+            pause: Pause::default(),
         })
     }
 

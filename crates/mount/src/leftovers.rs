@@ -62,8 +62,13 @@ impl Leftovers {
             Some(file) => file,
             None => memfd_create("glockworks-proof", MFdFlags::MFD_CLOEXEC)?.into(),
         })?;
+        Ok(Self::carried_on(proof, device, origin))
+    }
+
+    /// For a mount that the last daemon has handed over.
+    pub fn carried_on(proof: Proof, device: Device, origin: Option<Origin>) -> Self {
         origin.inspect(|&origin| proof.set_origin(origin));
-        Ok(Self { proof, device, origin: Cell::new(origin), switch: OnceCell::new() })
+        Self { proof, device, origin: Cell::new(origin), switch: OnceCell::new() }
     }
 
     pub fn origin(&self) -> Option<Origin> {

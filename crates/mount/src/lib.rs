@@ -5,7 +5,8 @@
 //! - At the top, [`run`] is a whole node, and [`Mount`] puts a [`Service`] into Linux's mount table.
 //!   A service has one `cache`, its record of what the kernel was given, and for each incarnation
 //!   of the node a `session`, which dispatches the requests. `requirements` refuses a machine on
-//!   which that could not be right, and `old_kernels` serves what only those send.
+//!   which that could not be right, and `old_kernels` serves what only those send. `handover` passes
+//!   the mount to a new daemon.
 //! - `names` serves the calls on paths.
 //! - `pages` hands data and sizes to the kernel, and takes them back before a glock is demoted.
 //! - `handles` has the open files and their locks.
@@ -28,6 +29,7 @@ mod callers;
 mod durability;
 mod fuse;
 mod handles;
+mod handover;
 mod leftovers;
 pub mod linux;
 pub mod machine;
@@ -53,6 +55,8 @@ pub use fuse::abi;
 pub use fuse::abi::opcode::name as operation_name;
 pub use fuse::device::Device;
 pub use fuse::request::Request;
+pub use handover::Successor;
+pub use handover::process::{REHEARSED, Succession, rehearse};
 pub use linux::mount_table::{
     Restrictions, TYPES, abort, connection_at, remount, restrictions_at, sever, type_of,
     writeback_settings,
@@ -76,6 +80,8 @@ pub enum MountError {
     Unfit(#[from] Unfit),
     #[error("cannot mount on {path}: {source}")]
     Mount { path: PathBuf, source: io::Error },
+    #[error("cannot take the mount over: {0}")]
+    Takeover(io::Error),
     #[error("the supervisor cannot work: {0}")]
     Supervisor(io::Error),
     #[error("the supervisor has died and cannot be replaced, so the node is not safe; mount again")]

@@ -3,7 +3,7 @@
 use std::ffi::OsString;
 use std::io::{self, Write};
 use std::net::IpAddr;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::Duration;
@@ -21,8 +21,9 @@ use crate::durability::exposure::Legacy;
 use crate::fuse::device::Device;
 use crate::fuse::doorstep::Doorstep;
 use crate::handles::locked_files::LockedFiles;
+use crate::handover::process::{self, Kit, Succession};
 use crate::leftovers::Leftovers;
-use crate::linux::bell::Rings;
+use crate::linux::bell::{Bell, Rings};
 use crate::linux::loop_device::LoopDevice;
 use crate::linux::machine::Linux;
 use crate::linux::own_mount::OwnMount;
@@ -61,7 +62,7 @@ pub struct Mount {
     device: Device,
     pub(crate) leftovers: Rc<Leftovers>,
     own_mount: OwnMount,
-    service: Service,
+    pub(crate) service: Service,
     /// Whether the kernel judges by access control lists, which only its handshake can settle.
     heeds_lists: bool,
     dirty_bytes: u64,
@@ -70,7 +71,7 @@ pub struct Mount {
     /// Until it has been mounted on.
     loop_device: Option<LoopDevice>,
     writes_from_copies: bool,
-    shortfalls: Vec<&'static str>,
+    shortfalls: Vec<String>,
     served: Option<mount_table::Served>,
 }
 
@@ -117,24 +118,8 @@ impl Mount {
                 (Some(Rc::new(rings)), loop_device)
             }
         };
-        let board = Board::create_file().map_err(MountError::Supervisor)?;
-        let doorstep = Doorstep::open(&board).map_err(MountError::Supervisor)?;
-        starvation::enter_loans_in(&board).map_err(MountError::Supervisor)?;
-        let linux = Linux::of_a_daemon(device.clone(), doorstep, refusal_leaves_entry);
-        let own_mount = linux.own_mount();
-        let machine: Rc<dyn Machine> = Rc::new(linux);
-        let link = Link::start(
-            Rc::clone(&machine),
-            supervisor_arguments,
-            device.clone(),
-            board,
-            &leftovers.proof,
-            ip,
-            rings.as_ref().map(|it| it.bell.clone()),
-        )
-        .map_err(MountError::Supervisor)?;
-        let mut service = Service::new(machine, link, buffer_bytes);
-        service.rings = rings;
+        let parts = (&device, &*leftovers, rings, refusal_leaves_entry);
+        let (service, own_mount) = start_service(parts, supervisor_arguments, ip, buffer_bytes)?;
         service.bar(barred);
         Ok(Self {
             mount_point,
@@ -150,9 +135,94 @@ impl Mount {
             predecessor,
             loop_device: Some(loop_device),
             writes_from_copies,
-            shortfalls,
+            shortfalls: shortfalls.into_iter().map(Into::into).collect(),
             served: None,
         })
+    }
+
+    /// As [`Self::prepare`], for the mount that the last program in this process has left in `letter`.
+    pub(crate) async fn take_over(
+        letter: RawFd,
+        settings: MountSettings,
+        ip: IpAddr,
+        origin: Option<Origin>,
+        buffer_bytes: u64,
+    ) -> io::Result<Self> {
+        let (kit, mut descriptors, state) = process::inherit(letter)?;
+        let Kit { mount_point, connection, heeds_lists, shortfalls, .. } = kit;
+        let bell = descriptors.split_off(4).try_into().ok();
+        let [device, loop_device, proof, board] =
+            descriptors.try_into().map_err(process::unreadable)?;
+        let device = Device::from(device);
+        procfs::mount()?;
+        let origin = origin.map(|fresh| kit.origin.unwrap_or(fresh));
+        let leftovers = Rc::new(Leftovers::carried_on(proof.into(), device.clone(), origin));
+        leftovers.note_mount(connection)?;
+        let keep = |bell| Rings::of(Bell::over(bell, device.clone(), &mount_point)?, syncers::may_overlap).map(Rc::new);
+        let rings = bell.map(keep).transpose()?;
+        rings.iter().try_for_each(|rings| rings.keep_resident())?;
+        let parts = (&device, &*leftovers, rings, kit.refusal_leaves_entry);
+        let started = start_service(parts, settings.supervisor_arguments, ip, buffer_bytes);
+        let (mut service, own_mount) = started.map_err(io::Error::other)?;
+        service.restore(&state).map_err(process::unreadable)?;
+        service.carry_on(&mount_point, connection);
+        own_mount.attach(&mount_point, connection, device.clone(), loop_device);
+        service.watch(&mount_point, connection).await;
+        kit.office.relieve(&board.into())?;
+        service.cache.background.attach(connection);
+        tuning::limit_dirty_bytes(connection, buffer_bytes);
+        Ok(Self {
+            mount_point,
+            source: settings.source,
+            restrictions: settings.restrictions,
+            on_mounted: settings.on_mounted,
+            device,
+            leftovers,
+            own_mount,
+            heeds_lists,
+            dirty_bytes: buffer_bytes,
+            predecessor: None,
+            loop_device: None,
+            writes_from_copies: service.cache.kernel.get().writes_from_copies,
+            service,
+            shortfalls,
+            served: Some(mount_table::Served::inherited(connection, kit.covered)?),
+        })
+    }
+
+    /// Call after [`Ended::HandedOver`], with no `await` in between. Returns only if it fails.
+    pub(crate) fn make_way_for(&self, succession: &Succession) -> io::Result<()> {
+        let mounted = self.served.as_ref().zip(self.own_mount.loop_device());
+        let (served, loop_device) =
+            mounted.filter(|_| self.device.is_connected()).ok_or(Errno::ENOTCONN)?;
+        let cache = &self.service.cache;
+        cache.link.hand_over(|office, board| {
+            let kit = Kit {
+                mount_point: self.mount_point.clone(),
+                connection: served.connection,
+                covered: served.covered.clone(),
+                heeds_lists: self.heeds_lists,
+                refusal_leaves_entry: cache.machine.refusal_leaves_entry(),
+                shortfalls: self.shortfalls.clone(),
+                origin: self.leftovers.origin(),
+                office,
+                descriptors: Vec::new(),
+            };
+            let proof = self.leftovers.proof.as_fd();
+            let mut descriptors =
+                vec![self.device.as_fd(), loop_device.as_fd(), proof, board.as_fd()];
+            descriptors
+                .extend(self.service.rings.iter().flat_map(|rings| rings.bell.descriptors()));
+            succession.run(kit, &descriptors, &self.service.save())
+        })
+    }
+
+    pub(crate) async fn lose_estate(&mut self) -> Result<(), MountError> {
+        self.service.lose_estate().await?;
+        if !self.service.are_old_holders_dead() {
+            self.leftovers.note_living_holders();
+        }
+        Ok(())
     }
 
     pub fn report_to(&mut self, observer: &Rc<Observer>) {
@@ -306,6 +376,39 @@ impl Mount {
         }
         rings.arm().map(|()| root)
     }
+}
+
+/// With its supervisor.
+fn start_service(
+    (device, leftovers, rings, refusal_leaves_entry): (
+        &Device,
+        &Leftovers,
+        Option<Rc<Rings>>,
+        bool,
+    ),
+    supervisor_arguments: Vec<OsString>,
+    ip: IpAddr,
+    buffer_bytes: u64,
+) -> Result<(Service, OwnMount), MountError> {
+    let board = Board::create_file().map_err(MountError::Supervisor)?;
+    let doorstep = Doorstep::open(&board).map_err(MountError::Supervisor)?;
+    starvation::enter_loans_in(&board).map_err(MountError::Supervisor)?;
+    let linux = Linux::of_a_daemon(device.clone(), doorstep, refusal_leaves_entry);
+    let own_mount = linux.own_mount();
+    let machine: Rc<dyn Machine> = Rc::new(linux);
+    let link = Link::start(
+        Rc::clone(&machine),
+        supervisor_arguments,
+        device.clone(),
+        board,
+        &leftovers.proof,
+        ip,
+        rings.as_ref().map(|it| it.bell.clone()),
+    )
+    .map_err(MountError::Supervisor)?;
+    let mut service = Service::new(machine, link, buffer_bytes);
+    service.rings = rings;
+    Ok((service, own_mount))
 }
 
 /// The path as the mount table spells it, found without touching what may be mounted there.

@@ -1,5 +1,6 @@
 //! A node's life: one mount, and as many incarnations as it takes.
 
+use std::os::fd::RawFd;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -16,7 +17,8 @@ use rustc_hash::FxHashSet;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::cache::KernelCache;
-use crate::linux::blocking::Lane;
+use crate::handover::process::{NewProgram, Succession};
+use crate::linux::blocking::{self, Lane};
 use crate::linux::starvation::{self, Reliever, Report};
 use crate::{Ended, Membership, Mount, MountError, MountSettings};
 
@@ -33,6 +35,7 @@ const UNMOUNT_PATIENCE: Duration = Duration::from_secs(1);
 /// For a node that is stopped while it joins, to finish that and then leave. A member that just
 /// vanishes, or was fenced and has not come back, costs its machine the power.
 const JOINING_PATIENCE: Duration = Duration::from_secs(5);
+const MOST_FALSE_STARTS: u32 = 8;
 const TRIAL_PAUSE: Duration = Duration::from_secs(3);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
 
@@ -43,6 +46,10 @@ pub struct NodeSettings {
     pub mount: MountSettings,
     /// Whether to wait for good, in place of failing, while the fence agent cannot give a status.
     pub awaits_controller: bool,
+    /// Without it, `glockworks restart` gets no answer.
+    pub succession: Option<Succession>,
+    /// In which the last program in this process has left its mount.
+    pub letter: Option<RawFd>,
 }
 
 /// Joins, mounts and serves, and rejoins whenever the node is fenced. Stops cleanly on `SIGTERM`,
@@ -77,13 +84,19 @@ async fn live(environment: &Environment, mut settings: NodeSettings) -> Result<(
     let stop_joining = stop_joining.shared();
 
     let buffer_bytes = settings.filesystem.memory_bytes / BUFFER_SHARE;
-    let mut mount = Mount::prepare(
-        settings.mount.clone(),
-        settings.member.ip,
-        settings.member.origin,
-        buffer_bytes,
-    )
-    .await?;
+    let (place, MemberSettings { ip, origin, .. }) =
+        (settings.mount.clone(), settings.member.clone());
+    let mut mount = match settings.letter {
+        None => Mount::prepare(place, ip, origin, buffer_bytes).await?,
+        Some(letter) => Mount::take_over(letter, place, ip, origin, buffer_bytes)
+            .await
+            .map_err(MountError::Takeover)?,
+    };
+    let orders = &environment.restart_orders;
+    if let Some(succession) = settings.succession.clone() {
+        mount.service.successor =
+            Some(Rc::new(NewProgram { succession, orders: Rc::clone(orders) }));
+    }
     settings.member.sentry = mount.cache().link.sentry();
     mount.report_to(&environment.observer);
     let leftovers = Rc::clone(&mount.leftovers);
@@ -91,20 +104,47 @@ async fn live(environment: &Environment, mut settings: NodeSettings) -> Result<(
     let environment = &Environment { has_unreachable_cache, ..environment.clone() };
     let serve = async {
         settings.member.origin = mount.leftovers.origin();
-        if !is_fit_to_mount(environment, &settings, stop.clone(), stop_joining.clone()).await? {
+        if settings.letter.is_none()
+            && !is_fit_to_mount(environment, &settings, stop.clone(), stop_joining.clone()).await?
+        {
             return Ok(());
         }
+        let mut false_starts = 0_u32;
         loop {
             settings.member.origin = mount.leftovers.origin();
+            settings.member.estate = mount.service.estate();
             let node = Incarnation::begin(environment, &settings, &mount, stop_joining.clone());
-            let Some(node) = node.await? else { return Ok(()) };
+            let node = node.await;
+            if let Err(error @ MountError::Join(JoinError::EstateLost)) = &node {
+                tracing::warn!(%error, "its programs' locks are lost; joining again");
+                mount.lose_estate().await?;
+                continue;
+            }
+            let Some(node) = node? else { return Ok(()) };
             let (relief, filesystem) = (Tasks::default(), node.filesystem.clone());
             relief.spawn(relieve_the_starved(filesystem.clone(), mount.cache()));
             match mount.serve(filesystem, &node, stop.clone()).await? {
                 Ended::Stopped => return Ok(()),
+                Ended::HandedOver if stop.clone().now_or_never().is_some() => {
+                    orders.refuse("it is being stopped")
+                }
+                // It is its own heir, and tries again.
+                Ended::HandedOver if !blocking::is_idle() => {
+                    tracing::info!("a thread waits for a held call, so those are served first");
+                    false_starts += 1;
+                    if false_starts.is_multiple_of(MOST_FALSE_STARTS) {
+                        orders.refuse("other nodes keep changing its open files; try again");
+                    }
+                }
+                Ended::HandedOver => {
+                    let failures =
+                        settings.succession.iter().filter_map(|it| mount.make_way_for(it).err());
+                    failures.for_each(|error| orders.refuse(&error.to_string()));
+                }
                 Ended::Fenced if node.was_aborted().await => return Err(MountError::Aborted),
                 Ended::Fenced => {
                     let reason = node.member.end_reason();
+                    orders.refuse("it was fenced; its log says why");
                     tracing::warn!(reason, "fenced; dropped every cache, and joining again");
                     if node.member.was_fenced_for_keeping_a_lock()
                         || node.filesystem.gave_up_as_hung()
@@ -292,6 +332,16 @@ impl Membership for Incarnation {
             return Err(synced.map_or_else(MountError::Stop, |()| MountError::Aborted));
         }
         self.filesystem.stop().await.map_err(MountError::Stop)
+    }
+
+    fn can_bequeath(&self) -> bool {
+        self.member.can_bequeath()
+    }
+
+    async fn bequeath(&self) -> Option<glockworks_cluster::Estate> {
+        // This does nothing to an incarnation that has left.
+        scopeguard::defer!(self.member.give_up("it could not write everything back for a restart"));
+        self.filesystem.bequeath().await.ok()
     }
 
     fn abandon(&self) {

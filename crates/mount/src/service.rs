@@ -7,10 +7,10 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::future::{LocalBoxFuture, OptionFuture, join};
+use futures::{FutureExt, StreamExt};
 use glockworks_cluster::observer::Observer;
-use glockworks_cluster::{RecordLocks, Silences};
+use glockworks_cluster::{Estate, RecordLocks, Silences};
 use glockworks_fs::interface::{Error, Operations, UpperCache};
 use glockworks_runtime::{next_beat, now, sleep, timeout, when_woken};
 use nix::errno::Errno;
@@ -20,7 +20,10 @@ use crate::admission::deadlines::Deadlines;
 use crate::cache::KernelCache;
 use crate::durability::exposure::Legacy;
 use crate::fuse::handshake;
+use crate::handles::reopening::kill_the_condemned;
 use crate::handles::table::Handles;
+use crate::handover::Successor;
+use crate::handover::state::Heirloom;
 use crate::linux::bell::Rings;
 use crate::linux::killer::Barred;
 use crate::machine::{Machine, Requests};
@@ -32,7 +35,7 @@ use crate::supervisor::{self, LEASE_MARGIN, Link};
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// How often to look at a lease that is short or has lapsed.
 const ANXIOUS_INTERVAL: Duration = Duration::from_millis(20);
-const WIND_DOWN_LIMIT: Duration = Duration::from_secs(60);
+pub(crate) const WIND_DOWN_LIMIT: Duration = Duration::from_secs(60);
 
 /// What the mount needs of one incarnation of a node, besides its file system.
 #[expect(async_fn_in_trait, reason = "a node is one thread, so no future needs to be Send")]
@@ -54,6 +57,15 @@ pub trait Membership {
     /// Writes everything back and leaves the cluster.
     async fn leave(&self) -> Result<(), MountError>;
 
+    fn can_bequeath(&self) -> bool {
+        false
+    }
+
+    /// As [`Self::leave`], but its programs' locks stay for an heir. `None` if it was fenced instead.
+    async fn bequeath(&self) -> Option<Estate> {
+        None
+    }
+
     /// Drops everything, after fencing.
     fn abandon(&self);
 }
@@ -64,11 +76,16 @@ pub enum Ended {
     Fenced,
     /// The incarnation has left cleanly, and the file system is unmounted.
     Stopped,
+    /// The incarnation has left an [estate](Service::estate), and calls are held for its heir.
+    HandedOver,
 }
 
 pub struct Service {
     pub(crate) cache: Rc<KernelCache>,
-    handles: Rc<RefCell<Handles>>,
+    pub(crate) handles: Rc<RefCell<Handles>>,
+    /// Without one, the daemon cannot be restarted.
+    pub successor: Option<Rc<dyn Successor>>,
+    pub(crate) heirloom: Option<Heirloom>,
     deadlines: Rc<Deadlines>,
     walks: Walks,
     pub(crate) observer: Rc<Observer>,
@@ -83,6 +100,8 @@ impl Service {
         Self {
             cache: KernelCache::new(machine, link, buffer_bytes),
             handles: Rc::default(),
+            successor: None,
+            heirloom: None,
             deadlines: Rc::default(),
             walks: Walks::default(),
             observer: Rc::default(),
@@ -133,6 +152,11 @@ impl Service {
         connection: u64,
     ) {
         self.cache.link.publish_lease(|| membership.lease_left());
+        self.watch(mount_point, connection).await;
+    }
+
+    /// The same, under the lease that has been published.
+    pub async fn watch(&mut self, mount_point: &Path, connection: u64) {
         self.reader = Some(self.cache.machine.requests());
         self.cache.device.set(connection);
         self.cache.link.watch(mount_point, connection).await;
@@ -146,6 +170,17 @@ impl Service {
         handles.review_exposure(|_| true);
         handles.exposure.replace_the_last(mount_point);
         handles.locked.keep_for(mount_point, connection);
+    }
+
+    /// The same, for a mount that has been handed over with its losses.
+    pub(crate) fn carry_on(&self, mount_point: &Path, connection: u64) {
+        let (mut handles, untold) =
+            (self.handles.borrow_mut(), Legacy::of(mount_point, false).inodes);
+        handles.exposure.keep_mark(mount_point, connection, &self.cache.at_risk);
+        untold.into_iter().for_each(|inode| handles.exposure.note_loss(inode, None));
+        handles.review_exposure(|_| true);
+        handles.exposure.replace_the_last(mount_point);
+        handles.locked.carry_on(mount_point, connection);
     }
 
     pub(crate) fn bar(&self, barred: Barred) {
@@ -207,20 +242,27 @@ impl Service {
             outcome = self.serve_until(&session, membership, stop, detach) => outcome,
         };
         self.walks = session.abandon();
+        self.cache.names.gives_no_timeouts.set(false);
+        session.fail_set_aside();
         if let Ok(Ended::Fenced) = outcome {
             membership.abandon();
             session.collect_losses();
-            self.cache.names.guard_against_all_awaited();
-            self.cache.names.let_all_absences_lapse();
-            tokio::select! {
-                biased;
-                () = link.purge() => self.cache.all_pages_gone(),
-                () = link.gone() => return Err(MountError::SupervisorGone),
-            }
-            self.handles.borrow_mut().lose_locks();
-            session.kill_the_condemned().await;
+            self.clean_up_after_fencing().await?;
         }
         outcome
+    }
+
+    pub(crate) async fn clean_up_after_fencing(&self) -> Result<(), MountError> {
+        self.cache.names.guard_against_all_awaited();
+        self.cache.names.let_all_absences_lapse();
+        tokio::select! {
+            biased;
+            () = self.cache.link.purge() => self.cache.all_pages_gone(),
+            () = self.cache.link.gone() => return Err(MountError::SupervisorGone),
+        }
+        self.handles.borrow_mut().lose_locks();
+        kill_the_condemned(&self.handles, &self.cache).await;
+        Ok(())
     }
 
     async fn serve_until<F: Operations>(
@@ -232,7 +274,8 @@ impl Service {
     ) -> Result<Ended, MountError> {
         let reader = self.reader.as_mut().expect("`connect` comes first");
         let link = &self.cache.link;
-        let mut serving = pin!(serve_requests(reader, session, link, membership));
+        let mut serving = pin!(serve_requests(reader, session, membership, self.heirloom.take()));
+        let successor = self.successor.as_deref();
         let (mut unmounted, mut outcome) = (false, Ok(Ended::Stopped));
         let must_end = self.rings.as_ref().map(|rings| rings.must_end.notified());
         let end = async {
@@ -242,6 +285,7 @@ impl Service {
                 () = stop => Ok(Ended::Stopped),
                 () = link.gone() => Err(MountError::SupervisorGone),
                 Some(()) = OptionFuture::from(must_end) => Err(MountError::SyncsUntold),
+                () = session.await_handover(membership, successor) => Ok(Ended::HandedOver),
             }
         };
         tokio::select! {
@@ -253,7 +297,18 @@ impl Service {
             () = &mut serving => unmounted = true,
         }
 
+        if let (Ok(Ended::HandedOver), Some(successor)) = (&outcome, successor) {
+            let serving = serving.then(|()| std::future::pending());
+            self.heirloom = tokio::select! {
+                biased;
+                heirloom = Box::pin(session.hand_over(membership, successor)) => heirloom,
+                never = serving => never,
+            };
+            return Ok(if self.heirloom.is_some() { Ended::HandedOver } else { Ended::Fenced });
+        }
+
         tracing::info!("unmounting");
+        session.end_pause();
         let was_asked = outcome.is_ok();
         let leave = async {
             if was_asked {
@@ -288,11 +343,16 @@ impl Service {
 async fn serve_requests<F: Operations>(
     reader: &mut Requests,
     session: &Rc<Session<F>>,
-    link: &Link,
     membership: &impl Membership,
+    heirloom: Option<Heirloom>,
 ) {
-    session.reopen_files().await;
+    let link = &session.cache.link;
+    match heirloom {
+        Some(heirloom) => session.reopen_as_heir(heirloom),
+        None => session.reopen_files().await,
+    }
     session.kill_the_condemned().await;
+    session.end_pause();
     loop {
         tokio::select! {
             biased;
@@ -304,6 +364,7 @@ async fn serve_requests<F: Operations>(
             }
         }
         session.note_cover();
+        session.pass_on_held();
         tokio::select! {
             biased;
             () = take_back(session, link, membership) => {}

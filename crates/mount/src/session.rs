@@ -69,7 +69,11 @@ impl<F: Operations> Session<F> {
         })
     }
 
-    pub fn dispatch(self: &Rc<Self>, request: Request) {
+    pub fn dispatch(self: &Rc<Self>, mut request: Request) {
+        if self.cache.pause.is_on.get() {
+            let Some(urgent) = self.hold(request) else { return };
+            request = urgent;
+        }
         let code = request.header.opcode;
         match code {
             opcode::FORGET => return self.forget(request.header.node, request.peek().unwrap_or(0)),

@@ -190,6 +190,7 @@ impl<'a> Injection<'a> {
             FenceNode => self.strike(number).order_fence(number),
             DrainMaster => self.drain(master[0]),
             RollMasters => masters.iter().try_for_each(|&master| self.replace_gently(master)),
+            RestartNodes => self.restart_nodes_from(number),
             GrowVolume => self.grow(),
             GrowFullVolume => self.reach(NobodyElseFenced).fill_volume(number, Self::grow_and_work),
 

@@ -81,6 +81,7 @@ pub enum Kind {
     FenceNode,
     DrainMaster,
     RollMasters,
+    RestartNodes,
     GrowVolume,
     GrowFullVolume,
     BlinkEtcdMember,
@@ -173,6 +174,7 @@ impl Kind {
                 | FenceNode
                 | DrainMaster
                 | RollMasters
+                | RestartNodes
                 | GrowVolume
                 | GrowFullVolume
                 | KillOnFullVolume

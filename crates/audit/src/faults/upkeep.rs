@@ -55,6 +55,12 @@ impl Injection<'_> {
         self.wait_for_state(master, "up")
     }
 
+    /// It strikes nobody, so no call may fail, no client die, and no node be fenced.
+    pub fn restart_nodes_from(&mut self, first: Node) -> Result<()> {
+        let mut nodes = (first..first + 3).map(|node| Process::Node(node % self.stage.crew.nodes));
+        nodes.try_for_each(|node| self.order(&["restart", &node.to_string()]))
+    }
+
     pub fn grow(&mut self) -> Result<()> {
         let more = self.random.random_range(1..64);
         let size = self.stage.cluster.gigabytes.fetch_add(more, Ordering::Relaxed) + more;

@@ -6,9 +6,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use glockworks_cluster::TraceFile;
+use glockworks_cluster::{Environment, TraceFile, read_view};
 use glockworks_mount::linux::procfs;
-use glockworks_mount::{MountSettings, NodeSettings, Restrictions};
+use glockworks_mount::{MountSettings, NodeSettings, Restrictions, Succession};
 use glockworks_runtime::{block_on, spawn};
 use nix::errno::Errno;
 
@@ -50,6 +50,12 @@ pub struct Arguments {
     /// Wait for good while the fence agent cannot give this machine's status.
     #[arg(long, hide = true)]
     await_controller: bool,
+    // A daemon gives these two to the program that is to take its place, and nobody else has a use for
+    // them. See journal/handing-a-mount-over.md.
+    #[arg(long, hide = true)]
+    rehearse: bool,
+    #[arg(long, hide = true)]
+    take_over: Option<i32>,
     /// Where the volume appears
     #[arg(value_name = "FOLDER")]
     mount_point: PathBuf,
@@ -58,7 +64,14 @@ pub struct Arguments {
 pub fn run(arguments: &Arguments) -> Result<()> {
     let config = arguments.config.load()?;
     let mount_point = arguments.mount_point.clone();
-    check_mount_point(&mount_point)?;
+    if arguments.take_over.is_none() && !arguments.rehearse {
+        check_mount_point(&mount_point)?;
+    }
+    // Found now: after an upgrade, this path is the new program, and `current_exe` names no file.
+    let program = std::env::current_exe()?;
+    let is_for_good =
+        |word: &std::ffi::OsString| !word.as_encoded_bytes().starts_with(b"--take-over=");
+    let words = std::env::args_os().filter(is_for_good).collect();
     let name = match &arguments.name {
         Some(name) => name.clone(),
         None => nix::unistd::gethostname()?.to_string_lossy().into_owned(),
@@ -86,6 +99,9 @@ pub fn run(arguments: &Arguments) -> Result<()> {
 
     block_on(async {
         let (mut environment, member) = wiring.membership(&name).await?;
+        if arguments.rehearse {
+            return rehearse(&environment, &name).await;
+        }
         if let Some(path) = config.trace_file(&name)? {
             let mut file = TraceFile::open(path)?;
             file.has_fences = config.ceph.is_some();
@@ -117,9 +133,27 @@ pub fn run(arguments: &Arguments) -> Result<()> {
                 supervisor_arguments: vec!["supervise".into()],
             },
             awaits_controller: arguments.await_controller,
+            succession: Some(Succession { program, arguments: words, make_way }),
+            letter: arguments.take_over,
         };
         Ok(glockworks_mount::run(&environment, settings).await?)
     })
+}
+
+async fn rehearse(environment: &Environment, name: &str) -> Result<()> {
+    let view = read_view(&*environment.store).await?;
+    ensure!(
+        view.is_some_and(|view| view.live().any(|(_, entry)| entry.name == name)),
+        "the configured cluster has no node called {name}; to change either, unmount and mount again"
+    );
+    glockworks_mount::rehearse()?;
+    crate::logging::say(glockworks_mount::REHEARSED);
+    Ok(())
+}
+
+fn make_way() {
+    super::precedence::give_up();
+    crate::logging::finish();
 }
 
 pub fn check_mount_point(mount_point: &Path) -> Result<()> {

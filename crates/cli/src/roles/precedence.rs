@@ -47,8 +47,18 @@ pub async fn take_while_hosting(observer: Rc<Observer>) {
         if is_ahead != (now < busy_until) {
             is_ahead = !is_ahead;
             set_policy_of_all_threads(if is_ahead { libc::SCHED_RR } else { usual_policy });
+            POLICY_TO_RESTORE.set(is_ahead.then_some(usual_policy));
         }
     }
+}
+
+thread_local! {
+    static POLICY_TO_RESTORE: std::cell::Cell<Option<i32>> = const { std::cell::Cell::new(None) };
+}
+
+/// The next program in this process would take the policy for the operator's choice, and keep it.
+pub fn give_up() {
+    POLICY_TO_RESTORE.take().into_iter().for_each(set_policy_of_all_threads);
 }
 
 #[expect(unsafe_code, reason = "there is no safe wrapper for this call")]

@@ -104,6 +104,8 @@ async fn serve(config: &Config, name: &str, mount_point: &Path) -> Result<()> {
             supervisor_arguments: vec!["supervise".into()],
         },
         awaits_controller: false,
+        succession: None,
+        letter: None,
     };
     let master = run_master(Rc::clone(&environment.network), Rc::clone(&environment.store), master);
     tokio::select! {

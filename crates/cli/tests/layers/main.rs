@@ -17,6 +17,7 @@ const MOUNT: &Layers = &[
         "service",
         "session",
         "cache",
+        "handover",
         "leftovers",
         "old_kernels",
     ],

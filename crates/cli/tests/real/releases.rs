@@ -12,7 +12,7 @@ use crate::orders::stop;
 use crate::workloads::render;
 
 /// A copy of the program that calls itself release 99.0.0, and speaks `levels`.
-pub fn another_release(farm: &Farm, levels: Levels) -> PathBuf {
+fn another_release(farm: &Farm, levels: Levels) -> PathBuf {
     let labelled = |release: [u16; 3], Levels { oldest, newest }| {
         let numbers = release.into_iter().chain([oldest, newest]).flat_map(u16::to_ne_bytes);
         Vec::from_iter(b"glockworks build".iter().copied().chain(numbers))
@@ -23,13 +23,17 @@ pub fn another_release(farm: &Farm, levels: Levels) -> PathBuf {
     program[place..][..this.len()].copy_from_slice(&labelled([99, 0, 0], levels));
     let path = farm.path(&format!("from-{}/glockworks", levels.oldest));
     fs::write(farm.path("draft"), program).unwrap();
-    // Another test's child could keep a file that this process writes open, and so from being run.
-    Job::start(Command::new("install").arg("-D").arg(farm.path("draft")).arg(&path)).succeeds();
+    install(&farm.path("draft"), &path);
     fs::remove_file(farm.path("draft")).unwrap();
     path
 }
 
-pub fn run(program: &Path, words: &str, farm: &Farm) -> Job {
+/// Another test's child could keep a file that this process writes open, and so from being run.
+fn install(from: &Path, to: &Path) {
+    Job::start(Command::new("install").arg("-D").args([from, to])).succeeds();
+}
+
+fn run(program: &Path, words: &str, farm: &Farm) -> Job {
     Job::start(Command::new(program).args(words.split(' ')).arg(farm.path("")))
 }
 
@@ -42,41 +46,46 @@ fn releases(status: &Value) -> Vec<&str> {
 #[test]
 // needs: cores=4 seconds=30
 fn every_process_is_replaced_under_load_and_then_the_level_rises() {
-    let farm = Farm::start("--nodes 4");
+    let farm = Farm::start("--nodes 3");
+    let installed = farm.path("bin/glockworks");
+    install(env!("CARGO_BIN_EXE_glockworks").as_ref(), &installed);
+    let nodes = ["node-0", "node-1", "node-2"];
+    nodes.iter().for_each(|node| stop(&farm, node));
+    run(&installed, "up", &farm).succeeds();
     let level = Build::this().levels.newest;
     farm.run("raise-level").succeeds();
     let next = std::env::var_os("NEXT_RELEASE").map_or_else(
         || another_release(&farm, Levels { oldest: level, newest: level + 1 }),
         PathBuf::from,
     );
+    install(&next, &installed);
     let replace = |name: &str| {
         assert!(run(&next, "raise-level --config", &farm).fails().contains(name));
-        stop(&farm, name);
-        run(&next, "up", &farm).succeeds();
+        if name.starts_with("node") {
+            farm.run(&format!("restart {name}")).succeeds();
+        } else {
+            stop(&farm, name);
+            run(&next, "up", &farm).succeeds();
+        }
     };
     let under_load = |change: &dyn Fn()| {
-        let mut job = render(&farm, 2, "--seconds 8 --textures 128 --rate 30");
+        let mut job = render(&farm, 3, "--seconds 8 --textures 128 --rate 30");
         job.wait_for_line("Rendering");
         change();
         let report = job.json();
         assert_eq!([&report["errors"], &report["wrong"], &report["hung"]], [0, 0, 0]);
     };
-    stop(&farm, "node-0");
-    run(&next, "up", &farm).succeeds();
     let masters = ["master-0", "master-1", "master-2"];
     under_load(&|| {
-        replace("store");
-        masters.into_iter().for_each(replace);
-        replace("node-2");
-        let shown = farm.run("status").succeeds();
-        assert!(shown.contains("node-1, node-3") && shown.contains("99.0.0"), "{shown}");
+        ["store"].into_iter().chain(masters).chain(["node-0"]).for_each(replace);
+        let shown = farm.run("status").ends().1;
+        assert!(shown.contains("node-1, node-2") && shown.contains("99.0.0"), "{shown}");
     });
-    replace("node-1");
     under_load(&|| {
-        replace("node-3");
+        nodes[1..].iter().copied().for_each(replace);
         let status = farm.run("status --json").json();
-        assert_eq!((releases(&status), &status["level"]), (vec!["99.0.0"; 8], &level.into()));
-        assert!(farm.run("status").succeeds().contains("glockworks raise-level"));
+        assert_eq!((releases(&status), &status["level"]), (vec!["99.0.0"; 7], &level.into()));
+        assert!(farm.run("status").ends().1.contains("glockworks raise-level"));
         run(&next, "raise-level --config", &farm).succeeds();
     });
     assert_eq!(run(&next, "status --json --config", &farm).json()["level"], level + 1);

@@ -78,6 +78,8 @@ pub struct Witness {
     flushing: Option<Spell>,
     /// When it last had each kind of [`Trouble`].
     troubled_at: [Option<Instant>; Trouble::ALL.len()],
+    /// Since when the view has kept its place for an heir.
+    restarting_since: Option<Instant>,
     probing: bool,
     refused: bool,
     blamed: Option<(Cause, Instant)>,
@@ -187,12 +189,20 @@ impl Evidence {
     pub fn follow(&mut self, view: &View, now: Instant) {
         self.witnesses.values_mut().for_each(|witness| witness.is_member = false);
         for &member in view.members.keys() {
-            self.witnesses.entry(member).or_default().is_member = true;
+            let witness = self.witnesses.entry(member).or_default();
+            witness.is_member = true;
+            witness.restarting_since =
+                witness.restarting_since.or(view.awaits_heir(member).then_some(now));
         }
         self.witnesses.retain(|_, witness| witness.linked || witness.is_member);
         if view.disk_serial != self.sign_of_life.0 {
             self.sign_of_life = (view.disk_serial, now);
         }
+    }
+
+    pub fn expects_heir_of(&self, member: Incarnation, now: Instant) -> bool {
+        let since = self.witnesses.get(&member).and_then(|it| it.restarting_since);
+        since.is_none_or(|since| now - since < crate::timing::HEIR_PATIENCE)
     }
 
     pub fn linked(&mut self, member: Incarnation, candidate: Candidate) {

@@ -224,6 +224,7 @@ impl Hearing<'_> {
             let dead = |cause| Change::MarkDead { member, cause };
             match pulse.wish {
                 Wish::Nothing | Wish::Join => {}
+                Wish::Bequeath => self.draft.push(dead(Cause::Restarting)),
                 Wish::Quit => self.draft.push(dead(Cause::GaveUp)),
                 // A rebuild may be counting on it to anchor the move; a survivor does that instead.
                 Wish::Leave { anchored_epoch } if anchored_epoch < self.view().shard_epoch() => {
@@ -308,6 +309,7 @@ impl Hearing<'_> {
                 && !self.should_stay_out(member, witness)
                 && let Some(candidate) = witness.candidate.clone()
                 && candidate.build.speaks(self.view().level)
+                && candidate.heir_of.is_none_or(|last| self.view().awaits_heir(last))
             {
                 self.draft.push(Change::Admit { member, candidate });
             }
@@ -317,8 +319,10 @@ impl Hearing<'_> {
     /// A recovery stays with its survivor until that one is dead too.
     fn assign_recoveries(&mut self) {
         let view = self.view();
-        let is_unassigned =
-            |&victim: &_| !recoverer_of(view, victim).is_some_and(|it| view.is_live(it));
+        let is_unassigned = |&victim: &_| match view.awaits_heir(victim) {
+            true => !self.evidence.expects_heir_of(victim, self.now),
+            false => !recoverer_of(view, victim).is_some_and(|it| view.is_live(it)),
+        };
         let unassigned = view.dead().map(|(victim, _)| victim).filter(is_unassigned).collect();
         for (member, to) in choose_survivors(unassigned, view, self.evidence, self.now) {
             self.draft.push(Change::AssignRecovery { member, to });

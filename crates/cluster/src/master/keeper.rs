@@ -178,6 +178,9 @@ fn log(change: &Change, before: &View, after: &View) {
         Change::Retract { member, .. } => {
             tracing::info!(epoch, node = node(member), %member, "this master hears a member again");
         }
+        Change::MarkDead { member, cause: crate::Cause::Restarting } => {
+            tracing::info!(epoch, node = node(member), %member, "member is restarting");
+        }
         Change::MarkDead { member, cause } => {
             let cause = cause.to_string();
             tracing::warn!(epoch, node = node(member), %member, cause, "member marked dead");

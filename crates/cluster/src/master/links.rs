@@ -11,7 +11,7 @@ use glockworks_runtime::{now, random, sleep, timeout, yield_now};
 use super::{Evidence, Server, State};
 use crate::View;
 use crate::gauge::{Gauge, SlightDelay};
-use crate::protocol::{Echo, Opening, ToMaster, ToMember, Wish};
+use crate::protocol::{Echo, Opening, ToMaster, ToMember};
 use crate::store::bounded;
 use crate::timing::{ABANDONED, PROBING, PULSE};
 
@@ -160,7 +160,7 @@ fn handle(server: &Server, state: &mut State, member: Incarnation, message: ToMa
         ToMaster::Pulse(pulse) if !pulse.is_well_formed() => {}
         ToMaster::Pulse(pulse) => {
             echo(state, member);
-            if matches!(pulse.wish, Wish::Leave { .. }) {
+            if pulse.wish.is_to_leave() {
                 state.links[&member].send(&ToMember::Farewell);
             }
             if state.evidence.pulse(member, pulse, server.clock.now()) {

@@ -200,6 +200,11 @@ impl Server {
             link.bring_up_to(&view);
         }
         state.evidence.follow(&view, self.clock.now());
+        for (&heir, entry) in &view.members {
+            if let Some(last) = entry.heir_of.filter(|it| state.view.members.contains_key(it)) {
+                state.locks.pass_on(last, heir, now());
+            }
+        }
         state.view = Rc::new(view);
         state.adopted_at = now();
         let view = state.view.for_master(me);

@@ -46,6 +46,7 @@ fn candidate(build: Build) -> Candidate {
         origin: None,
         sentry: None,
         predecessors: Vec::new(),
+        heir_of: None,
     }
 }
 

@@ -119,7 +119,9 @@ impl Standing {
 
     /// Whether a move of shards in `epoch` waits for this member to anchor it.
     pub(super) fn owes_anchor(&self, epoch: u64) -> bool {
-        self.anchor.epoch() < Some(epoch) && self.is_elder.get()
+        // Its predecessor may have been the elder, for whom alone the rebuild was waiting.
+        let is_a_new_heir = self.candidate.heir_of.is_some() && self.anchor.epoch().is_none();
+        self.anchor.epoch() < Some(epoch) && (self.is_elder.get() || is_a_new_heir)
     }
 
     /// Whether others may be waiting for a later record from the elder than its last.

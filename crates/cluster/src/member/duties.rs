@@ -168,8 +168,10 @@ impl Fencer {
             Step::RunAgent { .. } => self.power_off_preempted((victim, entry), displaced).await,
             Step::Anchor { slot } => {
                 let checked = self.check_ledger(slot, decided).await?;
+                let has_programs =
+                    matches!(entry.state, MemberState::Dead { cause: Cause::Restarting, .. });
                 let usage = match checked.ledger.usage(slot) {
-                    Use::Free if self.needs_agent_despite_record(slot).await? => {
+                    Use::Free if has_programs || self.needs_agent_despite_record(slot).await? => {
                         Use::Taken { lease: entry.lease }
                     }
                     usage => usage,

@@ -60,6 +60,7 @@ pub struct Environment {
     // slowly.
     pub trace: Option<Rc<dyn ModeTrace>>,
     pub observer: Rc<Observer>,
+    pub restart_orders: Rc<super::RestartOrders>,
     /// When the last incarnation ended. If so, the next is not admitted until they have proved
     /// themselves, or a bad link would cost the farm one fencing after another.
     pub had_troubled_links: Rc<Cell<bool>>,
@@ -77,7 +78,7 @@ impl Environment {
         open_disk: OpenDisk,
         recovery: Rc<dyn Recovery>,
     ) -> Self {
-        let (observer, had_troubled_links, power_cut) = Default::default();
+        let (observer, restart_orders, had_troubled_links, power_cut) = Default::default();
         Self {
             network,
             store,
@@ -87,6 +88,7 @@ impl Environment {
             hindsight: None,
             trace: None,
             observer,
+            restart_orders,
             had_troubled_links,
             power_cut,
             has_unreachable_cache: Rc::new(|| false),
@@ -117,6 +119,8 @@ pub struct MemberSettings {
     pub sentry: Option<crate::Sentry>,
     /// Its proof that earlier members have left nothing on its machine. Without one, it spares nobody.
     pub origin: Option<Origin>,
+    /// It joins with these locks, or not at all.
+    pub estate: Option<super::Estate>,
     pub timing: Timing,
     pub locks: ClientSettings,
 }
@@ -131,6 +135,7 @@ impl MemberSettings {
             has_mount: true,
             sentry: None,
             origin: None,
+            estate: None,
             timing: Timing::default(),
             locks: ClientSettings::default(),
         }
@@ -164,6 +169,8 @@ pub enum JoinError {
     TooManySlots(u32),
     #[error("it stopped waiting to join")]
     Stopped,
+    #[error("the restart took so long that the node was fenced")]
+    EstateLost,
     #[error(transparent)]
     Disk(#[from] DiskError),
     #[error(transparent)]
@@ -282,6 +289,7 @@ impl Member {
 
         let listener =
             environment.network.listen(SocketAddr::new(settings.ip, 0), Service::Calls)?;
+        let heir_of = settings.estate.as_ref().map(|estate| estate.member);
         let trace_modes = environment.trace.is_some();
         let life = Rc::new(Life {
             incarnation,
@@ -296,6 +304,7 @@ impl Member {
                 sentry: settings.sentry,
                 origin: settings.origin,
                 predecessors: view.predecessors_of(settings),
+                heir_of,
             },
             timing: settings.timing,
             environment: environment.clone(),
@@ -314,7 +323,9 @@ impl Member {
         });
         let core = Core::build_on(life, ClientSettings { trace_modes, ..settings.locks });
         // From here on, dropping this future drops the member and so stops its tasks.
-        let mut member = Self { core: Rc::clone(&core), slot: 0 };
+        let inherited = settings.estate.iter().flat_map(|estate| core.inherit(&estate.locks));
+        let mut member =
+            Self { core: Rc::clone(&core), slot: 0, inherited: Cell::new(inherited.collect()) };
         core.trace(TraceEvent::Join);
         core.follow_masters(&core.view());
         core.tasks.spawn(Rc::clone(&core).send_pulses());
@@ -327,7 +338,16 @@ impl Member {
         core.tasks.spawn(Rc::clone(&core).accept_peers(listener));
 
         // Masters that cannot admit this member cannot free its predecessor's slot either.
-        let fit = || Build::this().require(core.view.borrow().level);
+        let fit = || {
+            let view = core.view.borrow();
+            let is_lost = |last| {
+                !view.is_live(last)
+                    && !view.awaits_heir(last)
+                    && view.heir_of(last) != Some(incarnation)
+            };
+            Build::this().require(view.level)?;
+            if heir_of.is_some_and(is_lost) { Err(JoinError::EstateLost) } else { Ok(()) }
+        };
         let is_answered =
             || core.is_over() || fit().is_err() || core.view.borrow().is_live(incarnation);
         while timeout(SLOT_PATIENCE, core.until(is_answered)).await.is_err() {
@@ -444,14 +464,16 @@ impl Core {
         Rc::new(Self { fencer: Rc::new(Fencer { standing, notices: Notices::default() }) })
     }
 
-    pub(super) async fn leave(self: &Rc<Self>, slot: u32) {
+    /// In a restart, it leaves `for_heir` so many glocks.
+    pub(super) async fn leave(self: &Rc<Self>, slot: u32, for_heir: Option<usize>) {
         let vacated = tokio::select! {
             biased;
             () = self.until(|| self.is_over()) => return,
-            vacated = self.vacate(slot) => vacated,
+            vacated = self.vacate(slot, for_heir.unwrap_or(0)) => vacated,
             () = sleep(LEAVE_PATIENCE) => Err("its locks or the disk kept it from leaving".into()),
         };
         match vacated {
+            Ok(_) if for_heir.is_some() => self.masters.wish.set(Wish::Bequeath),
             Ok(anchored_epoch) => self.masters.wish.set(Wish::Leave { anchored_epoch }),
             Err(reason) => return self.give_up(&reason),
         }
@@ -479,8 +501,8 @@ impl Core {
     }
 
     /// Returns the epoch that it wrote in the ledger.
-    async fn vacate(self: &Rc<Self>, slot: u32) -> Result<u64, String> {
-        self.release_all().await;
+    async fn vacate(self: &Rc<Self>, slot: u32, kept: usize) -> Result<u64, String> {
+        self.release_all_but(kept).await;
         // While this stalls, only the renewals show that it has not lost the disk.
         self.disk.flush().await.map_err(|error| error.to_string())?;
         self.lease.revoke();

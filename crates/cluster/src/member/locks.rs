@@ -41,7 +41,8 @@ pub struct Locks {
     demotes: RefCell<VecDeque<(LockId, Mode, Mode)>>,
     demotes_waiting: Notify,
     alarm: Alarm,
-    leaving: Cell<bool>,
+    /// Set once it is leaving, to how many glocks it may keep.
+    leaving: Cell<Option<usize>>,
     slow_request_seen: Cell<Option<Instant>>,
     /// When each began.
     long_jobs: RefCell<Vec<Instant>>,
@@ -63,7 +64,7 @@ impl Locks {
             demotes: RefCell::default(),
             demotes_waiting: Notify::new(),
             alarm: Alarm::default(),
-            leaving: Cell::new(false),
+            leaving: Cell::new(None),
             slow_request_seen: Cell::default(),
             long_jobs: RefCell::default(),
         }
@@ -217,6 +218,18 @@ impl Locking {
         Holder { core: Rc::clone(self), lock, mode, key: self.begin_hold(lock) }
     }
 
+    /// Call before any master is heard.
+    pub(super) fn inherit(self: &Rc<Self>, bequest: &glockworks_lock::Bequest) -> Vec<Holder> {
+        self.locks.client.borrow_mut().inherit(bequest);
+        let hold = |held: &glockworks_lock::message::Held| {
+            let request = Request::new(held.mode, Wait::Try);
+            let outcome = self.drive(|client, now| client.acquire(held.lock, request, now));
+            assert!(matches!(outcome, Some(Acquired::Held(_))), "{} is cached", held.lock);
+            self.holder(held.lock, held.mode)
+        };
+        bequest.glocks.iter().map(hold).collect()
+    }
+
     pub(super) fn acquire(
         self: &Rc<Self>,
         lock: LockId,
@@ -273,10 +286,10 @@ impl Locking {
         }
     }
 
-    pub(super) async fn release_all(&self) {
-        self.locks.leaving.set(true);
+    pub(super) async fn release_all_but(&self, kept: usize) {
+        self.locks.leaving.set(Some(kept));
         self.drive(Client::release_all);
-        self.until(|| self.locks.client.borrow().is_empty()).await;
+        self.until(|| self.locks.client.borrow().len() <= kept).await;
     }
 
     /// Gives the client one event, and does what it asks. `None` once the incarnation is over.
@@ -320,7 +333,7 @@ impl Locking {
             }
         }
         locks.alarm.ring_by(client.next_timeout());
-        if locks.leaving.get() && client.is_empty() {
+        if locks.leaving.get().is_some_and(|kept| client.len() <= kept) {
             self.announce();
         }
         Some(result)

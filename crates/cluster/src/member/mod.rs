@@ -18,6 +18,7 @@ mod calls;
 mod disk_links;
 mod doubted;
 mod duties;
+mod estate;
 mod flushes;
 mod health;
 mod hindsight;
@@ -51,6 +52,7 @@ pub use self::calls::{CallError, CallHandler, LateHost};
 use self::calls::{Calling, Calls};
 use self::doubted::DoubtedDisk;
 use self::duties::{Duties, Fencer};
+pub use self::estate::{Estate, RestartOrders, order_restart};
 use self::flushes::Flushes;
 use self::health::Health;
 pub use self::hindsight::Hindsight;
@@ -65,7 +67,6 @@ use self::notices::Notices;
 pub use self::records::{RecordCall, RecordLocks};
 use self::standing::Standing;
 use crate::observer::Observer;
-use crate::protocol::Wish;
 use crate::view::Update;
 use crate::{Cause, MemberState, View};
 
@@ -123,6 +124,7 @@ pub struct Silences {
 pub struct Member {
     core: Rc<Core>,
     slot: u32,
+    inherited: std::cell::Cell<Vec<Holder>>,
 }
 
 impl Member {
@@ -193,6 +195,12 @@ impl Member {
         self.core.outwait_removals(&[member]).await;
     }
 
+    /// Who serves the mount of a member that is no longer live. It waits out a restart.
+    pub async fn heir_of(&self, member: Incarnation) -> Option<Incarnation> {
+        self.core.until(|| self.core.is_over() || !self.view().awaits_heir(member)).await;
+        self.view().heir_of(member)
+    }
+
     /// Resolves when [`Environment::has_unreachable_cache`] is false.
     pub async fn outwait_unreachable_cache(&self) {
         self.core.outwait_unreachable_cache().await;
@@ -216,7 +224,7 @@ impl Member {
     /// Gives back every lock, the slot and the key, so that nobody waits for a lease or a replay.
     /// The journal must be empty and every holder dropped. If that takes too long, it gives up.
     pub async fn leave(&self) {
-        self.core.leave(self.slot).await;
+        self.core.leave(self.slot, None).await;
     }
 
     pub fn view(&self) -> Rc<View> {
@@ -409,7 +417,7 @@ impl Core {
         let view = self.view();
         self.is_anyone_dead.set(view.dead().next().is_some());
         self.is_elder.set(view.elder() == Some(self.incarnation));
-        let leaving = matches!(self.masters.wish.get(), Wish::Leave { .. });
+        let leaving = self.masters.wish.get().is_to_leave();
         match view.members.get(&self.incarnation).map(|entry| &entry.state) {
             _ if leaving => {}
             Some(MemberState::Dead { cause, .. }) => {

@@ -415,6 +415,9 @@ impl Core {
             Ok(Ok(CallOpening::Hold { to, length })) if to == self.incarnation => {
                 return self.hold_writes(length, connection).await;
             }
+            Ok(Ok(CallOpening::Restart { to })) if to == self.incarnation => {
+                return self.environment.restart_orders.take(connection.sender);
+            }
             _ => return,
         };
         let caught_up = timeout(ABANDONED, self.until(|| self.view.borrow().epoch >= roster_epoch));

@@ -99,6 +99,11 @@ impl Observer {
         Parked { observer: Rc::clone(self), key: self.errands.borrow_mut().insert(errand) }
     }
 
+    /// Each with its request's number.
+    pub fn parked_threads(&self) -> Vec<(u64, u32)> {
+        self.errands.borrow().iter().map(|(_, errand)| (errand.number, errand.thread)).collect()
+    }
+
     pub fn identify_with(&self, identifier: Identifier) {
         self.identifier.replace(Some(identifier));
     }

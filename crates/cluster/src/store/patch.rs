@@ -77,6 +77,7 @@ mod tests {
                 sentry: Some(crate::Sentry { port: 40_000, question: !number, farewell: !number }),
                 origin: None,
                 predecessors: Vec::new(),
+                heir_of: None,
             },
         };
         let mut view = after(&dawn(0), (0..1000).map(admit));

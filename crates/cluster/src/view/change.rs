@@ -60,7 +60,12 @@ pub enum Change {
 
 impl Change {
     pub fn is_routine(&self) -> bool {
-        matches!(self, Self::Admit { .. } | Self::Remove(_) | Self::DiskSerial(_))
+        matches!(
+            self,
+            Self::Admit { candidate: Candidate { heir_of: None, .. }, .. }
+                | Self::Remove(_)
+                | Self::DiskSerial(_)
+        )
     }
 }
 
@@ -181,7 +186,9 @@ impl View {
             sentry,
             origin,
             predecessors,
+            heir_of,
         } = candidate;
+        heir_of.into_iter().for_each(|last| self.apply(&Change::Remove(last)));
         self.roster_epoch = self.epoch;
         self.members.entry(member).or_insert(MemberEntry {
             name,
@@ -194,6 +201,7 @@ impl View {
             sentry,
             origin,
             predecessors,
+            heir_of,
             joined_epoch: self.epoch,
             slot: None,
             state: MemberState::Live,

@@ -75,6 +75,7 @@ pub(crate) struct Candidate {
     pub sentry: Option<crate::Sentry>,
     pub origin: Option<Origin>,
     pub predecessors: Vec<Incarnation>,
+    pub heir_of: Option<Incarnation>,
 }
 
 /// How many slots one member may refuse to be given.
@@ -110,6 +111,8 @@ pub struct MemberEntry {
     pub origin: Option<Origin>,
     /// The earlier members of its machine that it answers for.
     pub predecessors: Vec<Incarnation>,
+    /// The restarting member whose place and locks it took.
+    pub heir_of: Option<Incarnation>,
     pub joined_epoch: u64,
     /// Without one, a member takes no locks. It can still fence others, and so free a slot.
     pub slot: Option<u32>,
@@ -144,6 +147,8 @@ pub enum Cause {
     Ordered,
     SlowLink,
     StalledFlushes,
+    /// It has left only its programs' locks, and is fenced only if no heir comes for those.
+    Restarting,
 }
 
 impl fmt::Display for Cause {
@@ -158,6 +163,7 @@ impl fmt::Display for Cause {
             Self::StalledFlushes => formatter.write_str("its flushes stall, and others' do not"),
             Self::GaveUp => formatter.write_str("it gave up; its own log says why"),
             Self::LeftDuringRebuild => formatter.write_str("it left while shards were moving"),
+            Self::Restarting => formatter.write_str("its daemon was being restarted"),
             Self::Ordered => formatter.write_str("an operator asked for it"),
             Self::IgnoredCallback(lock) => write!(formatter, "it would not give up {lock}"),
             Self::NoReport(shard) => write!(formatter, "it would not report on shard {}", shard.0),
@@ -216,6 +222,16 @@ impl View {
     /// Those that are marked dead and not yet replayed.
     pub fn dead(&self) -> impl Iterator<Item = (Incarnation, &MemberEntry)> {
         self.members.iter().filter(|(_, entry)| !entry.is_live()).map(|(&id, entry)| (id, entry))
+    }
+
+    /// Whether an heir can still take this member's place.
+    pub fn awaits_heir(&self, member: Incarnation) -> bool {
+        let state = self.members.get(&member).map(|entry| &entry.state);
+        matches!(state, Some(MemberState::Dead { cause: Cause::Restarting, recoverer: None, .. }))
+    }
+
+    pub fn heir_of(&self, member: Incarnation) -> Option<Incarnation> {
+        self.members.iter().find(|(_, it)| it.heir_of == Some(member)).map(|(&id, _)| id)
     }
 
     pub fn is_serving(&self, master: MasterId) -> bool {

@@ -115,6 +115,20 @@ impl Locks {
         false
     }
 
+    /// For a node that is restarting, once the inodes' own locks have left.
+    pub(crate) fn take_locks_of_programs(&self) -> Vec<Holder> {
+        let take = |state: Rc<InodeState>| [state.open_holder.take(), state.watch_holder.take()];
+        self.inodes.all().into_iter().flat_map(take).flatten().collect()
+    }
+
+    /// For its heir. Each inode counts as opened once for each of its locks.
+    pub(crate) fn inherit(&self, holder: Holder) {
+        let state = self.inodes.pin(InodeId(holder.lock().object));
+        state.opens.update(|opens| opens + 1);
+        let is_a_watch = holder.lock().kind == Kind::Watch;
+        (if is_a_watch { &state.watch_holder } else { &state.open_holder }).replace(Some(holder));
+    }
+
     /// For a node that is leaving.
     pub(crate) fn end_all_uses(&self) {
         self.lingering.has_ended.set(true);

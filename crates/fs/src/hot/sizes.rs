@@ -356,6 +356,8 @@ impl Sizes {
     pub(crate) async fn follow_growth(&self, from: Incarnation, growth: Growth) -> Word {
         let Growth { inode, size, number } = growth;
         let say = |interest| Word { interest, number: self.next_number() };
+        // A restarting node keeps no state for its open files, but its kernel still has them.
+        let _kept = self.is_restarting.get().then(|| self.inodes.pin(inode));
         let Some(state) = self.inodes.get(inode) else { return say(Interest::Nothing) };
         // A copy that comes after its original has been answered may be from before a shrink.
         let is_a_copy = {

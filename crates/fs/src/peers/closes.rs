@@ -17,15 +17,19 @@ use crate::interface::InodeId;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 impl Peers {
-    pub(crate) async fn await_closes(&self, holder: Incarnation, target: Target) {
+    pub(crate) async fn await_closes(&self, mut holder: Incarnation, target: Target) {
         if holder == self.member.incarnation() {
             return self.report_closes(target).await;
         }
         let message = Message::<()>::ReportCloses(target).encode();
-        while let Err(CallError::Rerouted | CallError::Broken) =
-            self.member.call_about(target.file, holder, message.clone()).await
-        {
-            sleep(RETRY_PAUSE).await;
+        loop {
+            match self.member.call_about(target.file, holder, message.clone()).await {
+                Err(CallError::Rerouted | CallError::Broken) => sleep(RETRY_PAUSE).await,
+                Err(CallError::PeerGone) if let Some(heir) = self.member.heir_of(holder).await => {
+                    holder = heir
+                }
+                _ => return,
+            }
         }
     }
 

@@ -151,8 +151,10 @@ impl Peers {
 
     pub(crate) fn listeners(&self) -> Vec<Incarnation> {
         let (view, here) = (self.member.view(), self.member.incarnation());
-        let others = view.live().filter(|&(id, entry)| id != here && entry.slot.is_some());
-        others.map(|(id, _)| id).collect()
+        let others = view.members.iter().filter(|&(&id, entry)| {
+            id != here && entry.slot.is_some() && (entry.is_live() || view.awaits_heir(id))
+        });
+        others.map(|(&id, _)| id).collect()
     }
 
     /// For one that is dead.
@@ -198,6 +200,11 @@ impl Peers {
             loop {
                 match call.await {
                     Err(CallError::Broken | CallError::Rerouted) => sleep(pause).await,
+                    Err(CallError::PeerGone)
+                        if let Some(heir) = node.member.heir_of(hearer).await =>
+                    {
+                        hearer = heir
+                    }
                     // Its machine loses its power, or else another node there answers for it.
                     Err(CallError::PeerGone) if debt.is_some() && node.is_to_lose_power(hearer) => {
                         node.member.outwait_removal(hearer).await;

@@ -105,16 +105,35 @@ pub(crate) struct Recall {
     pub(crate) through: u64,
 }
 
+impl<W> Message<W> {
+    /// No lock that a restarting node must give back is held up by the senders of these.
+    pub(crate) fn waits_for_an_heir(&self) -> bool {
+        use Message::{Moving, ProtectionChanged, Removed, Removing, ReportCloses, Shrunk};
+        matches!(
+            self,
+            Moving { .. }
+                | Removing(_)
+                | Removed(_)
+                | ProtectionChanged(_)
+                | Shrunk(_)
+                | ReportCloses(_)
+        )
+    }
+}
+
 impl Peers {
     /// Returns the answer, unless `to` has gone. A node that is marked dead can answer from its
     /// caches until its lease has run out, which is certain only once it has left the view.
     pub(crate) async fn tell<T: DeserializeOwned>(
         &self,
-        to: Incarnation,
+        mut to: Incarnation,
         inode: InodeId,
         message: Message<()>,
     ) -> Option<T> {
-        while self.member.view().members.contains_key(&to) {
+        loop {
+            if !self.member.view().members.contains_key(&to) {
+                to = self.member.view().heir_of(to)?;
+            }
             let answer =
                 timeout(ANSWER_PATIENCE, self.member.call_about(inode.0, to, message.encode()));
             match answer.await.ok().and_then(|it| postcard::from_bytes(&it.ok()?).ok()) {
@@ -122,6 +141,5 @@ impl Peers {
                 None => sleep(RETRY_PAUSE).await,
             }
         }
-        None
     }
 }

@@ -19,12 +19,15 @@ pub(crate) struct Peers {
     locks: Rc<Locks>,
     listeners: Listeners,
     shared_cache: SharedCache,
+    /// What the kernel must be told is left for this node's heir to answer.
+    pub(crate) is_restarting: std::cell::Cell<bool>,
 }
 
 stands_on!(Peers.locks: Locks);
 
 impl Peers {
     pub(crate) fn new(locks: Rc<Locks>) -> Rc<Self> {
-        Rc::new(Self { locks, listeners: Default::default(), shared_cache: Default::default() })
+        let (listeners, shared_cache, is_restarting) = Default::default();
+        Rc::new(Self { locks, listeners, shared_cache, is_restarting })
     }
 }

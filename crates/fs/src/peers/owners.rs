@@ -38,17 +38,16 @@ impl Peers {
     /// Call with no lock held, since the other nodes will take the inode's.
     pub(crate) async fn announce_protection(&self, inode: InodeId) -> Attempt<()> {
         let message = Message::<()>::ProtectionChanged(inode).encode();
-        let view = self.member.view();
-        let others = view
-            .live()
-            .filter(|&(id, entry)| id != self.member.incarnation() && entry.slot.is_some());
-        let tell = async |node| loop {
+        let tell = async |mut node| loop {
             match self.member.call_about(inode.0, node, message.clone()).await {
                 Err(CallError::Broken | CallError::Rerouted) => sleep(RETRY_PAUSE).await,
                 Err(CallError::Fenced) => return Err(Error::Fenced.into()),
+                Err(CallError::PeerGone) if let Some(heir) = self.member.heir_of(node).await => {
+                    node = heir
+                }
                 Ok(_) | Err(CallError::PeerGone | CallError::TooLarge) => return Ok(()),
             }
         };
-        join_all(others.map(|(node, _)| tell(node))).await.into_iter().collect()
+        join_all(self.listeners().into_iter().map(tell)).await.into_iter().collect()
     }
 }

@@ -2,6 +2,7 @@
 
 mod allowances;
 mod context;
+mod estate;
 mod excuses;
 mod glock;
 mod hold;
@@ -16,6 +17,7 @@ use hashlink::LinkedHashMap;
 use rustc_hash::FxBuildHasher;
 
 use self::context::Context;
+pub use self::estate::Bequest;
 use self::excuses::Excuses;
 use self::glock::Glock;
 pub use self::inspect::{ClientCounters, GlockDump, LocalWaiterDump};

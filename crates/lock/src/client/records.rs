@@ -118,6 +118,16 @@ impl Client {
 }
 
 impl Records {
+    pub fn inherit(&mut self, HeldRecord { target, owner, user, mode, range }: HeldRecord) {
+        let holding = self.held.entry((target, owner.id)).or_default();
+        (holding.pid, holding.user) = (owner.pid, user);
+        holding.set(range, mode);
+        if target.family != Family::Execution {
+            self.allowances.open((target, owner.id), user);
+        }
+        self.settle((target, owner.id));
+    }
+
     fn start(
         &mut self,
         target: Target,

@@ -201,6 +201,13 @@ impl Master {
         }
     }
 
+    /// Call just before the first view that has `heir` in place of `from`. The locks of their programs
+    /// then stay held throughout.
+    pub fn pass_on(&mut self, from: Incarnation, heir: Incarnation, now: Instant) {
+        self.begin_event(now);
+        self.shards.values_mut().for_each(|shard| shard.pass_on(from, heir, &mut self.context));
+    }
+
     /// The member need not be in the view yet. It is invited once it is.
     pub fn connected(&mut self, member: Incarnation, now: Instant) {
         self.begin_event(now);

@@ -203,6 +203,19 @@ impl RecordTable {
         self.serve(lowered, scope);
     }
 
+    /// Serves no waiter, since the same locks are about to be given to an heir.
+    pub fn take_holdings(&mut self, member: Incarnation, scope: &mut Scope) -> Vec<HeldRecord> {
+        let mut lines = Vec::new();
+        for (&target, file) in &mut self.files {
+            for (party, holding) in file.held.by_party().range((member, 0)..=(member, u64::MAX)) {
+                scope.context.accounts.refund(holding.user, cost_of(holding));
+                lines.extend(holding.lines(target, party.1));
+            }
+            file.held.remove_member(member);
+        }
+        lines
+    }
+
     pub fn serve_crowds(&mut self, scope: &mut Scope) {
         let unserved = std::mem::take(&mut self.unserved);
         self.serve(unserved, scope);

@@ -86,6 +86,20 @@ impl Shard {
         self.finish_rebuild_if_complete(context);
     }
 
+    pub fn pass_on(&mut self, from: Incarnation, heir: Incarnation, context: &mut Context) {
+        let (glocks, records, mut scope) = self.parts(context);
+        let report = Report {
+            glocks: glocks.inherited_from(from, &mut scope),
+            records: records.take_holdings(from, &mut scope),
+        };
+        self.replace_holdings(heir, &report, context);
+        // Only the heir can now say what `from` held in the earlier epoch.
+        if let Some(rebuild) = self.rebuild.as_mut().filter(|it| it.awaited.contains(&from)) {
+            rebuild.awaited.insert(heir);
+            rebuild.patience.extend(context.settings.patience);
+        }
+    }
+
     /// Returns false if the message is not part of the sender's current session.
     pub fn handle(&mut self, from: Incarnation, message: ToMaster, context: &mut Context) -> bool {
         let Some(peer) = self.peers.0.get_mut(&from) else { return false };

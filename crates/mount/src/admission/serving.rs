@@ -53,6 +53,10 @@ impl<F: Operations> Serving<F> {
         })
     }
 
+    pub fn parked_count(&self) -> usize {
+        self.parked_count.get()
+    }
+
     pub async fn outwait_calls(&self) {
         while self.parked_count.get() > 0 {
             sleep(Duration::from_millis(2)).await;

@@ -23,7 +23,7 @@ pub struct Gateway {
     pub callers: Callers,
     pub own_calls: OwnCalls,
     pub(super) detours: Detours,
-    next_number: Cell<u64>,
+    pub next_number: Cell<u64>,
 }
 
 impl Gateway {

@@ -16,6 +16,7 @@ use std::collections::VecDeque;
 use glockworks_fs::interface::InodeId;
 use nix::errno::Errno;
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 /// Several fencings' worth. Beyond it, the oldest is left for `syncfs` alone to report.
@@ -26,7 +27,7 @@ const MOST_AUTHORS: usize = 256;
 /// Handles are numbered in the order of their opening.
 pub type HandleNumber = u64;
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Losses {
     /// The threads that have changed each inode since it was last found durable, oldest first.
     authors: FxHashMap<InodeId, SmallVec<[u32; 4]>>,
@@ -38,7 +39,9 @@ pub struct Losses {
     untold_processes: FxHashSet<u32>,
 }
 
+#[derive(Serialize, Deserialize)]
 struct Loss {
+    #[serde(serialize_with = "as_number", deserialize_with = "from_number")]
     error: Errno,
     /// The newest handle when the loss happened.
     happened_at: HandleNumber,
@@ -46,6 +49,14 @@ struct Loss {
     reported_at: Option<HandleNumber>,
     told_handles: FxHashSet<HandleNumber>,
     untold_authors: FxHashSet<u32>,
+}
+
+fn as_number<S: serde::Serializer>(error: &Errno, to: S) -> Result<S::Ok, S::Error> {
+    to.serialize_i32(*error as i32)
+}
+
+fn from_number<'a, D: serde::Deserializer<'a>>(from: D) -> Result<Errno, D::Error> {
+    i32::deserialize(from).map(Errno::from_raw)
 }
 
 impl Loss {

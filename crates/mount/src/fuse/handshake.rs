@@ -2,6 +2,7 @@
 
 use glockworks_fs::interface::PAGE_BYTES;
 use nix::errno::Errno;
+use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
 use super::abi::{self, InitIn, InitOut, capability};
@@ -25,7 +26,7 @@ const WANTED: u64 = capability::ASYNC_READ
     | capability::AUTO_INVALIDATE_DATA;
 
 /// What differs between the kernels that we run on.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Kernel {
     /// Before Linux 6.16: a page counts as written once it has been copied, and can then be dropped.
     pub writes_from_copies: bool,

@@ -25,7 +25,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub struct Markers {
-    opened: Cell<u64>,
+    pub opened: Cell<u64>,
     last_released: Cell<u64>,
     released: Notify,
 }

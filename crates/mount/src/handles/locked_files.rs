@@ -9,6 +9,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use glockworks_fs::interface::InodeId;
+use serde::{Deserialize, Serialize};
 use slab::Slab;
 use zerocopy::{IntoBytes, TryFromBytes};
 
@@ -18,7 +19,7 @@ use crate::linux::stakes::Stake;
 
 const SLOT_BYTES: usize = size_of::<Stake>();
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Entry {
     Handle(u64),
     /// With an account, since several users can lock one description.
@@ -38,7 +39,31 @@ fn second_name(connection: u64) -> PathBuf {
     Path::new(FOLDER).join(format!("{connection}.locked"))
 }
 
+impl Serialize for LockedFiles {
+    fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        to.collect_seq(self.slots.iter().map(|(key, &slot)| (key, slot, self.stakes[slot])))
+    }
+}
+
+impl<'a> Deserialize<'a> for LockedFiles {
+    fn deserialize<D: serde::Deserializer<'a>>(from: D) -> Result<Self, D::Error> {
+        let lines = Vec::<(_, usize, Stake)>::deserialize(from)?;
+        let stakes = lines.iter().map(|&(_, slot, stake)| (slot, stake)).collect();
+        Ok(Self {
+            file: None,
+            stakes,
+            slots: lines.iter().map(|&(key, slot, _)| (key, slot)).collect(),
+        })
+    }
+}
+
 impl LockedFiles {
+    /// In the list of the daemon that has handed the mount over.
+    pub fn carry_on(&mut self, mount_point: &Path, connection: u64) {
+        let list = File::options().write(true).open(path_of(mount_point, "locked"));
+        self.file = list.ok().map(|file| (file, connection));
+    }
+
     pub fn left_at(mount_point: &Path) -> Vec<Stake> {
         let bytes = fs::read(path_of(mount_point, "locked")).unwrap_or_default();
         bytes.chunks_exact(SLOT_BYTES).flat_map(Stake::try_read_from_bytes).collect()

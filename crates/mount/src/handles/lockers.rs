@@ -6,16 +6,17 @@
 use std::collections::BTreeSet;
 
 use glockworks_cluster::records::Family;
+use serde::{Deserialize, Serialize};
 
 /// Somebody who holds a record lock.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Locker {
     pub family: Family,
     pub owner: u64,
 }
 
 /// The same pairs, in both orders.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Lockers {
     by_handle: BTreeSet<(u64, Option<Locker>)>,
     by_locker: BTreeSet<(Locker, u64)>,

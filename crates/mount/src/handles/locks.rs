@@ -16,7 +16,7 @@ use glockworks_cluster::records::{
     Conflict, Family, Owner, Range, RecordError, RecordMode, RecordResult, Target, Waiting,
 };
 use glockworks_fs::interface::{InodeId, Operations};
-use glockworks_runtime::sleep;
+use glockworks_runtime::{now, sleep};
 use nix::errno::Errno;
 use tokio::sync::oneshot;
 
@@ -24,9 +24,10 @@ use super::OpenFiles;
 use super::lockers::Locker;
 use super::table::Taker;
 use crate::admission::deadlines::in_time;
-use crate::callers::call::{Call, Outcome};
+use crate::callers::call::{Call, Failure, Outcome};
 use crate::callers::intents::LockIntent;
 use crate::fuse::abi::{self, FileLock, InHeader, LockIn, opcode};
+use crate::fuse::request::Request;
 
 /// The last offset that a file can have, where a range that has no end ends.
 const LAST_BYTE: u64 = i64::MAX as u64;
@@ -157,9 +158,45 @@ impl<F: Operations> OpenFiles<F> {
 
     pub(crate) async fn set_lock(self: &Rc<Self>, call: &mut Call) -> Outcome {
         self.lock_calls.update(|count| count + 1);
+        let request = call.request.clone();
         let outcome = self.change_lock(call).await;
         self.lock_calls.update(|count| count - 1);
+        let (unique, mut set_aside) = (request.header.unique, self.set_aside.borrow_mut());
+        if set_aside.remove(&unique).is_some()
+            && matches!(outcome, Err(Failure::Errno(Errno::ENOTCONN)))
+        {
+            call.leave_unanswered();
+            set_aside.insert(unique, Some(Request { came: now(), ..request }));
+            return Ok(());
+        }
         outcome
+    }
+
+    pub fn waits_for_locks(&self) -> usize {
+        self.lock_waiters.borrow().len()
+    }
+
+    pub fn waits_for_a_lock(&self, unique: u64) -> bool {
+        self.lock_waiters.borrow().contains_key(&unique)
+    }
+
+    /// Ends them without an answer, so that they can begin again. Returns whether there were any.
+    pub fn set_aside_waits_for_locks(&self) -> bool {
+        let waits = self.lock_waiters.take();
+        self.set_aside.borrow_mut().extend(waits.keys().map(|&unique| (unique, None)));
+        !waits.is_empty()
+    }
+
+    /// For a restart that a fencing or a stop has cut short.
+    pub fn fail_set_aside(&self) {
+        self.take_set_aside()
+            .iter()
+            .for_each(|it| self.cache.machine.fail(it.header.unique, Errno::EIO));
+    }
+
+    pub fn take_set_aside(&self) -> Vec<Request> {
+        let mut set_aside = self.set_aside.borrow_mut();
+        set_aside.extract_if(.., |_, request| request.is_some()).filter_map(|(_, it)| it).collect()
     }
 
     async fn change_lock(self: &Rc<Self>, call: &mut Call) -> Outcome {

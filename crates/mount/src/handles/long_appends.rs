@@ -8,6 +8,7 @@
 use std::hash::BuildHasher;
 
 use rustc_hash::FxBuildHasher;
+use serde::{Deserialize, Serialize};
 
 /// A piece is the call's last unless it takes this many pages or segments, and so as many bytes.
 pub const SEGMENTS_IN_A_PIECE: u64 = 256;
@@ -17,7 +18,7 @@ const MOST_REFUSED: usize = 256;
 
 /// Hashes of the later pieces that were refused to calls with `O_DIRECT`. An `io_uring` sends such a
 /// piece again by itself, as a new append, and would report the torn call as whole.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Refused(Vec<u64>);
 
 impl Refused {
@@ -33,7 +34,7 @@ impl Refused {
 }
 
 /// A file's latest write, if it may be an append that goes on. The kernel lets no other come between.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Unfinished {
     pub thread: u32,
     /// Where the kernel takes its bytes to end, and where they really do.

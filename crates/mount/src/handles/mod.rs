@@ -6,7 +6,7 @@ pub(crate) mod lockers;
 mod locks;
 pub(crate) mod long_appends;
 mod programs;
-mod reopening;
+pub(crate) mod reopening;
 pub(crate) mod table;
 
 use std::cell::{Cell, RefCell};
@@ -21,6 +21,7 @@ use tokio::sync::oneshot;
 use self::table::Handles;
 use crate::admission::serving::Serving;
 use crate::durability::exposure::Change;
+use crate::fuse::request::Request;
 use crate::storeys::rests_on;
 
 /// By file and handle, each to be sent before the file's lock is shared or given up.
@@ -37,6 +38,8 @@ pub struct OpenFiles<F> {
     /// By request. Sending tells the wait of a signal, and dropping the sender just ends it.
     lock_waiters: RefCell<FxHashMap<u64, oneshot::Sender<()>>>,
     lock_calls: Cell<usize>,
+    /// The waits that a restart has ended, with their requests once they have let go of them.
+    set_aside: RefCell<BTreeMap<u64, Option<Request>>>,
 }
 
 rests_on!(OpenFiles<F>, serving: Rc<Serving<F>>);
@@ -49,8 +52,17 @@ impl<F: Operations> OpenFiles<F> {
         unsent_claims: UnsentClaims,
         upper: Rc<dyn UpperCache>,
     ) -> Rc<Self> {
-        let (lock_waiters, lock_calls) = Default::default();
-        Rc::new(Self { serving, handles, unsent_claims, upper, records, lock_waiters, lock_calls })
+        let (lock_waiters, lock_calls, set_aside) = Default::default();
+        Rc::new(Self {
+            serving,
+            handles,
+            unsent_claims,
+            upper,
+            records,
+            lock_waiters,
+            lock_calls,
+            set_aside,
+        })
     }
 
     pub fn end_waits_for_locks(&self) {

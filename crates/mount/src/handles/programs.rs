@@ -14,6 +14,7 @@ use glockworks_cluster::records::{Family, Owner, Range, RecordError, RecordMode,
 use glockworks_fs::interface::{Deadline, InodeId, Operations};
 use glockworks_runtime::{now, random, sleep};
 use nix::errno::Errno;
+use serde::{Deserialize, Serialize};
 
 use super::OpenFiles;
 use super::locks::Wanted;
@@ -29,7 +30,7 @@ const WAL_IN_USE: u64 = 128;
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(60);
 const BRIEF_WRITER: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Claim {
     Run,
     Write,

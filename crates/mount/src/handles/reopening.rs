@@ -3,6 +3,7 @@
 //! A handle is given up only on an answer, such as that its file is gone. If no answer comes in time,
 //! the node serves without it and goes on asking, and so does any call through that handle.
 
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -13,7 +14,9 @@ use glockworks_runtime::sleep;
 use nix::errno::Errno;
 
 use super::OpenFiles;
+use super::table::Handles;
 use crate::admission::deadlines::in_time;
+use crate::barriers::gateway::Gateway;
 use crate::callers::call::{Failure, Outcome};
 
 const REOPENED_AT_ONCE: usize = 256;
@@ -30,10 +33,24 @@ fn may_pass(failure: &Failure) -> bool {
     )
 }
 
+pub async fn kill_the_condemned(handles: &RefCell<Handles>, gateway: &Gateway) {
+    let stakes = handles.borrow().condemned_on(gateway.device.get());
+    if stakes.iter().any(|it| it.kind.is_loss()) {
+        let lost = stakes.clone();
+        let barred = gateway.machine.start(async |it| it.kill_losers(lost).await).await;
+        handles.borrow_mut().barred.add(barred);
+    }
+    handles.borrow_mut().note_killed(&stakes);
+}
+
 impl<F: Operations> OpenFiles<F> {
     /// Tries each handle once before it returns.
     pub async fn reopen_files(self: &Rc<Self>) {
         let survivors = self.handles.borrow_mut().survivors();
+        self.reopen_all(survivors).await;
+    }
+
+    pub async fn reopen_all(self: &Rc<Self>, survivors: Vec<Survivor>) {
         let (_, left) = self.reopen_each(&survivors).await;
         survivors.iter().for_each(|&(handle, _)| self.claim_in_background(handle));
         let mut open = Vec::from_iter(survivors.into_iter().map(|(_, inode)| inode));
@@ -48,13 +65,7 @@ impl<F: Operations> OpenFiles<F> {
 
     /// Call before any call is served again. See [`super::locked_files`].
     pub async fn kill_the_condemned(&self) {
-        let stakes = self.handles.borrow().condemned_on(self.cache.device.get());
-        if stakes.iter().any(|it| it.kind.is_loss()) {
-            let lost = stakes.clone();
-            let barred = self.cache.machine.start(async |it| it.kill_losers(lost).await).await;
-            self.handles.borrow_mut().barred.add(barred);
-        }
-        self.handles.borrow_mut().note_killed(&stakes);
+        kill_the_condemned(&self.handles, &self.cache).await;
     }
 
     /// Call before a handle is used.

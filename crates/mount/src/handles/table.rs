@@ -8,6 +8,7 @@ use glockworks_fs::interface::InodeId;
 use glockworks_runtime::Instant;
 use nix::errno::Errno;
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::locked_files::{Entry, LockedFiles};
@@ -26,7 +27,7 @@ const MOST_READERS: usize = 32;
 /// For each file. To overlook one only costs it a fault, and a close must not take long.
 const MOST_MAPPERS: usize = 256;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Access {
     Read = libc::O_RDONLY as isize,
     Write = libc::O_WRONLY as isize,
@@ -44,7 +45,7 @@ impl Access {
     }
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Handles {
     handles: FxHashMap<u64, Handle>,
     last_handle: u64,
@@ -60,17 +61,20 @@ pub struct Handles {
     condemned: FxHashSet<(InodeId, Kind)>,
     /// The same for all of the `locked`.
     are_locks_lost: bool,
+    #[serde(skip)]
     pub barred: Barred,
     /// When the log last said that SQLite's WAL mode was refused.
+    #[serde(skip)]
     pub last_wal_complaint: Option<Instant>,
     /// The intact handles of an earlier incarnation that are not yet open in this one.
     to_reopen: FxHashSet<u64>,
     pub losses: Losses,
+    #[serde(skip)]
     pub exposure: Exposure,
     pub locked: LockedFiles,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Opener {
     pub account: u32,
     pub thread: u32,
@@ -85,6 +89,7 @@ pub struct Taker {
     pub is_a_description: bool,
 }
 
+#[derive(Serialize, Deserialize)]
 struct Handle {
     inode: InodeId,
     access: Access,
@@ -93,7 +98,9 @@ struct Handle {
     /// That of its file's contents, if it is being run.
     version: Option<i64>,
     /// Keeps the kernel's size of the file up with its growth.
-    _watch: Box<dyn Any>,
+    #[serde(skip)]
+    _watch: Option<Box<dyn Any>>,
+    appends: bool,
     /// Not open in this incarnation, and never will be.
     broken: bool,
     /// Its last append landed elsewhere than the kernel believes, which has moved the position wrongly.
@@ -107,7 +114,7 @@ struct Handle {
     last_reads: SmallVec<[(u32, u64); 1]>,
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct OpenFile {
     handles: BTreeSet<u64>,
     /// How many of those that can read are broken.
@@ -156,7 +163,8 @@ impl Handles {
             claim,
             opener,
             version: None,
-            _watch: watch,
+            _watch: Some(watch),
+            appends: flags & libc::O_APPEND as u32 != 0,
             broken: false,
             is_astray: false,
             is_waiting: false,
@@ -512,6 +520,33 @@ impl Handles {
         let held =
             Vec::from_iter(self.files.values_mut().map(|it| std::mem::take(&mut it.lockers)));
         held.iter().flat_map(Lockers::handles).for_each(|handle| self.break_handle(handle));
+        self.all_to_reopen()
+    }
+
+    /// For a new daemon. `watch` is told whether each handle can read, and whether it appends.
+    pub fn watch_again(&mut self, watch: impl Fn(InodeId, bool, bool) -> Box<dyn Any>) {
+        for handle in self.handles.values_mut() {
+            handle._watch =
+                Some(watch(handle.inode, handle.access != Access::Write, handle.appends));
+        }
+    }
+
+    pub fn is_all_reopened(&self) -> bool {
+        self.to_reopen.is_empty()
+    }
+
+    /// Whether nothing is left to do after the last fencing or restart.
+    pub fn is_settled(&self) -> bool {
+        self.to_reopen.is_empty() && self.condemned.is_empty() && self.barred.is_empty()
+    }
+
+    /// A thread that has opened the file so that it can be mapped writable, or zero.
+    pub fn mapper_of(&self, inode: InodeId) -> u32 {
+        let mut all = self.files.get(&inode).into_iter().flat_map(|file| &file.handles);
+        all.find(|&&handle| self.is_mapped(handle)).map_or(0, |it| self.handles[it].opener.thread)
+    }
+
+    pub fn all_to_reopen(&mut self) -> Vec<(u64, InodeId)> {
         let intact = self.handles.iter().filter(|(_, handle)| !handle.broken);
         let survivors = Vec::from_iter(intact.map(|(&number, handle)| (number, handle.inode)));
         self.to_reopen = survivors.iter().map(|&(number, _)| number).collect();

@@ -11,7 +11,7 @@
 
 use std::fs::File;
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -46,6 +46,8 @@ const BUFFER_BYTES: usize = 16 << 10;
 /// Then come the time when the daemon last had no ring to answer, and the last ring that got a successor.
 const IDLE_AT: u64 = BUFFER_BYTES as u64;
 const FOLLOWED_RING: u64 = IDLE_AT + 8;
+/// How many alarms have been sounded.
+const SOUNDED: u64 = FOLLOWED_RING + 8;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 /// Once the file system has been unmounted, only that unmount can be waiting.
@@ -115,6 +117,11 @@ impl Rings {
         let [ours, second] =
             [device.as_fd(), loop_device.as_fd()].map(|it| it.try_clone_to_owned());
         let bell = Bell::over([ours?, second?, desk, switch.into()], main_device, mount_point)?;
+        Ok((Self::of(bell)?, loop_device))
+    }
+
+    /// Starts keeping the bell, which may be the last daemon's.
+    pub fn of(bell: Arc<Bell>, may_overlap: fn(&Device, u64) -> bool) -> io::Result<Self> {
         bell.note_idle();
         let (buffer, (sender, rings)) = (bell.map_buffer()?, unbounded_channel());
         let (keeper, must_end) = (Arc::clone(&bell), Arc::new(Notify::new()));
@@ -124,17 +131,21 @@ impl Rings {
         thread::Builder::new()
             .name("bell".into())
             .spawn(move || keeper.keep(buffer, &sender, &resort))?;
-        Ok((Self { bell, rings: rings.into(), resident: OnceLock::new(), must_end }, loop_device))
+        Ok(Self { bell, rings: rings.into(), resident: OnceLock::new(), must_end })
     }
 
     /// Call once the file system is on the device, since that empties the device's cache.
     pub fn arm(&self) -> io::Result<()> {
+        self.keep_resident()?;
+        self.bell.make_dirty(SECTOR_OFFSETS[0])
+    }
+
+    pub fn keep_resident(&self) -> io::Result<()> {
         // A program that read one of these pages in would keep it locked, while its read waited behind a ring.
         let pages = MmapOptions::new()
             .len(FILE_BYTES as usize)
             .map_raw_read_only(&self.bell.loop_device)?;
-        self.resident.get_or_init(|| pages).lock()?;
-        self.bell.make_dirty(SECTOR_OFFSETS[0])
+        self.resident.get_or_init(|| pages).lock()
     }
 
     /// Cancel-safe. A ring that is dropped unanswered comes again.
@@ -170,14 +181,13 @@ impl Bell {
         Ok(Arc::new(Self { device, loop_device, desk, abort_switch, main_device, mount_point }))
     }
 
-    pub fn descriptors(&self) -> [RawFd; 4] {
+    pub fn descriptors(&self) -> [BorrowedFd<'_>; 4] {
         [
             self.device.as_fd(),
             self.loop_device.as_fd(),
             self.desk.as_fd(),
             self.abort_switch.as_fd(),
         ]
-        .map(|it| it.as_raw_fd())
     }
 
     /// Fails every ring from now on, even if a process that has the bell open is paused.
@@ -211,8 +221,11 @@ impl Bell {
 
     /// Ends when the bell has been aborted.
     fn keep(&self, mut buffer: MmapMut, node: &UnboundedSender<Ring>, resort: &LastResort) {
-        let (mut sounded, mut fails_until) = (0, Instant::now());
-        while let Ok(ring) = next_ring(&self.device, &mut buffer, LOOK_INTERVAL) {
+        let (mut sounded, mut fails_until) = (self.word(SOUNDED), Instant::now());
+        // The last daemon may have been replaced in the middle of a ring.
+        let left = Request::parse(buffer[..HEAD_BYTES].to_vec().into());
+        let mut next = left.map(|left| answer_unless_a_ring(&self.device, left));
+        while let Ok(ring) = next {
             if let Some(ring) = ring {
                 self.note_idle();
                 let verdict = match Instant::now() < fails_until {
@@ -230,6 +243,7 @@ impl Bell {
                     }
                     Ok(due) if self.sound_the_alarm(ALARM_PATIENCE) => {
                         sounded = due;
+                        self.set_word(SOUNDED, due);
                         self.device.fail(ring.header.unique, Errno::EIO);
                     }
                     _ => self.refuse(&ring, resort),
@@ -240,6 +254,7 @@ impl Bell {
             }
             buffer[..HEAD_BYTES].fill(0);
             self.note_idle();
+            next = next_ring(&self.device, &mut buffer, LOOK_INTERVAL);
         }
     }
 

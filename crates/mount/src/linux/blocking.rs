@@ -75,6 +75,11 @@ where
     Lane::Call.start(work)
 }
 
+/// Whether no job is running or waiting, in any lane.
+pub fn is_idle() -> bool {
+    POOLS.iter().flat_map(Mutex::lock).all(|it| it.queue.is_empty() && it.idle.len() == it.threads)
+}
+
 impl Lane {
     fn most_threads(self) -> usize {
         match self {

@@ -48,6 +48,10 @@ impl Barred {
         !self.has_missed_some && self.cases.iter().all(|case| case.killed.get().is_some())
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.cases.is_empty()
+    }
+
     pub fn add(&mut self, more: Self) {
         self.cases.extend(more.cases);
         self.has_missed_some |= more.has_missed_some;

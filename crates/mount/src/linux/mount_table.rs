@@ -76,6 +76,14 @@ pub struct Served {
     _namespace: File,
 }
 
+impl Served {
+    /// For a mount that the last daemon has handed over.
+    pub fn inherited(connection: u64, covered: Vec<u64>) -> io::Result<Self> {
+        let (abort_switch, _namespace) = (abort_switch::open(connection)?, hold_namespace()?);
+        Ok(Self { connection, anchor: None, covered, abort_switch, _namespace })
+    }
+}
+
 impl Drop for Served {
     fn drop(&mut self) {
         let _ended_already = self.abort_switch.write_all(b"1");

@@ -61,6 +61,10 @@ impl OwnMount {
         });
     }
 
+    pub fn loop_device(&self) -> Option<&OwnedFd> {
+        self.0.get().map(|place| &place.loop_device)
+    }
+
     /// Runs `work` on the mount point. If that is not ours, or `work` finds it read-only or meets
     /// another mount beneath it (`EXDEV`), runs it on a mount of its own. So `EROFS` means that
     /// the file system is read-only through every mount.

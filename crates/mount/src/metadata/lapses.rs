@@ -54,7 +54,7 @@ pub struct Overtaken {
 
 /// While this lives, every walk through a directory asks us for its attributes, and no more of
 /// its names are cached.
-pub struct Withheld(Rc<NameCache>, InodeId);
+pub struct Withheld(Rc<NameCache>, pub InodeId);
 
 impl Drop for Withheld {
     fn drop(&mut self) {

@@ -34,6 +34,8 @@ pub struct NameCache {
     pub tree: RefCell<Tree>,
     pub moves: RefCell<Errands>,
     pub recalls: Recalls,
+    /// While a restart is being prepared.
+    pub gives_no_timeouts: Cell<bool>,
 }
 
 /// Counts the recalls of names and attributes, so that a caller can tell that there was none.
@@ -94,6 +96,7 @@ impl NameCache {
             tree,
             moves,
             recalls,
+            gives_no_timeouts: Cell::new(false),
         })
     }
 

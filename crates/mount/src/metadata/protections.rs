@@ -7,13 +7,14 @@
 use glockworks_fs::access::{ListKind, Lists, Protection};
 use glockworks_fs::interface::InodeId;
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Protections {
     records: FxHashMap<InodeId, Record>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct Record {
     /// How many replies have named the inode, less those that the kernel has forgotten. A count
     /// that reaches the greatest value stays there.
@@ -31,7 +32,7 @@ struct Record {
 }
 
 /// Whether the kernel has the protection in the record. See [`super::installs`].
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 enum Certainty {
     Certain,
     Doubtful,
@@ -40,7 +41,7 @@ enum Certainty {
 }
 
 /// How many different protections the kernel may have judged by.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum History {
     /// It has only ever been shown one.
     Steady,

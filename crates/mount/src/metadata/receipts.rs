@@ -34,6 +34,7 @@ pub struct Receipts {
     /// The attributes among those answers, for the supervisor to drop if the lease ends.
     listings: RefCell<FxHashMap<u32, Listing>>,
     is_reviewing: Cell<bool>,
+    is_in_a_hurry: Cell<bool>,
     guards: RefCell<FxHashMap<InodeId, Guard>>,
     /// By thread, the guards that stand because its answer is still awaited.
     guarded: RefCell<FxHashMap<u32, Vec<Guarded>>>,
@@ -77,6 +78,22 @@ impl NameCache {
     pub fn stragglers(&self) -> Vec<u32> {
         let awaited = self.receipts.awaited.borrow();
         awaited.iter().filter(|(_, it)| it.watch.is_straggler()).map(|(&id, _)| id).collect()
+    }
+
+    /// One that may not have taken in its last answer. This starts finding out.
+    pub fn thread_that_has_not_run(&self) -> Option<u32> {
+        let (thread, cache) = (*self.receipts.awaited.borrow().keys().next()?, self.shared());
+        if !self.receipts.is_in_a_hurry.replace(true) {
+            spawn(async move {
+                cache.review(|_| true).await;
+                cache.receipts.is_in_a_hurry.set(false);
+            });
+        }
+        Some(thread)
+    }
+
+    pub(super) fn holds_any_walks(&self) -> bool {
+        self.receipts.guards.borrow().values().any(|guard| guard.peek().is_none())
     }
 
     /// Call for every request.

@@ -121,6 +121,7 @@ impl NameCache {
     pub fn give_attributes(&self, of: Protection, keep_for: Duration, caller: Caller) -> Duration {
         let (inode, timeout) = (of.inode, with_margin(keep_for));
         if timeout.is_zero()
+            || self.gives_no_timeouts.get()
             || !self.protections.borrow().is_in_place(of)
             || self.guard_of(inode, caller.thread).is_some()
             || self.records.existing(inode, |cached| cached.withholds_attributes()) == Some(true)
@@ -146,6 +147,7 @@ impl NameCache {
         caller: Caller,
     ) -> Duration {
         if keep_for.is_zero()
+            || self.gives_no_timeouts.get()
             || self.records.existing(directory, |cached| cached.withheld > 0) == Some(true)
         {
             return Duration::ZERO;
@@ -339,6 +341,29 @@ impl NameCache {
             self.records.remove(inode);
         }
         join_all(recall).map(drop).boxed_local()
+    }
+
+    /// Starts taking back all names and attributes. Returns whether that is complete.
+    pub fn take_back_everything(&self) -> bool {
+        let mut is_complete = true;
+        for inode in self.records.all() {
+            let look = |it: &mut Metadata| {
+                it.prune(now());
+                let has_names = !it.names.is_empty() || !it.absences.lasting.is_empty();
+                let is_going = !it.lapses.is_empty() || it.recall.is_some();
+                (has_names || it.attributes.is_some() || it.unseen.is_some(), is_going)
+            };
+            let (is_cached, is_going) = self.records.existing(inode, look).unwrap_or_default();
+            if is_cached {
+                self.guard_unseen_change(inode, 0);
+                drop(self.take_back_metadata(inode));
+            }
+            is_complete &= !is_cached && !is_going;
+        }
+        is_complete
+            && self.overtaken.borrow().is_empty()
+            && !self.holds_any_walks()
+            && self.moves.borrow().courses().next().is_none()
     }
 
     /// Starts `work`, which later recalls of `inode` wait for too. Ends after the earlier ones.

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use glockworks_fs::interface::InodeId;
 use glockworks_runtime::{Instant, now};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use super::changes::{Name, Place};
 use crate::callers::watches::Caller;
@@ -21,14 +22,16 @@ const OLD_NAME_LIFE: Duration = Duration::from_secs(60);
 pub const DISCARDED: &[u8] = b" (deleted)";
 const CALM: Duration = Duration::from_secs(5);
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Tree {
     directories: FxHashMap<InodeId, Directory>,
     /// Every directory that the kernel may take each name to stand for.
     bearers: FxHashMap<Name, Vec<InodeId>>,
+    #[serde(skip)]
     last_move: Option<Instant>,
 }
 
+#[derive(Serialize, Deserialize)]
 struct Directory {
     parent: InodeId,
     is_in_doubt: bool,
@@ -38,16 +41,33 @@ struct Directory {
     version: Version,
     /// The keys under which `bearers` lists it, each with the time when its entry left. Two can
     /// lack that time, if a lookup has found it under a new parent and may have failed to move it.
+    #[serde(serialize_with = "without_times", deserialize_with = "as_of_now")]
     names: Vec<(Name, Option<Instant>)>,
     /// The thread that was last told to discard its entry.
+    #[serde(skip)]
     discarder: Option<Caller>,
 }
 
 /// Tells whether anything has been learnt of a directory since some earlier time.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Version {
     doubts: u32,
     placings: u32,
+}
+
+/// The next daemon has another clock.
+fn without_times<S: serde::Serializer>(
+    names: &[(Name, Option<Instant>)],
+    to: S,
+) -> Result<S::Ok, S::Error> {
+    to.collect_seq(names.iter().map(|(name, left)| (name, left.is_some())))
+}
+
+fn as_of_now<'a, D: serde::Deserializer<'a>>(
+    from: D,
+) -> Result<Vec<(Name, Option<Instant>)>, D::Error> {
+    let names = Vec::<(Name, bool)>::deserialize(from)?;
+    Ok(names.into_iter().map(|(name, has_left)| (name, has_left.then(now))).collect())
 }
 
 impl Directory {

@@ -21,6 +21,7 @@ use glockworks_fs::interface::{Error, InodeId, MovedDirectory, Operations};
 use glockworks_runtime::{Instant, now};
 use nix::errno::Errno;
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use super::Names;
 use super::retries::Race;
@@ -52,6 +53,7 @@ pub struct Trail {
     last_seen: Instant,
 }
 
+#[derive(Serialize, Deserialize)]
 enum Refusal {
     /// The kernel takes an error from the first of two lookups of a name only as a sign that the
     /// name has changed. So this one is refused until another request shows that the call has
@@ -62,13 +64,22 @@ enum Refusal {
     Due(Vec<Name>),
 }
 
+#[derive(Serialize, Deserialize)]
 struct Answer {
     name: Name,
     child: Option<InodeId>,
     /// The directory's count of recalls, if its lock was here. It stands while that stays the same.
+    #[serde(skip)]
     recalls: Option<u64>,
     /// Only lookups have come since, as between those of a rename.
     is_fresh: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct BequeathedTrail {
+    thread: u32,
+    answers: [Option<Answer>; 2],
+    refusal: Option<(Refusal, InodeId)>,
 }
 
 fn is_at((parent, name): &Name, place: Place) -> bool {
@@ -118,6 +129,14 @@ impl Trails {
         let answers = self.by_thread.values_mut().flat_map(|trail| &mut trail.answers);
         answers.flatten().for_each(|answer| answer.recalls = None);
         self
+    }
+
+    pub fn bequeath(self) -> Vec<BequeathedTrail> {
+        let bequeath = |(thread, Trail { answers, refusal, .. })| {
+            let refusal = refusal.map(|(refusal, withheld)| (refusal, withheld.1));
+            BequeathedTrail { thread, answers, refusal }
+        };
+        self.by_thread.into_iter().map(bequeath).collect()
     }
 
     pub fn start_afresh(&mut self, thread: u32) {
@@ -198,6 +217,17 @@ impl Trails {
 }
 
 impl<F: Operations> Names<F> {
+    pub(super) fn inherit_trail(
+        &self,
+        BequeathedTrail { thread, answers, refusal }: BequeathedTrail,
+    ) {
+        let refusal = refusal.map(|(it, of)| (it, self.cache.names.withhold_attributes(of)));
+        let (trail, mut trails) =
+            (Trail { answers, refusal, last_seen: now() }, self.walks.trails.borrow_mut());
+        trails.latest.extend(trail.last_found().map(|child| (child, thread)));
+        trails.by_thread.insert(thread, trail);
+    }
+
     /// Whether the kernel may keep `place` as a name for `inode`.
     pub(super) fn may_cache_name(&self, place: Place, inode: InodeId) -> bool {
         // Those threads may have gone long ago. A sighting ends as soon as that is certain.

@@ -19,6 +19,7 @@ use glockworks_fs::interface::{Deadline, Error, InodeId, Kept, Operations};
 use glockworks_runtime::{Instant, next_turn, now, sleep, spawn, timeout};
 use nix::errno::Errno;
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use super::Paths;
 use crate::callers::call::{Call, Outcome};
@@ -50,6 +51,7 @@ struct Retry {
 }
 
 /// The race that a call has lost.
+#[derive(Serialize, Deserialize)]
 pub enum Race {
     /// For an inode, which has been freed.
     Inode(InodeId),
@@ -211,6 +213,20 @@ impl Retries {
             }
         }
         self
+    }
+
+    /// The races whose second passes may still be under way.
+    pub fn into_races(self) -> Vec<(u32, Race)> {
+        let race_of = |Retry { stale, pass, .. }| {
+            let pass = pass?;
+            Some(match (stale, pass.reliance.get(), pass.names.last()) {
+                (Some(inode), ..) => Race::Inode(inode),
+                (_, Reliance::OnAbsence, Some(name)) => Race::Creation(name.clone()),
+                _ => Race::Change(pass.names.clone()),
+            })
+        };
+        let all = self.after_fencing().0.into_iter();
+        all.filter_map(|(thread, retry)| Some((thread, race_of(retry)?))).collect()
     }
 
     pub fn into_pinned(self) -> impl Iterator<Item = InodeId> {

@@ -3,14 +3,15 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use glockworks_fs::interface::InodeId;
+use glockworks_fs::interface::{InodeId, Operations};
 
+use super::Names;
 use super::counts::Recounts;
 use super::entries::Departures;
 use super::moves::Attempts;
-use super::pairs::Trails;
+use super::pairs::{BequeathedTrail, Trails};
 use super::placing::Plans;
-use super::retries::Retries;
+use super::retries::{Race, Retries};
 use super::sightings::Sightings;
 use super::stand_ins::StandIns;
 
@@ -28,7 +29,27 @@ pub struct Walks {
     pub(super) stand_ins: StandIns,
 }
 
+/// What the calls that straddle a restart have been told.
+pub type BequeathedWalks = (Vec<(u32, Race)>, Vec<BequeathedTrail>);
+
+impl<F: Operations> Names<F> {
+    pub fn inherit_walks(&self, (races, trails): BequeathedWalks) {
+        races.into_iter().for_each(|(thread, race)| _ = self.start_over(thread, race));
+        trails.into_iter().for_each(|trail| self.inherit_trail(trail));
+    }
+}
+
 impl Walks {
+    pub fn are_at_rest(&self) -> bool {
+        self.recounts.heard_from(0);
+        !self.recounts.are_due()
+    }
+
+    /// Lets go of the names that second passes have frozen. The files that they have pinned stay open.
+    pub fn bequeath(&self) -> BequeathedWalks {
+        (self.retries.take().into_races(), self.trails.take().bequeath())
+    }
+
     /// For the end of an incarnation, which system calls outlast.
     pub fn take_lasting(&self) -> Self {
         let (retries, trails) = (self.retries.take().into(), self.trails.take().into());

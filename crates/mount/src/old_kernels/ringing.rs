@@ -18,7 +18,14 @@ pub async fn answer<F: Operations>(session: &Session<F>, rings: Option<&Rings>) 
     while let Some(rings) = rings
         && let Some(ring) = rings.next().await
     {
-        let verdict = Deadline::fresh().governs(Box::pin(judge(session, &ring))).await;
+        let verdict = match session.is_handing_over() {
+            true => Err(Errno::EAGAIN),
+            false => Deadline::fresh().governs(Box::pin(judge(session, &ring))).await,
+        };
+        if session.is_handing_over() {
+            // It comes again, to the heir.
+            return std::future::pending().await;
+        }
         session.review_exposure();
         let _too_late = ring.verdict.send(verdict);
     }

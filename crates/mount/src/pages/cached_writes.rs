@@ -94,6 +94,10 @@ impl CachedWrites {
         self.0.borrow().contains_key(&inode)
     }
 
+    pub fn has_any(&self) -> bool {
+        !self.0.borrow().is_empty()
+    }
+
     /// Call with the reply to a change of no attribute.
     pub fn expect_a_copy(&self, inode: InodeId) {
         self.of(inode).inspect(|write| write.stage.set(Stage::Copying));

@@ -60,6 +60,7 @@ type Turn = Rc<Mutex<u64>>;
 pub struct LateStores {
     wants_a_search: Cell<bool>,
     has_a_crowded_page: Cell<bool>,
+    holds_up_a_restart: Cell<bool>,
     search_wanted: Notify,
     room_made: Notify,
     search_ended: Notify,
@@ -353,6 +354,14 @@ impl<F: Operations> FileData<F> {
         self.handles.borrow_mut().note_loss(inode, Errno::EIO);
     }
 
+    /// Frames cannot be handed to another daemon. Returns a file that still has some.
+    pub(crate) fn search_for_pins_at_once(&self) -> Option<InodeId> {
+        let file = *self.retained().files().first()?;
+        self.late_stores.holds_up_a_restart.set(true);
+        self.late_stores.want_a_search();
+        Some(file)
+    }
+
     /// Merges late stores that no call asks for, and lets go of the frames that can have no more.
     pub async fn tend_retained_pages(self: &Rc<Self>) -> Infallible {
         let LateStores { wants_a_search, search_wanted, room_made, search_ended, turns, .. } =
@@ -369,7 +378,9 @@ impl<F: Operations> FileData<F> {
             let is_crowded = self.retained().is_filling_up();
             let must_let_go = self.late_stores.has_a_crowded_page.take() || is_crowded;
             let mut may_give_up = true;
-            let is_urgent = must_let_go || !self.late_stores.unretained.borrow().is_empty();
+            let is_urgent = self.late_stores.holds_up_a_restart.take()
+                || must_let_go
+                || !self.late_stores.unretained.borrow().is_empty();
             let is_wanted = wants_a_search.get() || self.retained().has_older_than(SEARCH_AGE);
             // Until a search lets go of them, frames only take memory.
             let rest = LOOKS_AT_A_THREAD * self.cache.machine.rest_between_searches();

@@ -430,6 +430,13 @@ impl PageCache {
         }
     }
 
+    pub fn has_given_pages(&self) -> bool {
+        let has_some = |it: &Pages| {
+            !(it.read_only.is_empty() && it.writable.is_empty() && it.pieces.is_empty())
+        };
+        self.inodes.all().into_iter().any(|inode| self.look(inode, has_some))
+    }
+
     /// The supervisor has emptied the kernel's cache.
     pub fn all_pages_gone(&self) {
         self.streams.borrow_mut().drop_all();

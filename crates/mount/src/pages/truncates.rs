@@ -75,6 +75,15 @@ impl SizeCache {
         self.truncates.turn(inode).try_read().is_err()
     }
 
+    /// Whether a truncate or a write through the cache is between two of its requests.
+    pub(crate) fn is_amid_a_change(&self, inode: InodeId) -> bool {
+        self.truncates.notices.borrow().contains_key(&inode) || self.cached_writes.has(inode)
+    }
+
+    pub(crate) fn has_a_change_under_way(&self) -> bool {
+        !self.truncates.notices.borrow().is_empty() || self.cached_writes.has_any()
+    }
+
     /// Call with the reply to a truncate.
     pub fn end_notice(&self, inode: InodeId, Notice { thread, .. }: Notice) {
         self.truncates.answered.borrow_mut().insert(inode, thread);

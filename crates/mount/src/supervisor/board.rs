@@ -31,8 +31,11 @@ const PURGE_TRUSTED: usize = 6;
 const OFFICE: usize = 7;
 /// A [`Farewell`].
 const FAREWELL: usize = 8;
-const HEADER_WORDS: usize = 9;
-const CLOSED: u64 = u64::MAX;
+const HANDING_OVER: usize = 9;
+const HEADER_WORDS: usize = 10;
+/// Counted from the start of the file.
+pub(super) const WORD_OF_OFFICE: u64 = (Doorstep::WORDS + LoanBook::WORDS + OFFICE) as u64;
+pub(super) const CLOSED: u64 = u64::MAX;
 /// A node, or zero; then what [`Row`] has.
 const ROW_WORDS: usize = 3;
 /// Only the rows in use take memory.
@@ -150,6 +153,19 @@ impl Board {
     pub fn close_office(&self, supervisor: u64) -> bool {
         let close = |holder| (holder <= supervisor).then_some(CLOSED);
         self.words()[OFFICE].fetch_update(SeqCst, SeqCst, close).is_ok()
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.words()[OFFICE].load(SeqCst) == CLOSED
+    }
+
+    /// Whether the daemon hangs up only to make way for another.
+    pub fn is_handing_over(&self) -> bool {
+        self.words()[HANDING_OVER].load(SeqCst) != 0
+    }
+
+    pub fn set_handing_over(&self, is_handing_over: bool) {
+        self.words()[HANDING_OVER].store(is_handing_over.into(), SeqCst);
     }
 
     pub fn is_purge_getting_on(&self) -> bool {

@@ -50,7 +50,8 @@ pub enum Order {
 
 #[derive(Serialize, Deserialize)]
 pub enum Report {
-    Watching,
+    /// With its process.
+    Watching(u32),
     Covering,
     Purged,
     /// Every call that the daemon had in progress has been failed.
@@ -124,8 +125,8 @@ pub fn send_descriptors(
     descriptors: [RawFd; 4],
     bell: Option<&Bell>,
 ) -> io::Result<()> {
-    let descriptors =
-        Vec::from_iter(descriptors.into_iter().chain(bell.into_iter().flat_map(Bell::descriptors)));
+    let bells = bell.into_iter().flat_map(Bell::descriptors).map(|it| it.as_raw_fd());
+    let descriptors = Vec::from_iter(descriptors.into_iter().chain(bells));
     let rights = [ControlMessage::ScmRights(&descriptors)];
     sendmsg::<()>(socket.as_raw_fd(), &[IoSlice::new(&[0])], &rights, MsgFlags::empty(), None)?;
     Ok(())

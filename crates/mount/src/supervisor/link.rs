@@ -14,14 +14,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use glockworks_cluster::Sentry;
+use glockworks_cluster::timing::HEIR_PATIENCE;
 use glockworks_runtime::{sleep, spawn};
 use slab::Slab;
 use tokio::sync::Notify;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 
-use super::board::{Board, Row};
+use super::board::{Board, Row, WORD_OF_OFFICE};
 use super::channel::{self, Charge, Order, Passed, Report};
-use super::{Proof, Starting, ends, last_purge, reap, start_as};
+use super::{Office, Proof, Starting, ends, last_purge, reap, start_as};
 use crate::fuse::device::Device;
 use crate::fuse::request::Request;
 use crate::linux::bell::Bell;
@@ -37,6 +38,7 @@ struct State {
     board: Board,
     starter: Option<Starter>,
     charge: Cell<Option<Charge>>,
+    supervisor: Cell<u32>,
     rows: RefCell<Slab<()>>,
     orders: RefCell<Option<UnboundedSender<Order>>>,
     reports_awaited: Cell<usize>,
@@ -113,6 +115,7 @@ impl Link {
             board,
             starter,
             charge: Cell::new(None),
+            supervisor: Cell::new(0),
             rows: RefCell::default(),
             orders: RefCell::new(Some(orders)),
             reports_awaited: Cell::new(0),
@@ -156,9 +159,11 @@ impl Link {
             Report::Hidden(file) => state.hidden.borrow_mut().push(file),
             Report::Held(passed) => state.held.borrow_mut().extend(passed.into_request()),
             Report::Kept(end) => state.end_of_kept.set(end),
-            Report::Watching | Report::Purged | Report::HandedBack => {
-                state.reports_awaited.update(|n| n - 1)
+            Report::Watching(process) => {
+                state.supervisor.set(process);
+                state.reports_awaited.update(|n| n - 1);
             }
+            Report::Purged | Report::HandedBack => state.reports_awaited.update(|n| n - 1),
         }
         state.changed.notify_waiters();
     }
@@ -190,6 +195,32 @@ impl Link {
         let sentry = self.sentry();
         self.give_charge(Charge { mount_point, connection, sentry, processes, number: 0 });
         self.until(|| self.0.reports_awaited.get() == 0 || self.0.gone.get()).await;
+    }
+
+    /// Runs `replace`, during which the daemon may hang up without ending the mount.
+    pub fn hand_over(
+        &self,
+        replace: impl FnOnce(Office, &File) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let State { board, starter, charge, supervisor, reports_awaited, gone, .. } = &*self.0;
+        let last = charge.take();
+        charge.set(last.clone());
+        let is_idle = reports_awaited.get() == 0 && !gone.get() && !self.is_covering();
+        let has_time = board.lease_left() > HEIR_PATIENCE / 2;
+        let (Some(starter), Some(last), true) = (starter, last, is_idle && has_time) else {
+            return Err(io::Error::other(
+                "it was slow to leave the cluster; see `glockworks status`",
+            ));
+        };
+        board.set_handing_over(true);
+        scopeguard::defer!(board.set_handing_over(false));
+        let office =
+            Office { word: WORD_OF_OFFICE, holder: last.number, process: supervisor.get() };
+        replace(office, &starter.board)
+    }
+
+    pub fn lease_left(&self) -> Duration {
+        self.0.board.lease_left()
     }
 
     pub fn sentry(&self) -> Option<Sentry> {

@@ -17,6 +17,7 @@ mod last_purge;
 mod link;
 mod proof;
 mod purge;
+mod relief;
 mod sentry;
 mod undertaker;
 
@@ -44,12 +45,14 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 pub use self::board::Board;
+pub use self::channel::Passed;
 use self::channel::{Charge, Order, Report};
 use self::cover::Cover;
 pub use self::ends::HIDDEN_END;
 pub use self::forcing::{abort_if_abandoned, empty_and_abort};
 pub use self::link::{Link, Listing};
 pub use self::proof::Proof;
+pub use self::relief::Office;
 use self::undertaker::{Life, certain_life_of, life_of};
 use crate::MountError;
 use crate::fuse::device::Device;
@@ -57,8 +60,9 @@ use crate::fuse::request::Request;
 use crate::linux::abort_switch::AbortSwitch;
 use crate::linux::background::BackgroundLimit;
 use crate::linux::bell::{Bell, LastResort};
+use crate::linux::loan_book::LoanBook;
 use crate::linux::machine::Linux;
-use crate::linux::{blocking, mount_table};
+use crate::linux::{blocking, mount_table, starvation};
 use crate::machine::{Machine, Requests};
 
 /// Covering begins when this much of the lease is left.
@@ -173,12 +177,16 @@ async fn supervise_over(
     background.attach(connection);
     let mut supervisor =
         Supervisor { machine, board, background, orders, reports, forced: forced.fuse(), switch };
-    supervisor.report(Report::Watching);
+    supervisor.report(Report::Watching(charge.processes[1]));
     tokio::select! {
         biased;
         () = died => {}
         outcome = supervisor.watch() => outcome?,
         never = replace_undertakers => never,
+    }
+    if relief::is_relieved(&supervisor.board, number, daemon).await {
+        starvation::end_loans(&LoanBook::open(&file)?);
+        return Ok(());
     }
     supervisor.background.widen();
     let cover = last_purge::run(&supervisor.machine, &supervisor.board).await;
@@ -210,7 +218,7 @@ pub fn in_this_process(
     };
     let live = async move |died| {
         if let Some(Order::Watch(_)) = supervisor.orders.recv().await {
-            supervisor.report(Report::Watching);
+            supervisor.report(Report::Watching(0));
             tokio::select! {
                 biased;
                 () = died => {}

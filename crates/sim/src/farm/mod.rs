@@ -4,6 +4,7 @@ mod faults;
 mod lives;
 mod nemesis;
 mod power;
+pub mod restarts;
 mod tempo;
 
 use std::cell::{Cell, OnceCell, RefCell};
@@ -53,6 +54,7 @@ pub struct Plan {
 
 pub struct Farm {
     pub plan: Plan,
+    pub restarts: Rc<restarts::Restarts>,
     pub lives: Rc<Lives>,
     pub alibis: Alibis,
     pub tempo: Tempo,
@@ -80,6 +82,7 @@ impl Farm {
         );
         let longest_service = Duration::from_micros(world.dice.pick(&[100, 2000, 10_000]));
         Rc::new(Self {
+            restarts: Rc::default(),
             lives,
             alibis: Alibis::default(),
             tempo: Tempo::default(),
@@ -183,7 +186,11 @@ impl Farm {
                 MemberSettings::new(host.to_string(), host.address(), self.plan.slots);
             (settings.locks, settings.origin) = (self.plan.client_locks, origin);
             settings.timing = self.timing.get();
-            let member = Member::join(&environment, settings).await.expect("the node must join");
+            settings.estate = self.restarts.estates.borrow_mut().remove(&world().current_process());
+            let member = match Member::join(&environment, settings).await {
+                Err(glockworks_cluster::JoinError::EstateLost) => continue,
+                joined => joined.expect("the node must join"),
+            };
             let life = self.lives.begin(&member, host, &self.disk);
             note(format_args!("is incarnation {} in slot {}", life.incarnation, life.slot));
             if let Some(power) = power {

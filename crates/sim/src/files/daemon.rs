@@ -4,15 +4,16 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use glockworks_cluster::Member;
+use glockworks_cluster::{Estate, Member};
 use glockworks_fs::Filesystem;
 use glockworks_fs::interface::{Operations, UpperCache};
 use glockworks_mount::{Ended, Incarnation, Service};
 
 use super::translator::Exposure;
 use crate::farm::Life;
+use crate::farm::restarts::Restarts;
 use crate::kernel::{Kernel, Temper};
-use crate::world::{note, world};
+use crate::world::{ProcessId, note, world};
 
 /// Of the node's memory, for data that is read ahead.
 const BUFFER_SHARE: u64 = 16;
@@ -21,13 +22,15 @@ const BUFFER_SHARE: u64 = 16;
 pub struct Daemon {
     pub kernel: Rc<Kernel>,
     service: Service,
+    supervisor: ProcessId,
+    start_service: Box<dyn Fn() -> (Service, ProcessId)>,
     is_connected: bool,
     pub exposure: Rc<Exposure>,
 }
 
 impl Daemon {
     /// Call in the node's process.
-    pub fn start(life: &Life, memory_bytes: u64, is_old: bool) -> Self {
+    pub fn start(life: &Life, restarts: &Rc<Restarts>, memory_bytes: u64, is_old: bool) -> Self {
         let world = world();
         let dice = &world.dice;
         let kernel = Kernel::mount(
@@ -38,24 +41,39 @@ impl Daemon {
         );
         let starved = dice.one_in(3).then_some((20, Duration::from_millis(5)));
         let temper = Temper { starved, computes: false };
-        let supervisor = world.start_process_beside(format!("{}/s", life.host), life.process);
-        let machines =
-            [life.process, supervisor].map(|process| kernel.machine_for(process, temper));
-        let (service, supervise) = Service::with_supervisor(machines, memory_bytes / BUFFER_SHARE);
+        let (host, process, its) = (life.host, life.process, Rc::clone(&kernel));
+        let successor = restarts.successor_on(host);
+        let start_service = Box::new(move || {
+            let world = crate::world::world();
+            let supervisor = world.start_process_beside(format!("{}/s", host), process);
+            let machines = [process, supervisor].map(|process| its.machine_for(process, temper));
+            let (mut service, supervise) =
+                Service::with_supervisor(machines, memory_bytes / BUFFER_SHARE);
 
-        // A killed process drops its tasks, which closes the channel to its supervisor.
-        let (alive, died) = oneshot::channel::<()>();
-        world.spawn_in(life.process, async move {
-            let _alive = alive;
-            std::future::pending().await
+            // A killed process drops its tasks, which closes the channel to its supervisor.
+            let (alive, died) = oneshot::channel::<()>();
+            world.spawn_in(process, async move {
+                let _alive = alive;
+                std::future::pending().await
+            });
+            let supervised = Rc::clone(&its);
+            world.spawn_in(supervisor, async move {
+                supervise(Box::pin(async { _ = died.await })).await;
+                supervised.abort();
+            });
+            service.successor = Some(Rc::clone(&successor));
+            (service, supervisor)
         });
-        let supervised = Rc::clone(&kernel);
-        world.spawn_in(supervisor, async move {
-            supervise(Box::pin(async { _ = died.await })).await;
-            supervised.abort();
-        });
+        let (service, supervisor) = start_service();
         kernel.start_housekeeping(Duration::from_millis(dice.pick(&[50, 2000, 30_000])), temper);
-        Self { kernel, service, is_connected: false, exposure: Rc::default() }
+        Self {
+            kernel,
+            service,
+            supervisor,
+            start_service,
+            is_connected: false,
+            exposure: Rc::default(),
+        }
     }
 
     pub fn upper_cache(&self) -> Rc<dyn UpperCache> {
@@ -74,13 +92,22 @@ impl Daemon {
         }
     }
 
-    /// Serves one incarnation. Returns itself if that was fenced, and is still mounted.
+    pub fn estate(&self) -> Option<Estate> {
+        self.service.estate()
+    }
+
+    /// Serves one incarnation. Returns itself if that was fenced or restarted, and is still mounted.
     pub async fn serve(
         mut self,
         member: Rc<Member>,
         filesystem: Filesystem,
         stop: impl Future<Output = ()>,
     ) -> Option<Self> {
+        let is_an_heir =
+            |estate: &Estate| member.view().heir_of(estate.member) == Some(member.incarnation());
+        if self.estate().is_some_and(|estate| !is_an_heir(&estate)) {
+            self.service.lose_estate().await.expect("the supervisor lives");
+        }
         let incarnation = Incarnation { member, filesystem: filesystem.clone() };
         if !std::mem::replace(&mut self.is_connected, true) {
             let agreed = self
@@ -92,6 +119,14 @@ impl Daemon {
         }
         match self.service.serve(filesystem, &incarnation, stop, async {}).await {
             Ok(Ended::Fenced) => return Some(self),
+            Ok(Ended::HandedOver) => {
+                let state = self.service.save();
+                world().kill(self.supervisor);
+                (self.service, self.supervisor) = (self.start_service)();
+                self.service.restore(&state).expect("it is this release's state");
+                self.service.watch("/".as_ref(), 0).await;
+                return Some(self);
+            }
             Ok(Ended::Stopped) => {}
             Err(error) => note(format_args!("did not stop cleanly: {error}")),
         }

@@ -76,8 +76,14 @@ impl Mount {
         settings: Settings,
     ) -> Result<(), StartError> {
         let daemons = &simulation.daemons;
-        let start =
-            || Daemon::start(&life, settings.memory_bytes, simulation.upper == Upper::OldMount);
+        let start = || {
+            Daemon::start(
+                &life,
+                &simulation.farm.restarts,
+                settings.memory_bytes,
+                simulation.upper == Upper::OldMount,
+            )
+        };
         let cache = daemons.borrow_mut().entry(life.process).or_insert_with(start).upper_cache();
         let filesystem = Filesystem::start(Rc::clone(member), cache, settings).await?;
         let daemon =
@@ -109,7 +115,11 @@ impl Mount {
         mount.is_up.set(false);
         translator.end();
         exposure.note_fencing(simulation.farm.alibis.episode_began());
+        let estate = daemon.as_ref().and_then(Daemon::estate);
         daemons.borrow_mut().extend(daemon.map(|daemon| (mount.life.process, daemon)));
+        if let Some(estate) = estate {
+            simulation.farm.restarts.note_estate(mount.life.host, estate).await;
+        }
         Ok(())
     }
 

@@ -30,6 +30,7 @@ mod races;
 mod reaping;
 mod refusals;
 mod regressions;
+mod restarts;
 mod second_passes;
 mod shared_cache;
 mod slow_disks;

@@ -145,6 +145,10 @@ impl Glock {
         }
     }
 
+    pub fn inherited(Held { lock, mode, tenure }: Held) -> Self {
+        Self { mode, tenure, ..Self::new(lock) }
+    }
+
     pub fn acquire(&mut self, request: Request, context: &mut Context) -> Acquired {
         context.counters.acquires += 1;
         if self.is_open_to(&request, context.now)

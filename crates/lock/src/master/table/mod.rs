@@ -133,6 +133,15 @@ impl Table {
         self.run_all_queues(scope);
     }
 
+    pub fn inherited_from(&self, member: Incarnation, scope: &mut Scope) -> Vec<Held> {
+        let all = self.held.iter().filter(|(lock, _)| lock.kind.is_inherited());
+        let theirs = all.filter_map(|(&lock, holders)| {
+            let (_, tenure) = holders.iter().find(|&(holder, _)| holder == member)?;
+            Some(Held { lock, mode: holders.mode(), tenure })
+        });
+        theirs.take(*scope.holdings(member)).collect()
+    }
+
     pub fn withdraw_requests(&mut self, members: &BTreeSet<Incarnation>, scope: &mut Scope) {
         for queue in self.queues.values_mut() {
             queue.waiters.retain(|waiter| !members.contains(&waiter.member));

@@ -13,6 +13,7 @@ use std::time::Duration;
 use glockworks_fs::interface::InodeId;
 use glockworks_runtime::{sleep, spawn, timeout};
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 use tokio::sync::oneshot;
 
@@ -29,12 +30,13 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 /// For our own call to reach the lock. Another node is waiting meanwhile.
 const LONGEST_START: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Ends {
     sizes: FxHashMap<InodeId, SmallVec<[RangeInclusive<u64>; 2]>>,
     /// The files that have had a handle which writes at offsets. Logs are spared our calls.
     overwritten: FxHashSet<InodeId>,
     /// Those for whose lock a call of ours is under way.
+    #[serde(skip)]
     being_locked: FxHashSet<InodeId>,
 }
 

@@ -5,8 +5,9 @@
 
 use glockworks_fs::interface::InodeId;
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bounds {
     pub floor: u64,
     pub ceiling: u64,
@@ -21,7 +22,7 @@ impl Bounds {
 }
 
 /// What the kernel will do with a size, at a moment that we do not choose.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Effect {
     /// A write that has not been answered yet will become an `Extend`.
     Announced,
@@ -76,7 +77,7 @@ impl Effect {
 }
 
 /// A size that may not have landed yet.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Pending {
     pub number: u64,
     /// Zero for our own work.
@@ -100,7 +101,7 @@ impl Pending {
     }
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Ledger {
     /// For each regular file that the kernel has. The ceiling leaves out what is pending.
     landed: FxHashMap<InodeId, Bounds>,
@@ -246,6 +247,19 @@ impl Ledger {
             any = true;
         }
         any
+    }
+
+    /// For a new daemon, which cannot know how far the last one's own work had got.
+    pub fn end_own_work(&mut self) {
+        for entry in self.pending.values_mut().flatten() {
+            entry.is_chased = false;
+            if entry.effect == Effect::OwnRaise {
+                entry.effect = Effect::MayHaveExtended;
+            }
+        }
+        for inode in Vec::from_iter(self.pending.keys().copied()) {
+            self.land_all(inode, |it| it.thread == 0);
+        }
     }
 
     /// The look with this number has seen the kernel have `size`.

@@ -30,6 +30,7 @@ use futures::future::{LocalBoxFuture, ready};
 use glockworks_fs::interface::{Attributes, InodeId};
 use glockworks_runtime::{Instant, sleep, spawn};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, oneshot};
 
 use self::ends::Ends;
@@ -54,17 +55,30 @@ const LOOKS_AT_A_TIME: usize = 200;
 /// The hold on the file's size keeps out nearly all that gets a reply dropped.
 const TRIES_TO_LOWER: usize = 3;
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Sizes {
     ledger: RefCell<Ledger>,
     ends: RefCell<Ends>,
     /// Something has landed, or has been sent.
+    #[serde(skip)]
     changed: Notify,
+    #[serde(skip)]
     watched: RefCell<FxHashMap<InodeId, Watched>>,
+    #[serde(skip)]
     reviewer: RefCell<Option<Reviewer>>,
+    #[serde(skip)]
     last_hidden_end: Cell<Option<Instant>>,
     /// The session has let go of handles that the kernel may still have.
+    #[serde(skip)]
     pub has_lost_count: Cell<bool>,
+}
+
+impl Sizes {
+    pub fn inherit(&self, last: Self) {
+        self.ledger.swap(&last.ledger);
+        self.ledger.borrow_mut().end_own_work();
+        self.ends.swap(&last.ends);
+    }
 }
 
 /// The storey of [`crate::cache::KernelCache`] that knows the sizes of files.

@@ -14,6 +14,7 @@ use futures::future::join_all;
 use glockworks_fs::interface::InodeId;
 use glockworks_runtime::{now, sleep, spawn};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, oneshot};
 
 use super::SizeCache;
@@ -33,17 +34,19 @@ const PAUSE: Duration = Duration::from_millis(1);
 const USUAL_WAIT: Duration = Duration::from_millis(20);
 
 /// Only files that have a handle which reads through the page cache are listed.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Readers {
     files: FxHashMap<InodeId, ReadFile>,
     handles: FxHashMap<u64, InodeId>,
     /// The threads that are being watched, each with those who have begun to wait for it since.
+    #[serde(skip)]
     awaited: FxHashMap<u32, Vec<oneshot::Sender<()>>>,
     /// A process can block a look at its stacks, by stalling in an `exec`. So they go one at a time.
+    #[serde(skip)]
     turn_at_stacks: Arc<Mutex<()>>,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct ReadFile {
     handles: usize,
     /// Those that have opened the handles, or have sent a request through one.

@@ -33,6 +33,32 @@ pub async fn simulate(theme: Theme) {
 }
 
 pub async fn simulate_under(upper: Upper, theme: Theme) {
+    let simulation = start(upper).await;
+    play(&simulation, theme).await;
+    simulation.stop().await;
+}
+
+/// The same, while one node after another hands its mount to a new daemon.
+pub async fn simulate_with_restarts(upper: Upper, theme: Theme) {
+    let (world, simulation, is_over) = (world(), start(upper).await, std::cell::Cell::new(false));
+    let (restarts, nodes) = (&simulation.farm.restarts, Vec::from_iter(simulation.farm.nodes()));
+    let restart = async {
+        while !is_over.get() {
+            let host = world.dice.pick(&nodes);
+            restarts.gap.set(Duration::from_millis(world.dice.pick(&[1, 30, 300])));
+            let _may_be_refused = restarts.order(host).await;
+            simulation.mount_where(|mount| mount.life.host == host).await;
+            world.sleep(world.dice.duration(Duration::ZERO..Duration::from_millis(200))).await;
+        }
+    };
+    futures::join!(restart, async {
+        play(&simulation, theme).await;
+        is_over.set(true);
+    });
+    simulation.stop().await;
+}
+
+async fn start(upper: Upper) -> Rc<Simulation> {
     let world = world();
     let shape = Shape {
         nodes: world.dice.pick(&[2, 2, 3]),
@@ -43,13 +69,15 @@ pub async fn simulate_under(upper: Upper, theme: Theme) {
         // Long enough for some names and attributes to run out, and for hot inodes to cool.
         longest_rest: Duration::from_millis(world.dice.pick(&[1, 30, 300, 5000])),
     };
-    let simulation = Simulation::start_under(upper, shape).await;
+    Simulation::start_under(upper, shape).await
+}
+
+async fn play(simulation: &Rc<Simulation>, theme: Theme) {
     for number in 0..SCENES {
-        let stage = Stage::new(&simulation, format!("/s{number}"));
+        let stage = Stage::new(simulation, format!("/s{number}"));
         theme.play(&stage).await;
         stage.end().await;
     }
-    simulation.stop().await;
 }
 
 /// One scene's programs, and the record of their calls.
