@@ -131,8 +131,12 @@ pub fn all() -> Vec<Scenario> {
         [&KILLS[..], &PAUSES, &CUTS, &BAD_LINKS, &OUTAGES, &STALLS, &[JumpClock, SaturateCpus]]
             .concat();
     // One more kind here would change what every recorded seed draws.
-    let is_drawn =
-        |kind: &Kind| !kind.fills_store() && !BRIDGES.contains(kind) && !CEPH.contains(kind);
+    let is_drawn = |kind: &Kind| {
+        !kind.fills_store()
+            && !BRIDGES.contains(kind)
+            && !CEPH.contains(kind)
+            && *kind != RestartNodes
+    };
     let any = Vec::from_iter(Kind::value_variants().iter().copied().filter(is_drawn));
     vec![
         Scenario { seconds: 20, ..farm("calm", "The main job and the probes, with no fault", &[]) },

@@ -292,6 +292,11 @@ pub trait Frame: Send {
 
     /// What it has held at some moment since `view` was made. This never blocks.
     fn contents<'a>(&self, view: &'a mut View) -> io::Result<&'a [u8]>;
+
+    /// The pipe that keeps it and its place there, by which a new daemon can inherit it.
+    fn shelf(&self) -> Option<(std::os::fd::BorrowedFd<'_>, Range<usize>)> {
+        None
+    }
 }
 
 /// A copy of some frames that lie together, which spares each a read. It must not outlive a poll.

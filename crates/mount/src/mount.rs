@@ -150,6 +150,7 @@ impl Mount {
     ) -> io::Result<Self> {
         let (kit, mut descriptors, state) = process::inherit(letter)?;
         let Kit { mount_point, connection, heeds_lists, shortfalls, .. } = kit;
+        let shelves = descriptors.split_off(if kit.has_bell { 8 } else { 4 });
         let bell = descriptors.split_off(4).try_into().ok();
         let [device, loop_device, proof, board] =
             descriptors.try_into().map_err(process::unreadable)?;
@@ -165,6 +166,7 @@ impl Mount {
         let started = start_service(parts, settings.supervisor_arguments, ip, buffer_bytes);
         let (mut service, own_mount) = started.map_err(io::Error::other)?;
         service.restore(&state).map_err(process::unreadable)?;
+        service.cache.retained.borrow_mut().inherit(kit.frames, shelves);
         service.carry_on(&mount_point, connection);
         own_mount.attach(&mount_point, connection, device.clone(), loop_device);
         service.watch(&mount_point, connection).await;
@@ -197,6 +199,8 @@ impl Mount {
             mounted.filter(|_| self.device.is_connected()).ok_or(Errno::ENOTCONN)?;
         let cache = &self.service.cache;
         cache.link.hand_over(|office, board| {
+            let retained = cache.retained.borrow();
+            let (frames, shelves) = retained.bequeath();
             let kit = Kit {
                 mount_point: self.mount_point.clone(),
                 connection: served.connection,
@@ -206,6 +210,8 @@ impl Mount {
                 shortfalls: self.shortfalls.clone(),
                 origin: self.leftovers.origin(),
                 office,
+                has_bell: self.service.rings.is_some(),
+                frames,
                 descriptors: Vec::new(),
             };
             let proof = self.leftovers.proof.as_fd();
@@ -213,6 +219,7 @@ impl Mount {
                 vec![self.device.as_fd(), loop_device.as_fd(), proof, board.as_fd()];
             descriptors
                 .extend(self.service.rings.iter().flat_map(|rings| rings.bell.descriptors()));
+            descriptors.extend(shelves);
             succession.run(kit, &descriptors, &self.service.save())
         })
     }

@@ -174,10 +174,17 @@ impl Service {
 
     /// The same, for a mount that has been handed over with its losses.
     pub(crate) fn carry_on(&self, mount_point: &Path, connection: u64) {
-        let (mut handles, untold) =
+        let (mut handles, listed) =
             (self.handles.borrow_mut(), Legacy::of(mount_point, false).inodes);
         handles.exposure.keep_mark(mount_point, connection, &self.cache.at_risk);
-        untold.into_iter().for_each(|inode| handles.exposure.note_loss(inode, None));
+        for inode in listed {
+            if handles.losses.has_one_of(inode) {
+                handles.exposure.note_loss(inode, None);
+            }
+        }
+        for inode in self.cache.retained.borrow().files() {
+            self.cache.at_risk.expect_stores(inode, || handles.exposure.begin_change(inode));
+        }
         handles.review_exposure(|_| true);
         handles.exposure.replace_the_last(mount_point);
         handles.locked.carry_on(mount_point, connection);

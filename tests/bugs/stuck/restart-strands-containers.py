@@ -39,7 +39,7 @@ def main():
         os.pwrite(theirs["mapped"], bytes([turn]), 5000)
         assert (mapping[5000], os.pread(theirs["mapped"], 1, turn)[0], os.pread(own["removed"], 9, 0)) == (turn, turn, b"kept")
         assert len(os.listdir(".")) == 6 and waiter.poll() is program.poll() is None
-    for script, reason in [("echo no such setting >&2; exit 1", "no such setting"), ("", "said nothing")]:
+    for script, reason in [("echo no such setting >&2; exit 1", "no such setting"), ("true", "said nothing")]:
         install(script); answer = restart(); assert answer.returncode == 1 and reason in answer.stderr, answer
     assert "no node is called" in gw("restart", "node-9", "--config", DIR).stderr
     # It passes its rehearsal, and has gone by the time that it is needed.

@@ -143,6 +143,10 @@ impl Losses {
         loss.and_then(|loss| loss.tell(handle, thread, newest)).map_or(Ok(()), Err)
     }
 
+    pub fn has_one_of(&self, inode: InodeId) -> bool {
+        self.of_inodes.contains_key(&inode)
+    }
+
     pub fn has_any(&self) -> bool {
         self.of_the_mount.is_some()
     }

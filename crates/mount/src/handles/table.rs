@@ -540,12 +540,6 @@ impl Handles {
         self.to_reopen.is_empty() && self.condemned.is_empty() && self.barred.is_empty()
     }
 
-    /// A thread that has opened the file so that it can be mapped writable, or zero.
-    pub fn mapper_of(&self, inode: InodeId) -> u32 {
-        let mut all = self.files.get(&inode).into_iter().flat_map(|file| &file.handles);
-        all.find(|&&handle| self.is_mapped(handle)).map_or(0, |it| self.handles[it].opener.thread)
-    }
-
     pub fn all_to_reopen(&mut self) -> Vec<(u64, InodeId)> {
         let intact = self.handles.iter().filter(|(_, handle)| !handle.broken);
         let survivors = Vec::from_iter(intact.map(|(&number, handle)| (number, handle.inode)));

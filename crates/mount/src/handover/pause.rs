@@ -207,11 +207,11 @@ impl<F: Operations> Session<F> {
             Obstacle::Node("it is still writing, closing or reopening files")
         } else if !cache.names.take_back_everything() || !self.walks.are_at_rest() {
             Obstacle::Node("its kernel is still catching up with changes of names")
-        } else if cache.has_given_pages() || cache.has_a_change_under_way() {
+        } else if cache.has_given_pages()
+            || cache.has_a_change_under_way()
+            || self.has_pages_in_doubt()
+        {
             Obstacle::Node("its kernel is still giving pages back")
-        } else if let Some(inode) = self.search_for_pins_at_once() {
-            let opener = self.handles.borrow().mapper_of(inode);
-            Obstacle::Thread(opener, "has mapped a file into which a read may be under way")
         } else if !successor.can_end_all_threads() {
             Obstacle::Node("one of its threads is waiting for the kernel")
         } else {
@@ -230,7 +230,9 @@ impl<F: Operations> Session<F> {
         self.last_call_ended.notify_one();
         let walks = self.walks.bequeath();
         let estate: Estate = timeout(WIND_DOWN_LIMIT, membership.bequeath()).await.ok()??;
-        self.review_exposure();
+        self.collect_losses();
+        self.cache.at_risk.review_stores(|inode| self.cache.may_have_unseen_stores(inode));
+        self.handles.borrow_mut().review_exposure(|_| true);
         // The kernel has nothing but sizes, and no file grows before the heir has heard or the node is
         // fenced. That begins no sooner than this, and then takes a lease, as long as the last has run.
         let link = &self.cache.link;

@@ -21,6 +21,7 @@ use super::Successor;
 use crate::linux::blocking;
 use crate::linux::machine::Linux;
 use crate::machine::Machine;
+use crate::pages::retained::bequest::BequeathedFrame;
 use crate::service::Service;
 use crate::supervisor::Office;
 
@@ -49,7 +50,9 @@ pub struct Kit {
     pub shortfalls: Vec<String>,
     pub origin: Option<Origin>,
     pub office: Office,
-    /// The FUSE device, the loop device, the proof and the last board, and then any bell's.
+    pub has_bell: bool,
+    pub frames: Vec<BequeathedFrame>,
+    /// The FUSE device, the loop device, the proof and the last board, then any bell's, then the shelves.
     pub descriptors: Vec<RawFd>,
 }
 

@@ -9,7 +9,7 @@ use std::cell::Cell;
 use std::fs::File;
 use std::io::{self, PipeReader, PipeWriter, pipe};
 use std::ops::Range;
-use std::os::fd::BorrowedFd;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use glockworks_fs::interface::PAGE_BYTES;
@@ -149,7 +149,17 @@ impl Shelf {
     }
 }
 
+/// For a shelf that the last daemon has handed over. The result gives the frame at each place.
+pub fn inherit(shelf: OwnedFd) -> impl Fn(Range<usize>) -> Box<dyn Frame> {
+    let shelf = Arc::new(Shelf { pages: shelf.into(), entrance: None.into() });
+    move |bytes| Box::new(ShelvedPage { shelf: Arc::clone(&shelf), bytes })
+}
+
 impl Frame for ShelvedPage {
+    fn shelf(&self) -> Option<(BorrowedFd<'_>, Range<usize>)> {
+        Some((self.shelf.pages.as_fd(), self.bytes.clone()))
+    }
+
     fn length(&self) -> usize {
         self.bytes.len()
     }
@@ -173,7 +183,6 @@ impl Frame for ShelvedPage {
 
 #[cfg(test)]
 mod tests {
-    use std::os::fd::AsFd;
     use std::os::unix::fs::FileExt;
 
     use super::*;

@@ -26,7 +26,7 @@ pub struct PageCache {
     this: Weak<Self>,
     pub(super) punches: Punches,
     pub(super) inodes: Records<Cached>,
-    pub(super) retained: RefCell<Retained>,
+    pub(crate) retained: RefCell<Retained>,
     pub(super) backlog: Rc<Backlog>,
     pub at_risk: Rc<AtRisk>,
     pub(super) streams: RefCell<Streams>,

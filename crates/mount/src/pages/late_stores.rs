@@ -60,7 +60,7 @@ type Turn = Rc<Mutex<u64>>;
 pub struct LateStores {
     wants_a_search: Cell<bool>,
     has_a_crowded_page: Cell<bool>,
-    holds_up_a_restart: Cell<bool>,
+    is_searching: Cell<bool>,
     search_wanted: Notify,
     room_made: Notify,
     search_ended: Notify,
@@ -354,12 +354,9 @@ impl<F: Operations> FileData<F> {
         self.handles.borrow_mut().note_loss(inode, Errno::EIO);
     }
 
-    /// Frames cannot be handed to another daemon. Returns a file that still has some.
-    pub(crate) fn search_for_pins_at_once(&self) -> Option<InodeId> {
-        let file = *self.retained().files().first()?;
-        self.late_stores.holds_up_a_restart.set(true);
-        self.late_stores.want_a_search();
-        Some(file)
+    /// Whether a search has yet to show that some page which could not be retained was not pinned.
+    pub(crate) fn has_pages_in_doubt(&self) -> bool {
+        !self.late_stores.unretained.borrow().is_empty() || self.late_stores.is_searching.get()
     }
 
     /// Merges late stores that no call asks for, and lets go of the frames that can have no more.
@@ -378,9 +375,7 @@ impl<F: Operations> FileData<F> {
             let is_crowded = self.retained().is_filling_up();
             let must_let_go = self.late_stores.has_a_crowded_page.take() || is_crowded;
             let mut may_give_up = true;
-            let is_urgent = self.late_stores.holds_up_a_restart.take()
-                || must_let_go
-                || !self.late_stores.unretained.borrow().is_empty();
+            let is_urgent = must_let_go || !self.late_stores.unretained.borrow().is_empty();
             let is_wanted = wants_a_search.get() || self.retained().has_older_than(SEARCH_AGE);
             // Until a search lets go of them, frames only take memory.
             let rest = LOOKS_AT_A_THREAD * self.cache.machine.rest_between_searches();
@@ -388,7 +383,9 @@ impl<F: Operations> FileData<F> {
                 wants_a_search.set(false);
                 let number = self.retained().begin_search();
                 let mut unretained = self.late_stores.unretained.take();
+                self.late_stores.is_searching.set(true);
                 pins.search(&self.cache.machine, self.cache.device.get(), number).await;
+                self.late_stores.is_searching.set(false);
                 searched = now();
                 unretained.retain(|id| pins.transfer_since(id.inode, id.page).is_some());
                 for inode in BTreeSet::from_iter(unretained.iter().map(|id| id.inode)) {

@@ -14,7 +14,7 @@ mod merging;
 mod punches;
 mod recalls;
 mod requests;
-mod retained;
+pub(crate) mod retained;
 mod settling;
 pub(crate) mod sizes;
 mod streams;

@@ -11,6 +11,8 @@
 //! node's changes are noted one by one. Other nodes' show in the file's *writer's turn*, and count for
 //! all of it.
 
+pub(crate) mod bequest;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
