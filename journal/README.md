@@ -113,12 +113,12 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [A short queue in the kernel](a-short-queue-in-the-kernel.md)
 - [Attacking as an ordinary user](attacking-as-an-ordinary-user.md): a second attack, by somebody who wrote none of the code
 - [Changes that land twice, late, or in the wrong place](changes-that-land-twice-or-late.md)
+- [Handing a mount over](handing-a-mount-over.md): how `glockworks restart` replaces a daemon while programs keep their files and locks
 - [Locks on directories](locks-on-directories.md)
 - [Locks that end with a close](locks-that-end-with-a-close.md): with `ETXTBSY`
 - [Looking into a stuck farm](looking-into-a-stuck-farm.md)
 - [Mounting from fstab](mounting-from-fstab.md)
 - [Protocol levels](protocol-levels.md): how two releases share a cluster, and why an operator raises the level
-- [Quotas and restarts: two designs that are not built](quotas-and-restarts-unbuilt.md): designs for quotas and for handing a mount to a new daemon, neither of which is built
 - [What a request leaves out](what-a-request-leaves-out.md): `RWF_APPEND`, and reads into mappings
 - [What an ordinary user could do](what-an-ordinary-user-could-do.md)
 - [Who is hammering the storage](who-is-hammering.md): calls and bytes for each user and program
@@ -524,6 +524,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A SAN's reservation ended when its holder was retired](bugs/reservation-ends-with-its-holder.md)
 - [A second restart forgot a loss that nobody had been told of](bugs/restart-forgets-untold-loss.md)
 - [After a daemon's restart, only the process that took a lost lock is stopped](bugs/restart-spares-holders-helpers.md)
+- [A restart stranded containers](bugs/restart-strands-containers.md)
 - [A program that had lost its lock with its daemon spoiled the next holder's data](bugs/restarted-mount-forgets-lost-locks.md)
 - [The search for starved threads spent its rests in a busy loop](bugs/resting-reliever-spins.md)
 - [A name gave `ENOENT` after another node had put it back](bugs/restored-name-gives-enoent.md)

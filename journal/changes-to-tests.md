@@ -1168,3 +1168,5 @@ The third remains: rot no longer lasts into later faults or the final reads.
 
 In `guest/detached`, a job whose `open` finds the mount dead now counts as told, since [the fix](bugs/old-kernels-detached-syncfs.md) ends the mount. No `syncfs` may give 0, as before.
 It now also demands that at least half of the jobs reach their `syncfs`, that a lone caller leaves the mount working 2 s later, and that a change made then is kept. No second reader has judged it yet.
+
+`releases::every_process_is_replaced_under_load_and_then_the_level_rises` now replaces nodes by `restart`, with the load on those very nodes. It reads what `status` prints in the middle without requiring exit status 0, since a new master may still stand by.

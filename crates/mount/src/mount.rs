@@ -159,7 +159,10 @@ impl Mount {
         let origin = origin.map(|fresh| kit.origin.unwrap_or(fresh));
         let leftovers = Rc::new(Leftovers::carried_on(proof.into(), device.clone(), origin));
         leftovers.note_mount(connection)?;
-        let keep = |bell| Rings::of(Bell::over(bell, device.clone(), &mount_point)?, syncers::may_overlap).map(Rc::new);
+        let keep = |bell| {
+            Rings::of(Bell::over(bell, device.clone(), &mount_point)?, syncers::may_overlap)
+                .map(Rc::new)
+        };
         let rings = bell.map(keep).transpose()?;
         rings.iter().try_for_each(|rings| rings.keep_resident())?;
         let parts = (&device, &*leftovers, rings, kit.refusal_leaves_entry);
