@@ -117,7 +117,7 @@ impl Rings {
         let [ours, second] =
             [device.as_fd(), loop_device.as_fd()].map(|it| it.try_clone_to_owned());
         let bell = Bell::over([ours?, second?, desk, switch.into()], main_device, mount_point)?;
-        Ok((Self::of(bell)?, loop_device))
+        Ok((Self::of(bell, may_overlap)?, loop_device))
     }
 
     /// Starts keeping the bell, which may be the last daemon's.

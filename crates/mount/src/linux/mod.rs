@@ -15,7 +15,7 @@ pub(crate) mod mount_table;
 pub(crate) mod own_mount;
 pub mod procfs;
 pub(crate) mod regions;
-mod shelves;
+pub(crate) mod shelves;
 pub mod stakes;
 pub mod starvation;
 mod subordinates;
