@@ -187,6 +187,13 @@ pub enum IfBusy {
     Refuse,
     RefuseAndNudge,
     RefuseAndAskToShare,
+    QueueUntilItMoves,
+}
+
+impl IfBusy {
+    pub(crate) fn queues(self) -> bool {
+        matches!(self, Self::Queue | Self::QueueUntilItMoves)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -69,6 +69,9 @@ pub const DEFAULT_WAIT: Duration = Duration::from_secs(25);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Wait {
     Until(Instant),
+    /// As `Until`, for a caller who needs only that the present holder loses the lock. It fails as
+    /// soon as another node is granted it, and names that node.
+    ToOust(Instant),
     /// Fails if the local queue or the master cannot grant now, and calls nobody back. It waits
     /// only for the master's answer, at most [`DEFAULT_WAIT`].
     Try,

@@ -225,7 +225,7 @@ impl Locking {
         let request = request.with_head_start(Deadline::current_head_start());
         let started = self.drive(|client, now| (client.acquire(lock, request, now), now));
         let deadline = match (request.wait, started) {
-            (Wait::Until(deadline), _) => deadline,
+            (Wait::Until(deadline) | Wait::ToOust(deadline), _) => deadline,
             (_, started) => started.map_or(Instant::ORIGIN, |(_, now)| now + DEFAULT_WAIT),
         };
         let started = match started.map(|(acquired, _)| acquired) {

@@ -23,13 +23,14 @@ use crate::volume::{Step, Storage, Transaction, View};
 
 /// How long a host may take to answer, before it is asked to hand over.
 const ANSWER_PATIENCE: Duration = Duration::from_secs(4);
-/// How long a host that cannot be reached has to be declared dead. Taking over from a live one
-/// costs a handoff for each node that does so.
+/// How long a host that cannot be reached has to be declared dead.
 const SILENCE_PATIENCE: Duration = Duration::from_secs(2);
 /// A refusal mostly means that the host lock is just now arriving or leaving.
 const REFUSAL_PATIENCE: Duration = Duration::from_millis(100);
 /// A caller that has waited out this many slow handovers may never catch a host at work.
 const MOST_SLOW_REFUSALS: u32 = 8;
+/// One that has seen this many hosts ousted in vain may be the only node that can do its work.
+const MOST_OUSTINGS: u32 = 3;
 /// Well beyond the time that a host takes to commit a tail and say so, unless it has died.
 const TAIL_PATIENCE: Duration = Duration::from_secs(2);
 const SHORT_PAUSE: Duration = Duration::from_millis(1);
@@ -211,7 +212,7 @@ impl Hosts {
         work: &Work,
     ) -> Attempt<Answer> {
         let (mut letdown, mut dead_host): (Option<Letdown>, _) = (None, None);
-        let (mut slow_refusals, mut _excuse) = (0, None);
+        let (mut slow_refusals, mut oustings, mut _excuse) = (0, 0, None);
         loop {
             let (peer, tenure) = match self.find_host(state.id, deferred).await? {
                 Host::There(peer, tenure) => (peer, tenure),
@@ -240,7 +241,11 @@ impl Hosts {
             let is_alive = self.member.is_member(peer);
             let is_due = earlier.is_some_and(|earlier| earlier.take_over_at <= now());
             if is_alive && (is_due || slow_refusals >= MOST_SLOW_REFUSALS) {
-                self.take_over_from(peer, state.id, deferred).await?;
+                // A stall makes every caller due at once, and one new host will do for them all.
+                let may_share = oustings < MOST_OUSTINGS && slow_refusals < MOST_SLOW_REFUSALS;
+                let wait = if may_share { Wait::ToOust } else { Wait::Until };
+                self.oust(peer, state.id, deferred, wait(Deadline::current().end())).await?;
+                oustings += 1;
             } else if !is_alive && dead_host.replace(peer) == Some(peer) {
                 // The master has confirmed it. Every node asking again and again would swamp it.
                 let ask_again_at = now() + DEAD_HOST_PAUSE;
@@ -334,12 +339,14 @@ impl Hosts {
     }
 
     /// Gives up if `peer` dies, since a try will then do, and spares the others a round of handoffs.
-    async fn take_over_from(
+    async fn oust(
         &self,
         peer: Incarnation,
         inode: InodeId,
         deferred: &Deferred,
+        wait: Wait,
     ) -> Result<()> {
+        let request = Request::new(Mode::Exclusive, wait);
         let died = async {
             while self.member.is_member(peer) {
                 sleep(LONG_PAUSE).await;
@@ -347,7 +354,10 @@ impl Hosts {
         };
         tokio::select! {
             biased;
-            taken = self.become_host(inode, deferred) => taken.map(drop),
+            taken = self.acquire_host_lock(inode, deferred, request) => match taken {
+                Ok(_) | Err(LockError::WouldBlock { .. }) => Ok(()),
+                Err(error) => Err(error.into()),
+            },
             () = died => Ok(()),
         }
     }

@@ -269,8 +269,10 @@ fn check(bounds: &Bounds) {
     println!("{name}: {} states, {} of them at rest", search.seen.len(), search.at_rest);
 }
 
+const END: Instant = Instant::from_nanoseconds(DEFAULT_WAIT.as_nanos() as u64);
+
 const fn patiently(mode: Mode) -> Request {
-    Request::new(mode, Wait::Until(Instant::from_nanoseconds(DEFAULT_WAIT.as_nanos() as u64)))
+    Request::new(mode, Wait::Until(END))
 }
 
 const READ: Call = Call::Acquire(patiently(SH));
@@ -282,6 +284,7 @@ const COOL: Call = Call::Acquire(patiently(EX).with_deferral(Deferral::Cool));
 const AHEAD: Call = Call::Acquire(patiently(SH).ahead_of_demote());
 const TRY: Call = Call::Acquire(Request::new(EX, Wait::Try));
 const NUDGE: Call = Call::Acquire(Request::new(EX, Wait::TryAndNudge));
+const OUST: Call = Call::Acquire(Request::new(EX, Wait::ToOust(END)));
 const SHARE: Call = Call::Acquire(Request::new(SH, Wait::TryAndAskToShare));
 
 const RECORDS: &[Call] = &[
@@ -343,6 +346,11 @@ fn sharing_for_the_asking() {
     let (menu, failures) =
         (&[WRITE, SHARE, Call::Release], &[Failure::Reset(A), Failure::MasterCrashes]);
     check(&Bounds { start: &[EX, UN], menu, failures, ..BASE });
+}
+
+#[test]
+fn ousting() {
+    check(&Bounds { start: &[EX, UN, UN], menu: &[WRITE, OUST], ..BASE });
 }
 
 #[test]

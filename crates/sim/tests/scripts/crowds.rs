@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::{join, join_all};
 use glockworks_sim::devices::Host;
 use glockworks_sim::farm::Fault;
 use glockworks_sim::files::call::Call;
 use glockworks_sim::files::{Shape, Volume};
 
-use crate::stage::{Node, ROOMY, bytes, seconds, tell_once};
+use crate::stage::{Node, ROOMY, bytes, heat, seconds, tell_once};
 
 const CROWD: Shape = Shape { nodes: 40, volume: Volume { slots: 64, ..Volume::ROOMY }, ..ROOMY };
 
@@ -25,6 +26,28 @@ fn a_crowd_keeps_its_files_when_the_view_store_goes_back_or_the_power_fails() {
             let reader = Node::on(simulation, Host::Node(20)).await;
             assert_eq!(reader.read(file).await, bytes(round, 100));
         }
+    });
+}
+
+#[test]
+fn callers_who_all_give_up_on_a_stalled_host_do_not_each_take_a_turn_as_host() {
+    tell_once(CROWD, async |simulation, _| {
+        let nodes = join_all((0..40).map(|at| Node::on(simulation, Host::Node(at)))).await;
+        let log = nodes[0].make_file("log", bytes(1, 100)).await;
+        heat(log, [&nodes[0], &nodes[1]]).await;
+        let append = async |node: &Node| {
+            node.append(log, bytes(2, 1)).await.unwrap();
+            node.does(Call::Sync(log)).await;
+        };
+        join_all(nodes.iter().map(append)).await;
+        let callbacks = |node: &Node| node.mount.life.member().unwrap().counters().callbacks;
+        let before: Vec<_> = nodes.iter().map(callbacks).collect();
+        let stall = Fault::StallDisk.inflict(&simulation.farm, Duration::from_secs(10));
+        let trouble = join(stall, join_all(nodes.iter().map(append)));
+        simulation.farm.episode(Vec::new(), true, trouble).await;
+        let ousted = nodes.iter().zip(before).filter(|(node, had)| callbacks(node) > *had).count();
+        assert!((1..=4).contains(&ousted), "{ousted} nodes were called back");
+        assert_eq!(nodes[2].read(log).await.len(), 180);
     });
 }
 

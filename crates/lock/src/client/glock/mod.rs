@@ -98,12 +98,12 @@ struct Demote {
 
 impl Waiter {
     fn is_try(&self) -> bool {
-        !matches!(self.request.wait, Wait::Until(_))
+        !matches!(self.request.wait, Wait::Until(_) | Wait::ToOust(_))
     }
 
     fn deadline(&self) -> Instant {
         match self.request.wait {
-            Wait::Until(deadline) => deadline,
+            Wait::Until(deadline) | Wait::ToOust(deadline) => deadline,
             Wait::Try | Wait::TryAndNudge | Wait::TryAndAskToShare => self.since + DEFAULT_WAIT,
         }
     }
@@ -111,6 +111,7 @@ impl Waiter {
     fn ask(&self) -> Ask {
         let if_busy = match self.request.wait {
             Wait::Until(_) => IfBusy::Queue,
+            Wait::ToOust(_) => IfBusy::QueueUntilItMoves,
             Wait::Try => IfBusy::Refuse,
             Wait::TryAndNudge => IfBusy::RefuseAndNudge,
             Wait::TryAndAskToShare => IfBusy::RefuseAndAskToShare,
@@ -319,10 +320,11 @@ impl Glock {
                 self.admit_in_order(context);
             }
             // The refusal also answers the same try by those who queued before it was sent.
+            // Later ousters too were after the old holder, since they could learn of no other.
             Outcome::Refused { holder } => {
                 while let Some(waiter) = self.waiters.front()
                     && Some(waiter.ask()) == ask
-                    && waiter.ticket.0 < id.0
+                    && (waiter.ticket.0 < id.0 || !waiter.is_try())
                 {
                     self.refuse_first(LockError::WouldBlock { holder }, context);
                 }

@@ -114,7 +114,7 @@ impl Glock {
     fn cancel_unwanted_claim(&mut self, context: &mut Context) {
         let Claim::Asking { id, ask } = self.claim else { return };
         let wanted = self.waiters.front().is_some_and(|first| first.ask() == ask);
-        if !wanted && (ask.if_busy == IfBusy::Queue || self.waiters.is_empty()) {
+        if !wanted && (ask.if_busy.queues() || self.waiters.is_empty()) {
             self.claim = Claim::Cancelling { id };
             context.counters.cancels += 1;
             context.tell_master(self.lock, FromGlock::Cancel { id });

@@ -20,7 +20,7 @@ impl Table {
             {
                 return self.grant(lock, &waiter, mode, scope);
             }
-            if waiter.ask.if_busy != IfBusy::Queue {
+            if !waiter.ask.if_busy.queues() {
                 return self.refuse(lock, &waiter, scope);
             }
         }
@@ -58,6 +58,7 @@ impl Table {
             if mode == Mode::Deferred {
                 self.defer_all_who_accept(lock, queue, scope);
             }
+            self.dismiss_ousters(lock, queue, scope);
             return true;
         }
         let holders = &self.held[&lock];
@@ -100,13 +101,23 @@ impl Table {
         });
     }
 
+    fn dismiss_ousters(&self, lock: LockId, queue: &mut Queue, scope: &mut Scope) {
+        queue.waiters.retain(|waiter| {
+            let is_content = waiter.ask.if_busy == IfBusy::QueueUntilItMoves;
+            if is_content {
+                self.refuse(lock, waiter, scope);
+            }
+            !is_content
+        });
+    }
+
     fn mode_for(&self, lock: LockId, waiter: &Waiter, scope: &Scope) -> Mode {
         if !waiter.ask.deferral.accepts() {
             return waiter.ask.mode;
         }
         let held = self.held.get(&lock).map(|holders| holders.mode());
         // A try cannot clear the way for deferral, so heat must not make it fail.
-        let may_switch = held.is_none() || waiter.ask.if_busy == IfBusy::Queue;
+        let may_switch = held.is_none() || waiter.ask.if_busy.queues();
         let deferred = held == Some(Mode::Deferred)
             || waiter.announced == Some(Mode::Deferred)
             || (may_switch && self.heat.is_hot(lock, scope.context.now));
@@ -164,7 +175,7 @@ impl Table {
         let plea = match waiter.ask.if_busy {
             IfBusy::RefuseAndNudge => Some(ToGlock::Nudge),
             IfBusy::RefuseAndAskToShare => is_exclusive.then_some(ToGlock::Share),
-            IfBusy::Queue | IfBusy::Refuse => None,
+            IfBusy::Queue | IfBusy::QueueUntilItMoves | IfBusy::Refuse => None,
         };
         if let Some(plea) = plea {
             others.for_each(|(holder, _)| scope.tell(holder, lock, plea));
