@@ -54,8 +54,8 @@ pub use fuse::abi::opcode::name as operation_name;
 pub use fuse::device::Device;
 pub use fuse::request::Request;
 pub use linux::mount_table::{
-    Restrictions, TYPES, abort, connection_at, remount, restrictions_at, sever, type_of,
-    writeback_settings,
+    Restrictions, TYPES, abort, connection_at, has_source_at, remount, restrictions_at, sever,
+    type_of, writeback_settings,
 };
 pub use mount::{Mount, MountSettings, resolve};
 pub use node::{Incarnation, NodeSettings, run};

@@ -20,6 +20,7 @@ use crate::cache::KernelCache;
 use crate::durability::exposure::Legacy;
 use crate::fuse::device::Device;
 use crate::fuse::doorstep::Doorstep;
+use crate::fuse::handshake::Kernel;
 use crate::handles::locked_files::LockedFiles;
 use crate::leftovers::Leftovers;
 use crate::linux::bell::Rings;
@@ -27,7 +28,7 @@ use crate::linux::loop_device::LoopDevice;
 use crate::linux::machine::Linux;
 use crate::linux::own_mount::OwnMount;
 use crate::linux::{
-    abort_switch, alarm, blocking, killer, mount_table, procfs, starvation, tuning,
+    abort_switch, alarm, blocking, killer, made_up_root, mount_table, procfs, starvation, tuning,
 };
 use crate::machine::Machine;
 use crate::old_kernels::syncers;
@@ -250,27 +251,28 @@ impl Mount {
     async fn mount(&mut self, membership: &impl Membership) -> io::Result<mount_table::Served> {
         let legacy = Legacy::of(&self.mount_point, self.predecessor.is_some());
         let loop_device = self.loop_device.take().expect("a mount that fails ends the node");
-        let unattached = match &self.service.rings {
-            Some(rings) => Some(self.make_with_a_bell(rings, &loop_device).await?),
-            None => None,
-        };
         let Self { device, source, mount_point, restrictions, predecessor, .. } = &*self;
-        let served = mount_table::mount(
-            device,
-            source,
-            mount_point,
-            *restrictions,
-            *predecessor,
-            &loop_device,
-        )?;
-        match unattached {
-            Some(root) => drop(ScopeGuard::into_inner(root)),
-            None => self.service.shake_hands(self.writes_from_copies, self.heeds_lists).await?,
-        }
+        let (root, cache) = (self.make(&loop_device).await?, &self.service.cache);
+        let top = if let Some(rings) = &self.service.rings {
+            self.lay_tripwire(rings, &root).await?;
+            mount_table::make(device.as_raw_fd(), source, *restrictions, &loop_device)?
+        } else {
+            cache.kernel.update(|kernel| Kernel { has_made_up_root: true, ..kernel });
+            made_up_root::mount_top(&*cache.machine, root.try_clone()?).await?
+        };
+        let served = mount_table::mount(top, mount_point, *predecessor)?;
+        drop(ScopeGuard::into_inner(root));
+        let top_node = cache.kernel.get().top_node();
         let connection = served.connection;
         self.leftovers.note_mount(connection)?;
         self.service.take_over(&self.mount_point, connection, legacy);
-        self.own_mount.attach(&self.mount_point, connection, device.clone(), loop_device.into());
+        self.own_mount.attach(
+            &self.mount_point,
+            connection,
+            device.clone(),
+            loop_device.into(),
+            top_node,
+        );
         self.service.connect(membership, &self.mount_point, connection).await;
         self.service.cache.background.attach(connection);
         tuning::limit_dirty_bytes(connection, self.dirty_bytes);
@@ -278,18 +280,23 @@ impl Mount {
         Ok(served)
     }
 
-    /// Makes the file system in nobody's tree, where its tripwire can be laid before any program comes.
+    /// Makes the file system in nobody's tree, where it can be prepared before any program comes.
     /// The result keeps it in being. Dropping that aborts it first, since nobody would answer its last request.
-    async fn make_with_a_bell(
+    async fn make(
         &self,
-        rings: &Rings,
         loop_device: &LoopDevice,
     ) -> io::Result<ScopeGuard<OwnedFd, impl FnOnce(OwnedFd) + use<>>> {
-        let writable = Restrictions::default();
-        let root = mount_table::make(self.device.as_raw_fd(), &self.source, writable, loop_device)?;
+        // Laying a tripwire takes a write.
+        let at_first =
+            if self.service.rings.is_some() { Restrictions::default() } else { self.restrictions };
+        let root = mount_table::make(self.device.as_raw_fd(), &self.source, at_first, loop_device)?;
         let mut switch = abort_switch::open(mount_table::number_of(&root)?)?;
         let root = scopeguard::guard(root, move |_root| _ = switch.write_all(b"1"));
         self.service.shake_hands(self.writes_from_copies, self.heeds_lists).await?;
+        Ok(root)
+    }
+
+    async fn lay_tripwire(&self, rings: &Rings, root: &OwnedFd) -> io::Result<()> {
         // Its copy of the alarm's descriptor would keep the file system from becoming read-only.
         self.service.cache.link.started().await;
         let lay = alarm::lay_tripwire(&self.device, root.try_clone()?);
@@ -302,9 +309,9 @@ impl Mount {
             _ = requests.next() => return Err(io::Error::other("the kernel has sent a request out of turn")),
         }
         if self.restrictions.read_only {
-            mount_table::make_read_only(&root)?;
+            mount_table::make_read_only(root)?;
         }
-        rings.arm().map(|()| root)
+        rings.arm()
     }
 }
 

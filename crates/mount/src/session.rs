@@ -25,7 +25,7 @@ use crate::admission::deadlines::Deadlines;
 use crate::admission::serving::Serving;
 use crate::cache::KernelCache;
 use crate::callers::call::{Call, Failure};
-use crate::fuse::abi::{BatchForgetIn, Forgotten, opcode};
+use crate::fuse::abi::{BatchForgetIn, Forgotten, ROOT_NODE, opcode};
 use crate::fuse::request::Request;
 use crate::handles::OpenFiles;
 use crate::handles::table::Handles;
@@ -95,6 +95,13 @@ impl<F: Operations> Session<F> {
         }
         let notice = self.cache.take_notice(&call.request, inode);
         self.cache.note_landings(&call.request, inode);
+        // Only a file handle leads to a made-up root, and only one that another mount gave out.
+        if call.request.header.node == ROOT_NODE
+            && self.cache.kernel.get().has_made_up_root
+            && !matches!(code, opcode::SYNCFS | opcode::STATFS)
+        {
+            return call.fail(Errno::ESTALE);
+        }
         // Our own threads use handles to reach only what the kernel has.
         let is_by_handle = call.request.is_for_a_file_handle();
         if is_by_handle && call.machine.is_our_thread(call.thread()) {

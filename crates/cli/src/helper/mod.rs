@@ -158,7 +158,17 @@ fn mount(arguments: &MountArguments) -> Result<()> {
     // One whose mount is only elsewhere by now, after `umount -l` or a bind, goes on beside ours.
     if let Some(Process { pid, .. }) = files.tender() {
         let name = mount_point.display();
-        ensure!(restrictions_at(&mount_point)?.is_none(), "{name} is mounted already");
+        if let Some(in_force) = restrictions_at(&mount_point)? {
+            // `mount --all` takes our mount for a bind of one folder, and so asks for it again.
+            let is_as_asked = glockworks_mount::has_source_at(&mount_point, &arguments.source)?
+                && in_force.read_only >= options.restrictions.read_only
+                && in_force.no_exec >= options.restrictions.no_exec;
+            ensure!(
+                is_as_asked,
+                "{name} is mounted already, with another source or options; unmount it first"
+            );
+            return Ok(());
+        }
         let is_starting = files.socket().exists();
         ensure!(!is_starting, "a node is waiting to mount {name} already; wait, or `kill {pid}`");
     }

@@ -36,7 +36,10 @@ fn a_line_in_fstab_mounts_remounts_outlives_a_crash_and_unmounts() {
         echo "$PWD/render-07 $PWD/a\\040b glockworks _netdev,nofail,name=render-07 0 0" >fstab
         mount --all --fstab fstab
         mount --all --fstab fstab
-        refused 'mounted already' mount --fstab fstab "$point"
+        mount --fstab fstab "$point"
+        test "$(findmnt --noheadings "$point" | wc -l)" = 1
+        refused 'mounted already' mount --fstab fstab -o ro "$point"
+        refused 'mounted already' mount -t glockworks "$PWD" "$point"
         echo one >"$point/file"
         grep one mnt/0/file
 

@@ -13,7 +13,7 @@ use glockworks_runtime::{Instant, now, random, sleep, timeout};
 
 use super::guards::start_guard;
 use super::own_calls::{OwnCalls, Purpose};
-use crate::fuse::abi::{DECOY_NODE, EntryOut, ROOT_NODE, Stat};
+use crate::fuse::abi::{DECOY_NODE, EntryOut, Stat};
 use crate::machine::Machine;
 
 /// Planting takes a job and three requests. Meanwhile each lookup costs only one request more.
@@ -61,9 +61,9 @@ impl Decoy {
 
     /// Our thread keeps the mount busy, so it must work while a program's call does that anyway.
     /// Await this in an open, whose caller has no directory locked.
-    pub async fn plant_if_due(&self, own_calls: &OwnCalls) {
+    pub async fn plant_if_due(&self, own_calls: &OwnCalls, top_node: u64) {
         if matches!(self.state.get(), State::Missing { until } if until <= now()) {
-            Box::pin(self.plant(own_calls.clone())).await;
+            Box::pin(self.plant(own_calls.clone(), top_node)).await;
         }
     }
 
@@ -84,7 +84,7 @@ impl Decoy {
         self.machine.invalidate_attributes(DECOY_NODE).is_ok()
     }
 
-    async fn plant(&self, own_calls: OwnCalls) {
+    async fn plant(&self, own_calls: OwnCalls, top_node: u64) {
         if self.machine.prune(DECOY_NODE).is_err() {
             return self.state.set(State::Useless);
         }
@@ -93,7 +93,7 @@ impl Decoy {
         let name = format!("{:016x}{:016x}", random(), random());
         let planted = self.machine.start(async move |worker| {
             let _own = own_calls.enter(worker, InodeId(DECOY_NODE), Purpose::Plant);
-            let _the_next_lookup_finds_out = worker.look_up((ROOT_NODE, name.as_bytes())).await;
+            let _the_next_lookup_finds_out = worker.look_up((top_node, name.as_bytes())).await;
         });
         let state = Rc::clone(&self.state);
         let planted = start_guard(None, async move {

@@ -45,11 +45,11 @@ impl Gateway {
     }
 
     pub fn node_of(&self, inode: InodeId) -> u64 {
-        if inode == self.root.get() { abi::ROOT_NODE } else { inode.0 }
+        if inode == self.root.get() { self.kernel.get().top_node() } else { inode.0 }
     }
 
     pub fn inode_of(&self, node: u64) -> InodeId {
-        if node == abi::ROOT_NODE { self.root.get() } else { InodeId(node) }
+        if matches!(node, abi::ROOT_NODE | abi::TOP_NODE) { self.root.get() } else { InodeId(node) }
     }
 
     /// Greater than all that came before.

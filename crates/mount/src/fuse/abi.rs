@@ -7,6 +7,8 @@ pub const MINOR_VERSION: u32 = 40;
 pub const ROOT_NODE: u64 = 1;
 /// That of `barriers::decoy`. An inode with this number would lie in the volume's header.
 pub const DECOY_NODE: u64 = 1 << 42;
+/// That of the top folder, beneath `linux::made_up_root`. No inode has this number either.
+pub const TOP_NODE: u64 = 1 << 43;
 /// Set in the number of a request that the kernel has been told to send again.
 pub const RESENT: u64 = 1 << 63;
 pub const LARGEST_WRITE_BYTES: usize = 1 << 20;

@@ -36,6 +36,15 @@ pub struct Kernel {
     pub resends: bool,
     /// Since Linux 6.5: a name can be made to expire without being detached.
     pub expires_names: bool,
+    /// Since Linux 6.18: see `linux::made_up_root`. That is settled after the handshake.
+    pub has_made_up_root: bool,
+}
+
+impl Kernel {
+    /// What it calls the volume's top folder.
+    pub fn top_node(self) -> u64 {
+        if self.has_made_up_root { abi::TOP_NODE } else { abi::ROOT_NODE }
+    }
 }
 
 /// Answers the first request of a mount.
@@ -73,5 +82,6 @@ pub fn answer(
         maps_direct_handles: offered & capability::MAP_DIRECT_HANDLES != 0,
         resends: offered & capability::RESEND != 0,
         expires_names: offered & capability::EXPIRE_ONLY != 0,
+        has_made_up_root: false,
     })
 }

@@ -11,6 +11,7 @@ pub mod killer;
 pub mod loan_book;
 pub(crate) mod loop_device;
 pub(crate) mod machine;
+pub(crate) mod made_up_root;
 pub(crate) mod mount_table;
 pub(crate) mod own_mount;
 pub mod procfs;

@@ -20,7 +20,6 @@ use rustix::mount::{
 
 use super::loop_device::LoopDevice;
 use super::{abort_switch, procfs};
-use crate::fuse::device::Device;
 
 /// What the mount table calls our mounts: those with a block device, and those of earlier releases without.
 pub const TYPES: [&str; 2] = ["fuseblk.glockworks", "fuse.glockworks"];
@@ -89,16 +88,8 @@ pub fn hold_namespace() -> io::Result<File> {
 }
 
 /// Takes the place of the dead mount of a `predecessor`, if there is one.
-pub fn mount(
-    device: &Device,
-    source: &str,
-    path: &Path,
-    restrictions: Restrictions,
-    predecessor: Option<u64>,
-    loop_device: &LoopDevice,
-) -> io::Result<Served> {
+pub fn mount(root: OwnedFd, path: &Path, predecessor: Option<u64>) -> io::Result<Served> {
     let namespace = hold_namespace()?;
-    let root = make(device.as_raw_fd(), source, restrictions, loop_device)?;
     let connection = number_of(&root)?;
     let abort_switch = abort_switch::open(connection)?;
     attach(&root, path, predecessor)?;
@@ -210,7 +201,7 @@ pub fn connection_at(path: &Path) -> io::Result<Option<u64>> {
 }
 
 fn connections_at(path: &Path) -> io::Result<Vec<u64>> {
-    Ok(fields_at(path, 2)?.iter().filter_map(|device| parse_device(device)).collect())
+    Ok(fields_at(path, |_| 2)?.iter().filter_map(|device| parse_device(device)).collect())
 }
 
 fn parse_device(device: &str) -> Option<u64> {
@@ -233,10 +224,16 @@ pub fn type_of(connection: u64) -> &'static str {
 
 /// Those in force at `path`, if the topmost mount there is one of ours.
 pub fn restrictions_at(path: &Path) -> io::Result<Option<Restrictions>> {
-    Ok(fields_at(path, 5)?.first().map(|options| {
+    Ok(fields_at(path, |_| 5)?.first().map(|options| {
         let has = |wanted| options.split(',').any(|option| option == wanted);
         Restrictions { read_only: has("ro"), no_exec: has("noexec") }
     }))
+}
+
+/// Whether the topmost mount at `path` is one of ours, and was made from `source`.
+pub fn has_source_at(path: &Path, source: &str) -> io::Result<bool> {
+    let wanted = escape(source.trim_end_matches('/').as_ref());
+    Ok(fields_at(path, |count| count - 2)?.first().is_some_and(|it| it.as_bytes() == wanted))
 }
 
 /// How many nodes are mounted here. Any user can make a mount of the same type, but not in root's name.
@@ -253,7 +250,8 @@ pub fn count_of_nodes() -> io::Result<usize> {
 }
 
 /// A field of each mount at `path`, from the top down to the first that is not ours.
-fn fields_at(path: &Path, position: usize) -> io::Result<Vec<String>> {
+/// `position` is given the number of fields, which varies.
+fn fields_at(path: &Path, position: fn(usize) -> usize) -> io::Result<Vec<String>> {
     // A command that is run without root's rights must make do with the shared one.
     let table =
         procfs::read("self/mountinfo").or_else(|_| std::fs::read("/proc/self/mountinfo"))?;
@@ -268,7 +266,7 @@ fn fields_at(path: &Path, position: usize) -> io::Result<Vec<String>> {
     let stack = std::iter::successors(topmost, |it| mounts.iter().find(|by| by[own] == it[parent]));
     Ok(stack
         .take_while(|fields| TYPES.iter().any(|name| fields.contains(&name.as_bytes())))
-        .map(|fields| String::from_utf8_lossy(fields[position]).into_owned())
+        .map(|fields| String::from_utf8_lossy(fields[position(fields.len())]).into_owned())
         .collect())
 }
 

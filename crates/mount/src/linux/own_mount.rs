@@ -19,6 +19,7 @@ use rustix::mount::{
     fsconfig_set_string, fsmount, fsopen,
 };
 
+use super::made_up_root::NAME_OF_TOP;
 use super::mount_table::device_number;
 use super::procfs;
 use crate::fuse::abi::ROOT_NODE;
@@ -34,6 +35,7 @@ struct Place {
     device: Device,
     /// While this is open, no other mount can have our number.
     loop_device: OwnedFd,
+    top_node: u64,
 }
 
 /// The open root of a mount that is certainly ours.
@@ -52,12 +54,14 @@ impl OwnMount {
         connection: u64,
         device: Device,
         loop_device: OwnedFd,
+        top_node: u64,
     ) {
         self.0.get_or_init(|| Place {
             mount_point: mount_point.into(),
             connection,
             device,
             loop_device,
+            top_node,
         });
     }
 
@@ -116,7 +120,7 @@ impl Place {
         let found = rustix::fs::open(&self.mount_point, flags, Mode::empty())?;
         let is_ours = self.is_on_our_file_system(&found)?
             // Beneath a bind of one folder, the others have no `..`.
-            && node_of(&found)? == ROOT_NODE;
+            && node_of(&found)? == self.top_node;
         is_ours.then_some(found).ok_or_else(|| io::Error::other("the mount point leads elsewhere"))
     }
 
@@ -146,8 +150,13 @@ impl Place {
             | MountAttrFlags::MOUNT_ATTR_NOEXEC
             | MountAttrFlags::MOUNT_ATTR_NOATIME;
         let root = fsmount(filesystem?, FsMountFlags::FSMOUNT_CLOEXEC, attributes)?;
-        let is_ours = self.is_on_our_file_system(&root)?;
-        is_ours.then_some(root).ok_or_else(|| io::Error::other("the device's path leads elsewhere"))
+        if !self.is_on_our_file_system(&root)? {
+            return Err(io::Error::other("the device's path leads elsewhere"));
+        }
+        Ok(match self.top_node {
+            ROOT_NODE => root,
+            _ => openat(root, NAME_OF_TOP, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?,
+        })
     }
 }
 

@@ -104,7 +104,9 @@ impl NameCache {
 
     /// Await at the start of each open.
     pub async fn renew_decoy(&self) {
-        self.decoy.plant_if_due(&self.gateway.own_calls).await;
+        self.decoy
+            .plant_if_due(&self.gateway.own_calls, self.gateway.kernel.get().top_node())
+            .await;
     }
 
     pub(super) fn shared(&self) -> Rc<Self> {

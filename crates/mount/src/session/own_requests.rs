@@ -9,7 +9,7 @@ use zerocopy::IntoBytes;
 use crate::barriers::decoy::Decoy;
 use crate::barriers::own_calls::Purpose;
 use crate::callers::call::{Call, Outcome};
-use crate::fuse::abi::{self, InHeader, OpenOut, Stat, opcode, opened};
+use crate::fuse::abi::{InHeader, OpenOut, Stat, opcode, opened};
 use crate::fuse::inodes::attributes_out;
 use crate::names::entries::LEAVES_THE_ENTRY;
 use crate::pages::sizes::Bounds;
@@ -50,7 +50,7 @@ impl<F: Operations> Session<F> {
                 // This makes the kernel disregard the reply, except for the file's type.
                 let _not_cached = self.cache.machine.invalidate_attributes(node);
                 let shown = self.cache.protections.borrow().get(call.inode);
-                let is_directory = node == abi::ROOT_NODE
+                let is_directory = call.inode == self.cache.root.get()
                     || self.cache.names.tree.borrow().has(call.inode)
                     || shown.is_some_and(|(it, _)| it.mode & libc::S_IFMT == libc::S_IFDIR);
                 let mode = if is_directory { libc::S_IFDIR } else { libc::S_IFREG };
