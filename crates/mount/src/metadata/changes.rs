@@ -106,6 +106,7 @@ impl NameCache {
             self.forget_name(place);
         }
         for same in places.chunk_by(|one, other| one.0 == other.0) {
+            self.records.change(same[0].0, now(), |cached| cached.changed_here = Some(now()));
             self.attributes_changed(same[0].0);
         }
     }

@@ -32,6 +32,7 @@ pub struct Metadata {
     listing: Option<Listing>,
     pub(super) names: Names,
     pub(super) absences: Absences,
+    pub(super) changed_here: Option<Instant>,
     pub(super) lapses: Vec<Lapse>,
     pub(super) unseen: Option<Box<Unseen>>,
     /// Counts the [`super::lapses::Withheld`]s.
@@ -153,7 +154,17 @@ impl NameCache {
         let is_lasting = child.is_none()
             && self.records.existing(directory, |cached| cached.absences.has_room()) == Some(true);
         let earned = self.familiarity.borrow_mut().earned(directory, name, now());
-        let timeout = if is_lasting { LASTING_TIMEOUT } else { with_margin(keep_for).min(earned) };
+        let is_trusted = || {
+            let changed = self.records.existing(directory, |cached| cached.changed_here).flatten();
+            child.is_some()
+                && changed.is_none_or(|it| it.elapsed() >= 2 * keep_for)
+                && self.familiarity.borrow_mut().trust(now())
+        };
+        let timeout = match with_margin(keep_for) {
+            _ if is_lasting => LASTING_TIMEOUT,
+            full if full <= earned || is_trusted() => full,
+            _ => earned,
+        };
         if !timeout.is_zero() {
             let given = Given { is_lasting, ..Given::new(timeout, child) };
             self.note_name(directory, name, given);
