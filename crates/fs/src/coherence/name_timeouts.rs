@@ -62,7 +62,8 @@ impl Locks {
         } else if directory.only_here.get() {
             (undisturbed + HEAD_START) / 2
         } else {
-            undisturbed / 2
+            // A node that has only just come to it can go by its age, which is in whole seconds.
+            undisturbed.max(Duration::from_secs(age.max(1) as u64 - 1)) / 2
         };
         answer.keep_for = answer.keep_for.min(earned);
         answer
