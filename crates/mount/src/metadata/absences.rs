@@ -8,11 +8,16 @@
 
 use std::time::Duration;
 
+use glockworks_fs::interface::InodeId;
+use glockworks_runtime::now;
+
+use super::names::NameCache;
 use super::timeouts::Names;
 
 /// At worst, this node's calls in the directory wait this long.
 pub const LASTING_TIMEOUT: Duration = Duration::from_secs(15);
-/// A directory is on a search path once this many of its missing names have earned such a timeout.
+/// A directory is on a search path once this many of its missing names have earned such a timeout,
+/// or have next been looked for in another directory.
 const TELLING_MISSES: u32 = 16;
 const TELLING_TIMEOUT: Duration = Duration::from_millis(200);
 pub(super) const MOST_NAMES: usize = 1024;
@@ -22,6 +27,13 @@ pub(super) const MOST_NAMES: usize = 1024;
 pub(super) struct Absences {
     telling_misses: u32,
     pub lasting: Names,
+}
+
+impl NameCache {
+    /// For a directory in which a thread has missed a name, and which it has left to look elsewhere.
+    pub fn note_search(&self, directory: InodeId) {
+        self.records.change(directory, now(), |cached| cached.absences.count(TELLING_TIMEOUT));
+    }
 }
 
 impl Absences {

@@ -154,6 +154,13 @@ impl Trails {
         Some((answer.name.clone(), answer.child?))
     }
 
+    /// The other directory in which the thread's latest lookup has missed this same name.
+    pub fn missed_elsewhere(&self, thread: u32, (directory, name): Place) -> Option<InodeId> {
+        let Answer { name: (parent, missed), child, .. } =
+            self.by_thread.get(&thread)?.answers[0].as_ref()?;
+        (child.is_none() && missed == name && *parent != directory).then_some(*parent)
+    }
+
     fn latest_name(&self, thread: u32) -> Option<Name> {
         Some(self.by_thread.get(&thread)?.answers[0].as_ref()?.name.clone())
     }

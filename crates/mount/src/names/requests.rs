@@ -304,6 +304,9 @@ impl<F: Operations> Names<F> {
         keep_for: Duration,
     ) {
         let inode = child.map(|child| child.inode);
+        if let Some(earlier) = self.walks.trails.borrow().missed_elsewhere(call.thread(), place) {
+            self.cache.names.note_search(earlier);
+        }
         let recalls = (!keep_for.is_zero()).then(|| self.cache.names.recalls.of(place.0));
         self.walks.trails.borrow_mut().note(call.thread(), place, inode, recalls);
         call.second_pass().inspect(|pass| pass.note_answer(place, inode));
