@@ -1168,3 +1168,11 @@ The third remains: rot no longer lasts into later faults or the final reads.
 
 In `guest/detached`, a job whose `open` finds the mount dead now counts as told, since [the fix](bugs/old-kernels-detached-syncfs.md) ends the mount. No `syncfs` may give 0, as before.
 It now also demands that at least half of the jobs reach their `syncfs`, that a lone caller leaves the mount working 2 s later, and that a change made then is kept. No second reader has judged it yet.
+
+## Outsiders on old kernels, and SQLite's turns
+
+No second reader has judged these yet.
+
+- `outsider-detaches-mounts` lost the half that faked an old release, since the node now goes by its probe alone. The guest test `outsiders` makes the same demands on real 6.1 and 6.12.
+- `sqlite_written_from_four_nodes` needed four nodes to take their turns at WAL mode within SQLite's 11 s, though [a second node is refused](bugs/sqlite-wal-hides-commit.md) by decision.
+  A writer that gets "locking protocol" in that mode now runs once more, alone, and must succeed. The exact counts stay. The failure itself did not come again in 12 crowded runs.

@@ -45,3 +45,16 @@ If the fill was only reading ahead and its thread has gone on to `epoll_wait`, t
 
 A store is still wiped, and the next sync still fails, if a debugger has the thread, if over 256 are held, or if another thread's fault read the page.
 We had overlooked the last: the first draft of `punch-mistreats-detained-threads` allowed no such wipe, and saw 6 in 1,717 punches, each reported. With `MADV_RANDOM` it saw none.
+
+## A search for a cure that reaches into no program
+
+None was found. Only the first of these was run.
+
+| Design | Against it |
+|---|---|
+| Take hold of the page before it is filled, by a RETRIEVE notification | Linux 7.3 gave 0 bytes of a page whose read was unanswered, and 4,096 afterwards |
+| Fail each fill that the wipe waits for | No store could be wiped, but the program gets `SIGBUS` |
+| Refuse every punch of a file that may be mapped writable | Exact, but no punch through `O_RDWR` would work |
+| Catch or recall the page from a real-time thread | The wipe is ahead of it in the page's queue, so this only narrows the race |
+| Wait for a quiet time before the reply | It moves the race to where the test does not aim, and leaves it as wide |
+| Keep mapped pages in a second inode, by `FOPEN_PASSTHROUGH` | It seems exact, and changes how every mapping is served |

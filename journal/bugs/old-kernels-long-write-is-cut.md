@@ -2,7 +2,7 @@
 status = "open"
 class = "false-errors"
 issue = "**Before Linux 6.6, a `write` through `O_RDWR` that lasts over 2.5 s can be cut short**, if a program on its node is reading the same part of the file. Write the rest again, or open with `O_WRONLY`."
-no_test_yet = "It needs a guest test on 6.1 that does as below, with a write that lasts over 2.5 s by the guest's clock."
+guests = ["long-write/6.1"]
 +++
 
 # A long cached write is cut short

@@ -19,3 +19,15 @@ On one processor and the instruction clock, the first seed then passed 12 times,
 
 `audit soak --nodes 3` failed in the same guests, with the `quick` build and a host whose load was over 100. On 6.1 its cluster did not come up.
 On 6.12, seed 3695632505 waited 150 s with no fault, and 2,475 of 12,217 calls failed. Neither was traced.
+
+## A second run
+
+3afcd8d6's release build ran on four emulated processors for each guest. The host's load was about 80.
+
+| Linux | Races in 20 minutes | Longest call | Failed | Four runs of the soak |
+|---|---|---|---|---|
+| 6.1 | 643 | 2.7 s | One, for [a missed page](old-kernels-miss-a-page.md) | Two overloaded; 3417826560 and 1456655939 failed |
+| 6.12 | 621 | 3.1 s | One, for [a punch's alarm](punch-beside-faults-gives-ebusy.md) | One passed, one overloaded; 3501753395 and 2446647546 failed |
+
+No race stalled. The failed soaks had waits of 4 to 33 s with no fault, calls of up to 35 s, and errors on nodes that nothing struck. In both on 6.12, some node still did not work a minute after a fault.
+The violations that they printed include no wrong or lost data. None is traced, and their timelines went with the guests.

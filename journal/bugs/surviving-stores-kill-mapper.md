@@ -2,7 +2,7 @@
 status = "open"
 class = "false-errors"
 issue = "**A program is killed for lost stores that then turn out to have survived**, if its node is fenced while the disk is away. Check the file, and run the program again."
-no_test_yet = "It was seen once, and its cause has not been traced."
+scripts = ["surviving-stores-kill-mapper"]
 +++
 
 # A mapper was killed though its last store survived
@@ -21,12 +21,13 @@ no_test_yet = "It was seen once, and its cause has not been traced."
 
 ## The cause
 
-It has not been traced. A guess is that the page had left the node, for its host or the disk, and that no answer had come. The node must take such a page for lost, and so errs on the safe side.
+The page's commit has reached the disk, but is unanswered when the node learns that it is fenced. The disk carries it out before the fence, and the node must take it for lost.
+The script brings that about in 4 runs of 4. The recorder's own run was not examined again.
 
 ## What was tried
 
-Nothing.
+The log now says that the stores *may have been* lost. Sparing the program needs the outcome of that commit, and proof that no later store went with the kernel's cache. That is not built.
 
 ## The test
 
-There is none yet. One would pause the block store, store to a hot file and call `msync`, fence the node, and read the page elsewhere once the store is back.
+[`surviving-stores-kill-mapper`](../../tests/bugs/wrong/surviving-stores-kill-mapper.py) is expected to fail.

@@ -1,16 +1,14 @@
 # needs: kind=waits cores=2 seconds=14
 """A user outside the daemon's process namespace looks at two files and a directory. Before Linux 7.3, EACCES makes the kernel discard such an entry,
-so a program inside loses a mount on it, or sees it as deleted. Right: nothing changes inside, and a node that is told that its kernel is so old answers
-the check of each entry with ENOMEM, which every kernel passes on."""
+so a program inside loses a mount on it, or sees it as deleted. Right: nothing changes inside. tests/guest/outsiders.sh tries the older kernels."""
 from tools import *
 import socket
 
 APART, OWN, USER = "/dev/shm/apart", "/dev/shm/own-settings", 54321
 
 
-def insider(channel, is_old):
+def insider(channel):
     subprocess.run(["mount", "-t", "proc", "proc", "/proc"], check=True)
-    assert libc.personality(0x0020000 if is_old else 0) != -1  # UNAME26
     node = subprocess.Popen([BIN, "mount", "--config", DIR, APART], stderr=open(f"{DIR}/log/apart.log", "w"))
     until(lambda: os.path.exists(APART + "/frame"))
     frame, root = os.open(APART + "/frame", os.O_RDONLY), os.open(APART, os.O_PATH)
@@ -23,12 +21,12 @@ def insider(channel, is_old):
     return seen != (APART + "/frame", APART + "/shot", "own")
 
 
-def is_harmful(is_old):
+def is_harmful():
     ours, theirs = socket.socketpair()
 
     def contain():
         assert libc.unshare(0x20000000 | 0x20000) == 0  # CLONE_NEWPID | CLONE_NEWNS
-        return wait(fork(lambda: insider(theirs, is_old)))
+        return wait(fork(lambda: insider(theirs)))
 
     def refusal(name):
         # While the insider keeps the root's attributes cached, we get as far as checking a name that has run out.
@@ -39,9 +37,8 @@ def is_harmful(is_old):
 
     def look():
         errors = {name: {refusal(name) for _ in range(10)} for name in ("frame", "settings", "shot", "missing")}
-        print(f"outside, with the kernel said to be old: {is_old}: {errors}")
+        print("outside:", errors)
         assert errors.pop("missing") == {"EACCES"}
-        return is_old and not all("ENOMEM" in it for it in errors.values())
 
     container = fork(contain)
     theirs.close()
@@ -55,7 +52,7 @@ def is_harmful(is_old):
 
 def main():
     os.mkdir(APART), os.mkdir(M[0] + "/shot"), save(OWN, b"own"), save(M[0] + "/settings", b"shared"), save(M[0] + "/frame", b"")
-    return any([is_harmful(is_old) for is_old in (False, True)])
+    return is_harmful()
 
 
 del M[1:]

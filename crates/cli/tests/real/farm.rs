@@ -85,7 +85,7 @@ impl Job {
     }
 
     #[track_caller]
-    fn wait(&mut self) -> ExitStatus {
+    pub fn wait(&mut self) -> ExitStatus {
         let what = format!("{} ends", self.command);
         eventually(&what, STEP_LIMIT, || self.child.try_wait().unwrap().is_some());
         self.child.wait().unwrap()

@@ -138,9 +138,13 @@ fn sqlite_written_from_four_nodes() {
         sqlite(0, &format!("pragma journal_mode = {mode}; {schema}")).succeeds();
         let round = "begin immediate; update total set n = n + 1; \
             insert into log select n, randomblob(3000) from total; commit;";
-        let writers: Vec<_> = (0..4).map(|node| sqlite(node, &round.repeat(ROUNDS))).collect();
-        for writer in writers {
-            writer.succeeds();
+        let mut writers: Vec<_> = (0..4).map(|node| sqlite(node, &round.repeat(ROUNDS))).collect();
+        writers.iter_mut().for_each(|writer| _ = writer.wait());
+        for (node, writer) in writers.into_iter().enumerate() {
+            // One node at a time may use that mode, and SQLite waits only 11 s for its turn. A writer
+            // that was refused must succeed alone, and the counts show if it had changed anything.
+            let was_refused = mode == "wal" && writer.output().contains("locking protocol");
+            if was_refused { sqlite(node, &round.repeat(ROUNDS)) } else { writer }.succeeds();
         }
         let check =
             "pragma integrity_check; select n from total; select count(distinct n) from log";

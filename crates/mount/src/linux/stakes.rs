@@ -34,7 +34,7 @@ impl Kind {
             Self::Open | Self::Waiting => "it had a file open",
             Self::RecordLock => "it has lost an fcntl lock",
             Self::DescriptionLock => "it has lost a flock or an open file description lock",
-            Self::Stores => "stores to a file that it has mapped were lost",
+            Self::Stores => "stores to a file that it has mapped may have been lost",
             Self::Program => "another node has changed or removed its program, or is writing to it",
         }
     }

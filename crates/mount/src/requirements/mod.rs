@@ -108,20 +108,12 @@ pub fn check(mount_point: &std::path::Path) -> Result<Fit, Unfit> {
         (prunes, shortfalls::PRUNE),
     ];
     let shortfalls = features.into_iter().filter_map(|(has, it)| (!has).then_some(it)).collect();
-    // The way round a discarded entry is right on any kernel, so an old one is not trusted.
-    let refusal_leaves_entry = refusal_leaves_entry && release() >= Some((6, 18));
     Ok(Fit {
         loop_device: passes_syncs_on.then_some(loop_device),
         writes_from_copies,
         shortfalls,
         refusal_leaves_entry,
     })
-}
-
-fn release() -> Option<(u32, u32)> {
-    let system = nix::sys::utsname::uname().ok()?;
-    let mut numbers = system.release().to_str()?.split(['.', '-']).map(str::parse);
-    Some((numbers.next()?.ok()?, numbers.next()?.ok()?))
 }
 
 /// A kernel that writes from copies counts them. One that has only kept the count is waited for needlessly.
