@@ -114,12 +114,14 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [A short queue in the kernel](a-short-queue-in-the-kernel.md)
 - [Attacking as an ordinary user](attacking-as-an-ordinary-user.md): a second attack, by somebody who wrote none of the code
 - [Changes that land twice, late, or in the wrong place](changes-that-land-twice-or-late.md)
+- [Handing a mount over](handing-a-mount-over.md): built but not merged: how `glockworks restart` replaces a daemon while programs keep their files and locks
 - [Locks on directories](locks-on-directories.md)
 - [Locks that end with a close](locks-that-end-with-a-close.md): with `ETXTBSY`
 - [Looking into a stuck farm](looking-into-a-stuck-farm.md)
 - [Mounting from fstab](mounting-from-fstab.md)
 - [Protocol levels](protocol-levels.md): how two releases share a cluster, and why an operator raises the level
 - [Quotas and restarts: two designs that are not built](quotas-and-restarts-unbuilt.md): designs for quotas and for handing a mount to a new daemon, neither of which is built
+- [Quotas](quotas.md): built but not merged: how quotas are counted without a lock, shared among nodes, and put on a tree that is in use
 - [What a request leaves out](what-a-request-leaves-out.md): `RWF_APPEND`, and reads into mappings
 - [What an ordinary user could do](what-an-ordinary-user-could-do.md)
 - [Who is hammering the storage](who-is-hammering.md): calls and bytes for each user and program
@@ -128,7 +130,9 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [A busy host goes first](a-busy-host-goes-first.md)
 - [A cache for the short reads of handles that can write](a-cache-for-short-reads.md)
 - [A cheaper wake](a-cheaper-wake.md): hot code kept together saves 6% of a node's loop; a path with no future, and names cached at first sight, saved nothing clear
+- [A cold start](a-cold-start.md): the peak's first two seconds, which set its p99, and the cures that were tried and left
 - [A guided build](a-guided-build.md): release builds are optimised for committed counts; huge pages, fixed addresses and spinning gained nothing
+- [A made-up root, and names at first sight](a-made-up-root-and-first-sights.md): built but not merged: a user who owns no folder makes 17 requests about lists in place of 57, and a cold start a quarter fewer lookups
 - [A shared cache of clean data](a-shared-cache.md): why a home takes the file's lock, and when it is asked
 - [A tail with each answer](a-tail-with-each-answer.md): appends that are answered before their commit
 - [An inode's sector comes with its lock](a-value-with-the-lock.md)

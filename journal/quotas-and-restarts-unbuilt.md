@@ -5,7 +5,7 @@ about = "designs for quotas and for handing a mount to a new daemon, neither of 
 
 # Quotas and restarts: two designs that are not built
 
-Both come from reading the code. Nothing here has been measured.
+These were the first sketches of [quotas](quotas.md) and [restarts](handing-a-mount-over.md), which were later built otherwise. Both come from reading the code. Nothing here has been measured.
 
 ## Quotas
 
@@ -23,4 +23,4 @@ A fenced node already keeps its mount and reopens its files, so I took a restart
 2. A new incarnation has none of the old one's record locks, and their holders would be killed. The masters would have to pass them on.
 3. Between the two incarnations another node may free a file that is open here. They could overlap, but a SAN gives a machine one key at a time.
 
-Rolling upgrades need nothing from this release. A later one can go on speaking protocol 13 until every member has been replaced.
+I wrongly guessed that rolling upgrades needed nothing from 0.4.0, since a later release could go on speaking protocol 13 until every member has been replaced.
