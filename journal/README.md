@@ -128,6 +128,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [A busy host goes first](a-busy-host-goes-first.md)
 - [A cache for the short reads of handles that can write](a-cache-for-short-reads.md)
 - [A cheaper wake](a-cheaper-wake.md): hot code kept together saves 6% of a node's loop; a path with no future, and names cached at first sight, saved nothing clear
+- [A cold start](a-cold-start.md): the peak's first two seconds, which set its p99, and the cures that were tried and left
 - [A guided build](a-guided-build.md): release builds are optimised for committed counts; huge pages, fixed addresses and spinning gained nothing
 - [A shared cache of clean data](a-shared-cache.md): why a home takes the file's lock, and when it is asked
 - [A tail with each answer](a-tail-with-each-answer.md): appends that are answered before their commit
