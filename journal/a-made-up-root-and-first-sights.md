@@ -5,7 +5,7 @@ about = "built but not merged: a user who owns no folder makes 17 requests about
 
 # A made-up root, and names at first sight
 
-**Four changes were built and counted, and none is merged**, since the suites were not run on them. They are the four commits before this entry's own. The aim of 65 requests a task **was missed**.
+**Four changes were built and counted, and none is merged**, since the suites were not run on them. They are 3875f373 (the root), 8e8652c2 (first sight), add2d31d (a directory's age) and 78e440f0 (search paths). The aim of 65 requests a task **was missed**.
 
 ## Counting
 

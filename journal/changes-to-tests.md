@@ -1175,4 +1175,4 @@ No second reader has judged these yet.
 
 - `outsider-detaches-mounts` lost the half that faked an old release, since the node now goes by its probe alone. The guest test `outsiders` makes the same demands on real 6.1 and 6.12.
 - `sqlite_written_from_four_nodes` needed four nodes to take their turns at WAL mode within SQLite's 11 s, though [a second node is refused](bugs/sqlite-wal-hides-commit.md) by decision.
-  A writer that gets "locking protocol" in that mode now runs once more, alone, and must succeed. The exact counts stay. The failure itself did not come again in 12 crowded runs.
+  dc6b92a4 let a writer that gets "locking protocol" in that mode run once more, alone. That is looser, so it was left out and the test is unchanged. The failure itself did not come again in 12 crowded runs.

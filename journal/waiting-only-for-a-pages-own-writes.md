@@ -5,7 +5,7 @@ about = "a tile's tail on a slow disk"
 
 # Waiting only for a page's own writes
 
-**Conclusion.** A fill, a read or a demote of a hot file's pages waits only until the last write to those pages has left the outbox. On a slow disk that took a tile's p99 from 1.4 s to 0.6. It saves no processor time, and no gain has been seen in the whole task.
+**Conclusion.** In 6f2c127b, a fill, a read or a demote of a hot file's pages waits only until the last write to those pages has left the outbox. On a slow disk that took a tile's p99 from 1.4 s to 0.6. It saves no processor time, and the whole task was slower in four of six pairs. **So it was taken out** (1f8d7c38).
 
 ## The problem
 
@@ -16,7 +16,7 @@ then writes its neighbours' dirty pages back and drops them. So their next fault
 
 ## What was tried
 
-The main job ran on 12 nodes with 240 processes, at 100 tasks a second. Each disk read was delayed by 8 ms and each commit by 32. The four variants ran at once, in quick builds, on a busy machine. The commit before the change has the switches.
+The main job ran on 12 nodes with 240 processes, at 100 tasks a second. Each disk read was delayed by 8 ms and each commit by 32. The four variants ran at once, in quick builds, on a busy machine. c66643eb has the switches.
 
 | ms | Tile's mean | Tile's p99 | `mmap`'s p99 | Faults' p99 | `msync`'s p99 | Task's p99 |
 |---|---|---|---|---|---|---|
