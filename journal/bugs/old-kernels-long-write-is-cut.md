@@ -2,7 +2,7 @@
 status = "open"
 class = "false-errors"
 issue = "**Before Linux 6.6, a `write` through `O_RDWR` that lasts over 2.5 s can be cut short**, if a program on its node is reading the same part of the file. Write the rest again, or open with `O_WRONLY`."
-guests = ["long-write/6.1"]
+no_test_yet = "The guest test in dc6b92a4 shows it on 6.1, but not in every run."
 +++
 
 # A long cached write is cut short
