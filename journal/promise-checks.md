@@ -29,9 +29,51 @@ Known bugs are not excused. *Kept* means only that these runs did not show other
 | 6bec3afe | 68 | 49 | 251 | 7.7 million | 5 | 62 | 81 |
 | 8f928375 to acc94ff6 | 104 | 92 | 462 | 8.5 million | 5 | 58 | 85 |
 | a63ab11f to 4775ebaf | 99 | 86 | 484 | 10.7 million | 13 | 54 | 90 |
+| f5e8b610 | 55 | 46 | 254 | 5.6 million | 8 | 59 | 111 |
 
 The rows do not compare directly, since they have different shares of runs that were aimed at one kind of call or fault. They give the recorder's own counts, and nothing else.
 Since 4bf0b25, 30 *extra checks* from outside have tried most of the promises that it cannot judge, each on a cluster of its own. Promises are judged by their first wording, and no later note excuses anything.
+
+## At f5e8b610
+
+This check used the release build of 0.5.0, with four runs at once on eight cores of an overloaded machine. The recorder was that of 4775ebaf, unchanged. All 55 seeds were fresh, and 41 runs were aimed.
+**Of the 67 promises that the recorder judges, 8 were broken.** No run showed conflicting modes, a synced `write` or name lost, a healthy node fenced, a panic or an unclean `fsck`.
+
+The longest call took 3.0 s with no fault, 7.0 s on a bystander of one fault, and 25.0 s in all. None of the 238,676 histories was too tangled to decide. Six of the 254 faults are its comparison with a local folder.
+
+| Bug | Promises that it broke | Runs | A seed |
+|---|---|---|---|
+| A store to a pinned page was [not seen by other nodes](bugs/late-store-is-merged-late.md), and [then dropped with `EIO`](bugs/overwritten-late-store-gives-eio.md). There was no fault | P3, P14, P19, P25 | 1 | 14592353 (a) |
+| [Three mappers were killed though their node's stores survived](bugs/surviving-stores-kill-mapper.md) | P19, P46 | 1 | 84234879 (a) |
+| [`FIONREAD` is old beside a truncate](bugs/fionread-beside-truncate.md) | P19, P37 | 1 | 1196586 (a) |
+| [A lock on a directory](bugs/directory-lock-two-holders.md) | P30 | 6 | 38424342 |
+| [A refused writer refuses an `exec`](bugs/refused-writer-refuses-exec.md) | P34, P37 | 2 | 38424342 |
+
+The seeds marked (a) were aimed. What is allowed by decision was counted: two clients killed for a lock, two more for lost stores, 211 punches refused with `EBUSY`, and 48 ring writes with `EAGAIN`.
+
+Two kinds of violation had no name. They were assigned by reading the record and the logs, and were not repeated or tried on an earlier release.
+
+- **`syncfs` gave `EIO` eight times with no fault** (`--nodes 3 --work file,file,punch --faults none`). The four that were read each came after their node had logged a dropped store to a pinned page. So they report a real loss.
+- **The mappers were killed after one pause of their node,** for 4.8 s on Ceph (`--ceph --nodes 3 --work publish,tiles,quiet,frames --faults kill_node,snapshot,kill_osd,fence,pause_node`).
+  It began during an `msync`, which gave `EIO`, and both other nodes then read that store. The disk was never away, so the known issue was too narrow, and has been widened.
+
+### The later promises
+
+The list was read afresh against the brief, the changelog, and the documents on semantics, failures, security, gateways, limits, Ceph, snapshots, kernels, the shared cache and upgrading.
+That gave 21 new numbers, and notes to P19 and P40. Quotas and restarts under a live mount are not in this release. These are outside the verdicts above.
+
+| Promise | What was checked | Not checked |
+|---|---|---|
+| P160 | Two runs, both clean | Inheritance, and removal |
+| P170, P171, P230, P231 | Of 24 snapshots under load, two were refused with a reason, each beside a kill of the store. The 82,201 files that were judged in the others were right | A killed command, the hold's own length, and a mount without etcd |
+| P190 | Four runs, in which at least 1,148 reads came from other nodes. None was old | The wait of 1 s |
+| P200, P201 | Quiet logs and published outputs, under kills, pauses and cuts. No hole, and no partial output | |
+| P210, P211 | Six short outages of the store, some with a node killed. No read was stale | The times, and that caches are kept |
+| P220, P221 | Two runs on Ceph, with nodes killed, paused and fenced, and one OSD paused. Only the kill above | Any other failure of an OSD or a monitor |
+| P250 | One run that drained and killed masters, killed the store and stopped nodes, all on one release | Two releases together |
+| P161 to P163, P172, P173, P191, P202, P203, P212, P222 to P224, P232, P240, P241, P251, P252 | Nothing | |
+
+The extra checks were not run, and neither was a SAN, a fence agent or an older kernel.
 
 ## Up to 4775ebaf
 

@@ -1,7 +1,7 @@
 +++
 status = "open"
 class = "false-errors"
-issue = "**A program is killed for lost stores that then turn out to have survived**, if its node is fenced while the disk is away. Check the file, and run the program again."
+issue = "**A program is killed for lost stores that then turn out to have survived**, if its node is fenced while the disk is away, or after a pause during a sync. Check the file, and run the program again."
 scripts = ["surviving-stores-kill-mapper"]
 +++
 
@@ -18,6 +18,8 @@ scripts = ["surviving-stores-kill-mapper"]
 | 16.07 | Its node learnt that it was fenced, and killed it: `stores to a file that it has mapped were lost` |
 | 19.25 | The block store went on |
 | 21.42 | Another node read that last store |
+
+[On f5e8b610](../promise-checks.md#at-f5e8b610) one fault was enough: a node on Ceph was paused during an `msync`, and fenced (seed 84234879).
 
 ## The cause
 
