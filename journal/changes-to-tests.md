@@ -1170,3 +1170,6 @@ In `guest/detached`, a job whose `open` finds the mount dead now counts as told,
 It now also demands that at least half of the jobs reach their `syncfs`, that a lone caller leaves the mount working 2 s later, and that a change made then is kept. No second reader has judged it yet.
 
 `releases::every_process_is_replaced_under_load_and_then_the_level_rises` now replaces nodes by `restart`, with the load on those very nodes. It reads what `status` prints in the middle without requiring exit status 0, since a new master may still stand by.
+
+`sim/scripts restarts::races_have_the_same_outcomes_while_daemons_are_restarted` failed once, with seed 2 and `Sizes`: the simulator replaced a daemon that still had a job running, which `mount::node` never does.
+The simulated daemon is now its own heir in that case, as the real one is. Seeds, load and checks are unchanged.

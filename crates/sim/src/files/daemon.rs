@@ -119,6 +119,8 @@ impl Daemon {
         }
         match self.service.serve(filesystem, &incarnation, stop, async {}).await {
             Ok(Ended::Fenced) => return Some(self),
+            // As on Linux, a process with a thread at work cannot be replaced, and is its own heir.
+            Ok(Ended::HandedOver) if Rc::strong_count(&self.kernel.jobs) > 1 => return Some(self),
             Ok(Ended::HandedOver) => {
                 let state = self.service.save();
                 world().kill(self.supervisor);

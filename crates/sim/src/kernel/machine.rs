@@ -139,9 +139,11 @@ impl Machine for Access {
     /// Every job gets a thread at once.
     fn start_job(&self, _: Lane, job: Job) {
         let thread = self.kernel.new_thread(0, self.temper);
+        let unfinished = Rc::clone(&self.kernel.jobs);
         world().spawn_in(self.process, async move {
             thread.may_be_preempted().await;
             job(&thread).await;
+            drop(unfinished);
         });
     }
 }

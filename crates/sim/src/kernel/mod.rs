@@ -61,6 +61,8 @@ pub type Result<T = ()> = std::result::Result<T, Errno>;
 
 /// One mount on one machine.
 pub struct Kernel {
+    /// Each unfinished job of the node's own threads has a clone.
+    pub jobs: Rc<()>,
     /// Runs the threads while they are inside the kernel. It goes on while the daemon is paused.
     process: ProcessId,
     connection: Connection,
@@ -116,6 +118,7 @@ impl Kernel {
             } else {
                 [OLDER_RELEASE, RELEASE]
             }),
+            jobs: Rc::default(),
             hides_calls: Cell::new(false),
             keeps_names: Cell::new(false),
             stores_lost: Notify::new(),
