@@ -1173,3 +1173,4 @@ It now also demands that at least half of the jobs reach their `syncfs`, that a 
 
 `sim/scripts restarts::races_have_the_same_outcomes_while_daemons_are_restarted` failed once, with seed 2 and `Sizes`: the simulator replaced a daemon that still had a job running, which `mount::node` never does.
 The simulated daemon is now its own heir in that case, as the real one is. Seeds, load and checks are unchanged.
+That change has not been seen to pass: both runs after it were cut off at 90 s with no result.
