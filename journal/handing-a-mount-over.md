@@ -5,7 +5,8 @@ about = "built but not merged: how `glockworks restart` replaces a daemon while 
 
 # Handing a mount over
 
-**`glockworks restart` is built (bec4e5b0 to d82d216a), but is not in the product.** It touches 130 files, and neither the whole suite nor a second reader had checked it. To take it in, cherry-pick those commits.
+**`glockworks restart` is built (up to 83a137ea), but is not in the product.** It touches 130 files, and neither the whole suite nor a second reader had checked it.
+The simulator's races under restarts failed with seed 2, and the change to the simulator that should mend that (7d4c4810) is unverified. If the heir has not joined within 6 s, lock holders are still killed.
 
 A new daemon meant a new mount, so an upgrade had to wait for every job on the node, and stranded its containers.
 

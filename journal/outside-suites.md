@@ -15,6 +15,14 @@ functions were replaced: `mkfs` makes a volume, the check is `fsck`, and both it
 `kill -9` of the node and of a store that loses unflushed writes. That let 64 crash tests run and pass. In them the suite's `syncfs`
 became an `fsync` of every file, since the mount did not yet [hear of `syncfs`](hearing-of-syncfs.md).
 
+## At f5e8b610
+
+The rig was written again as above, except that `sync` became a `syncfs` of the test's two mounts, loop devices were left out, and no volume was under 1 GiB. pjdfstest was not run through three nodes.
+Nine tests ran at a time beside the whole suite, the soak and the recorder, with the machine's load at up to 540. That was a mistake: 22 tests ran out of their 100 s, and tell nothing.
+They are 027, 069, 074, 077, 089, 127, 204, 208, 311, 320, 323, 344, 346, 363, 371, 416, 438, 449, 520, 551, 619 and 707. At c03de01, with up to 720 s each, 272 had passed, 15 failed and 5 run out of time.
+
+Ten crash tests newly fail on the warning of `umount`. Run again to see their whole output, six differed by that line alone, and four passed.
+
 ## At c03de01
 
 pjdfstest passed its 8,798 checks on one node, and again through three. Of xfstests, 269 passed within 400 s each, with seven at a time on eight cores of a busy machine. The crash tests used the real `syncfs`.

@@ -4,6 +4,18 @@ topic = "proof"
 
 # The soak runs
 
+## At f5e8b610
+
+Two clusters of 3, 4 or 8 nodes ran for 14 minutes each, on an overloaded machine. **That is under half of the hour that was wanted.** Seven runs ended, with 82 faults and 8.9 million calls, and **two failed**.
+All 14 violations, of seeds 2366134682 and 2128863039, are reads through a mapping or `sendfile` on a frozen machine, within 30 ms of its waking: [the limit of having no fence agent](bugs/no-fence-agent.md).
+
+Ten minutes of `audit races` ran 6,489 races, and **five failed**. In four, `msync` gave `EIO`. The one that we read was beside a zeroing, [as known](bugs/punch-beside-faults-gives-ebusy.md).
+In the fifth (seed 4072651234) a zeroing beside another node's truncate gave [`EBUSY`](bugs/zeroing-beside-truncate-gives-ebusy.md), which is new in this release.
+
+A volume that 77438c8 had filled with 1,547 files opened under the program from the Debian package, outside the checkout. Contents, modes, owners and times were the same. The main job then ran on it with every answer right, and `fsck` was clean.
+
+With the machine's load near 500, `clients_work_on_while_others_are_killed_paused_and_cut_off` failed once, on [a wait of 12.7 s](bugs/failure-costs-over-ten-seconds.md). That was not traced.
+
 ## At c03de01
 
 An hour in all, with a release build and fresh seeds. **Three of 16 runs failed.** No run lost synced data or left an unclean volume.
