@@ -1158,21 +1158,60 @@ No older test's seeds or time limits changed, and no unit test was deleted. **Tw
 `audit-short/ceph-defer` once waited in vain for Ceph to become whole. The OSD's log showed a failed assertion in Ceph 16: a write had covered part of a rotten block. No answer was wrong, and no call waited a second.
 The fault `rotten-osd` now starts that OSD again, and mends the blocks after it has read its bait. The load, the limits, the seed and the judges are unchanged.
 
-A second reader found the first form (8783be15) less strict in three ways. Two are mended, with no further reading: only that assertion excuses a death, and the bait is read only once Ceph is whole.
+A second reader found the first form (8783be15) less strict in three ways. Two are mended: only that assertion excuses a death, and the bait is read only once Ceph is whole.
 The third remains: rot no longer lasts into later faults or the final reads.
 
 ## Protocol levels
 
 `net`'s `another_protocol_version_is_hung_up_on` sends two more bytes, with which a later release says how many earlier levels it speaks. It still must be hung up on.
+
 ## A detached mount may end
 
 In `guest/detached`, a job whose `open` finds the mount dead now counts as told, since [the fix](bugs/old-kernels-detached-syncfs.md) ends the mount. No `syncfs` may give 0, as before.
-It now also demands that at least half of the jobs reach their `syncfs`, that a lone caller leaves the mount working 2 s later, and that a change made then is kept. No second reader has judged it yet.
+It now also demands that at least half of the jobs reach their `syncfs`, that a lone caller leaves the mount working 2 s later, and that a change made then is kept.
 
 ## Outsiders on old kernels, and SQLite's turns
-
-No second reader has judged these yet.
 
 - `outsider-detaches-mounts` lost the half that faked an old release, since the node now goes by its probe alone. The guest test `outsiders` makes the same demands on real 6.1 and 6.12.
 - `sqlite_written_from_four_nodes` needed four nodes to take their turns at WAL mode within SQLite's 11 s, though [a second node is refused](bugs/sqlite-wal-hides-commit.md) by decision.
   dc6b92a4 let a writer that gets "locking protocol" in that mode run once more, alone. That is looser, so it was left out and the test is unchanged. The failure itself did not come again in 12 crowded runs.
+
+## A second reading, from 3afcd8d6 to 75abe8cc
+
+The reader had written none of these, and ran only `lost-append-returns-in-hole`. The rest are judged by reading. **Four changes are weaker**, two of them older ones. None makes a judge accept wrong bytes or a false success.
+
+### `lost-append-returns-in-hole`
+
+Its sleep of 5 s moved from before the last `fsync` of its setup to after it. **The old test was wrong, and the new one is as strict.**
+What failed was its demand that an unconfirmed append's data reach a stalled store, which nothing promises. Every assertion and the window of 0.5 s are the same.
+With six at once on two cores, 3afcd8d6 failed that demand in 1 of 6 runs of the old form, and in none of 6 of the new. That is too few to show a cure, and the cause that the script's comment names was not traced.
+
+It still reaches the bug's conditions. A copy read the 16 blocks past the file's end from the disk, on f5e8b610:
+
+| The copy | Those blocks |
+|---|---|
+| Does not grow the file | All have the lost append |
+| Grows it, as the test does | All are zeros, so the fix had to act |
+| Grows it, but never filled the volume | 15 have the lost append, unseen in an unwritten extent |
+
+It was not seen to fail without the fix. On 9095360, the only such build at hand, its setup gives `ENOSPC`.
+
+### Weaker
+
+| Change | Verdict |
+|---|---|
+| `guest/detached` | Still no `syncfs` may give 0, and the checks for a lone caller are new. But the old test also demanded that all 16 jobs could open the mount, and now half may find it dead, on 6.1 too. The old test was not wrong: the fix gives up the mount, and the test follows it |
+| `guest/long-write` was taken out (75abe8cc) | It was new and expected to fail, but did not always show its bug. Nothing replaced it, so [that bug](bugs/old-kernels-long-write-is-cut.md) has no test, as at 3afcd8d6 |
+| `rotten-osd` in its last form (24a61adf) | The old fault was wrong to count on the OSD's survival. Both mends hold: each death needs a new logged abort, and the bait is read from a whole Ceph before the rot is undone. But any assertion in a function that begins `BlueStore::_do_write` excuses a death, and rot still meets no later fault or final read |
+| The simulator's catcher is never delayed | The earlier verdict stands. The old model was wrong to give it no priority, but the new one is kinder than several real processors. No check changed, and `guest/missed-page` still shows the bug |
+
+### The others
+
+| Change | As strict? |
+|---|---|
+| `outsider-detaches-mounts` with `guest/outsiders` | Yes. Faking a release no longer does anything. The guest demands the same `ENOMEM`, `EACCES`, path, working directory and bind, on kernels that really discard entries. It knows the bound file by its size, in place of its bytes |
+| `another_protocol_version_is_hung_up_on` | Yes. The hello grew by two bytes, and the demand is the same |
+| `sqlite_written_from_four_nodes` | It is unchanged |
+| `gateway.py` (4ae9bb78) | Yes. The helpers moved word for word, apart from the manual's path, and no check changed |
+| The assertion that da3f4e2f took from the model's `write` | Yes for answers. It marked a gap in the model, which that commit filled. But it also happened to show that newer kernels are given no cached writable handle, and `write` no longer checks that |
+| The lock model, `crowds`, the master's tests, `net`'s fuzzer and `orders` | They only add or rename |

@@ -89,3 +89,16 @@ These come from reading, unless it says otherwise. None has been shown to be a b
 
 Four leads have since been followed, and each was real: [the vacant slot](bugs/vacant-slot-replays-freed-inode.md), [the freed leaf](bugs/freed-leaf-escapes-wait.md),
 [the dying inode](bugs/hot-open-of-dying-inode.md) and [the leftover store](bugs/fsck-checks-leftover-store.md).
+
+## A short reading of 0.5.0
+
+Most changes from 3afcd8d6 to f5e8b610 were read: the protocol's levels in `net` and the master, ousting a host, punches and zeroing, freed files' handles, the detached `syncfs`, and the probe for refused entries.
+The member's storeys and the commands were not. Nothing was found. Each of these ran once on f5e8b610, on two cores:
+
+| Load | Result |
+|---|---|
+| Five nodes append to one file and race for names in one directory, with syncs. The store is paused for 8 s, a node for 5 s, and a master is killed | A sixth node finds each of 10,925 confirmed appends once, and each of 2,188 names with its winner. No call failed |
+| One node truncates and regrows a file, while another punches, zeroes and reads it | None of 30,695 reads had a false zero. Of 1,037 zeroings that may extend, 59 gave the documented `EBUSY`. None of 2,055 calls with `KEEP_SIZE` failed |
+| 100 files are opened by handle, before and after another node replaces them | The right bytes, and then `ESTALE` |
+
+Mixed releases and old kernels were not run.
