@@ -159,6 +159,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Spares and tips](spares-and-tips.md): every message of a render task, and those that went
 - [Streaming one file](streaming-one-file.md)
 - [The peak, as the hot path was redesigned](the-peak-after-the-redesign.md): every run at full size while the hot path was redesigned, and where a task's time then went
+- [Timing release 0.5.0](timing-release-0-5.md): every run of f5e8b610, in turn with two earlier releases, the floor and a local disk
 - [Waiting only for a page's own writes](waiting-only-for-a-pages-own-writes.md): a tile's tail on a slow disk
 - [What a tile and the textures cost](what-a-tile-costs.md): every event of a tile and of a task's texture reads, and six changes that gained little
 - [What limits a busy host](what-limits-a-busy-host.md): `append` and `hotdir` at full size
