@@ -16,6 +16,12 @@ A volume that 77438c8 had filled with 1,547 files opened under the program from 
 
 With the machine's load near 500, `clients_work_on_while_others_are_killed_paused_and_cut_off` failed once, on [a wait of 12.7 s](bugs/failure-costs-over-ten-seconds.md). That was not traced.
 
+The last whole run of the suite, at 84e8f1bc, passed 716 of 718. Neither test was changed.
+
+- `guest/sharing/6.12` met [a page that was missed by its catch](bugs/old-kernels-miss-a-page.md), as the node's log says.
+- In `long-outage-costs-only-the-wait`, reads of the cached file waited out the outage, though no node had emptied its cache. Four copies beside the suite failed too. Afterwards, side by side, 3afcd8d6 failed twice and this build passed twice.
+  So the cause is older, and it is not traced. Killing the store before the first read ends gives the same output. So, presumably, would the machine's own reclaim of idle pages.
+
 ## At c03de01
 
 An hour in all, with a release build and fresh seeds. **Three of 16 runs failed.** No run lost synced data or left an unclean volume.
