@@ -9,6 +9,8 @@ topic = "proof"
 Two clusters of 3, 4 or 8 nodes ran for 14 minutes each, on an overloaded machine. **That is under half of the hour that was wanted.** Seven runs ended, with 82 faults and 8.9 million calls, and **two failed**.
 All 14 violations, of seeds 2366134682 and 2128863039, are reads through a mapping or `sendfile` on a frozen machine, within 30 ms of its waking: [the limit of having no fence agent](bugs/no-fence-agent.md).
 
+On 96 nodes, `any` ran for three minutes instead of ten (seed 674583010), with 11 faults and 6.8 million calls. Nothing was lost or stale, but **it failed**: a node that was cut off [cost another 11.3 s](bugs/failure-costs-over-ten-seconds.md).
+
 Ten minutes of `audit races` ran 6,489 races, and **five failed**. In four, `msync` gave `EIO`. The one that we read was beside a zeroing, [as known](bugs/punch-beside-faults-gives-ebusy.md).
 In the fifth (seed 4072651234) a zeroing beside another node's truncate gave [`EBUSY`](bugs/zeroing-beside-truncate-gives-ebusy.md), which is new in this release.
 
