@@ -185,7 +185,8 @@ impl View {
     /// The first view of an era.
     pub(crate) fn dawn(era: Era, disk_serial: u64) -> Self {
         Self {
-            level: Build::this().levels.oldest,
+            // An older level has bugs that the newest cures, and nobody would know to raise it.
+            level: Build::this().levels.newest,
             era,
             epoch: 0,
             roster_epoch: 0,
