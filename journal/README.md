@@ -203,33 +203,69 @@ They are in the order of the [known issues](../docs/known-issues.md).
 **Lost data**
 - [Damage that a SAN does not report is believed](bugs/silent-damage-is-believed.md)
 - [A store to a pinned page of a mapping is lost, though `msync` returns 0](bugs/unseen-pin-loses-store.md)
+- [Every second backup of the files to XFS has no access control lists](bugs/backup-drops-access-lists.md)
+- [Overwrites under snapshots can fill a Ceph until every OSD aborts](bugs/ceph-overwrites-kill-every-osd.md)
 - [A SAN device that has gone back by a moment is believed](bugs/device-goes-back-unnoticed.md)
 - [A read-only remount that bypasses the helper hides a loss from `syncfs`](bugs/direct-remount-hides-loss.md)
+- [`fdatasync` after a prefetch leaves out other nodes' stores to a mapping](bugs/fdatasync-after-prefetch-misses-store.md)
+- [`msync` and `fdatasync` leave out other nodes' stores to a mapping](bugs/fdatasync-skips-other-nodes-stores.md)
+- [On a full volume, `fsync` gives 0 though another node's stores were refused](bugs/fsync-hides-other-nodes-refused-store.md)
+- [With `/run` full, a crash's losses are not reported, and a lock's holder lives on](bugs/full-run-hides-loss.md)
+- [`grow` wipes live files if both superblocks have gone back and the group map is damaged](bugs/grow-still-wipes-live-groups.md)
+- [LMDB loses synced commits if a node crashes while another has the database open](bugs/lmdb-loses-synced-commits.md)
+- [On a full volume, stores into a mapping's holes are dropped with no `SIGBUS`](bugs/mapped-store-lost-on-full-volume.md)
+- [After a crash another program's `fsync` can take the one error, and the author's gives 0](bugs/neighbour-uses-up-crash-error.md)
+- [After a gateway is fenced, an NFS client's COMMIT can succeed over lost writes](bugs/nfs-commit-hides-lost-writes.md)
+- [A rename that a gateway has answered is undone if the gateway fails](bugs/nfs-rename-is-undone.md)
+- [A slightly old copy of the store can be believed, and the right disk then refused](bugs/old-copy-displaces-right-disk.md)
 - [A dead mount fails one `syncfs` for each handle](bugs/old-kernels-dead-handle.md)
 - [A page can be missed by its catch](bugs/old-kernels-miss-a-page.md)
 - [An old copy of the disk is believed](bugs/recent-copy-of-disk-believed.md)
+- [A snapshot that is remounted `rw` takes writes, and loses them](bugs/remounted-snapshot-loses-writes.md)
+- [In a hot directory, a synced file's rename to a name that was just freed dies with its node](bugs/rename-to-freed-name-is-undone.md)
 - [The block store misses two kinds of double damage](bugs/store-misses-paired-rot.md)
+- [`fsync` gives 0 though another node's crash has lost a change to that file](bugs/sync-hides-other-nodes-loss.md)
+- [SQLite's WAL mode lets a second node in beside a reader who cannot write, and a crash then loses commits](bugs/wal-viewer-lets-second-node-in.md)
 
 **Two holders of one lock**
 - [A `flock` on a directory holds only within one node](bugs/directory-lock-two-holders.md)
 - [A holder is taken for a reader, and outlives its lock](bugs/holder-is-taken-for-reader.md)
+- [A child with no descriptor of a lost lock goes on beside the next holder](bugs/holders-child-overwrites-next-holder.md)
 - [A lease (`F_SETLEASE`) can have a holder on each node](bugs/lease-two-holders.md)
+- [An NFS client gets a lock back after another holder has had it](bugs/nfs-lock-returns-after-another-holder.md)
+- [After a racing append, an unlock from the file's position can free the wrong bytes](bugs/relative-unlock-is-believed.md)
+- [The job of a script that locks itself goes on beside the lock's next holder](bugs/self-locking-script-outlives-lock.md)
 
 **Stale or wrong data**
 - [Another node's truncate or write comes between the pieces of a long write](bugs/long-write-is-split.md)
 - [With no fence agent, a failed machine can show old data](bugs/no-fence-agent.md)
+- [A create in a hot directory can give `EEXIST` for a name that its host's failure undoes](bugs/eexist-for-a-name-that-is-undone.md)
 - [A hot file grows after an append has given `EIO`](bugs/failed-write-is-seen-late.md)
+- [A node that was fenced keeps an old owner and list](bugs/fenced-node-keeps-old-list.md)
+- [Calls on a node that is being fenced go by a size of 4 EiB](bugs/fencing-throws-position-to-far-end.md)
 - [`FIONREAD` on two nodes disagrees during a third's append](bugs/fionread-beside-growth.md)
 - [`FIONREAD` counts from an old size during another node's truncate](bugs/fionread-beside-truncate.md)
 - [`getcwd` gives `ENOENT` or tildes, and mounts beneath a directory are detached](bugs/getcwd-fails-beside-moves.md)
 - [`getcwd` can give an old path just after another node's rename](bugs/getcwd-lags-behind-rename.md)
 - [`stat` or `SEEK_END` gives 2^62](bugs/hidden-end-is-seen.md)
+- [In a pause of 3 s, `copy_file_range` within a file pads the copy with zeros](bugs/lapse-pads-copy-within-file.md)
+- [An append in a pause of 3 s leaves the file's position at 4 EiB](bugs/lapse-throws-position-to-far-end.md)
 - [A store to a pinned page reaches the file late](bugs/late-store-is-merged-late.md)
+- [After a hot log is truncated or renamed, `sendfile` and mappings can miss its growth](bugs/leftover-host-lock-hides-growth.md)
+- [A listing of a hot directory can be old just after its host changes](bugs/listing-misses-names-at-a-new-host.md)
+- [After `msync`, inotify reports an open, a read and a close that no program made](bugs/mapping-gives-false-close-event.md)
+- [Once etcd has lost its data, a frozen machine that is not listed keeps its power, and reads old data](bugs/new-era-spares-unclean-machine.md)
+- [Once etcd has lost its data, a machine's second mount vouches for a first that reads old data](bugs/new-era-trusts-second-mount.md)
 - [A cached write shows early](bugs/old-kernels-write-shows-early.md)
 - [The file position is wrong after appends that race](bugs/racing-append-position-is-wrong.md)
 - [A write through an `io_uring` that races a growth is in doubt](bugs/racing-ring-write-is-in-doubt.md)
+- [A read just after a punch can give the old bytes](bugs/read-ahead-outlives-punch.md)
 - [A tool that reconnects across a whole mount makes a damaged copy](bugs/reconnecting-copy-is-damaged.md)
+- [An NFSv3 handle of a replaced file still reads and writes](bugs/removed-files-handle-takes-writes.md)
+- [A repair after a crash can put removed empty folders in `lost+found`](bugs/repair-revives-deleted-file.md)
+- [A hot directory in a snapshot can have another time at each mount](bugs/snapshot-has-times-from-its-future.md)
 - [`FIONREAD` is old on the dead mount of a machine that was spared](bugs/spared-machine-gives-old-fionread.md)
+- [A hot directory's size changes after its last create, so `tar` fails](bugs/tar-fails-on-finished-directory.md)
 - [A reader that the daemon does not know sees zeros in place of an append](bugs/unknown-reader-sees-zeros.md)
 - [A cached read shows zeros past the end](bugs/zeros-past-the-end.md)
 
@@ -241,52 +277,94 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A starved reader slows a log's appends on all nodes](bugs/starved-reader-holds-up-appends.md)
 - [A user holds up a directory on all nodes, 3 s at a time](bugs/starved-second-pass-holds-directory.md)
 - [A user slows a node for its other users](bugs/starved-threads-slow-a-node.md)
+- [Any user can take the set-id bits off another's file](bugs/stranger-clears-set-id.md)
 - [A stranger can use up a port's bandwidth, or displace a member's first handshake](bugs/stranger-keeps-port-busy.md)
 - [Other users can read three files in the folder of `up`](bugs/up-leaves-readable-files.md)
 - [A user can delay the start of a supervisor or an undertaker, or the reopening of a SAN device](bugs/user-delays-supervisors-start.md)
 
 **Hangs, crashes and healthy nodes that are fenced**
 - [A semaphore or mutex in a mapped file wakes no waiter on another node](bugs/futex-stays-on-its-node.md)
+- [A healthy node is fenced if its connections are reset for 0.6 s](bugs/brief-resets-fence-node.md)
 - [A node stops if its supervisor dies while it has no lease](bugs/busy-supervisor-is-not-replaced.md)
+- [A node that loses Ceph holds the others up for 18 s](bugs/ceph-cut-node-holds-others-18-s.md)
+- [A large `fallocate` overruns a Ceph pool's quota](bugs/ceph-fallocate-overruns-quota.md)
+- [A fencing never ends if its node cannot reach Ceph's monitors](bugs/ceph-fencer-without-monitors.md)
+- [A node that is cut off from one OSD keeps its locks, and is not fenced](bugs/ceph-node-cut-from-one-osd.md)
+- [On Ceph, fast overwrites make their node's new data wait and give `EIO`](bugs/ceph-overwriter-starves-new-data.md)
+- [Deleting small files makes no room under a Ceph pool's quota](bugs/ceph-quota-outlasts-deletion.md)
+- [A `memcpy` between two mapped pages that other nodes store to may never end](bugs/copy-between-hot-pages-never-ends.md)
 - [A saturated farm of 96 nodes went on giving `EIO` after a fault had ended](bugs/crowded-farm-stays-jammed.md)
 - [Calls give `EIO`](bugs/dead-master-stays-without-etcd.md)
+- [A node that walks many directories grows past its memory budget](bugs/directories-outgrow-memory-budget.md)
 - [A node can stand still, and be fenced](bugs/event-loop-waits-for-starved-program.md)
+- [A wait for a file lock can give `EIO` in an outage, and keep the lock](bugs/failed-wait-keeps-lock.md)
 - [One failure has cost other nodes 12.6 s, and 22.5 s on a SAN](bugs/failure-costs-over-ten-seconds.md)
+- [The store aborts when its btrfs fills](bugs/full-btrfs-aborts-store.md)
 - [A hidden end stalls a truncate and a fault](bugs/hidden-end-stalls-truncate.md)
 - [Programs cannot be killed](bugs/killed-node-leaves-unkillable-programs.md)
+- [A node with 500,000 locks is fenced as it unmounts](bugs/large-node-is-fenced-as-it-leaves.md)
+- [A very large zeroing holds other nodes up for 25 s, and gives `EIO`](bugs/large-zeroing-holds-other-nodes.md)
 - [A page that stays locked for a minute gets its node fenced](bugs/long-locked-page-fences-node.md)
 - [A call outlasts 30 s](bugs/long-queue-outlasts-deadline.md)
 - [Many nodes that mount on a full store can use up a small reserve](bugs/many-late-nodes-eat-reserve.md)
+- [A master that cannot reach etcd can keep a dead node from being fenced](bugs/master-without-etcd-vetoes-fencing.md)
 - [An overloaded machine can collapse](bugs/nice-farm-collapses.md)
 - [Three races stalled on old kernels](bugs/old-kernels-stalled-races.md)
+- [A dead node's locks never move if the fence agent fails on one other node](bugs/one-bad-agent-blocks-fencing.md)
+- [One name in `cluster.toml` that does not resolve stops every command and mount](bugs/one-unknown-name-stops-every-command.md)
+- [A node with many open files grows past its memory budget](bugs/open-files-outgrow-memory-budget.md)
 - [A healthy node may be fenced](bugs/overlapping-faults-fence-nodes.md)
 - [A healthy node is fenced](bugs/paused-node-is-fenced.md)
 - [A poor link slows the farm, and nobody is fenced](bugs/poor-links-are-not-graded.md)
+- [After a power cut, machines that are still booting can be switched off](bugs/power-cut-is-forgotten.md)
+- [A SAN device that goes and comes back is never opened again](bugs/returning-device-is-never-reopened.md)
 - [A very fast scan can take a node past its memory budget, and a rebuild a master](bugs/scan-exceeds-memory-budget.md)
 - [One bad sector can make the right disk look old, past 224 slots](bugs/shared-ledger-copy-goes-back.md)
+- [A node that must shed very many locks after a master's death is fenced](bugs/shedding-after-a-masters-death-fences-node.md)
+- [On a slow disk, what a dead node deleted is not freed](bugs/slow-discards-keep-a-left-nodes-space.md)
 - [One file that is out of reach holds up a node that rejoins](bugs/slow-reopen-holds-up-node.md)
 - [A call waited 22 s while an OSD caught up](bugs/slow-while-an-osd-catches-up.md)
+- [The store aborts when snapshots fill its host](bugs/snapshots-fill-store-aborts.md)
 - [A starved program holds up other nodes](bugs/starved-caller-holds-up-other-nodes.md)
+- [A wait for a file lock never ends if all masters are stopped together](bugs/stopped-masters-leave-waiter.md)
+- [A machine is switched off if its mount is stopped while it waits to begin](bugs/stopped-mount-loses-power.md)
 - [A thread's first call can outlast 30 s on a crowded machine](bugs/stranger-is-overtaken-in-a-crowd.md)
 - [Others get `EIO` while a node with one stuck recall is excused](bugs/stuck-holder-is-excused.md)
+- [After an unmount while etcd is away, `rmdir` and `chown` give `EIO` on other nodes](bugs/unmount-without-etcd-fails-rmdir.md)
+- [A reader's unmount while etcd is away freezes a shared log](bugs/unmount-without-etcd-freezes-log.md)
 - [A block that the disk cannot read stops a replay](bugs/unreadable-block-stops-replay.md)
+- [A fencing never ends if its node missed the rescan of a grown device](bugs/unscanned-node-blocks-fencing.md)
 - [A wait of 10.9 s, 270 broken connections, an abort of the store and a soak that did not end were each seen once](bugs/untraced-failures.md)
 - [A writable mapping is dropped whole](bugs/writable-mapping-is-dropped-whole.md)
 
 **False errors**
 - [A rename onto a directory gives `EINVAL` just after another node's move](bugs/cached-source-gives-einval.md)
+- [On a full Ceph pool, a snapshot that was never opened cannot be mounted](bugs/ceph-full-pool-refuses-snapshot-mount.md)
 - [Both the old and the new owner are refused](bugs/chown-refuses-both-owners.md)
 - [After a crash, a sync gives `EIO` though nothing was lost](bugs/crash-raises-false-alarm.md)
+- [On a dead mount, a file handle gives `ESTALE` though its file has a name](bugs/dead-mount-makes-handle-stale.md)
 - [An open file description's lock is misreported](bugs/description-lock-is-misreported.md)
 - [A call gives `EIO` before its 25 s](bugs/early-eio-in-outage.md)
+- [After a gateway is fenced, a file can give NFSv3 clients `EIO` for good](bugs/fenced-gateway-fails-file-for-good.md)
+- [A free file lock gives `EINTR` if a signal comes during the call](bugs/free-lock-gives-eintr.md)
+- [An open directory that was removed while its node was fenced gives `ESTALE`](bugs/freed-directorys-descriptor-gives-estale.md)
 - [A write gives `ENOSPC` though it has room](bugs/full-store-refuses-allocated-space.md)
 - [Filling the volume gave other nodes `EIO` and `SIGBUS`](bugs/full-volume-gives-eio.md)
 - [An append under `RLIMIT_FSIZE` gets `SIGXFSZ`](bugs/hidden-end-kills-appender.md)
 - [After a crash, `fsync` fails for a hot file whose store another node has just synced](bugs/hot-file-fails-fsync.md)
+- [An unused `O_RDWR` handle keeps a file from being cached on two nodes](bugs/idle-writer-empties-readers-caches.md)
+- [An append through an `io_uring` gives `EAGAIN` in a pause of 3 s](bugs/lapse-fails-ring-append.md)
+- [A `fallocate` of hundreds of gigabytes gives `EIO` after 25 s](bugs/large-fallocate-gives-eio.md)
 - [A directory's move gives `ESTALE` beside a cut](bugs/move-beside-cut-gives-estale.md)
+- [A directory's file handle can give `ESTALE` while another node renames it](bugs/moving-directorys-handle-is-stale.md)
+- [A script that was saved by NFS gives `ETXTBSY` on the farm](bugs/nfs-upload-cannot-be-run.md)
 - [A long cached write is cut short](bugs/old-kernels-long-write-is-cut.md)
+- [In an outage of over 25 s, a file handle gives `ESTALE` though its file has a name](bugs/outage-makes-handle-stale.md)
+- [Through a container's overlay, a file whose mode was changed on that node gives `EACCES`](bugs/overlay-refuses-changed-file.md)
 - [A store to a pinned page is refused beside another node's write](bugs/overwritten-late-store-gives-eio.md)
+- [A directory's file handle can give `ESTALE` if its node pauses while another renames it](bugs/pause-makes-directorys-handle-stale.md)
 - [A punch gives `EBUSY` or `EOPNOTSUPP`, and a slow punch or shrink fails a fault or the next sync](bugs/punch-beside-faults-gives-ebusy.md)
+- [Plain reads give `EIO` beside a large punch through `O_RDWR`](bugs/punch-fails-plain-readers.md)
 - [A punch is said to have wiped stores that nobody made](bugs/punch-raises-false-alarm.md)
 - [A reader is taken for a holder, and killed](bugs/reader-is-taken-for-holder.md)
 - [An `exec` gives `ETXTBSY`](bugs/refused-writer-refuses-exec.md)
@@ -298,6 +376,8 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A mapper was killed though its last store survived](bugs/surviving-stores-kill-mapper.md)
 - [`msync` gives `EIO` though nothing is lost](bugs/suspect-flood-fails-sync.md)
 - [A range of user numbers that a node does not know of can deny everybody record locks](bugs/unknown-user-numbers-deny-locks.md)
+- [`glockworks up` fails after 90 s while a master is drained](bugs/up-waits-for-drained-master.md)
+- [`glockworks upgrade` turns lists on for a volume that was made with `--no-access-lists`](bugs/upgrade-turns-refused-lists-on.md)
 - [A zeroing gives `EBUSY` during another node's truncate](bugs/zeroing-beside-truncate-gives-ebusy.md)
 
 ## Fixed bugs

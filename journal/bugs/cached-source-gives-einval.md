@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 class = "false-errors"
 issue = "**A rename onto a directory gives `EINVAL`** if another node has just moved the target out from beneath the source, and this node's kernel is slow to follow. Try again."
 races = ["cached-source-gives-einval"]

@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 class = "false-errors"
 issue = "**Both the old and the new owner are refused** during a `chown`, and the new one just after a fencing. Try again."
 races = ["chown-refuses-both-owners"]

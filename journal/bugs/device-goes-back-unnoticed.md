@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 class = "lost-data"
 issue = "**A SAN device that has gone back by less than half a second is believed** until a node misses its last renewal, and for good if none does. Replicate synchronously."
 races = ["device-goes-back-unnoticed", "device-goes-back-under-writer"]

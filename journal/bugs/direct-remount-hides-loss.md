@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 class = "lost-data"
 issue = "**`syncfs` succeeds after a loss** if the mount was made read-only without `mount.glockworks`, as by `mount -i`. Run `sync -f` before such a remount. `umount` does report the loss."
 scripts = ["read-only-syncfs-hides-loss"]

@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 class = "two-holders"
 grave = true
 issue = "**A `flock` on a directory holds only within one node**. Lock a file in the directory."

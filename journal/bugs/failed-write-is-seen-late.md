@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 class = "wrong-data"
 issue = "**A hot file can grow after an append to it has given `EIO`**, if the host had done it and was waiting for the disk or another node. Read the file before writing it again."
 races = ["failed-write-lands-later"]

@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 class = "wrong-data"
 issue = "**`FIONREAD` counts from an old size** while another node's truncate is under way, and `sendfile` can stop at one just as a crashed host's recovery ends. Call `fstat` first."
 races = ["fionread-beside-truncate"]

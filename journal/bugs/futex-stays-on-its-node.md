@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 class = "hangs"
 grave = true
 issue = "**A program that waits on a semaphore, mutex or condition variable in a mapped file is never woken from another node.** Use file locks between nodes."

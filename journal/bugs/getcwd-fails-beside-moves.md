@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 class = "wrong-data"
 issue = "**`getcwd` gives `ENOENT` or tildes, and mounts beneath a directory are detached** in some races with another node's move of it. Do not mount on directories that move."
 races = ["getcwd-fails-beside-moves"]

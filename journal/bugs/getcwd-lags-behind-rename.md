@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 class = "wrong-data"
 issue = "**`getcwd` can give an old path just after another node's rename,** if its own node is renaming directories too or is slow, during an `rmdir`, and for a moment after one that overtakes a rename which has waited for over a second. Use relative paths."
 races = ["getcwd-lags-behind-rename", "slow-rename-revives-path"]

@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 class = "false-errors"
 issue = "**After a node's crash, a mapped file's `fsync` fails once though another node had synced its stores**, if it was still mapped. Check the file, and sync again."
 scripts = ["hot-file-fails-fsync"]

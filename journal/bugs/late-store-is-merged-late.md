@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 class = "wrong-data"
 issue = "**What a direct read puts into a shared mapping can be seen late**, if the page left the cache during that read. Other nodes read the old bytes for about a second, or for as long as the reading node is paused. So does its own mapping, if the page was used again during the read. Call `msync` first, or read into a private buffer."
 races = ["late-store-is-merged-late"]

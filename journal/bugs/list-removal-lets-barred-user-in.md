@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 class = "users"
 issue = "**A barred user's `chdir` or `access` can succeed while an access control list is being removed.** So can a walk through a cached name, or the opening of a FIFO. Narrow the mode first."
 scripts = ["list-removal-lets-barred-user-in"]

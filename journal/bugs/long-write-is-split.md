@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 class = "wrong-data"
 grave = true
 issue = "**Another node's truncate or write can come between the pieces of a `write`** of over 1 MiB or 256 segments, which leaves zeros or a mixture. Take a file lock around such calls."

@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 class = "wrong-data"
 grave = true
 issue = "**With `fence_agent = \"none\"`, programs on a failed machine can read old data,** through mappings, `sendfile`, `FIONREAD` and `getcwd`. That lasts for seconds after a freeze, a suspend or a cut link, and for good if the node's three processes are killed together or root aborts its mount. Configure a fence agent that cuts the power."

@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 class = "lost-data"
 issue = "**On a dead mount, only the first `syncfs` through each handle fails** before Linux 6.18, as on a local disk that has failed. Believe the first error, and give each process a handle of its own."
 guests = ["dead-handle/6.1", "dead-handle/6.12"]

@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 class = "lost-data"
 issue = "**A sync or a `close` of a mapped file can give `EIO` though nothing is lost**, before Linux 6.16, if a page is stored to, written back and dropped within microseconds of its fault. If the page was pinned, the store is really lost. Check the file and sync again, or use Linux 6.18."
 guests = ["missed-page/6.12"]

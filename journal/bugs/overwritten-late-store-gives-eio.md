@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 class = "false-errors"
 issue = "**What a direct read puts into a shared mapping is lost, and the next sync or `close` gives `EIO`**, if another node takes the page during that read, and any other node overwrites some of the file before the store is merged, within a second. The same holds for a write through `/proc/PID/mem`. Nodes that each load a part of one file in that way often meet it. Read into a private buffer."
 scripts = ["two-pins-lose-both-stores"]

@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 class = "false-errors"
 issue = "**A punch gives `EBUSY` while a mapping on its node is faulting on or near the range,** or a `sendfile` or `posix_fadvise` is fetching it through an `O_RDWR` descriptor. A store that comes too late for that can be wiped. The next sync then fails, unless the punch covers only a part of that page. A slow punch or shrink can fail a fault. Do not punch pages that are in use."
 races = ["punch-beside-faults-gives-ebusy", "punch-beside-read-ahead-gives-ebusy"]

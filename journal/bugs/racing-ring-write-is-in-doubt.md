@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 class = "wrong-data"
 issue = "**A write through an `io_uring` that races another node's growth gives `EAGAIN`**, unless it appends through a handle with `O_APPEND`. An `RWF_NOAPPEND` write through such a handle can be appended if its entry is used again at once. Append with `O_APPEND`, and write at offsets through another handle."
 races = ["racing-ring-append-is-refused"]

@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 class = "lost-data"
 issue = "**An old copy of the disk is believed** if all processes crash at once and the copy is under 5 s older, or, rarely, is from the moments in which over 256 nodes left together. Keep copies where the store cannot be started on them by mistake."
 races = ["recent-copy-of-disk-believed"]

@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 class = "wrong-data"
 issue = "**A copy of the block store's disk is damaged, with no error, if the tool reconnects by itself and the volume was mounted and unmounted in between.** Leave reconnecting off, as `nbdcopy` and `qemu-img` do by default."
 stories = ["a_reader_that_reconnects_after_a_whole_mount_is_refused"]

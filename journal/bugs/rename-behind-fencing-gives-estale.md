@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 class = "false-errors"
 issue = "**A healthy node's rename, create or `stat` gives `ESTALE`** if it has lost a race, is held up for over 3 s in the middle of its second try, and loses again. Try again."
 races = ["rename-behind-fencing-gives-estale"]

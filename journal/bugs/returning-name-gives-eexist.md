@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 class = "false-errors"
 issue = "**A rename gives `EEXIST` for two files that were never there together** if another node moves both in and out several times during the call. Try again."
 races = ["returning-name-gives-eexist"]

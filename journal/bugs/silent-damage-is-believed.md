@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 class = "lost-data"
 grave = true
 issue = "**On a SAN, damage that the device does not report is believed** if it changes a file's data, or puts an inode back to an older copy. Use an array that keeps checksums, or the block store, which does."

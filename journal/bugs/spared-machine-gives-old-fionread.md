@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 class = "wrong-data"
 issue = "**`FIONREAD` on a dead mount misses what other nodes have written,** if its daemon crashed and its machine kept its power. `getcwd` there can keep a removed path until the new mount is in place. Call `fstat` first, which fails."
 scripts = ["spared-machine-gives-old-fionread"]

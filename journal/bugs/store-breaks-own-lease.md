@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 class = "false-errors"
 issue = "**A program's store to a mapping breaks its own write lease** when the page is written back, if `allow_file_leases` is set. Take no write lease on a file that is mapped writable."
 races = ["store-breaks-own-lease"]

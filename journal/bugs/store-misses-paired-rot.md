@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 class = "lost-data"
 issue = "**The block store misses two kinds of double damage by its own disk**: a sector and its checksum that both go back, and two blocks of the log's last batch that rot while it is down. Keep its folder on a disk that loses no confirmed write."
 stories = ["a_sector_that_goes_back_with_its_sum_is_noticed", "rot_in_two_blocks_of_the_last_batch_is_noticed"]

@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 class = "false-errors"
 issue = "**`msync` gives `EIO` though nothing is lost** if a program that uses AIO and has a direct file open stores to more of a mapping than the daemon can retain, or one direct read fills that much. Give the node more memory, or read in smaller pieces."
 races = ["suspect-flood-fails-sync"]

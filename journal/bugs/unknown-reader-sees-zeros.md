@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 class = "wrong-data"
 issue = "**A cached read shows zeros in place of an append** if its thread has sent no request for the file, and loses its processor at one point in the kernel. Read through a handle that is open for writing too."
 stories = ["zeros::a_reader_that_64_others_have_followed_sees_no_zeros_in_place_of_an_append"]

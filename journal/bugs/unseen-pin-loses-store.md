@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 class = "lost-data"
 grave = true
 issue = "**A store to a pinned page of a mapping is lost, though `msync` returns 0**, if a pin that the daemon cannot see, such as an `ioctl`'s, meets a flood of stores, or the page could not be retained, as when the node's lease lapses. Read into a private buffer."

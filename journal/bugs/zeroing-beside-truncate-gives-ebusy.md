@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 class = "false-errors"
 issue = "**`FALLOC_FL_ZERO_RANGE` can give `EBUSY` during another node's truncate,** if it ends within the file's last page and the file is open for cached reads on its node. Call it again, or add `FALLOC_FL_KEEP_SIZE`."
 races = ["zeroing-beside-truncate-gives-ebusy"]

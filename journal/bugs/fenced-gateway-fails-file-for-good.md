@@ -1,0 +1,28 @@
++++
+status = "open"
+class = "false-errors"
+issue = "**After a gateway is fenced, a file can give NFSv3 clients `EIO` for good**. Restart Ganesha."
+scripts = ["fenced-gateway-fails-file-for-good"]
++++
+
+# After a gateway is fenced, a file can give NFSv3 clients `EIO` for good
+
+## How it shows
+
+An independent tester of the clients and gateways found it, on release 0.5.0.
+
+An NFSv3 workstation writes to a file through the gateway of docs/gateways.md. The gateway's daemon is paused until it is fenced, and rejoins by itself. Another node then writes the file afresh, and syncs it.
+From then on every NFSv3 client, a new one too, gets NFS3ERR_IO for each read and write of that file, until Ganesha is restarted. The manual asks for that only if the daemon restarts.
+Right: the loss is reported, and the gateway then serves every change that has returned on any node (P163).
+
+## The cause
+
+By reading: `Handles::survivors` in crates/mount/src/handles/table.rs breaks a writable handle for good, and lets its process live. Ganesha keeps one descriptor for each file, for all NFSv3 clients, and does not open it again.
+
+## What was tried
+
+Nothing yet.
+
+## The test
+
+[`fenced-gateway-fails-file-for-good`](../../tests/bugs/lost/fenced-gateway-fails-file-for-good.py) is expected to fail.

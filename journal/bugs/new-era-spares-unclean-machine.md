@@ -1,0 +1,28 @@
++++
+status = "open"
+class = "wrong-data"
+issue = "**Once etcd has lost its data, a frozen machine that is not listed keeps its power, and reads old data**. List every machine."
+scripts = ["new-era-spares-unclean-machine"]
++++
+
+# Once etcd has lost its data, a frozen machine that is not listed keeps its power, and reads old data
+
+## How it shows
+
+An independent tester of suspected losses found it, on release 0.5.0.
+
+A farm names a fence agent, but no list of machines. One machine is frozen. The masters and etcd then die, and etcd comes back empty, so a new era begins.
+The agent is never run, the frozen machine's locks move, and when it wakes its mapping shows data from before another node's synced write. In the control etcd keeps its data.
+Right (P71, P3, P6, and the brief's fourth promise): the agent has succeeded before another node can write.
+
+## The cause
+
+By reading: `power_off_strangers` (crates/cluster/src/member/power.rs) goes only for `agent.machines()`, which is empty without a list.
+
+## What was tried
+
+Nothing yet.
+
+## The test
+
+[`new-era-spares-unclean-machine`](../../tests/bugs/wrong/new-era-spares-unclean-machine.py) is expected to fail.

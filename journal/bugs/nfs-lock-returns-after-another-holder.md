@@ -1,0 +1,30 @@
++++
+status = "open"
+class = "two-holders"
+issue = "**An NFS client gets a lock back after another holder has had it**, when Ganesha restarts. Set `Graceless = true`."
+scripts = ["nfs-lock-returns-after-another-holder"]
++++
+
+# An NFS client gets a lock back after another holder has had it
+
+## How it shows
+
+An independent tester of the clients and gateways found it, on release 0.5.0.
+
+An NFSv4 workstation locks a counter through the gateway of docs/gateways.md, and reads it. A program on another node waits for the same lock.
+The gateway's daemon is paused until it is fenced. That program gets the lock, adds one, syncs and unlocks. The gateway rejoins and kills Ganesha, which is started again.
+The workstation reclaims its lock in the grace period, is told of nothing, and writes its own sum. So both have held the lock at once, every call has succeeded, and a synced change is gone.
+The client here sends what Linux's does by itself, since libnfs never reclaims. Linux 6.1's own client, in QEMU, gives the same result.
+Right: whoever has lost a lock is killed or gets an error (P30, P47). With CONTROL=1 there is no fault. With RESTART=1 Ganesha is merely restarted, which is enough.
+
+## The cause
+
+By reading: `kill_losers` in crates/mount/src/linux/killer.rs ends only Ganesha, and the manual's settings let its clients reclaim. Nothing keeps the other nodes out until they have.
+
+## What was tried
+
+Nothing yet.
+
+## The test
+
+[`nfs-lock-returns-after-another-holder`](../../tests/bugs/lost/nfs-lock-returns-after-another-holder.py) is expected to fail.

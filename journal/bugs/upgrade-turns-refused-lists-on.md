@@ -1,0 +1,30 @@
++++
+status = "open"
+class = "false-errors"
+issue = "**`glockworks upgrade` turns lists on for a volume that was made with `--no-access-lists`**."
+scripts = ["upgrade-turns-refused-lists-on"]
++++
+
+# `glockworks upgrade` turns lists on for a volume that was made with `--no-access-lists`
+
+## How it shows
+
+An independent tester of the operator's tools found it, on release 0.5.0.
+
+`glockworks upgrade` turns access control lists on, for good, on a volume that was formatted with `--no-access-lists`.
+
+The changelog has every farm run `upgrade` to go from 0.4.0 to 0.5.0, and says that it turns lists on only for "a volume from before 0.4.0".
+Right: a volume from `format --no-access-lists` "refuses lists with EOPNOTSUPP, and has none of that cost" (semantics.md, and the exception to P160). Only a new format undoes it.
+
+## The cause
+
+By reading: `Features::renewed` (crates/format/src/features.rs) sets every bit of a new volume, and nothing records that this one was left out on purpose.
+With CONTROL=1 `upgrade` is not run.
+
+## What was tried
+
+Nothing yet.
+
+## The test
+
+[`upgrade-turns-refused-lists-on`](../../tests/bugs/answers/upgrade-turns-refused-lists-on.py) is expected to fail.
