@@ -59,5 +59,6 @@ pub use store::{
 pub use timing::{Timing, TimingError};
 pub use trace::{ModeTrace, TraceEvent, TraceFile};
 pub use view::{
-    Cause, Era, MasterEntry, MemberEntry, MemberState, Origin, SHUNNED_SLOTS_MAX, View,
+    Cause, Course, Duty, Era, MasterEntry, MemberEntry, MemberState, Origin, SHUNNED_SLOTS_MAX,
+    View,
 };

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::gauge::Grade;
 use crate::lease::Revocation;
 use crate::observer::Question;
-use crate::view::{Candidate, Mark, Update};
+use crate::view::{Candidate, HandBack, Mark, Update};
 use crate::{Order, View};
 
 /// Of a call or its reply. It leaves room in a frame for the headers.
@@ -57,6 +57,8 @@ pub enum ToMaster {
     Probe(Bytes),
     /// Asks the master to vouch for a lease from now, which is this time on the member's clock.
     Plea(u64),
+    /// From level 15. Repeated with each pulse, until the view has passed that duty on.
+    HandBack(HandBack),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -74,6 +74,9 @@ pub const CROWD_PATIENCE: u32 = 3;
 /// pages. With the time to notice the death, the farm works again within a minute.
 pub const LONGEST_PURGE: Duration = milliseconds(40_000);
 
+/// A member hands a duty back when it has failed at it, or waited for a preempt, for this long.
+pub const FIRST_TURN: Duration = milliseconds(4_000);
+
 /// After a power cut of the whole farm, how long after the first machine the others may mount before
 /// the fence agent switches them off.
 pub const BOOT: Duration = milliseconds(180_000);

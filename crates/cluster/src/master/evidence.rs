@@ -13,8 +13,8 @@ use crate::timing::{
     ABANDONED, COMPARISON, CONVALESCENCE, CROWD_PATIENCE, DISK_SILENCE, JUDGEMENT,
     LASTING_SLIGHT_LAG, LASTING_TROUBLE, LATE, NOTICE, PROBATION,
 };
-use crate::view::Candidate;
-use crate::{Cause, Timing, View};
+use crate::view::{Candidate, HandBack};
+use crate::{Cause, Duty, Timing, View};
 
 /// A blame counts only if the member was in touch for this long before it. Otherwise the answer may
 /// be on its way.
@@ -53,6 +53,7 @@ impl Spell {
 pub struct Witness {
     pub candidate: Option<Candidate>,
     pub pulse: Pulse,
+    pub handed_back: BTreeMap<Duty, HandBack>,
     /// An operator wants it fenced.
     pub is_condemned: bool,
     /// Grades the link from this master to it.
@@ -159,11 +160,12 @@ pub struct Evidence {
     /// The view's `disk_serial`, and when it last moved.
     sign_of_life: (u64, Instant),
     last_served_at: Option<Instant>,
+    lacked_store_at: Option<Instant>,
     /// A live member's link to the disk has just gone bad.
     pub wants_comparison: bool,
     /// A live member's flush has stalled.
     pub wants_flush: bool,
-    /// A blame has lapsed with its member still live, so this master cannot be writing the view.
+    /// This master has a charge against a live member, and cannot write it in the view.
     pub wants_relief: bool,
 }
 
@@ -176,6 +178,7 @@ impl Evidence {
             ticked_at: now,
             sign_of_life: (view.disk_serial, now),
             last_served_at: None,
+            lacked_store_at: None,
             wants_comparison: false,
             wants_flush: false,
             wants_relief: false,
@@ -185,7 +188,10 @@ impl Evidence {
     }
 
     pub fn follow(&mut self, view: &View, now: Instant) {
-        self.witnesses.values_mut().for_each(|witness| witness.is_member = false);
+        for (&member, witness) in &mut self.witnesses {
+            witness.is_member = false;
+            witness.handed_back.retain(|&duty, _| view.holder_of(duty) == Some(member));
+        }
         for &member in view.members.keys() {
             self.witnesses.entry(member).or_default().is_member = true;
         }
@@ -273,6 +279,21 @@ impl Evidence {
         self.witnesses.get(&member).is_some_and(|witness| {
             witness.is_heard(now) && witness.disk_silence + lease < self.timing.disk_silence
         })
+    }
+
+    pub fn handed_back(&mut self, member: Incarnation, back: HandBack) {
+        self.witnesses.entry(member).or_default().handed_back.insert(back.duty, back);
+    }
+
+    /// This master has been unable to change the view for some time. Call after [`Self::tick`].
+    pub fn lacks_store(&mut self, holds_up_a_fencing: bool, now: Instant) {
+        self.lacked_store_at = Some(now);
+        self.wants_relief |= holds_up_a_fencing;
+    }
+
+    /// If the store was away from this master too, the others are about to have it back.
+    pub fn may_relieve(&self, now: Instant) -> bool {
+        self.lacked_store_at.is_none_or(|at| now - at >= CONVALESCENCE)
     }
 
     pub fn condemn(&mut self, member: Incarnation) {

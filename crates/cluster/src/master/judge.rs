@@ -16,7 +16,7 @@ use crate::gauge::Grade;
 use crate::protocol::{Loss, Wish};
 use crate::timing::FORGET_MASTER;
 use crate::view::{Change, Draft};
-use crate::{Cause, MemberState, View};
+use crate::{Cause, Duty, View};
 
 pub struct Judge {
     pub id: MasterId,
@@ -76,6 +76,7 @@ impl Judge {
         hearing.judge_members();
         hearing.admit();
         hearing.assign_recoveries();
+        hearing.pass_duties_on();
         Some(hearing.draft).filter(|draft| !draft.changes().is_empty())
     }
 
@@ -189,8 +190,10 @@ impl Hearing<'_> {
             };
             let preferring = voters.iter().filter(prefers_me).count();
             let bad_link = bad_link || preferring * 2 > voters.len();
-            let wants_relief = (voters.iter())
-                .any(|it| it.is_heard(self.now) && it.pulse.masters_to_relieve.contains(&master));
+            let wants_relief = self.evidence.may_relieve(self.now)
+                && (voters.iter()).any(|it| {
+                    it.is_heard(self.now) && it.pulse.masters_to_relieve.contains(&master)
+                });
             if !entry.serving {
                 if most_say(&|loss| loss.silence >= FORGET_MASTER) {
                     self.draft.push(Change::RemoveMaster(master));
@@ -211,11 +214,11 @@ impl Hearing<'_> {
                 continue;
             }
             for &victim in &pulse.recovered {
-                if recoverer_of(self.view(), victim) == Some(member) {
+                if self.view().holder_of(Duty::Fence(victim)) == Some(member) {
                     self.draft.push(Change::Remove(victim));
                 }
             }
-            if pulse.swept && !self.view().swept && self.view().elder() == Some(member) {
+            if pulse.swept && self.view().holder_of(Duty::Sweep) == Some(member) {
                 self.draft.push(Change::Swept);
             }
             if pulse.disk_serial > self.view().disk_serial {
@@ -314,14 +317,29 @@ impl Hearing<'_> {
         }
     }
 
-    /// A recovery stays with its survivor until that one is dead too.
+    /// For those that have nobody yet, or whose survivor has died or left.
     fn assign_recoveries(&mut self) {
         let view = self.view();
         let is_unassigned =
-            |&victim: &_| !recoverer_of(view, victim).is_some_and(|it| view.is_live(it));
-        let unassigned = view.dead().map(|(victim, _)| victim).filter(is_unassigned).collect();
-        for (member, to) in choose_survivors(unassigned, view, self.evidence, self.now) {
+            |&victim: &_| !view.holder_of(Duty::Fence(victim)).is_some_and(|it| view.is_live(it));
+        let victims: Vec<_> = view.dead().map(|(victim, _)| victim).filter(is_unassigned).collect();
+        for (member, to) in choose_fencers(victims, view, self.evidence, self.now) {
             self.draft.push(Change::AssignRecovery { member, to });
+        }
+    }
+
+    /// If no other member is fit, the same one gets the next turn.
+    fn pass_duties_on(&mut self) {
+        let view = self.view();
+        let all = self.live().flat_map(|(id, it)| it.handed_back.values().map(move |it| (id, it)));
+        let current = all.filter(|&(member, back)| {
+            view.holder_of(back.duty) == Some(member) && view.course_of(back.duty).turn == back.turn
+        });
+        let backs: Vec<_> = current.map(|(_, back)| back.clone()).collect();
+        let duties = backs.iter().map(|back| back.duty).collect();
+        let survivors = choose_survivors(duties, view, self.evidence, self.now);
+        for (back, to) in backs.into_iter().zip(survivors) {
+            self.draft.push(Change::PassOn { back, to });
         }
     }
 }
@@ -329,25 +347,28 @@ impl Hearing<'_> {
 /// Each member that may soon be marked dead, with the survivor who would then fence it.
 pub fn suspects(view: &View, evidence: &Evidence, now: Instant) -> Vec<(Incarnation, Incarnation)> {
     let suspects = evidence.all().filter(|&(id, it)| it.deserves_notice() && view.is_live(id));
-    choose_survivors(suspects.map(|(id, _)| id).collect(), view, evidence, now)
+    choose_fencers(suspects.map(|(id, _)| id).collect(), view, evidence, now)
 }
 
-fn recoverer_of(view: &View, victim: Incarnation) -> Option<Incarnation> {
-    match view.members.get(&victim)?.state {
-        MemberState::Dead { recoverer, .. } => recoverer,
-        MemberState::Live => None,
-    }
-}
-
-/// Pairs each victim with the least burdened member that is fit. Masters with the same evidence
-/// choose alike, before a death and after it.
-fn choose_survivors(
+fn choose_fencers(
     victims: Vec<Incarnation>,
     view: &View,
     evidence: &Evidence,
     now: Instant,
 ) -> Vec<(Incarnation, Incarnation)> {
-    if victims.is_empty() {
+    let duties = victims.iter().copied().map(Duty::Fence).collect();
+    victims.into_iter().zip(choose_survivors(duties, view, evidence, now)).collect()
+}
+
+/// For each duty, the least burdened member among the fit ones that have failed at it least. Masters
+/// with the same evidence choose alike, before a death and after it.
+fn choose_survivors(
+    duties: Vec<Duty>,
+    view: &View,
+    evidence: &Evidence,
+    now: Instant,
+) -> Vec<Incarnation> {
+    if duties.is_empty() {
         return Vec::new();
     }
     let fit = |id, witness: &Witness| {
@@ -361,13 +382,14 @@ fn choose_survivors(
     };
     let fit = evidence.heard(now).filter(|&(id, it)| fit(id, it));
     let mut load: BTreeMap<Incarnation, usize> = fit.map(|(id, it)| (id, handicap(it))).collect();
-    for recoverer in view.dead().filter_map(|(victim, _)| recoverer_of(view, victim)) {
+    for recoverer in view.dead().filter_map(|(victim, _)| view.holder_of(Duty::Fence(victim))) {
         load.entry(recoverer).and_modify(|count| *count += 1);
     }
-    let choose = |victim| {
-        let (&survivor, count) = load.iter_mut().min_by_key(|(_, count)| **count)?;
+    let choose = |duty| {
+        let (&survivor, count) =
+            load.iter_mut().min_by_key(|(id, count)| (view.failures_at(duty, **id), **count))?;
         *count += 1;
-        Some((victim, survivor))
+        Some(survivor)
     };
-    victims.into_iter().map_while(choose).collect()
+    duties.into_iter().map_while(choose).collect()
 }

@@ -12,7 +12,7 @@ use super::{Server, State};
 use crate::protocol::ToMember;
 use crate::store::{dawn, swap_view};
 use crate::timing::{Backoff, GATHERING, SPACING_PER_MEMBER, STORE_POLL};
-use crate::view::{Change, Kinship};
+use crate::view::{Change, HandBack, Kinship};
 use crate::{StoreError, View, ViewStore, read_view};
 
 /// Reads the view, or begins an era if there is none.
@@ -62,7 +62,11 @@ pub async fn keep_view(server: Rc<Server>) {
             }
             read_due = now() + STORE_POLL;
         }
-        match propose(&server).await {
+        let proposal = propose(&server).await;
+        if proposal.is_ok() {
+            server.judged_at.set(server.clock.now());
+        }
+        match proposal {
             Ok(Proposal::Nothing) => drop(timeout_at(read_due, server.news.notified()).await),
             Ok(Proposal::NotBefore(time)) => sleep_until(time).await,
             swapped => {
@@ -184,6 +188,9 @@ fn log(change: &Change, before: &View, after: &View) {
         }
         Change::AssignRecovery { member, to } => {
             tracing::info!(epoch, node = node(member), %member, by = node(to), "fencing assigned");
+        }
+        Change::PassOn { back: HandBack { duty, trouble, .. }, to } => {
+            tracing::warn!(epoch, ?duty, trouble, to = node(to), "a duty passes on");
         }
         Change::Remove(member) => {
             tracing::info!(epoch, node = node(member), %member, "member removed; its locks are free");

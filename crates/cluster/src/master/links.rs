@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use glockworks_lock::Incarnation;
-use glockworks_net::{Connection, Revoked, Sender, Serial, full_size_padding};
+use glockworks_net::{Connection, LEVEL_OF_0_6, Revoked, Sender, Serial, full_size_padding};
 use glockworks_runtime::{now, random, sleep, timeout, yield_now};
 
 use super::{Evidence, Server, State};
@@ -173,6 +173,15 @@ fn handle(server: &Server, state: &mut State, member: Incarnation, message: ToMa
                 && state.pledges.vouch(member, entry.lease, now())
             {
                 state.links[&member].send(&ToMember::Vouched(asked));
+            }
+        }
+        ToMaster::HandBack(back) => {
+            if state.view.level >= LEVEL_OF_0_6
+                && back.is_well_formed()
+                && state.view.holder_of(back.duty) == Some(member)
+            {
+                state.evidence.handed_back(member, back);
+                server.news.notify_one();
             }
         }
         ToMaster::Confirm(number) => {

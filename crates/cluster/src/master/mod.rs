@@ -12,7 +12,7 @@ mod links;
 #[cfg(test)]
 mod tests;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::future::pending;
 use std::net::SocketAddr;
@@ -32,6 +32,7 @@ use crate::clock::{Alarm, AttentiveClock};
 use crate::lease::Pledges;
 use crate::protocol::{ToMember, is_refusal};
 use crate::timing::{ATTEMPT, Backoff, JUDGEMENT, RETIREMENT};
+use crate::view::Change;
 use crate::{Cause, MasterReport, Order, Timing, View, ViewStore};
 
 /// Keeps a report well inside one frame.
@@ -90,6 +91,7 @@ pub async fn run_master_until<T>(
         store,
         lock_settings: settings.locks,
         state: RefCell::new(state),
+        judged_at: Cell::new(clock.now()),
         clock,
         alarm: Alarm::default(),
         news: Notify::new(),
@@ -120,6 +122,8 @@ struct Server {
     state: RefCell<State>,
     /// For evidence only.
     clock: AttentiveClock,
+    /// When the keeper last got through a round, which it cannot without the store.
+    judged_at: Cell<Instant>,
     alarm: Alarm,
     /// Wakes the keeper.
     news: Notify,
@@ -252,6 +256,7 @@ impl Server {
             {
                 let state = &mut *self.state.borrow_mut();
                 state.evidence.tick(&state.view, self.clock.now());
+                self.note_lack_of_store(state);
                 state.locks.set_disk_away(state.evidence.is_disk_away(self.clock.now()));
                 state.locks.set_held_up(state.evidence.is_held_up(&state.view, self.clock.now()));
                 state.pledges.forget_what_is_over(now());
@@ -260,6 +265,18 @@ impl Server {
             }
             self.news.notify_one();
             sleep(JUDGEMENT).await;
+        }
+    }
+
+    /// Each master writes its own accusations, so one that cannot would have a veto.
+    fn note_lack_of_store(&self, State { view, evidence, .. }: &mut State) {
+        let now = self.clock.now();
+        if now - self.judged_at.get() >= ATTEMPT {
+            let is_charge = |it: &_| matches!(it, Change::Accuse { .. } | Change::MarkDead { .. });
+            let has_charge = view.is_serving(self.judge.id)
+                && (self.judge.decide(view, evidence, now))
+                    .is_some_and(|draft| draft.changes().iter().any(is_charge));
+            evidence.lacks_store(has_charge, now);
         }
     }
 

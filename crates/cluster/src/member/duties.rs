@@ -7,28 +7,34 @@ use std::error::Error;
 use std::rc::Rc;
 
 use futures::FutureExt;
-use futures::future::try_join_all;
-use glockworks_disk::{DiskError, Key};
+use futures::future::{join_all, try_join_all};
+use glockworks_disk::{DiskError, HoldableDisk, Key};
 use glockworks_lock::Incarnation;
-use glockworks_runtime::{now, sleep, sleep_until, stands_on};
+use glockworks_runtime::{now, sleep_until, stands_on};
 use tokio::sync::{Semaphore, oneshot};
 
-use super::anchor::AnchorError;
+use super::turns::{RunOut, Turn};
 use super::{Notices, Standing};
 use crate::fencing::{Fencing, Finding, Step, lease_end};
 use crate::lease::Revoked;
 use crate::ledger::{Ledger, Use};
-use crate::timing::{LONGEST_PURGE, STORE_POLL};
-use crate::{Cause, MemberEntry, MemberState, View};
+use crate::timing::LONGEST_PURGE;
+use crate::view::HandBack;
+use crate::{Cause, Duty, MemberEntry, MemberState, View};
 
 /// After a crash of the whole farm, the first to come back may be given every journal.
 const REPLAYS_AT_ONCE: usize = 8;
 
+/// How this member's turn at a duty stands.
+enum Stage {
+    AtWork,
+    Done,
+    HandedBack(HandBack),
+}
+
 pub struct Duties {
-    /// Each victim, and whether it is done.
-    fencings: RefCell<BTreeMap<Incarnation, bool>>,
-    sweeping: Cell<bool>,
-    pub swept: Cell<bool>,
+    /// With the number of each turn. The view takes none away from a live member that is at work.
+    turns: RefCell<BTreeMap<Duty, (u32, Stage)>>,
     /// The member is about to preempt its own key, so errors from the disk are expected.
     pub abandoned: Cell<bool>,
     replays: Semaphore,
@@ -37,16 +43,30 @@ pub struct Duties {
 impl Duties {
     pub fn new() -> Self {
         Self {
-            fencings: RefCell::default(),
-            sweeping: Cell::new(false),
-            swept: Cell::new(false),
+            turns: RefCell::default(),
             abandoned: Cell::new(false),
             replays: Semaphore::new(REPLAYS_AT_ONCE),
         }
     }
 
     pub fn recovered(&self) -> Vec<Incarnation> {
-        self.fencings.borrow().iter().filter(|(_, done)| **done).map(|(&id, _)| id).collect()
+        let victim = |(duty, (_, stage)): (&_, &(_, _))| match (duty, stage) {
+            (&Duty::Fence(victim), Stage::Done) => Some(victim),
+            _ => None,
+        };
+        self.turns.borrow().iter().filter_map(victim).collect()
+    }
+
+    pub fn has_swept(&self) -> bool {
+        matches!(self.turns.borrow().get(&Duty::Sweep), Some((_, Stage::Done)))
+    }
+
+    pub fn handed_back(&self) -> Vec<HandBack> {
+        let word = |(_, stage): &(_, _)| match stage {
+            Stage::HandedBack(back) => Some(back.clone()),
+            Stage::AtWork | Stage::Done => None,
+        };
+        self.turns.borrow().values().filter_map(word).collect()
     }
 }
 
@@ -60,35 +80,58 @@ pub(super) struct Fencer {
 stands_on!(Fencer.standing: Standing);
 
 impl Fencer {
-    pub(super) fn take_up_duties(self: &Rc<Self>, view: &View) {
-        let mut fencings = self.duties.fencings.borrow_mut();
-        fencings.retain(|victim, _| view.members.contains_key(victim));
-        for (victim, entry) in view.dead() {
-            if let MemberState::Dead { recoverer, displaced, .. } = &entry.state
-                && *recoverer == Some(self.incarnation)
-                && !fencings.contains_key(&victim)
-            {
-                fencings.insert(victim, false);
-                self.tasks.spawn(Rc::clone(self).fence(victim, entry.clone(), displaced.clone()));
-            }
-        }
+    pub(super) fn take_up_duties(self: &Rc<Self>, view: &Rc<View>) {
+        let mut turns = self.duties.turns.borrow_mut();
+        let is_own = |duty| view.holder_of(duty) == Some(self.incarnation);
+        turns.retain(|&duty, (number, stage)| {
+            let is_kept = is_own(duty) && view.course_of(duty).turn == *number;
+            debug_assert!(
+                is_kept || !matches!(stage, Stage::AtWork) || self.duties.abandoned.get(),
+                "{duty:?} was taken from a member that may still write"
+            );
+            is_kept
+        });
         // An earlier sweeper is among the dead until its writes have been stopped.
-        if !view.swept
-            && self.is_elder.get()
-            && view.dead().next().is_none()
-            && !self.duties.sweeping.replace(true)
-        {
-            self.tasks.spawn(Rc::clone(self).sweep());
+        let may_begin = |duty| duty != Duty::Sweep || view.dead().next().is_none();
+        for duty in view.duties().filter(|&duty| is_own(duty) && may_begin(duty)) {
+            turns.entry(duty).or_insert_with(|| {
+                let turn = Turn::begin(duty, view, self.incarnation);
+                let number = turn.number;
+                self.tasks.spawn(Rc::clone(self).take_turn(turn, Rc::clone(view)));
+                (number, Stage::AtWork)
+            });
         }
     }
 
+    async fn take_turn(self: Rc<Self>, turn: Turn, view: Rc<View>) {
+        let (duty, number) = (turn.duty, turn.number);
+        let outcome = match duty {
+            Duty::Fence(victim) => self.fence(&turn, victim, &view.members[&victim]).await,
+            Duty::Sweep => self.sweep(&turn).await,
+        };
+        if let Duty::Fence(victim) = duty {
+            self.register.fencings.borrow_mut().remove(&victim);
+        }
+        let stage = match outcome {
+            Ok(()) => Stage::Done,
+            Err(trouble) => {
+                tracing::warn!(by = self.candidate.name, ?duty, %trouble, "handing a duty back");
+                Stage::HandedBack(turn.end(trouble))
+            }
+        };
+        self.duties.turns.borrow_mut().insert(duty, (number, stage));
+        self.news.notify_one();
+    }
+
     async fn fence(
-        self: Rc<Self>,
+        self: &Rc<Self>,
+        turn: &Turn,
         victim: Incarnation,
-        entry: MemberEntry,
-        displaced: Vec<Incarnation>,
-    ) {
-        let MemberState::Dead { cause, .. } = entry.state else { return };
+        entry: &MemberEntry,
+    ) -> Result<(), RunOut> {
+        let MemberState::Dead { cause, ref displaced, .. } = entry.state else {
+            unreachable!("only the dead are fenced")
+        };
         let (node, member, slot, began) = (&entry.name, victim.0, entry.slot, now());
         let mut fencing = Fencing::new(slot, entry.lease, cause == Cause::LeftDuringRebuild);
         let (by, cause) = (&self.candidate.name, cause.to_string());
@@ -96,7 +139,7 @@ impl Fencer {
         let (mut step_began, mut times) = (began, BTreeMap::new());
         // From the start, since a sentry does not stay for long.
         let (tell, farewell) = oneshot::channel();
-        self.tasks.spawn(Rc::clone(&self).listen_for_farewell(entry.clone(), tell));
+        self.tasks.spawn(Rc::clone(self).listen_for_farewell(entry.clone(), tell));
         let mut farewell = farewell.fuse();
         while fencing.step() != Step::Done {
             let step = fencing.step();
@@ -106,15 +149,16 @@ impl Fencer {
                 Ok(()) = &mut farewell, if matches!(step, Step::WaitOutLease { .. }) => {
                     Ok(Finding::Farewell)
                 }
-                outcome = self.take_step(step, victim, &entry, &displaced) => outcome,
+                outcome = self.take_step(turn, step, (victim, entry), displaced) => outcome,
             };
             match outcome {
                 Ok(found) => fencing.advance(found, now()),
                 Err(error) => {
-                    self.endure(step.name(), error).await;
+                    self.endure(turn, step.name(), error).await?;
                     continue;
                 }
             }
+            turn.renew();
             let took_ms = std::mem::replace(&mut step_began, now()).elapsed().as_millis();
             *times.entry(step.name()).or_default() += took_ms;
             tracing::info!(node, member, step = step.name(), took_ms, "fencing step done");
@@ -136,9 +180,7 @@ impl Fencer {
             free_ms = time("free"),
             "fencing done"
         );
-        self.register.fencings.borrow_mut().remove(&victim);
-        self.duties.fencings.borrow_mut().insert(victim, true);
-        self.news.notify_one();
+        Ok(())
     }
 
     async fn preempt(&self, key: Key) -> Result<(), DiskError> {
@@ -149,23 +191,25 @@ impl Fencer {
 
     async fn take_step(
         &self,
+        turn: &Turn,
         step: Step,
-        victim: Incarnation,
-        entry: &MemberEntry,
+        (victim, entry): (Incarnation, &MemberEntry),
         displaced: &[Incarnation],
     ) -> Result<Finding, Failure> {
         let decided = self.view.borrow().quiet_since();
         match step {
             Step::Preempt => {
-                self.power_off_writers((victim, entry), displaced).await;
+                self.power_off_writers(turn, (victim, entry), displaced).await?;
                 let keys = displaced.iter().chain([&victim]);
-                try_join_all(keys.map(|key| self.preempt(Key(key.0)))).await?;
+                self.within(turn, try_join_all(keys.map(|key| self.preempt(Key(key.0))))).await?;
             }
             Step::ReadNotice { slot } => {
                 let since = self.unanswered_since(victim, slot).await?;
                 return Ok(since.map_or(Finding::Nothing, Finding::UnansweredSince));
             }
-            Step::RunAgent { .. } => self.power_off_preempted((victim, entry), displaced).await,
+            Step::RunAgent { .. } => {
+                self.power_off_preempted(turn, (victim, entry), displaced).await?
+            }
             Step::Anchor { slot } => {
                 let checked = self.check_ledger(slot, decided).await?;
                 let usage = match checked.ledger.usage(slot) {
@@ -221,46 +265,32 @@ impl Fencer {
     }
 
     async fn replay(&self, slot: u32) -> Result<(), Failure> {
-        let _turn = self.duties.replays.acquire().await?;
+        let _permit = self.duties.replays.acquire().await?;
         tracing::info!(by = self.candidate.name, slot, "replaying a fenced member's journal");
-        self.environment.recovery.replay(Rc::clone(&self.disk), slot).await?;
-        Ok(self.disk.flush().await?)
+        let disk = Rc::new(HoldableDisk::new(Rc::clone(&self.disk)));
+        let outcome = self.environment.recovery.replay(Rc::clone(&disk) as _, slot).await;
+        // This flushes. It first sees out any write that a failed replay has left on its way.
+        let flushed = disk.hold().await.map(drop);
+        outcome.and(flushed.map_err(Failure::from))
     }
 
-    /// Locks must not move over a journal that was not replayed, so all that can be done about a
-    /// failure is to say so and try again.
-    async fn endure(&self, step: &str, error: Failure) {
-        let disk_error = match error.downcast_ref() {
-            Some(AnchorError::Disk(error)) => Some(error),
-            Some(AnchorError::Fork | AnchorError::Ending) => return std::future::pending().await,
-            None => error.downcast_ref::<DiskError>(),
-        };
-        if self.duties.abandoned.get() {
-            return std::future::pending().await;
-        }
-        tracing::error!(by = self.candidate.name, step, %error, "recovery failed; trying again");
-        disk_error.into_iter().for_each(|error| self.note_disk_error(error));
-        sleep(STORE_POLL).await;
-    }
-
-    async fn sweep(self: Rc<Self>) {
+    async fn sweep(&self, turn: &Turn) -> Result<(), RunOut> {
         let began = now();
-        while let Err(error) = self.try_to_sweep().await {
-            self.endure("sweep", error).await;
+        while let Err(error) = self.try_to_sweep(turn).await {
+            self.endure(turn, "sweep", error).await?;
         }
         let (by, took_ms) = (&self.candidate.name, began.elapsed().as_millis());
         tracing::info!(by, took_ms, "the disk holds nothing from earlier eras");
-        self.duties.swept.set(true);
-        self.news.notify_one();
+        Ok(())
     }
 
     /// The steps of a fencing, for everyone of whom the view knows nothing.
-    async fn try_to_sweep(&self) -> Result<(), Failure> {
+    async fn try_to_sweep(&self, turn: &Turn) -> Result<(), Failure> {
         let era = self.view.borrow().era;
-        self.power_off_strangers().await?;
-        let keys = self.disk.keys().await?;
+        self.power_off_strangers(turn).await?;
+        let keys = self.within(turn, self.disk.keys()).await?;
         let strangers = keys.into_iter().filter(|key| !era.includes(Incarnation(key.0)));
-        try_join_all(strangers.map(|key| self.preempt(key))).await?;
+        self.within(turn, try_join_all(strangers.map(|key| self.preempt(key)))).await?;
         let preempted_at = now();
 
         let checked = &self.check_whole_ledger().await?;
@@ -274,7 +304,7 @@ impl Fencer {
         };
         let used: BTreeSet<_> = ledger.used_slots().chain([0]).chain(written.clone()).collect();
         let slots = || used.iter().copied();
-        try_join_all(slots().map(|slot| self.write_record(checked, slot, usage(slot)))).await?;
+        finish_all(slots().map(|slot| self.write_record(checked, slot, usage(slot)))).await?;
         self.confirm_view().await;
 
         // Nearly all have named the same vouchers.
@@ -298,7 +328,13 @@ impl Fencer {
             }
             Ok::<_, Failure>(())
         };
-        // Not `try_join_all`: no replay may still be writing when the next attempt starts.
-        futures::future::join_all(slots().map(clean)).await.into_iter().collect()
+        finish_all(slots().map(clean)).await
     }
+}
+
+/// Unlike `try_join_all`, it leaves nothing on its way when the next attempt or turn begins.
+pub async fn finish_all<E>(
+    work: impl IntoIterator<Item: Future<Output = Result<(), E>>>,
+) -> Result<(), E> {
+    join_all(work).await.into_iter().collect()
 }

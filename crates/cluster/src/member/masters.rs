@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{AbortHandle, abortable};
-use glockworks_lock::{DEFAULT_WAIT, LockId, MasterId, ToClient};
+use glockworks_lock::{DEFAULT_WAIT, LockId, MasterId, ShardId, ToClient};
 use glockworks_net::{Connection, NetError, Sender, Service};
 use glockworks_runtime::{Instant, beat, next_beat, random, timeout, timeout_at};
 
@@ -28,6 +28,8 @@ pub struct Masters {
     links: RefCell<BTreeMap<MasterId, Link>>,
     pub clock: AttentiveClock,
     born_at: Instant,
+    /// Since when the view has had no serving master.
+    unserved_since: Cell<Option<Instant>>,
 }
 
 /// One for each master in the view, connected or not.
@@ -65,7 +67,8 @@ impl Link {
 impl Masters {
     pub fn new() -> Self {
         let clock = AttentiveClock::new(PULSE);
-        Self { wish: Cell::default(), links: RefCell::default(), born_at: clock.now(), clock }
+        let (wish, links, unserved_since) = Default::default();
+        Self { wish, links, born_at: clock.now(), clock, unserved_since }
     }
 
     pub fn age(&self) -> Duration {
@@ -105,10 +108,19 @@ impl Masters {
         owner.is_none_or(|(master, _)| !self.in_touch(view).contains(&master))
     }
 
-    /// The longest silence of a master that has shards.
+    /// The longest that any shard has gone without a master that answers.
     pub fn longest_silence(&self, view: &View) -> Duration {
-        let serving = self.losses().into_iter().filter(|loss| view.is_serving(loss.master));
-        serving.map(|loss| loss.silence).max().unwrap_or_default()
+        let serving = view.serving().map(|master| self.silence_of(Some(master)));
+        serving.max().unwrap_or_else(|| self.silence_of(None))
+    }
+
+    /// Of a shard's owner. Having none counts as silence too.
+    fn silence_of(&self, owner: Option<MasterId>) -> Duration {
+        let since = match owner {
+            Some(master) => self.links.borrow().get(&master).map(|link| link.heard_at),
+            None => self.unserved_since.get(),
+        };
+        since.map(|since| self.clock.now() - since).filter(|&it| it >= LATE).unwrap_or_default()
     }
 
     /// Whether some master that it hears has yet to reach its wish to leave.
@@ -188,6 +200,8 @@ impl Masters {
 
 impl Core {
     pub(super) fn follow_masters(self: &Rc<Self>, view: &View) {
+        let since = self.masters.unserved_since.get().unwrap_or_else(|| self.masters.clock.now());
+        self.masters.unserved_since.set(view.serving().next().is_none().then_some(since));
         let mut links = self.masters.links.borrow_mut();
         links.retain(|master, _| view.masters.contains_key(master));
         // Admission ends the trial.
@@ -370,10 +384,17 @@ impl Core {
             self.explain_delays();
             self.flush_for_comparison();
             self.watch_peers();
-            for loss in self.masters.losses().iter().filter(|loss| loss.silence >= DEFAULT_WAIT) {
-                self.drive(|client, _| client.give_up_records_at(loss.master));
-            }
+            self.give_up_unheard_records();
             let _ = timeout_at(next_beat(PULSE), self.news.notified()).await;
+        }
+    }
+
+    fn give_up_unheard_records(&self) {
+        let view = self.view();
+        if self.masters.longest_silence(&view) >= DEFAULT_WAIT {
+            let owner = |shard: ShardId| view.shards[usize::from(shard.0)].map(|(owner, _)| owner);
+            let is_silent = |shard| self.masters.silence_of(owner(shard)) >= DEFAULT_WAIT;
+            self.drive(|client, _| client.give_up_records_in(is_silent));
         }
     }
 

@@ -6,7 +6,7 @@
 //! | From the top | Files |
 //! |---|---|
 //! | `Core` | `masters` (connections), `join` |
-//! | `Fencer` | `duties`, `notices` and `power`: fencing others |
+//! | `Fencer` | `duties`, `turns`, `notices` and `power`: fencing others |
 //! | `Standing` | `health` (grading the links), `lease`, `bridge`, `anchor` (the ledger), `holding` |
 //! | `Locking` | `locks`, `records`, `inspect` |
 //! | `Calling` | `calls`, `peers` |
@@ -33,6 +33,7 @@ mod peers;
 mod power;
 mod records;
 mod standing;
+mod turns;
 
 use std::error::Error;
 use std::rc::Rc;
@@ -113,7 +114,7 @@ pub trait Recovery {
 /// For how long a member has waited in vain for each of the things that all its work depends on.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Silences {
-    /// Of the master that has been silent for longest, among those that have shards.
+    /// Of the shard that has gone longest without a master that answers.
     pub master: Duration,
     /// Of the oldest request that the disk has not answered.
     pub disk: Duration,

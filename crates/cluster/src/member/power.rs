@@ -14,13 +14,14 @@ use std::future::pending;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::future::join_all;
 use glockworks_disk::Key;
 use glockworks_lock::Incarnation;
 use glockworks_net::Service;
 use glockworks_runtime::{Instant, now, sleep, timeout, timeout_at};
 
-use super::duties::Failure;
+use super::duties::{Failure, finish_all};
+use super::turns::{RunOut, Turn};
 use super::{Fencer, Member, MemberSettings};
 use crate::ledger::{Ledger, Use};
 use crate::protocol::is_refusal;
@@ -104,12 +105,15 @@ impl Fencer {
     /// A command has left none, and its name is not that of a machine that the agent could find.
     pub(super) async fn power_off_preempted(
         &self,
+        turn: &Turn,
         victim: (Incarnation, &MemberEntry),
         displaced: &[Incarnation],
-    ) {
+    ) -> Result<(), RunOut> {
         if let Some(agent) = self.agent().filter(|it| !it.stops_writes() && victim.1.has_mount) {
-            join(self.power_off(agent, victim), self.outwait_removals(displaced)).await;
+            self.power_off(turn, agent, victim).await?;
+            self.outwait_removals(displaced).await;
         }
+        Ok(())
     }
 
     /// Whether the agent has a machine to power off, though the ledger calls its `slot` free. A
@@ -121,17 +125,28 @@ impl Fencer {
     /// If the disk cannot fence, returns only when neither the victim nor the `displaced` can write.
     pub(super) async fn power_off_writers(
         &self,
+        turn: &Turn,
         victim: (Incarnation, &MemberEntry),
         displaced: &[Incarnation],
-    ) {
-        let Some(agent) = self.agent().filter(|agent| agent.stops_writes()) else { return };
+    ) -> Result<(), RunOut> {
+        let Some(agent) = self.agent().filter(|agent| agent.stops_writes()) else { return Ok(()) };
         // No machine is powered off on the word of an old view.
         self.confirm_view().await;
-        join(self.power_off(agent, victim), self.outwait_removals(displaced)).await;
+        self.power_off(turn, agent, victim).await?;
+        self.outwait_removals(displaced).await;
+        Ok(())
     }
 
-    async fn power_off(&self, agent: &dyn FenceAgent, victim: (Incarnation, &MemberEntry)) {
+    async fn power_off(
+        &self,
+        turn: &Turn,
+        agent: &dyn FenceAgent,
+        victim: (Incarnation, &MemberEntry),
+    ) -> Result<(), RunOut> {
         let (member, entry) = victim;
+        if turn.powered_off.borrow().contains(&entry.name) {
+            return Ok(());
+        }
         let is_spared = || self.view.borrow().successor_of(member).is_some();
         let is_up = || self.view.borrow().live().any(|(_, other)| other.name == entry.name);
         // It died with the whole farm, and so is probably booting as this machine was.
@@ -153,7 +168,7 @@ impl Fencer {
             sleep(RESTART_PATIENCE).await;
         };
         match entry.state {
-            MemberState::Dead { cause: Cause::LeftDuringRebuild, .. } => return,
+            MemberState::Dead { cause: Cause::LeftDuringRebuild, .. } => return Ok(()),
             // It has had its seconds to be heard.
             MemberState::Dead { cause: Cause::Silent, .. } => {}
             _ => tokio::select! {
@@ -162,12 +177,12 @@ impl Fencer {
                 () = grace => {}
             },
         }
-        self.insist(agent, &entry.name, Some(victim), is_spared).await;
+        self.insist(turn, agent, &entry.name, Some(victim), is_spared).await
     }
 
     /// The same for the members of earlier eras. Nothing says where they ran, so this goes for
     /// every listed machine that does not join the new era in good time, with nothing left over.
-    pub(super) async fn power_off_strangers(&self) -> Result<(), Failure> {
+    pub(super) async fn power_off_strangers(&self, turn: &Turn) -> Result<(), Failure> {
         let Some(agent) = self.agent() else { return Ok(()) };
         let ledger = Ledger::read(&*self.disk, self.candidate.volume_slots).await?;
         let may_have_caches = ledger.used_slots().any(|slot| ledger.usage(slot) != Use::Free)
@@ -177,14 +192,16 @@ impl Fencer {
         if !may_have_caches && !may_write {
             return Ok(());
         }
-        let machines = agent.machines();
+        let mut machines = agent.machines();
+        machines.retain(|name| !turn.powered_off.borrow().contains(name));
         let is_in = |name: &str| self.view.borrow().has_clean_mount_on(name);
         _ = timeout(ABANDONED, self.until(|| machines.iter().all(|name| is_in(name)))).await;
         // Its own comes last, since the next sweeper would have to begin again.
         let (own, others): (Vec<_>, Vec<_>) =
             machines.iter().filter(|it| !is_in(it)).partition(|&it| *it == self.candidate.name);
         for some in [others, own] {
-            join_all(some.iter().map(|name| self.insist(agent, name, None, || is_in(name)))).await;
+            finish_all(some.iter().map(|it| self.insist(turn, agent, it, None, || is_in(it))))
+                .await?;
         }
         if may_write {
             // The disk may know of no keys of theirs, so any will do to settle their last writes.
@@ -208,28 +225,37 @@ impl Fencer {
 
     async fn insist(
         &self,
+        turn: &Turn,
         agent: &dyn FenceAgent,
         node: &str,
         member: Option<(Incarnation, &MemberEntry)>,
         is_spared: impl Fn() -> bool,
-    ) {
+    ) -> Result<(), RunOut> {
         let attempts = async {
             loop {
                 tracing::warn!(node, "running the fence agent");
-                let Err(error) = agent.fence(node, member, self.leash()).await else { return };
+                let Err(error) = agent.fence(node, member, self.leash()).await else {
+                    turn.powered_off.borrow_mut().insert(node.to_owned());
+                    turn.renew();
+                    return Ok(());
+                };
                 tracing::error!(node, error, "the fence agent failed; trying again");
+                if self.has_run_out(turn) {
+                    return Err(RunOut(format!("its fence agent failed against {node}: {error}")));
+                }
                 sleep(STORE_POLL).await;
             }
         };
         tokio::select! {
             biased;
             () = self.until(|| is_spared() || self.duties.abandoned.get()) => {}
-            () = attempts => return,
+            outcome = attempts => return outcome,
         }
         agent.outwait_runs(Some(node)).await;
         if self.duties.abandoned.get() {
             pending::<()>().await;
         }
         tracing::info!(node, "its machine has joined again with proof, and keeps its power");
+        Ok(())
     }
 }

@@ -77,9 +77,12 @@ impl Standing {
             flushes: self.flushes.compared(),
             recovered: self.duties.recovered(),
             anchoring: self.owes_anchor(view.shard_epoch()),
-            swept: self.duties.swept.get(),
+            swept: self.duties.has_swept(),
             saw_fork: self.anchor.saw_fork.get(),
         }));
+        for back in self.duties.handed_back() {
+            self.masters.broadcast(&ToMaster::HandBack(back));
+        }
     }
 
     /// One that joined without reaching most masters would only be fenced, over and over.

@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use super::history::Step;
 use super::{
-    Candidate, Cause, MasterEntry, MemberEntry, MemberState, SHUNNED_SLOTS_MAX, View, shards,
+    Candidate, Cause, HandBack, MasterEntry, MemberEntry, MemberState, SHUNNED_SLOTS_MAX, View,
+    shards,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +57,11 @@ pub enum Change {
     /// As `Bench`, at the master's own wish.
     Drain(MasterId),
     RaiseLevel(u16),
+    /// From level 15. Unlike `AssignRecovery`, it displaces nobody.
+    PassOn {
+        back: HandBack,
+        to: Incarnation,
+    },
 }
 
 impl Change {
@@ -147,14 +153,19 @@ impl View {
                 self.roster_epoch = self.epoch;
                 self.history.last_removal = self.epoch;
                 self.members.remove(&member);
+                self.rota.forget_member(member);
             }
             Change::RaiseLevel(level) => self.level = level,
-            Change::Swept => self.swept = true,
+            Change::Swept => {
+                self.swept = true;
+                self.rota.forget_sweep();
+            }
+            Change::PassOn { ref back, to } => self.pass_on(back, to),
             Change::DiskSerial(serial) => self.disk_serial = self.disk_serial.max(serial),
         }
     }
 
-    fn edit(&mut self, member: Incarnation, edit: impl FnOnce(&mut MemberEntry)) {
+    pub(super) fn edit(&mut self, member: Incarnation, edit: impl FnOnce(&mut MemberEntry)) {
         if let Some(entry) = self.members.get_mut(&member) {
             edit(entry);
         }

@@ -193,6 +193,7 @@ impl Update {
         let is_sound = |step: &Step| {
             step.changes.iter().all(|change| match change {
                 Change::Admit { candidate, .. } => candidate.is_well_formed(),
+                Change::PassOn { back, .. } => back.is_well_formed(),
                 _ => true,
             })
         };

@@ -2,6 +2,8 @@
 //! fenced. Everything here is pure.
 
 mod change;
+mod duty;
+mod encoding;
 mod history;
 mod origin;
 mod shards;
@@ -16,6 +18,9 @@ use glockworks_net::Build;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use change::{Change, Draft};
+pub(crate) use duty::HandBack;
+use duty::Rota;
+pub use duty::{Course, Duty};
 use history::History;
 pub(crate) use history::{Kinship, Mark, Update};
 pub use origin::Origin;
@@ -43,6 +48,7 @@ impl Era {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct View {
     /// Of the protocol. All members and masters speak it. It comes first, so that any release can read it.
     pub level: u16,
@@ -60,6 +66,8 @@ pub struct View {
     /// By shard number. `None` only while no master is serving.
     pub shards: Vec<Option<(MasterId, Epoch)>>,
     history: History,
+    #[serde(skip)]
+    rota: Rota,
 }
 
 /// What a member says about itself when it asks to join.
@@ -196,6 +204,7 @@ impl View {
             masters: BTreeMap::new(),
             shards: vec![None; SHARD_COUNT],
             history: History::new(),
+            rota: Rota::default(),
         }
     }
 
@@ -239,7 +248,7 @@ impl View {
         self.shards.iter().flatten().map(|(_, epoch)| epoch.0).max().unwrap_or(0)
     }
 
-    /// The member that does what only one should: it sweeps, and keeps the ledger up to date.
+    /// The member that does what only one should: it is the first to sweep, and keeps the ledger up to date.
     /// It stays the same until it dies or leaves.
     pub fn elder(&self) -> Option<Incarnation> {
         self.live()

@@ -12,3 +12,4 @@ mod power;
 mod records;
 mod rig;
 mod the_past;
+mod turns;

@@ -11,7 +11,7 @@ use crate::records::{
     Answer, Family, FromOwner, HeldRecord, Holding, MAX_KEEPS, Operation, Owner, Range,
     RecordError, RecordMode, RecordResult, Target, Waiting,
 };
-use crate::{DEFAULT_WAIT, MasterId, RequestId, ShardId, Ticket, ToMaster};
+use crate::{DEFAULT_WAIT, RequestId, ShardId, Ticket, ToMaster};
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct Records {
@@ -89,12 +89,12 @@ impl Client {
         }
     }
 
-    /// `master` has been out of reach for a whole wait. Those who queue there have no deadline, but
+    /// These shards have had no master for a whole wait. Those who queue there have no deadline, but
     /// the lock may have been free all along.
-    pub fn give_up_records_at(&mut self, master: MasterId) {
+    pub fn give_up_records_in(&mut self, is_silent: impl Fn(ShardId) -> bool) {
         let (records, context) = (&mut self.records, &mut self.context);
         let queued = records.questions.iter().filter(|&(id, question)| {
-            context.links.master(question.target.shard()) == Some(master)
+            is_silent(question.target.shard())
                 && !records.deadlines.contains(&(records.callers[&Ticket(id.0)], Ticket(id.0)))
         });
         for id in queued.map(|(&id, _)| id).collect::<Vec<_>>() {

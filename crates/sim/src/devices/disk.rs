@@ -45,6 +45,8 @@ pub struct SharedDisk {
     own_flush_stalls: RefCell<Vec<IpAddr>>,
     /// What each request of these machines takes longer, in a way that no link's reading shows.
     slow_paths: RefCell<Vec<(IpAddr, Duration)>>,
+    /// These machines alone cannot read what begins at these offsets.
+    blind_spots: RefCell<Vec<(IpAddr, u64)>>,
     /// While the disk's link is full, the bytes in a second that each connection gets of it.
     share_of_link: Cell<Option<u64>>,
     reads: Cell<u64>,
@@ -66,6 +68,7 @@ impl SharedDisk {
             flush_stalls,
             own_flush_stalls: RefCell::default(),
             slow_paths: RefCell::default(),
+            blind_spots: RefCell::default(),
             share_of_link: Cell::new(None),
             reads,
             tripwire,
@@ -127,6 +130,13 @@ impl SharedDisk {
         self.slow_paths.borrow_mut().push((host.address(), delay));
         end.await;
         self.slow_paths.borrow_mut().retain(|&it| it != (host.address(), delay));
+    }
+
+    /// Until `end`, the host's reads at `offset` fail.
+    pub async fn fail_reads_of(&self, host: Host, offset: u64, end: impl Future) {
+        self.blind_spots.borrow_mut().push((host.address(), offset));
+        end.await;
+        self.blind_spots.borrow_mut().retain(|&it| it != (host.address(), offset));
     }
 
     /// Until `end`, each connection's requests queue behind each other, and pass at this rate.
@@ -357,6 +367,10 @@ impl Disk for Handle {
         self.0.disk.reads.update(|reads| reads + 1);
         detail(format_args!("disk: read {offset:#x}+{length:#x}"));
         self.0.disk.links.traffic.borrow_mut().disk_bytes += length as u64;
+        if self.0.disk.blind_spots.borrow().contains(&(self.0.address, offset)) {
+            let error = DiskError::Failed("this machine cannot read there".into());
+            return self.0.submit(|_| Box::pin(futures::future::ready(Err(error))));
+        }
         self.0.transfer(0, length, 0, move |client| client.session.read(offset, length))
     }
 

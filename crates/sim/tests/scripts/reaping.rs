@@ -91,6 +91,38 @@ fn an_orphan_that_cannot_be_locked_does_not_keep_a_node_from_its_slot() {
 }
 
 #[test]
+fn a_caretaker_that_gets_nowhere_makes_way_for_another() {
+    tell(ROOMY, async |simulation, mut nodes| {
+        seconds(5).await;
+        let post = LockId::new(Kind::Slot, u64::MAX, 0);
+        let has_post =
+            |it: &Node| it.mount.life.member().unwrap().cached_mode(post) == Mode::Exclusive;
+        nodes.sort_by_key(has_post);
+        let [leaver, other, caretaker] = nodes;
+        assert!(has_post(&caretaker));
+
+        let free = async || other.does(Call::Usage).await.usage().free_inodes;
+        let before = free().await;
+        let file = leaver.make_file("orphan", bytes(1, 10)).await;
+        leaver.does(Call::Open(file)).await;
+        leaver.unlink("orphan").await;
+        leaver.does(Call::Sync(file)).await;
+        let geometry = read_geometry(&*simulation.farm.plan.medium.open()).await.unwrap();
+        let meanwhile = async {
+            simulation.farm.kill(leaver.host);
+            seconds(40).await;
+            assert_eq!(free().await, before);
+        };
+        simulation
+            .farm
+            .disk
+            .fail_reads_of(caretaker.host, geometry.slot_table().start, meanwhile)
+            .await;
+        simulation.farm.start(leaver.host);
+    });
+}
+
+#[test]
 fn a_node_sees_the_space_of_its_own_deletions_at_once() {
     tell(ROOMY, async |_, [a, b, _]| {
         let usage = async || a.does(Call::Usage).await.usage();

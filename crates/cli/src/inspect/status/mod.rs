@@ -9,7 +9,9 @@ use anyhow::Result;
 use futures::future::{join_all, join5};
 use glockworks_ceph::Review;
 use glockworks_cluster::observer::{Question, Summary};
-use glockworks_cluster::{ClusterStatus, Incarnation, MemberState, StoreError, View, read_view};
+use glockworks_cluster::{
+    ClusterStatus, Duty, Incarnation, MemberState, StoreError, View, read_view,
+};
 use glockworks_disk::Headroom;
 use glockworks_fs::interface::Usage;
 use glockworks_runtime::{block_on, timeout};
@@ -61,6 +63,9 @@ struct Status {
     nodes: Vec<Process>,
     shards: Shards,
     fencings: Vec<Fencing>,
+    /// What holds up the fencings, and the sweep of a new era.
+    #[serde(skip)]
+    obstacles: Vec<String>,
     shortfalls: Vec<Shortfall>,
     space: Option<Space>,
     /// Of the store's own disk, which may fill before the volume does. Less the journals' room.
@@ -187,6 +192,7 @@ async fn gather(config: &Config) -> Result<Status> {
         nodes: processes::nodes(config, &survey, asked.as_ref(), &summaries),
         shards: Shards::count(&survey),
         fencings: survey.view.iter().flat_map(|view| fencings(view, &summaries)).collect(),
+        obstacles: survey.view.iter().flat_map(obstacles).collect(),
         shortfalls: asked.iter().flat_map(|view| shortfalls(view, &summaries)).collect(),
         space,
         headroom,
@@ -214,6 +220,17 @@ fn fencings(view: &View, summaries: &Summaries) -> impl Iterator<Item = Fencing>
             step: progress.map(|progress| progress.step.clone()),
             running_ms: progress.map(|progress| milliseconds(progress.age)),
         })
+    })
+}
+
+fn obstacles(view: &View) -> impl Iterator<Item = String> {
+    view.duties().filter_map(|duty| {
+        let (who, why) = view.course_of(duty).trouble.as_ref()?;
+        let task = match duty {
+            Duty::Fence(victim) => format!("fence {}", view.members[&victim].name),
+            Duty::Sweep => "fence the nodes of the last era".to_owned(),
+        };
+        Some(format!("Nodes are taking turns to {task}. The last was {who}, but {why}"))
     })
 }
 
@@ -273,6 +290,7 @@ impl Status {
         if !unwell.is_empty() {
             problems.push(format!("In need of attention: {unwell}"));
         }
+        problems.extend_from_slice(&self.obstacles);
         let is_stuck = |node: &&Process| node.longest_wait_ms >= Some(milliseconds(STUCK));
         if let Some(longest) =
             self.nodes.iter().filter(is_stuck).flat_map(|it| it.longest_wait_ms).max()

@@ -1,4 +1,4 @@
-//! Reaping for the slots that no node has. One node at a time does that.
+//! Reaping for the slots that no node has. One node at a time does that, for as long as it gets on.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -13,15 +13,25 @@ use crate::interface::InodeId;
 pub(super) const CARETAKER_PAUSE: Duration = Duration::from_secs(2);
 /// Whoever has this lock looks after the slots that no node has.
 pub(super) const CARETAKER: LockId = LockId::new(Kind::Slot, u64::MAX, 0);
+/// A caretaker steps down after so many rounds in a row that left work undone, and freed nothing.
+const FRUITLESS_ROUNDS: u32 = 4;
 
 impl Reaper {
+    /// What stops this node may not stop another.
+    pub(super) async fn step_down(&self) {
+        self.has_stepped_down.set(true);
+        self.member.release(CARETAKER).await;
+    }
+
     /// Takes over the lists of nodes that have left or died, if no other node does.
     pub(crate) async fn reap_vacant_slots(self: Rc<Self>) {
         let attempt = Request::new(Mode::Exclusive, Wait::Try);
-        let (mut all_clear_with, mut rounds) = (None, 0_u32);
+        let (mut all_clear_with, mut rounds, mut fruitless) = (None, 0_u32, 0);
         loop {
             beat(CARETAKER_PAUSE).await;
-            if self.member.acquire(CARETAKER, attempt).await.is_err() {
+            if self.has_stepped_down.take()
+                || self.member.acquire(CARETAKER, attempt).await.is_err()
+            {
                 continue;
             }
             // A node may have come and gone between two looks, so now and then look anyway.
@@ -38,12 +48,19 @@ impl Reaper {
             });
             let all_clear = survey.await.is_ok() && littered.is_empty();
             all_clear_with = all_clear.then_some(in_use);
+            let freed = self.space.reaper.freed();
             for slot in littered {
                 if let Ok(_borrowed) = self.claims.vacant_slots.borrow(&self.member, slot).await {
                     let (slot, orphans) = (self.geometry.slot_inode(slot), Tasks::default());
                     self.reap(InodeId(slot), &orphans, Some(CARETAKER_TURN)).await;
                     orphans.stop();
                 }
+            }
+            let gets_on = all_clear || self.space.reaper.freed() != freed;
+            fruitless = if gets_on { 0 } else { fruitless + 1 };
+            if fruitless == FRUITLESS_ROUNDS {
+                fruitless = 0;
+                self.step_down().await;
             }
         }
     }

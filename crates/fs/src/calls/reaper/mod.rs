@@ -15,7 +15,7 @@ mod orphans;
 mod pending;
 mod sweep;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
@@ -59,6 +59,8 @@ pub(crate) struct Reaper {
     open_elsewhere: RefCell<BTreeSet<InodeId>>,
     damaged_orphans: RefCell<BTreeSet<InodeId>>,
     census: tokio::sync::Mutex<Census>,
+    /// As caretaker. It sits out one round, in which every other node tries for the post.
+    has_stepped_down: Cell<bool>,
 }
 
 stands_on!(Reaper.hosts: Hosts);
@@ -70,6 +72,7 @@ impl Reaper {
             open_elsewhere: Default::default(),
             damaged_orphans: Default::default(),
             census: Default::default(),
+            has_stepped_down: Cell::new(false),
         })
     }
 

@@ -55,6 +55,9 @@ impl Reaper {
             let Ok(Some(headroom)) = self.headroom().await else { continue };
             let is_low = headroom.is_low_for(self.storage.latest_geometry().volume_bytes());
             has_swept = is_low && (has_swept || self.sweep().await.is_ok());
+            if is_low && !has_swept {
+                self.step_down().await;
+            }
         }
     }
 
