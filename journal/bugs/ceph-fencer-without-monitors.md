@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**A fencing never ends if its node cannot reach Ceph's monitors**."
-scripts = ["ceph-fencer-without-monitors"]
+status = "fixed"
 +++
 
 # A fencing never ends if its node cannot reach Ceph's monitors
@@ -17,13 +14,13 @@ Right: if a fencer cannot finish, another starts again (P69), and one stuck lock
 
 ## The cause
 
-By reading: `Keys::blocklist` (crates/ceph/src/keys.rs) waits for the monitors without a limit, nothing in a node's pulse shows that, and `assign_recoveries` (crates/cluster/src/master/judge.rs)
+`Keys::blocklist` (crates/ceph/src/keys.rs) waits for the monitors without a limit, nothing in a node's pulse shows that, and `assign_recoveries` (crates/cluster/src/master/judge.rs)
 leaves a recovery with its survivor until that one is dead. With CONTROL=1 the node that is cut off is one that is not chosen.
 
-## What was tried
+## The fix
 
-Nothing yet.
+[A duty is held in turns](../duties-in-turns.md). A node whose preempt has had no answer for 4 s, while its lease is being renewed, hands the fencing back.
 
 ## The test
 
-[`ceph-fencer-without-monitors`](../../tests/bugs/stuck/ceph-fencer-without-monitors.py) is expected to fail.
+[`ceph-fencer-without-monitors`](../../tests/bugs/stuck/ceph-fencer-without-monitors.py) shows it on release 0.5.0.

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**A master that cannot reach etcd can keep a dead node from being fenced**. Stop that master."
-scripts = ["master-without-etcd-vetoes-fencing"]
+status = "fixed"
 +++
 
 # A master that cannot reach etcd can keep a dead node from being fenced
@@ -17,13 +14,16 @@ Right: the dead node is fenced while any master can reach etcd (P12, and its not
 
 ## The cause
 
-By reading: `Hearing::judge_members` (crates/cluster/src/master/judge.rs) needs accusations from most serving masters, and each must write its own to etcd.
+`Hearing::judge_members` (crates/cluster/src/master/judge.rs) needs accusations from most serving masters, and each must write its own to etcd.
 `Evidence::tick` (evidence.rs) sets `wants_relief` only for a blame of a member that is heard, and not for a suspicion that it cannot record.
 
-## What was tried
+## The fix
 
-Nothing yet.
+A master that has not got through to etcd for 3 s, and whose judge has any charge against a member, asks to be relieved. Another benches it, and then has a majority without it.
+A master that has lacked etcd itself in the last 5 s relieves nobody, or the end of a common outage would bench the slower ones.
+
+The cost is a move of that master's shards, which wait for the fencing.
 
 ## The test
 
-[`master-without-etcd-vetoes-fencing`](../../tests/bugs/stuck/master-without-etcd-vetoes-fencing.py) is expected to fail.
+[`master-without-etcd-vetoes-fencing`](../../tests/bugs/stuck/master-without-etcd-vetoes-fencing.py) shows it on release 0.5.0.

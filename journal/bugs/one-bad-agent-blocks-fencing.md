@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**A dead node's locks never move if the fence agent fails on one other node**."
-scripts = ["one-bad-agent-blocks-fencing"]
+status = "fixed"
 +++
 
 # A dead node's locks never move if the fence agent fails on one other node
@@ -17,14 +14,14 @@ Right: a fencing that one node cannot finish goes to another, so that one dead n
 
 ## The cause
 
-By reading: `Fencer::insist` (crates/cluster/src/member/power.rs) never gives up, nothing in a pulse shows that, and `assign_recoveries`
+`Fencer::insist` (crates/cluster/src/member/power.rs) never gives up, nothing in a pulse shows that, and `assign_recoveries`
 (crates/cluster/src/master/judge.rs) replaces only a recoverer that is dead. This loop is not `endure`, so a cure there would miss it.
 With CONTROL=1 the agent fails on a node that is not chosen.
 
-## What was tried
+## The fix
 
-Nothing yet.
+[A duty is held in turns](../duties-in-turns.md). A node whose agent keeps failing hands the fencing back after 4 s. An agent that hangs is first given its two minutes.
 
 ## The test
 
-[`one-bad-agent-blocks-fencing`](../../tests/bugs/stuck/one-bad-agent-blocks-fencing.py) is expected to fail.
+[`one-bad-agent-blocks-fencing`](../../tests/bugs/stuck/one-bad-agent-blocks-fencing.py) shows it on release 0.5.0.

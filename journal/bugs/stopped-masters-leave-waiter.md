@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**A wait for a file lock never ends if all masters are stopped together**."
-scripts = ["stopped-masters-leave-waiter"]
+status = "fixed"
 +++
 
 # A wait for a file lock never ends if all masters are stopped together
@@ -17,13 +14,13 @@ Right: the wait gives `ENOLCK` once its master has been out of reach for 25 s (P
 
 ## The cause
 
-By reading: `Server::retire` (crates/cluster/src/master/mod.rs) leaves the view though nobody can take its shards. `Core::follow_masters`
+`Server::retire` (crates/cluster/src/master/mod.rs) leaves the view though nobody can take its shards. `Core::follow_masters`
 (crates/cluster/src/member/masters.rs) drops its link, and `send_pulses` calls `give_up_records_at` only for masters that still have a link.
 
-## What was tried
+## The fix
 
-Nothing yet.
+Silence is now a shard's, and not a connection's. A shard that has no master counts as silent from the view that says so. That ends the waits for locks, and tells the mount of the outage. It costs nothing.
 
 ## The test
 
-[`stopped-masters-leave-waiter`](../../tests/bugs/stuck/stopped-masters-leave-waiter.py) is expected to fail.
+[`stopped-masters-leave-waiter`](../../tests/bugs/stuck/stopped-masters-leave-waiter.py) shows it on release 0.5.0.

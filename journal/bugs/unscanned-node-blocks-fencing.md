@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**A fencing never ends if its node missed the rescan of a grown device**. Rescan there."
-scripts = ["unscanned-node-blocks-fencing"]
+status = "fixed"
 +++
 
 # A fencing never ends if its node missed the rescan of a grown device
@@ -20,14 +17,14 @@ Right: `grow` refuses until every member sees the new size, or `status` names th
 
 ## The cause
 
-By reading: `grow_volume` (crates/cli/src/grow.rs) asks no member for its disk's size. `endure` (crates/cluster/src/member/duties.rs) never gives a recovery up, and
+`grow_volume` (crates/cli/src/grow.rs) asks no member for its disk's size. `endure` (crates/cluster/src/member/duties.rs) never gives a recovery up, and
 `assign_recoveries` (crates/cluster/src/master/judge.rs) replaces only a recoverer that is dead.
 With CONTROL=1 every node is rescanned.
 
-## What was tried
+## The fix
 
-Nothing yet.
+[A duty is held in turns](../duties-in-turns.md). A node whose replay keeps failing hands the fencing back after 4 s, once its last write has landed. `status` names that node and its error.
 
 ## The test
 
-[`unscanned-node-blocks-fencing`](../../tests/bugs/stuck/unscanned-node-blocks-fencing.py) is expected to fail.
+[`unscanned-node-blocks-fencing`](../../tests/bugs/stuck/unscanned-node-blocks-fencing.py) shows it on release 0.5.0. `turns` in the cluster's tests checks the wait for the last write.
