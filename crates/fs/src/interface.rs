@@ -22,6 +22,9 @@ pub use glockworks_cluster::Deadline;
 
 pub const PAGE_BYTES: u64 = 4096;
 
+/// No file grows past this size, so a mount can use greater ones to hide a file's end.
+pub const LARGEST_FILE: u64 = (1 << 62) - 1;
+
 /// Names one inode for its whole life, on every node. Never 0 or 1, and not soon reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct InodeId(pub u64);

@@ -11,12 +11,12 @@ use serde::{Deserialize, Serialize};
 
 use super::attributes::{drop_privileges, may_be_running, touch};
 use super::clearing::require_zeros_up_to;
-use super::file::{PAGE, SIZE_MAX, pages_of, regular_file};
+use super::file::{PAGE, check_growth, pages_of, regular_file};
 use super::growth::require_last_page;
 use super::shortage::Search;
 use super::space::{self, Room};
 use super::{Step, Stop, Transaction, Want};
-use crate::interface::{Error, InodeId, PAGE_BYTES};
+use crate::interface::{InodeId, PAGE_BYTES};
 
 /// Leaves room in an inode for a name in doubt, or a receipt or two.
 const INLINE_BYTES_MAX: u64 = 256;
@@ -164,8 +164,8 @@ pub(crate) fn write_segment(
     if data.is_empty() {
         return Ok(());
     }
-    let end = offset.checked_add(data.len() as u64).filter(|&end| end <= SIZE_MAX);
-    let new_size = end.ok_or(Error::FileTooLarge)?.max(size);
+    let new_size = offset.saturating_add(data.len() as u64).max(size);
+    check_growth(size, new_size)?;
     let written = pages_of(offset, data.len());
     require_last_page(size, new_size, |it| written.contains(&it) || segment.last_page == Some(it))?;
     let tree = change.tree(inode);

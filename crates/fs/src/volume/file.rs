@@ -8,11 +8,16 @@ use glockworks_format::{FileType, Geometry, Inode, Run, extents, inline};
 use serde::{Deserialize, Serialize};
 
 use super::{Step, Storage, Transaction};
-use crate::interface::{Error, InodeId, PAGE_BYTES, Result};
+use crate::interface::{Error, InodeId, LARGEST_FILE, PAGE_BYTES, Result};
 
 pub(crate) const PAGE: usize = PAGE_BYTES as usize;
 
+/// Up to release 0.5.0 a file could grow to this size. Such a one can still be read and shortened.
 pub(crate) const SIZE_MAX: u64 = i64::MAX as u64;
+
+pub(crate) fn check_growth(old_size: u64, size: u64) -> Result<()> {
+    if size > old_size.max(LARGEST_FILE) { Err(Error::FileTooLarge) } else { Ok(()) }
+}
 
 /// The pages that some bytes touch.
 pub(crate) fn pages_of(offset: u64, length: usize) -> Range<u64> {

@@ -8,9 +8,9 @@ use glockworks_format::inline;
 use super::attributes::touch;
 use super::clearing::require_zeros_up_to;
 use super::contents::{clear_tail, fill_hole, page_contents, store_pages};
-use super::file::{SIZE_MAX, regular_file};
+use super::file::{check_growth, regular_file};
 use super::{Step, Transaction};
-use crate::interface::{Error, InodeId, PAGE_BYTES};
+use crate::interface::{InodeId, PAGE_BYTES};
 
 /// Makes a hole of `pages`, however many extents they have. The reaper frees their blocks.
 pub(crate) fn cut_out(change: &mut Transaction, inode: InodeId, pages: Range<u64>) -> Step<()> {
@@ -22,9 +22,7 @@ pub(crate) fn cut_out(change: &mut Transaction, inode: InodeId, pages: Range<u64
 
 pub(crate) fn resize(change: &mut Transaction, inode: InodeId, size: u64) -> Step<()> {
     let old_size = regular_file(change, inode)?.size.get();
-    if size > SIZE_MAX {
-        return Err(Error::FileTooLarge.into());
-    }
+    check_growth(old_size, size)?;
     if size > old_size {
         require_zeros_up_to(change, inode, old_size, size.div_ceil(PAGE_BYTES))?;
         clear_tail(change, inode, old_size)?;

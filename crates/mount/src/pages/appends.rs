@@ -38,6 +38,13 @@ pub struct Write {
     pub drop_privileges: bool,
 }
 
+impl Write {
+    fn piece(&self) -> Piece {
+        let direction = Direction::Write { handle_appends: self.handle_appends };
+        Piece { direction, bytes: self.offset..self.offset + self.data.len() as u64 }
+    }
+}
+
 pub struct Placed {
     pub offset: u64,
     /// The next piece of a long append starts where the kernel takes this one to end.
@@ -52,21 +59,17 @@ impl<F: Operations> FileData<F> {
     pub(super) async fn place_write(&self, call: &Call, write: &Write) -> Outcome<Placed> {
         let (inode, thread, offset) = (call.inode, call.thread(), write.offset);
         let previous = self.handles.borrow_mut().replace_append(inode, None);
+        if offset >= HIDDEN_END {
+            return Box::pin(self.refuse_far_write(call, write)).await;
+        }
         if write.is_cached {
             return Ok(Box::pin(self.write_at(inode, WriteAt::Copied(offset), write)).await?);
         }
         let mut previous = previous.filter(|it| (it.thread, it.next) == (thread, offset));
-        let may_be_the_end = offset >= HIDDEN_END || self.cache.ends().contains(inode, offset);
+        let may_be_the_end = self.cache.ends().contains(inode, offset);
         let length = write.data.len() as u64;
         let mut may_go_on = length >= SEGMENTS_IN_A_PIECE;
-        let direction = Direction::Write { handle_appends: write.handle_appends };
-        let look = || {
-            Box::pin(
-                self.cache
-                    .callers
-                    .intents_behind(call, Piece { direction, bytes: offset..offset + length }),
-            )
-        };
+        let look = || Box::pin(self.cache.callers.intents_behind(call, write.piece()));
         let was_refused = write.is_direct
             && self.handles.borrow_mut().refused(inode).is_some_and(|it| it.take(&write.data));
         // A ring has sent it again, and would go on after `EAGAIN`.
@@ -161,9 +164,19 @@ impl<F: Operations> FileData<F> {
         let file = self.filesystem.attributes(inode).await?.value;
         self.admit_shown(&file).await?;
         self.cache.forget_old_ends(inode);
-        // A program's own offset that looks like a hidden end would be in doubt at every try.
-        let is_far = write.offset >= HIDDEN_END && !self.cache.has_just_hidden_an_end();
-        Err(if is_far { Errno::EFBIG } else { Errno::EAGAIN }.into())
+        Err(Errno::EAGAIN.into())
+    }
+
+    /// No file grows this far, so the offset is a hidden end, or the program's own mistake. Wherever we
+    /// put the bytes, the kernel would leave the file position here.
+    async fn refuse_far_write(&self, call: &Call, write: &Write) -> Outcome<Placed> {
+        self.show_end(call.inode).await?;
+        if !self.cache.has_just_hidden_an_end() {
+            return Err(Errno::EFBIG.into());
+        }
+        let intents = self.cache.callers.intents_behind(call, write.piece()).await?;
+        // Users of a ring are told to expect `EAGAIN`, and others would take it for a full pipe.
+        Err(if is_certain(&intents) { Errno::EIO } else { Errno::EAGAIN }.into())
     }
 
     async fn write_at(&self, inode: InodeId, at: WriteAt, write: &Write) -> Result<Placed, Error> {

@@ -8,14 +8,14 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use glockworks_fs::interface::PAGE_BYTES;
+use glockworks_fs::interface::{LARGEST_FILE, PAGE_BYTES};
 use glockworks_runtime::sleep;
 
 use super::board::{Board, Row};
 use crate::machine::Machine;
 
 /// The least hidden size. It leaves room for appends, which the kernel counts on from there.
-pub const HIDDEN_END: u64 = 1 << 62;
+pub const HIDDEN_END: u64 = LARGEST_FILE + 1;
 
 /// A `stat` that has found the attributes cached reads the size a moment later. So this much time
 /// lies between dropping them and hiding the end. It is half of [`super::LEASE_MARGIN`].

@@ -423,7 +423,7 @@ impl<F: Operations> SizeGate<F> {
 
     /// Gives the kernel the file's true size, and returns that. The kernel places appends by its
     /// own size, and judges them by it against `RLIMIT_FSIZE`, without a request.
-    pub(super) async fn show_end(&self, inode: InodeId) -> Outcome<u64> {
+    pub(crate) async fn show_end(&self, inode: InodeId) -> Outcome<u64> {
         in_time(self.cache.link.caught_up()).await?;
         let attributes = Box::pin(self.filesystem.attributes(inode)).await?.value;
         Box::pin(self.admit_shown(&attributes)).await?;
