@@ -1,7 +1,7 @@
 +++
 status = "open"
 class = "wrong-data"
-issue = "**Calls on a node that is being fenced go by a size of 4 EiB**, which misplaces the file's position or pads a copy."
+issue = "**Calls on a node that is being fenced go by a size of 4 EiB**, which fails an append or pads a copy."
 scripts = ["fencing-throws-position-to-far-end"]
 +++
 
@@ -25,7 +25,7 @@ With CONTROL=1 the pause lasts for 0.6 s.
 
 ## What was tried
 
-Nothing yet.
+[A write at a hidden end now fails](hidden-end-makes-huge-file.md), so the position stays right. The padded copy is left.
 
 ## The test
 

@@ -1,7 +1,7 @@
 +++
 status = "open"
-class = "wrong-data"
-issue = "**An append in a pause of 3 s leaves the file's position at 4 EiB**."
+class = "false-errors"
+issue = "**An append in a pause of 3 s gives `EIO`**, if its node has the file open for reading too. Try it again."
 scripts = ["lapse-throws-position-to-far-end"]
 +++
 
@@ -27,7 +27,7 @@ With CONTROL=1 the pause lasts for 0.6 s.
 
 ## What was tried
 
-Nothing yet.
+[A write at a hidden end now fails](hidden-end-makes-huge-file.md), so the position stays right, and a false `EIO` is left. The script asserted that the appends succeed. It now takes their `EIO` for the bug, and passes on the same terms as before.
 
 ## The test
 
