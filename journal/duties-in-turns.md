@@ -16,7 +16,10 @@ The view keeps the turn's number, so an old word cannot take a later turn away. 
 
 Each further turn of the same member is twice as long. So a preempt that is slow for everyone still ends, and a duty that nobody can do changes the view less and less often.
 
-The caretaker's post is a lock, and needs no view. It is given up after four rounds that leave work undone and free nothing, or after a sweep of free space that fails.
+The caretaker's post is a lock, and needs no view. It is given up after four rounds that meet a failure and free nothing, or after a sweep of free space that fails.
+
+The simulator found three mistakes in the first build. The masters chose before the last failure was counted, and so gave the duty back to the same member.
+Each sweeper gave the machines 15 s afresh. And a caretaker stepped down over orphans that were merely open.
 
 ## Options
 

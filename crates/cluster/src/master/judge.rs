@@ -386,8 +386,10 @@ fn choose_survivors(
         load.entry(recoverer).and_modify(|count| *count += 1);
     }
     let choose = |duty| {
-        let (&survivor, count) =
-            load.iter_mut().min_by_key(|(id, count)| (view.failures_at(duty, **id), **count))?;
+        // The view has yet to count the failure of one that is handing it back.
+        let holder = view.holder_of(duty);
+        let rank = |id, load| (holder == Some(id), view.failures_at(duty, id), load);
+        let (&survivor, count) = load.iter_mut().min_by_key(|(id, count)| rank(**id, **count))?;
         *count += 1;
         Some(survivor)
     };

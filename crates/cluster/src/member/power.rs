@@ -195,7 +195,11 @@ impl Fencer {
         let mut machines = agent.machines();
         machines.retain(|name| !turn.powered_off.borrow().contains(name));
         let is_in = |name: &str| self.view.borrow().has_clean_mount_on(name);
-        _ = timeout(ABANDONED, self.until(|| machines.iter().all(|name| is_in(name)))).await;
+        // They have had the earlier turns' time too.
+        let spent = if turn.number == 0 { Duration::ZERO } else { self.masters.age() };
+        let patience = ABANDONED.saturating_sub(spent);
+        _ = timeout(patience, self.until(|| machines.iter().all(|name| is_in(name)))).await;
+        turn.renew();
         // Its own comes last, since the next sweeper would have to begin again.
         let (own, others): (Vec<_>, Vec<_>) =
             machines.iter().filter(|it| !is_in(it)).partition(|&it| *it == self.candidate.name);

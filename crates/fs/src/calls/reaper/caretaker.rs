@@ -13,7 +13,7 @@ use crate::interface::InodeId;
 pub(super) const CARETAKER_PAUSE: Duration = Duration::from_secs(2);
 /// Whoever has this lock looks after the slots that no node has.
 pub(super) const CARETAKER: LockId = LockId::new(Kind::Slot, u64::MAX, 0);
-/// A caretaker steps down after so many rounds in a row that left work undone, and freed nothing.
+/// A caretaker steps down after so many rounds in a row that met a failure, and freed nothing.
 const FRUITLESS_ROUNDS: u32 = 4;
 
 impl Reaper {
@@ -46,17 +46,20 @@ impl Reaper {
                     littered.push(slot);
                 }
             });
-            let all_clear = survey.await.is_ok() && littered.is_empty();
+            self.has_failed.set(survey.await.is_err());
+            let all_clear = !self.has_failed.get() && littered.is_empty();
             all_clear_with = all_clear.then_some(in_use);
             let freed = self.space.reaper.freed();
             for slot in littered {
                 if let Ok(_borrowed) = self.claims.vacant_slots.borrow(&self.member, slot).await {
                     let (slot, orphans) = (self.geometry.slot_inode(slot), Tasks::default());
-                    self.reap(InodeId(slot), &orphans, Some(CARETAKER_TURN)).await;
+                    if !self.reap(InodeId(slot), &orphans, Some(CARETAKER_TURN)).await {
+                        self.has_failed.set(true);
+                    }
                     orphans.stop();
                 }
             }
-            let gets_on = all_clear || self.space.reaper.freed() != freed;
+            let gets_on = !self.has_failed.get() || self.space.reaper.freed() != freed;
             fruitless = if gets_on { 0 } else { fruitless + 1 };
             if fruitless == FRUITLESS_ROUNDS {
                 fruitless = 0;

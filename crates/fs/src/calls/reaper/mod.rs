@@ -61,6 +61,8 @@ pub(crate) struct Reaper {
     census: tokio::sync::Mutex<Census>,
     /// As caretaker. It sits out one round, in which every other node tries for the post.
     has_stepped_down: Cell<bool>,
+    /// In the caretaker's present round.
+    has_failed: Cell<bool>,
 }
 
 stands_on!(Reaper.hosts: Hosts);
@@ -73,6 +75,7 @@ impl Reaper {
             damaged_orphans: Default::default(),
             census: Default::default(),
             has_stepped_down: Cell::new(false),
+            has_failed: Cell::new(false),
         })
     }
 

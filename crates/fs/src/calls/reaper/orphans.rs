@@ -62,7 +62,10 @@ impl Reaper {
                             Err(Error::Damaged(_)) => {
                                 work.0.damaged_orphans.borrow_mut().insert(inode);
                             }
-                            Ok(false) | Err(_) => work.0.space.note_litter(),
+                            outcome @ (Ok(false) | Err(_)) => {
+                                work.0.has_failed.update(|has| has || outcome.is_err());
+                                work.0.space.note_litter();
+                            }
                         }
                         drop((share, work));
                     });
