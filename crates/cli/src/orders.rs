@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
-use glockworks_cluster::{Incarnation, Order, StoreError, View, give_order, read_view};
-use glockworks_net::Build;
+use glockworks_cluster::{Duty, Incarnation, Order, StoreError, View, give_order, read_view};
+use glockworks_net::{Build, LEVEL_OF_0_6};
 use glockworks_runtime::{block_on, now, sleep, timeout};
 
 use crate::config::ConfigArgument;
@@ -23,7 +23,16 @@ pub struct FenceArguments {
     #[command(flatten)]
     config: ConfigArgument,
     /// Its name, as `status` shows it, or the number of its incarnation
-    node: String,
+    #[arg(required_unless_present = "earlier_nodes_are_off")]
+    node: Option<String>,
+    // These two end a wait for proof. They are off because only a person can know. Give one when
+    // `status` asks for it. See journal/no-lock-moves-without-proof.md.
+    /// Give your word that this failed node's machine has been off, or that no program uses its mount
+    #[arg(long)]
+    is_off: bool,
+    /// The same for every node that was mounted when etcd lost its data, and has not joined again
+    #[arg(long, conflicts_with_all = ["node", "is_off"])]
+    earlier_nodes_are_off: bool,
 }
 
 #[derive(clap::Args)]
@@ -42,7 +51,9 @@ pub struct DrainArguments {
 
 pub fn fence(arguments: &FenceArguments) -> Result<()> {
     let wiring = Wiring::new(&arguments.config.load()?, None)?;
-    let node = &arguments.node;
+    let Some(node) = arguments.node.as_ref().filter(|_| !arguments.is_off) else {
+        return block_on(take_as_off(&wiring, arguments.node.as_deref()));
+    };
     block_on(async {
         let (began, view) = (now(), current_view(&wiring).await?);
         let victim = find_member(&view, node)?;
@@ -60,6 +71,28 @@ pub fn fence(arguments: &FenceArguments) -> Result<()> {
         );
         Ok(())
     })
+}
+
+/// With no `node`, this is about the members of earlier eras.
+async fn take_as_off(wiring: &Wiring, node: Option<&str>) -> Result<()> {
+    let view = current_view(wiring).await?;
+    ensure!(view.level >= LEVEL_OF_0_6, "run `glockworks raise-level` first");
+    let is_meant = |duty: &Duty| match (duty, node) {
+        (Duty::Fence(id), Some(node)) => view.members[id].name == node || id.to_string() == node,
+        (Duty::Fence(_), None) | (Duty::Sweep, Some(_)) => false,
+        (Duty::Sweep, None) => true,
+    };
+    let duties: Vec<_> = view.duties().filter(is_meant).collect();
+    let whom = node.unwrap_or("the earlier nodes");
+    ensure!(!duties.is_empty(), "nothing waits for {whom}; see `glockworks status`");
+    for &duty in &duties {
+        tell_all(wiring, &view, Order::TakeAsOff(duty)).await?;
+    }
+    await_view(wiring, |view| !view.duties().any(|it| duties.contains(&it))).await.context(
+        "the masters have your word, but the locks still wait; `glockworks status` shows why",
+    )?;
+    println!("The locks of {whom} are free.");
+    Ok(())
 }
 
 fn find_member(view: &View, node: &str) -> Result<Incarnation> {

@@ -173,8 +173,10 @@ impl Wiring {
                 "{name} could not be fenced; list it under [fence_agent.machines]"
             );
             environment.fence_agent = Some(Rc::new(CommandAgent::new(agent)));
-            settings.origin = Some(Origin::new(boot()?));
         }
+        let (cluster_id, boot) = (self.config.cluster_id, boot()?);
+        environment.neighbours = Some(Rc::new(glockworks_mount::LocalMounts { cluster_id, boot }));
+        settings.origin = Some(Origin::new(boot));
         Ok((environment, settings))
     }
 }

@@ -10,6 +10,9 @@ use glockworks_runtime::Instant;
 
 use crate::ledger::Use;
 
+/// The name of the one step that may need an operator.
+pub const PROOF_STEP: &str = "proof";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
     /// Preempt its key, and those of earlier survivors that did not finish. If the disk cannot
@@ -35,6 +38,10 @@ pub enum Step {
         slot: u32,
         last_renewal: Instant,
         lease: Duration,
+    },
+    /// Wait to hear that its machine shows no old pages, unless the agent has cut the power.
+    AwaitProof {
+        slot: u32,
     },
     Replay {
         slot: u32,
@@ -63,6 +70,8 @@ pub struct Fencing {
     lease: Duration,
     /// It has told a master that it had emptied its journal and given everything back.
     has_left: bool,
+    /// Otherwise it has cached nothing.
+    has_used_slot: bool,
     /// No renewal that counted began after this.
     last_renewal: Instant,
 }
@@ -75,7 +84,14 @@ pub fn lease_end(last_renewal: Instant, lease: Duration) -> Instant {
 
 impl Fencing {
     pub fn new(slot: Option<u32>, lease: Duration, has_left: bool) -> Self {
-        Self { step: Step::Preempt, slot, lease, has_left, last_renewal: Instant::ORIGIN }
+        Self {
+            step: Step::Preempt,
+            slot,
+            lease,
+            has_left,
+            has_used_slot: false,
+            last_renewal: Instant::ORIGIN,
+        }
     }
 
     pub fn step(&self) -> Step {
@@ -101,6 +117,7 @@ impl Fencing {
                 Step::Anchor { slot }
             }
             (Step::Anchor { slot }, Finding::Slot(Use::Taken { lease })) => {
+                self.has_used_slot = !self.has_left;
                 Step::RunAgent { slot, lease }
             }
             (Step::RunAgent { slot, lease }, _) => self.wait_out(slot, lease),
@@ -111,8 +128,13 @@ impl Fencing {
             (Step::WaitOutLease { slot, last_renewal, lease }, _)
                 if now >= lease_end(last_renewal, lease) =>
             {
-                Step::Replay { slot }
+                if self.has_used_slot {
+                    Step::AwaitProof { slot }
+                } else {
+                    Step::Replay { slot }
+                }
             }
+            (Step::AwaitProof { slot }, _) => Step::Replay { slot },
             (Step::WaitOutLease { slot, .. }, Finding::Farewell) => Step::Replay { slot },
             (step @ (Step::Anchor { .. } | Step::WaitOutLease { .. }), _) => step,
             (Step::Replay { slot }, _) => Step::Free { slot },
@@ -129,6 +151,7 @@ impl Step {
             Self::RunAgent { .. } => "agent",
             Self::Anchor { .. } => "anchor",
             Self::WaitOutLease { .. } => "lease",
+            Self::AwaitProof { .. } => PROOF_STEP,
             Self::Replay { .. } => "replay",
             Self::Free { .. } => "free",
             Self::Done => "done",
@@ -150,6 +173,8 @@ mod tests {
         fencing.advance(Finding::Nothing, at(11));
         fencing.advance(Finding::Nothing, at(12));
         assert!(matches!(fencing.step(), Step::WaitOutLease { .. }));
+        fencing.advance(Finding::Nothing, at(13));
+        assert_eq!(fencing.step(), Step::AwaitProof { slot: 3 });
         fencing.advance(Finding::Nothing, at(13));
         assert_eq!(fencing.step(), Step::Replay { slot: 3 });
     }

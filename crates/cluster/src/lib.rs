@@ -37,6 +37,7 @@ mod view;
 
 pub use agent::{AgentOptions, AgentRefusal, AgentSettings, CommandAgent, FenceAgent, Leash};
 pub use deadline::Deadline;
+pub use fencing::PROOF_STEP;
 pub use glockworks_lock::{
     Deferral, Incarnation, Kind, LockError, LockId, MasterId, Mode, Request, Tenure, Told, Wait,
     records, rivalry,
@@ -45,9 +46,9 @@ pub use hold::{Hold, HoldError, LONGEST_HOLD};
 pub use ledger::{slots_recorded, slots_taken};
 pub use master::{MasterSettings, run_master, run_master_until};
 pub use member::{
-    CallError, CallHandler, DemoteFailed, Demoter, Environment, Hindsight, Holder, JoinError,
-    Keeper, LateHost, LongJob, Member, MemberSettings, OpenDisk, RecordCall, RecordLocks, Recovery,
-    Silences,
+    CallError, CallHandler, DemoteFailed, Demoter, Environment, Former, Hindsight, Holder,
+    JoinError, Keeper, LateHost, LongJob, Member, MemberSettings, Neighbours, OpenDisk, RecordCall,
+    RecordLocks, Recovery, Silences,
 };
 pub use orders::{Order, give_order};
 pub use sentry::{Remains, Sentry};

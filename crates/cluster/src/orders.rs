@@ -6,6 +6,7 @@ use glockworks_lock::Incarnation;
 use glockworks_net::{NetError, Network, Service};
 use serde::{Deserialize, Serialize};
 
+use crate::Duty;
 use crate::protocol::Opening;
 use crate::status::ask;
 
@@ -20,6 +21,8 @@ pub enum Order {
     Serve,
     /// Speak this level from now on. It is forgotten at once if some master or member cannot.
     RaiseLevel(u16),
+    /// From level 15. The machines that this duty waits for have been off.
+    TakeAsOff(Duty),
 }
 
 /// Returns once the master has taken note. It waits for as long as the master is silent.

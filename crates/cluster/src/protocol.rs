@@ -59,6 +59,8 @@ pub enum ToMaster {
     Plea(u64),
     /// From level 15. Repeated with each pulse, until the view has passed that duty on.
     HandBack(HandBack),
+    /// From level 15. It is about to give up, and has given its kernel nothing.
+    ServedNothing,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

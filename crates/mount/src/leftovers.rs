@@ -11,14 +11,15 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::Duration;
 
-use glockworks_cluster::Origin;
 use glockworks_cluster::timing::LONGEST_PURGE;
+use glockworks_cluster::{Incarnation, Origin};
 use nix::sys::memfd::{MFdFlags, memfd_create};
+use nix::time::ClockId;
 
 use crate::durability::exposure::{make_anew, path_of};
 use crate::fuse::device::Device;
 use crate::linux::abort_switch;
-use crate::supervisor::Proof;
+use crate::supervisor::{Proof, Tenancy, Word};
 
 /// For the processes of a mount that has been taken away to notice. They may also go on serving it.
 const LINGERING: Duration = Duration::from_millis(500);
@@ -26,10 +27,14 @@ const LINGERING: Duration = Duration::from_millis(500);
 pub struct Leftovers {
     pub proof: Proof,
     device: Device,
-    /// `None` on a farm with no fence agent, which has no use for any of this.
+    /// `None` for a mount that no other node fences, which has no use for any of this.
     origin: Cell<Option<Origin>>,
     /// The connection, and its abort switch. The kernel takes that away with the last use of the mount.
     switch: OnceCell<(u64, File)>,
+    /// The cluster's id and the node's name, once it has had a member.
+    tenant: OnceCell<(u128, String)>,
+    /// Otherwise the proof is only in memory.
+    can_be_found: bool,
 }
 
 impl Leftovers {
@@ -56,14 +61,22 @@ impl Leftovers {
                 } else if has_dead_mount {
                     tracing::warn!("the last node may have left old pages or lock holders here");
                 }
+                // Whoever fences its member may yet find it clean.
+                if own.lineage != earlier.lineage {
+                    let aside = path.with_extension(format!("{:x}.proof", earlier.lineage));
+                    let _proves_less = std::fs::rename(&path, aside);
+                }
             }
         }
-        let proof = Proof::begin(match make_anew(&path, "no crash will leave proof of a purge") {
+        let file = make_anew(&path, "no crash will leave proof of a purge");
+        let can_be_found = file.is_some();
+        let proof = Proof::begin(match file {
             Some(file) => file,
             None => memfd_create("glockworks-proof", MFdFlags::MFD_CLOEXEC)?.into(),
         })?;
         origin.inspect(|&origin| proof.set_origin(origin));
-        Ok(Self { proof, device, origin: Cell::new(origin), switch: OnceCell::new() })
+        let (switch, tenant) = Default::default();
+        Ok(Self { proof, device, origin: Cell::new(origin), switch, tenant, can_be_found })
     }
 
     pub fn origin(&self) -> Option<Origin> {
@@ -82,7 +95,26 @@ impl Leftovers {
     /// Call before the new mount is served.
     pub fn note_mount(&self, connection: u64) -> io::Result<()> {
         let _only_once = self.switch.set((connection, abort_switch::open(connection)?));
+        if let Some((cluster_id, node)) = self.tenant.get().cloned() {
+            let mounted_at = ClockId::CLOCK_BOOTTIME.now()?.into();
+            self.proof.set_tenancy(&Tenancy { cluster_id, node, connection, mounted_at })?;
+        }
         self.proof.note_use()
+    }
+
+    /// Call before `member` is served. Returns whether its neighbours can ask about it.
+    pub fn note_member(
+        &self,
+        cluster_id: u128,
+        node: &str,
+        member: Incarnation,
+    ) -> io::Result<bool> {
+        // A file that had no room for its origin proves nothing, and must go on so.
+        if !self.can_be_found || self.proof.origin().is_none() {
+            return Ok(false);
+        }
+        self.tenant.get_or_init(|| (cluster_id, node.to_owned()));
+        self.proof.set(Word::Member, member).map(|()| true)
     }
 
     /// Whether the connection has ended, though the kernel may still have pages of it. That is so

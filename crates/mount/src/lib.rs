@@ -34,6 +34,7 @@ pub mod machine;
 mod metadata;
 mod mount;
 mod names;
+mod neighbours;
 mod node;
 mod old_kernels;
 mod pages;
@@ -58,6 +59,7 @@ pub use linux::mount_table::{
     writeback_settings,
 };
 pub use mount::{Mount, MountSettings, resolve};
+pub use neighbours::LocalMounts;
 pub use node::{Incarnation, NodeSettings, run};
 pub use requirements::Unfit;
 pub use service::{Ended, Membership, Service};

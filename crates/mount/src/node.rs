@@ -18,6 +18,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::cache::KernelCache;
 use crate::linux::blocking::Lane;
 use crate::linux::starvation::{self, Reliever, Report};
+use crate::supervisor::Word;
 use crate::{Ended, Membership, Mount, MountError, MountSettings};
 
 /// Of the node's memory: once for data read ahead, once for the backlog, and once for the kernel's
@@ -31,13 +32,14 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// In an unmount, the kernel lets go of the mount just after it has ended the connection.
 const UNMOUNT_PATIENCE: Duration = Duration::from_secs(1);
 /// For a node that is stopped while it joins, to finish that and then leave. A member that just
-/// vanishes, or was fenced and has not come back, costs its machine the power.
+/// vanishes, or was fenced and has not come back, costs its machine the power, or keeps its locks.
 const JOINING_PATIENCE: Duration = Duration::from_secs(5);
 const TRIAL_PAUSE: Duration = Duration::from_secs(3);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug)]
 pub struct NodeSettings {
+    pub cluster_id: u128,
     pub member: MemberSettings,
     pub filesystem: glockworks_fs::Settings,
     pub mount: MountSettings,
@@ -67,10 +69,11 @@ async fn live(environment: &Environment, mut settings: NodeSettings) -> Result<(
             _ = interrupt.recv() => {}
         }
     };
-    let stop = stop.shared();
+    let (stop, ip) = (stop.shared(), settings.member.ip);
     let stop_joining = async {
         stop.clone().await;
-        if environment.fence_agent.is_some() {
+        // On one machine, its neighbours can see for themselves.
+        if environment.fence_agent.is_some() || !ip.is_loopback() {
             sleep(JOINING_PATIENCE).await;
         }
     };
@@ -100,6 +103,20 @@ async fn live(environment: &Environment, mut settings: NodeSettings) -> Result<(
             let Some(node) = node.await? else { return Ok(()) };
             let (relief, filesystem) = (Tasks::default(), node.filesystem.clone());
             relief.spawn(relieve_the_starved(filesystem.clone(), mount.cache()));
+            let (member, leftovers) = (Rc::clone(&node.member), Rc::clone(&mount.leftovers));
+            let can_be_asked = leftovers
+                .note_member(settings.cluster_id, &settings.member.name, member.incarnation())
+                .map_err(|source| MountError::Mount {
+                    path: settings.mount.mount_point.clone(),
+                    source,
+                })?;
+            if can_be_asked {
+                relief.spawn(async move {
+                    member.proof_is_awaited().await;
+                    let _or_a_lapse_hides =
+                        leftovers.proof.set(Word::Guarded, member.incarnation());
+                });
+            }
             match mount.serve(filesystem, &node, stop.clone()).await? {
                 Ended::Stopped => return Ok(()),
                 Ended::Fenced if node.was_aborted().await => return Err(MountError::Aborted),

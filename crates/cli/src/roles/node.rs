@@ -101,6 +101,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         }
         spawn(super::precedence::take_while_hosting(Rc::clone(&environment.observer)));
         let settings = NodeSettings {
+            cluster_id: config.cluster_id,
             member,
             filesystem: glockworks_fs::Settings {
                 memory_bytes: config.nodes.memory.0,

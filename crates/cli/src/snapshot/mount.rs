@@ -91,6 +91,7 @@ async fn serve(config: &Config, name: &str, mount_point: &Path) -> Result<()> {
         timing: member.timing,
     };
     let node = NodeSettings {
+        cluster_id: own.cluster_id,
         member,
         filesystem: glockworks_fs::Settings {
             memory_bytes: config.nodes.memory.0,

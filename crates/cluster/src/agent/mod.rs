@@ -40,7 +40,10 @@ pub trait FenceAgent {
     /// Whether the disk cannot be trusted to stop a dead member's writes, so that this must.
     fn stops_writes(&self) -> bool;
 
-    /// The machines that it knows by name. If it stops writes, no other may use the disk.
+    /// Otherwise it only cuts a machine off from the disk, which leaves it its old pages.
+    fn cuts_power(&self) -> bool;
+
+    /// The machines that it knows by name. If there are any, no other may mount.
     fn machines(&self) -> Vec<String>;
 }
 
@@ -169,6 +172,10 @@ impl FenceAgent for CommandAgent {
 
     fn stops_writes(&self) -> bool {
         self.settings.is_alone
+    }
+
+    fn cuts_power(&self) -> bool {
+        self.settings.cuts_power
     }
 
     fn machines(&self) -> Vec<String> {

@@ -39,6 +39,11 @@ pub enum AgentRefusal {
          looking at another machine; correct its options under [fence_agent.machines]"
     )]
     WrongMachine { machine: String, program: String },
+    #[error(
+        "{0} could not be fenced if etcd lost its data; list it under [fence_agent.machines], as \
+         the others are"
+    )]
+    Unlisted(String),
 }
 
 impl CommandAgent {
@@ -65,7 +70,11 @@ impl CommandAgent {
         question.insert("action", "status".into());
         let answer = self.run(machine, self.command_about(machine), &question, None);
         let (answer, machine) = (answer.await.map_err(cannot_run)?, machine.to_owned());
+        let listed = &self.settings.machines;
         match answer.status.code() {
+            Some(0) if !listed.is_empty() && !listed.contains_key(&machine) => {
+                Err(AgentRefusal::Unlisted(machine))
+            }
             Some(0) => Ok(()),
             Some(IS_OFF) if cuts_power => Err(AgentRefusal::WrongMachine { machine, program }),
             _ => Err(AgentRefusal::NoStatus { machine, program, answer: answer.to_string() }),

@@ -1,6 +1,6 @@
 //! What one master has seen of each member. Pure; times are from an attentive clock.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -156,6 +156,8 @@ pub struct Evidence {
     pub timing: Timing,
     /// Every member of the view, and every other process that is connected.
     witnesses: BTreeMap<Incarnation, Witness>,
+    /// Those that the view has yet to record.
+    pub proofs: BTreeSet<Duty>,
     ticked_at: Instant,
     /// The view's `disk_serial`, and when it last moved.
     sign_of_life: (u64, Instant),
@@ -175,6 +177,7 @@ impl Evidence {
             me,
             timing,
             witnesses: BTreeMap::new(),
+            proofs: BTreeSet::new(),
             ticked_at: now,
             sign_of_life: (view.disk_serial, now),
             last_served_at: None,
@@ -196,6 +199,7 @@ impl Evidence {
             self.witnesses.entry(member).or_default().is_member = true;
         }
         self.witnesses.retain(|_, witness| witness.linked || witness.is_member);
+        self.proofs.retain(|&duty| view.lacks_proof(duty));
         if view.disk_serial != self.sign_of_life.0 {
             self.sign_of_life = (view.disk_serial, now);
         }
@@ -279,6 +283,10 @@ impl Evidence {
         self.witnesses.get(&member).is_some_and(|witness| {
             witness.is_heard(now) && witness.disk_silence + lease < self.timing.disk_silence
         })
+    }
+
+    pub fn note_proof(&mut self, duty: Duty, view: &View) {
+        self.proofs.extend(view.lacks_proof(duty).then_some(duty));
     }
 
     pub fn handed_back(&mut self, member: Incarnation, back: HandBack) {

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use glockworks_lock::{Incarnation, MasterId};
-use glockworks_net::Build;
+use glockworks_net::{Build, LEVEL_OF_0_6};
 use glockworks_runtime::Instant;
 
 use super::evidence::{Evidence, Trouble, Witness};
@@ -75,6 +75,7 @@ impl Judge {
         hearing.consider_serving();
         hearing.judge_members();
         hearing.admit();
+        hearing.judge_power(view);
         hearing.assign_recoveries();
         hearing.pass_duties_on();
         Some(hearing.draft).filter(|draft| !draft.changes().is_empty())
@@ -238,6 +239,11 @@ impl Hearing<'_> {
     }
 
     fn obey_orders(&mut self) {
+        for &duty in &self.evidence.proofs {
+            if self.view().lacks_proof(duty) {
+                self.draft.push(Change::Proof(duty));
+            }
+        }
         for (member, witness) in self.evidence.all() {
             if witness.is_condemned && self.view().is_live(member) {
                 self.draft.push(Change::MarkDead { member, cause: Cause::Ordered });
@@ -314,6 +320,31 @@ impl Hearing<'_> {
             {
                 self.draft.push(Change::Admit { member, candidate });
             }
+        }
+    }
+
+    /// A power cut shows when a member is admitted to a view in which nobody is heard, and either its
+    /// machine has been booted since, or this master has started since they fell silent.
+    fn judge_power(&mut self, before: &View) {
+        let view = self.view();
+        let joined_by = |epoch| {
+            let is_old = move |id| view.members.get(&id).is_some_and(|it| it.joined_epoch <= epoch);
+            self.evidence.all().filter(move |&(id, _)| is_old(id)).map(|(_, witness)| witness)
+        };
+        let are_silent = |epoch| {
+            joined_by(epoch).next().is_some() && joined_by(epoch).all(|it| !it.is_heard(self.now))
+        };
+        let newcomers = || view.members.values().filter(|it| it.joined_epoch > before.epoch);
+        let shows_now = || {
+            newcomers().any(|it| it.has_mount && it.origin.is_some())
+                && are_silent(before.epoch)
+                && (newcomers().any(|it| before.shows_boot(it.origin, &it.predecessors))
+                    || joined_by(before.epoch).all(|it| it.candidate.is_none()))
+        };
+        let cut = (view.power_cut().filter(|&epoch| are_silent(epoch)))
+            .or_else(|| shows_now().then_some(before.epoch));
+        if view.level >= LEVEL_OF_0_6 && cut != view.power_cut() {
+            self.draft.push(Change::PowerCut(cut));
         }
     }
 

@@ -196,6 +196,9 @@ fn log(change: &Change, before: &View, after: &View) {
             tracing::info!(epoch, node = node(member), %member, "member removed; its locks are free");
         }
         Change::RaiseLevel(level) => tracing::info!(epoch, level, "the protocol's level is raised"),
+        Change::Proof(duty) => tracing::info!(epoch, ?duty, "the dead have left no old pages"),
+        Change::PowerCut(Some(_)) => tracing::warn!(epoch, "every member has died at once"),
+        Change::PowerCut(None) => tracing::info!(epoch, "no machine is awaited any more"),
         Change::Swept => tracing::info!(epoch, "the disk is swept; slots are given out"),
         Change::DiskSerial(serial) => tracing::debug!(epoch, serial, "the ledger advanced"),
     }

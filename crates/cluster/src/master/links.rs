@@ -9,11 +9,11 @@ use glockworks_net::{Connection, LEVEL_OF_0_6, Revoked, Sender, Serial, full_siz
 use glockworks_runtime::{now, random, sleep, timeout, yield_now};
 
 use super::{Evidence, Server, State};
-use crate::View;
 use crate::gauge::{Gauge, SlightDelay};
 use crate::protocol::{Echo, Opening, ToMaster, ToMember, Wish};
 use crate::store::bounded;
 use crate::timing::{ABANDONED, PROBING, PULSE};
+use crate::{Duty, View};
 
 /// After this many messages with no pulse, the other connections get a turn. The pulse may be
 /// seconds behind in the same stream, so the messages stand in for it, at both ends.
@@ -184,6 +184,7 @@ fn handle(server: &Server, state: &mut State, member: Incarnation, message: ToMa
                 server.news.notify_one();
             }
         }
+        ToMaster::ServedNothing => state.evidence.note_proof(Duty::Fence(member), &state.view),
         ToMaster::Confirm(number) => {
             state.links.entry(member).and_modify(|link| link.confirm = Some(number));
             server.news.notify_one();

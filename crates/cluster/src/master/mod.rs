@@ -159,6 +159,10 @@ impl Server {
     fn take_order(&self, order: Order) {
         match order {
             Order::Fence(member) => self.state.borrow_mut().evidence.condemn(member),
+            Order::TakeAsOff(duty) => {
+                let State { evidence, view, .. } = &mut *self.state.borrow_mut();
+                evidence.note_proof(duty, view);
+            }
             Order::RaiseLevel(level) => self.judge.ordered_level.set(level),
             _ if self.judge.intent.get() == Intent::Retire => {}
             Order::Drain => self.judge.intent.set(Intent::Drain),

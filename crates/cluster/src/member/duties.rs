@@ -15,9 +15,10 @@ use tokio::sync::{Semaphore, oneshot};
 
 use super::turns::{RunOut, Turn};
 use super::{Notices, Standing};
-use crate::fencing::{Fencing, Finding, Step, lease_end};
+use crate::fencing::{Fencing, Finding, PROOF_STEP, Step, lease_end};
 use crate::lease::Revoked;
 use crate::ledger::{Ledger, Use};
+use crate::observer::FencingProgress;
 use crate::timing::LONGEST_PURGE;
 use crate::view::HandBack;
 use crate::{Cause, Duty, MemberEntry, MemberState, View};
@@ -146,7 +147,7 @@ impl Fencer {
             self.register.fencings.borrow_mut().insert(victim, (began, step.name()));
             let outcome = tokio::select! {
                 biased;
-                Ok(()) = &mut farewell, if matches!(step, Step::WaitOutLease { .. }) => {
+                Ok(()) = &mut farewell, if matches!(step, Step::WaitOutLease { .. } | Step::AwaitProof { .. }) => {
                     Ok(Finding::Farewell)
                 }
                 outcome = self.take_step(turn, step, (victim, entry), displaced) => outcome,
@@ -176,6 +177,7 @@ impl Fencer {
             anchor_ms = time("anchor"),
             agent_ms = time("agent"),
             lease_ms = time("lease"),
+            proof_ms = time(PROOF_STEP),
             replay_ms = time("replay"),
             free_ms = time("free"),
             "fencing done"
@@ -229,12 +231,15 @@ impl Fencer {
                 sleep_until(lease_end(last_renewal, lease)).await;
                 self.outwait_purge(entry).await;
             }
+            Step::AwaitProof { .. } if self.needs_proof_from(entry) => {
+                self.await_proof_from(turn, (victim, entry)).await?;
+            }
             Step::Replay { slot } => self.replay(slot).await?,
             Step::Free { slot } => {
                 self.write_record(&self.check_ledger(slot, decided).await?, slot, Use::Free)
                     .await?;
             }
-            Step::Done => {}
+            Step::AwaitProof { .. } | Step::Done => {}
         }
         Ok(Finding::Nothing)
     }
@@ -316,13 +321,22 @@ impl Fencer {
                 bridges.push((ledger.bridge(slot), lease));
             }
         }
-        for (bridge, lease) in bridges {
+        for &(bridge, lease) in &bridges {
             self.outwait_bridge(Revoked::AllOutside(era), bridge, (preempted_at, lease)).await;
         }
 
+        if let Some(lease) = bridges.iter().map(|&(_, lease)| lease).max() {
+            sleep_until(lease_end(preempted_at, lease)).await;
+            if self.needs_proof_from_strangers() {
+                let (fencings, all) = (&self.register.fencings, FencingProgress::EARLIER_ERAS);
+                fencings.borrow_mut().insert(all, (preempted_at, PROOF_STEP));
+                self.await_proof_from_strangers().await;
+                fencings.borrow_mut().remove(&all);
+            }
+        }
+
         let clean = async |slot| {
-            if let Use::Taken { lease } = usage(slot) {
-                sleep_until(lease_end(preempted_at, lease)).await;
+            if usage(slot) != Use::Free {
                 self.replay(slot).await?;
                 self.write_record(checked, slot, Use::Free).await?;
             }

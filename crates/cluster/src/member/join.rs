@@ -10,19 +10,19 @@ use std::time::Duration;
 
 use glockworks_disk::{Disk, DiskError, DiskFuture, HoldableDisk, Key};
 use glockworks_lock::{Client, ClientSettings};
-use glockworks_net::{Build, NetError, Network, Service, WrongLevel};
+use glockworks_net::{Build, LEVEL_OF_0_6, NetError, Network, Service, WrongLevel};
 use glockworks_runtime::{Tasks, now, random, sleep, timeout};
 use tokio::sync::Notify;
 
 use super::power::PowerCut;
 use super::{
     Anchor, Calling, Calls, Core, Duties, Fencer, Flushes, Health, Hindsight, Lease, Life, Locking,
-    Locks, Masters, Member, Notices, Recovery, Register, Standing,
+    Locks, Masters, Member, Neighbours, Notices, Recovery, Register, Standing,
 };
 use crate::gauge::Grade;
 use crate::ledger::{self, Ledger, Use};
 use crate::observer::Observer;
-use crate::protocol::Wish;
+use crate::protocol::{ToMaster, Wish};
 use crate::timing::{ATTEMPT, Backoff, NODE_SILENCE, PULSE};
 use crate::view::Candidate;
 use crate::{
@@ -48,6 +48,7 @@ pub struct Environment {
     pub recovery: Rc<dyn Recovery>,
     /// `None` on a farm that has chosen to do without one.
     pub fence_agent: Option<Rc<dyn FenceAgent>>,
+    pub neighbours: Option<Rc<dyn Neighbours>>,
     // This notices a device that has gone back to an old copy, whose data nodes would otherwise
     // believe. The gain was not measured. It is off because it makes a renewal two round trips, and
     // the block store's client has a check of its own. It is turned on for every `[device]`. See
@@ -84,6 +85,7 @@ impl Environment {
             open_disk,
             recovery,
             fence_agent: None,
+            neighbours: None,
             hindsight: None,
             trace: None,
             observer,
@@ -175,7 +177,11 @@ pub enum JoinError {
 impl Member {
     /// Ends an incarnation that is being stopped before its owner is ready for a clean
     /// [`leave`](Self::leave). The others replay its slot, but its key does not outlast it.
+    /// The owner must have served nothing under it, so its machine keeps its power.
     pub async fn abandon(&self) {
+        if self.view().level >= LEVEL_OF_0_6 {
+            self.core.masters.broadcast(&ToMaster::ServedNothing);
+        }
         self.give_up("it was stopped while it was starting");
         withdraw_key(&*self.core.disk, Key(self.incarnation().0)).await;
     }
@@ -270,6 +276,14 @@ impl Member {
             return Err(JoinError::TooManySlots(settings.slots));
         }
         refuse_old_disk(environment, &*disk, &view, settings.slots).await?;
+        // A new era spares a whole machine on the word of one member there.
+        let mut origin = settings.origin;
+        if let Some((origin, neighbours)) = origin.as_mut().zip(environment.neighbours.as_ref())
+            && !view.swept
+            && environment.fence_agent.is_some()
+        {
+            origin.has_leftovers |= neighbours.has_stranger(&settings.name, view.era).await;
+        }
         let incarnation = view.era.incarnation(random());
         registered.set(Some((Rc::clone(&disk), Key(incarnation.0))));
         disk.register(Key(incarnation.0)).await?;
@@ -294,7 +308,7 @@ impl Member {
                 shunned_slots: settings.shunned_slots.clone(),
                 has_mount: settings.has_mount,
                 sentry: settings.sentry,
-                origin: settings.origin,
+                origin,
                 predecessors: view.predecessors_of(settings),
             },
             timing: settings.timing,

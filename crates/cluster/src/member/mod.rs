@@ -6,7 +6,7 @@
 //! | From the top | Files |
 //! |---|---|
 //! | `Core` | `masters` (connections), `join` |
-//! | `Fencer` | `duties`, `turns`, `notices` and `power`: fencing others |
+//! | `Fencer` | `duties`, `turns`, `notices`, `power` and `proof`: fencing others |
 //! | `Standing` | `health` (grading the links), `lease`, `bridge`, `anchor` (the ledger), `holding` |
 //! | `Locking` | `locks`, `records`, `inspect` |
 //! | `Calling` | `calls`, `peers` |
@@ -31,6 +31,7 @@ mod masters;
 mod notices;
 mod peers;
 mod power;
+mod proof;
 mod records;
 mod standing;
 mod turns;
@@ -63,6 +64,7 @@ pub use self::locks::{Holder, Keeper, LongJob};
 use self::locks::{Locking, Locks};
 use self::masters::Masters;
 use self::notices::Notices;
+pub use self::proof::{Former, Neighbours};
 pub use self::records::{RecordCall, RecordLocks};
 use self::standing::Standing;
 use crate::observer::Observer;
@@ -429,6 +431,7 @@ impl Core {
             self.drop_departed_peers(&view);
             self.notices.forget_departed(&view);
         }
+        self.note_power_cut(&view);
         self.take_up_duties(&view);
         self.announce();
     }

@@ -17,7 +17,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use glockworks_disk::Key;
 use glockworks_lock::Incarnation;
-use glockworks_net::Service;
+use glockworks_net::{LEVEL_OF_0_6, Service};
 use glockworks_runtime::{Instant, now, sleep, timeout, timeout_at};
 
 use super::duties::{Failure, finish_all};
@@ -31,8 +31,8 @@ use crate::{Cause, FenceAgent, Leash, MemberEntry, MemberState, View};
 /// For a machine that may be running to join again, once its kernel's cache is empty.
 const RESTART_PATIENCE: Duration = Duration::from_secs(3);
 
-/// What a member concludes if its own machine's member from before the boot is still in the view: nobody
-/// was left to fence that.
+/// The masters record one in the view. Below level 15 they cannot, so a member concludes it if its
+/// own machine's member from before the boot is still there: nobody was left to fence that.
 #[derive(Clone, Copy)]
 pub struct PowerCut {
     /// Those who had joined by then get until this time to come back with a new boot as their proof.
@@ -42,13 +42,10 @@ pub struct PowerCut {
 
 impl PowerCut {
     pub fn shown_by(view: &View, settings: &MemberSettings) -> Option<Self> {
-        let boot = settings.origin?.boot;
-        let is_from_before = |member| view.members[member].origin.is_some_and(|it| it.boot != boot);
         let until = now() + settings.timing.boot;
-        view.predecessors_of(settings)
-            .iter()
-            .any(is_from_before)
-            .then_some(Self { epoch: view.epoch, until })
+        let is_shown = view.level < LEVEL_OF_0_6
+            && view.shows_boot(settings.origin, &view.predecessors_of(settings));
+        is_shown.then_some(Self { epoch: view.epoch, until })
     }
 }
 
@@ -70,7 +67,17 @@ impl Member {
 }
 
 impl Fencer {
-    fn agent(&self) -> Option<&dyn FenceAgent> {
+    /// The time runs from when this process first hears of it.
+    pub(super) fn note_power_cut(&self, view: &View) {
+        let known = &self.environment.power_cut;
+        if let Some(epoch) = view.power_cut()
+            && known.get().is_none_or(|it| it.epoch != epoch)
+        {
+            known.set(Some(PowerCut { epoch, until: now() + self.timing.boot }));
+        }
+    }
+
+    pub(super) fn agent(&self) -> Option<&dyn FenceAgent> {
         self.environment.fence_agent.as_deref()
     }
 
@@ -147,8 +154,14 @@ impl Fencer {
         if turn.powered_off.borrow().contains(&entry.name) {
             return Ok(());
         }
-        let is_spared = || self.view.borrow().successor_of(member).is_some();
-        let is_up = || self.view.borrow().live().any(|(_, other)| other.name == entry.name);
+        // Only a successor's key shows that the member's writes have ended too.
+        let is_spared = || {
+            let view = self.view.borrow();
+            view.successor_of(member).is_some()
+                || (view.course_of(turn.duty).has_proof && !agent.stops_writes())
+        };
+        let is_up =
+            || is_spared() || self.view.borrow().live().any(|(_, other)| other.name == entry.name);
         // It died with the whole farm, and so is probably booting as this machine was.
         if let Some(PowerCut { epoch, until }) = self.environment.power_cut.get()
             && entry.joined_epoch <= epoch

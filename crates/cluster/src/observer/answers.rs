@@ -44,6 +44,11 @@ pub struct FencingProgress {
     pub age: Duration,
 }
 
+impl FencingProgress {
+    /// As the victim of a sweep. No member has this number.
+    pub const EARLIER_ERAS: Incarnation = Incarnation(0);
+}
+
 /// Since the process started, through all its incarnations.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Totals {

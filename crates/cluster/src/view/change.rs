@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use super::history::Step;
 use super::{
-    Candidate, Cause, HandBack, MasterEntry, MemberEntry, MemberState, SHUNNED_SLOTS_MAX, View,
-    shards,
+    Candidate, Cause, Duty, HandBack, MasterEntry, MemberEntry, MemberState, SHUNNED_SLOTS_MAX,
+    View, shards,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +62,10 @@ pub enum Change {
         back: HandBack,
         to: Incarnation,
     },
+    /// From level 15.
+    Proof(Duty),
+    /// From level 15. `None` once it is over.
+    PowerCut(Option<u64>),
 }
 
 impl Change {
@@ -155,12 +159,19 @@ impl View {
                 self.members.remove(&member);
                 self.rota.forget_member(member);
             }
-            Change::RaiseLevel(level) => self.level = level,
+            Change::RaiseLevel(level) => {
+                self.level = level;
+                let answered =
+                    Vec::from_iter(self.live().flat_map(|(_, it)| it.predecessors.clone()));
+                answered.into_iter().for_each(|earlier| self.note_proof(Duty::Fence(earlier)));
+            }
             Change::Swept => {
                 self.swept = true;
                 self.rota.forget_sweep();
             }
             Change::PassOn { ref back, to } => self.pass_on(back, to),
+            Change::Proof(duty) => self.note_proof(duty),
+            Change::PowerCut(epoch) => self.rota.power_cut = epoch,
             Change::DiskSerial(serial) => self.disk_serial = self.disk_serial.max(serial),
         }
     }
@@ -194,6 +205,7 @@ impl View {
             predecessors,
         } = candidate;
         self.roster_epoch = self.epoch;
+        predecessors.iter().for_each(|&earlier| self.note_proof(Duty::Fence(earlier)));
         self.members.entry(member).or_insert(MemberEntry {
             name,
             build,

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use glockworks_lock::Incarnation;
+use glockworks_net::LEVEL_OF_0_6;
 use serde::{Deserialize, Serialize};
 
 use super::{MemberState, View};
@@ -48,6 +49,8 @@ pub struct Course {
     pub trouble: Option<(String, String)>,
     /// The agent has succeeded against these machines. Another run would hit them as they boot.
     pub powered_off: BTreeSet<String>,
+    /// The dead show no old pages, by the word of a member on their machine or of an operator.
+    pub has_proof: bool,
 }
 
 /// The part of the view that only level 15 and later have.
@@ -56,6 +59,8 @@ pub struct Rota {
     courses: BTreeMap<Duty, Course>,
     /// In place of the elder.
     sweeper: Option<Incarnation>,
+    /// All who had joined by this epoch have died together, so their machines are probably booting.
+    pub power_cut: Option<u64>,
 }
 
 impl Rota {
@@ -97,12 +102,32 @@ impl View {
             failures: BTreeMap::new(),
             trouble: None,
             powered_off: BTreeSet::new(),
+            has_proof: false,
         };
         self.rota.courses.get(&duty).unwrap_or(&UNEVENTFUL)
     }
 
     pub(crate) fn failures_at(&self, duty: Duty, member: Incarnation) -> u32 {
         self.course_of(duty).failures.get(&member).copied().unwrap_or(0)
+    }
+
+    /// Proof may come before its member is marked dead.
+    pub(crate) fn lacks_proof(&self, duty: Duty) -> bool {
+        let is_ahead = match duty {
+            Duty::Fence(member) => self.members.contains_key(&member),
+            Duty::Sweep => !self.swept,
+        };
+        self.level >= LEVEL_OF_0_6 && is_ahead && !self.course_of(duty).has_proof
+    }
+
+    pub(super) fn note_proof(&mut self, duty: Duty) {
+        if self.lacks_proof(duty) {
+            self.rota.courses.entry(duty).or_default().has_proof = true;
+        }
+    }
+
+    pub(crate) fn power_cut(&self) -> Option<u64> {
+        self.rota.power_cut
     }
 
     pub(super) fn pass_on(&mut self, back: &HandBack, to: Incarnation) {

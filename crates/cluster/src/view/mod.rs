@@ -42,7 +42,7 @@ impl Era {
         Incarnation((self.0 & Self::TAG_MASK) << Self::OWN_BITS | own)
     }
 
-    pub(crate) fn includes(self, incarnation: Incarnation) -> bool {
+    pub fn includes(self, incarnation: Incarnation) -> bool {
         incarnation.0 >> Self::OWN_BITS == self.0 & Self::TAG_MASK
     }
 }
@@ -114,7 +114,7 @@ pub struct MemberEntry {
     /// If so, its machine's kernel caches pages of the volume.
     pub has_mount: bool,
     pub sentry: Option<crate::Sentry>,
-    /// Only on a farm with a fence agent.
+    /// Release 0.5.0 gives one only on a farm with a fence agent.
     pub origin: Option<Origin>,
     /// The earlier members of its machine that it answers for.
     pub predecessors: Vec<Incarnation>,

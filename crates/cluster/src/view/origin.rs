@@ -44,6 +44,12 @@ impl View {
         self.members.iter().filter(is_earlier).map(|(&id, _)| id).take(PREDECESSORS_MAX).collect()
     }
 
+    /// Whether the machine of a member with this origin has been booted since these `predecessors`.
+    pub(crate) fn shows_boot(&self, origin: Option<Origin>, predecessors: &[Incarnation]) -> bool {
+        let mut earlier = predecessors.iter().filter_map(|it| self.members.get(it)?.origin);
+        origin.is_some_and(|own| earlier.any(|it| it.boot != own.boot))
+    }
+
     /// The live member that answers for `member`.
     pub fn successor_of(&self, member: Incarnation) -> Option<Incarnation> {
         self.live().find(|(_, other)| other.predecessors.contains(&member)).map(|(id, _)| id)

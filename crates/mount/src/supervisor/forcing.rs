@@ -69,6 +69,13 @@ pub fn abort_if_abandoned(mount_point: &Path) -> io::Result<()> {
     Ok(())
 }
 
+/// Lets the mount's supervisor and undertaker go on, if a signal has stopped them.
+pub fn wake_keepers(connection: u64) {
+    for keeper in [NAME, undertaker::NAME].into_iter().flat_map(|name| keepers(connection, name)) {
+        let _has_ended = kill(Pid::from_raw(keeper as i32), Signal::SIGCONT);
+    }
+}
+
 /// Any user can give a process the name of one of ours.
 fn roots_processes() -> impl Iterator<Item = u32> {
     let is_roots = |&process: &u32| {

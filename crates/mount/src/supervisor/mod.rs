@@ -34,6 +34,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::StreamExt;
 use futures::future::{Fuse, FusedFuture, LocalBoxFuture};
+use glockworks_cluster::Incarnation;
 use glockworks_fs::interface::Deadline;
 use glockworks_runtime::{block_on, now, sleep, sleep_until};
 use nix::errno::Errno;
@@ -47,9 +48,9 @@ pub use self::board::Board;
 use self::channel::{Charge, Order, Report};
 use self::cover::Cover;
 pub use self::ends::HIDDEN_END;
-pub use self::forcing::{abort_if_abandoned, empty_and_abort};
+pub use self::forcing::{abort_if_abandoned, empty_and_abort, wake_keepers};
 pub use self::link::{Link, Listing};
-pub use self::proof::Proof;
+pub use self::proof::{Proof, Tenancy, Word};
 use self::undertaker::{Life, certain_life_of, life_of};
 use crate::MountError;
 use crate::fuse::device::Device;
@@ -67,6 +68,8 @@ pub const LEASE_MARGIN: Duration = Duration::from_millis(250);
 /// for long enough to hide a restart of the store.
 const SHORTEST_HOLD: Duration = Duration::from_secs(3);
 const REPLACEMENT_PAUSE: Duration = Duration::from_millis(100);
+/// For the question of a node that is fencing this one.
+const LOOK_INTERVAL: Duration = Duration::from_millis(10);
 const NAME: &str = "glock-supervise";
 
 /// A thread that starts a process. It waits for as long as a user holds the lock of `/proc`, so no
@@ -148,9 +151,9 @@ async fn supervise_over(
     let machine: Rc<dyn Machine> = Rc::new(Linux::new(device.clone()));
     let board = Board::open(&file, Rc::clone(&machine))?;
     // It stays open, and so locked, after the switch has been used.
-    let proof = Rc::new(Proof::from(proof));
+    let proof = Some(Proof::from(proof));
     let switch = AbortSwitch::of(&device, mount_point, connection, bell.clone());
-    let switch = Some((switch, device.clone(), Rc::clone(&proof)));
+    let switch = Some((switch, device.clone()));
     sentry.map(|it| sentry::post(it, &post, &device, &file)).transpose()?;
     let first_undertaker = undertaker::engage(descriptors, bell.as_deref(), charge.clone()).await?;
     if !board.take_office(number) {
@@ -171,8 +174,16 @@ async fn supervise_over(
     };
     let background = BackgroundLimit::default();
     background.attach(connection);
-    let mut supervisor =
-        Supervisor { machine, board, background, orders, reports, forced: forced.fuse(), switch };
+    let mut supervisor = Supervisor {
+        machine,
+        board,
+        background,
+        orders,
+        reports,
+        forced: forced.fuse(),
+        switch,
+        proof,
+    };
     supervisor.report(Report::Watching);
     tokio::select! {
         biased;
@@ -207,6 +218,7 @@ pub fn in_this_process(
         reports,
         forced: Fuse::terminated(),
         switch: None,
+        proof: None,
     };
     let live = async move |died| {
         if let Some(Order::Watch(_)) = supervisor.orders.recv().await {
@@ -231,7 +243,9 @@ struct Supervisor {
     /// Ends when an operator wants the mount forced off.
     forced: Fuse<LocalBoxFuture<'static, ()>>,
     /// Until it has been used. The simulator has none.
-    switch: Option<(AbortSwitch, Device, Rc<Proof>)>,
+    switch: Option<(AbortSwitch, Device)>,
+    /// Nor has it this.
+    proof: Option<Proof>,
 }
 
 impl Supervisor {
@@ -266,7 +280,8 @@ impl Supervisor {
         let time_left = Deadline::LIMIT.saturating_sub(self.board.age_of_oldest_call());
         let mut refuse_at = now() + time_left.max(SHORTEST_HOLD);
         let (mut purges_owed, mut is_handing_back, mut is_aborting) = (0, false, false);
-        let mut hide_at = Some(now() + ends::TIME_FOR_STATS);
+        let (stats_end, mut hide_at) = (now() + ends::TIME_FOR_STATS, None);
+        let (mut must_hide, mut fenced) = (false, None);
         let (mut hiding, mut hidden_early) = (Fuse::terminated(), FxHashSet::default());
         self.report(Report::Covering);
         loop {
@@ -278,7 +293,8 @@ impl Supervisor {
                     purges_owed += 1;
                     hidden_early.clear();
                     // A node can learn that it is fenced just after it has served a `stat`.
-                    hide_at = hide_at.or(Some(now()));
+                    hide_at = Some(stats_end);
+                    fenced = self.member_if(Word::Member);
                 }
                 Some(Order::Refuse) => refuse_at = now(),
                 Some(Order::HandBack) => is_handing_back = true,
@@ -289,9 +305,28 @@ impl Supervisor {
                 }
             }
             cover.purge.publish(&self.board);
-            if is_aborting && cover.purge.is_done() && hide_at.is_none() && hiding.is_terminated() {
+            let is_asked = self.member_if(Word::Fenced).inspect(|&it| fenced = Some(it)).is_some();
+            // A hidden end misleads programs, and is needed only once the locks can move.
+            if !must_hide
+                && (fenced.is_some() || is_aborting || self.member_if(Word::Guarded).is_none())
+            {
+                (must_hide, hide_at) = (true, Some(stats_end));
+            }
+            let is_clean =
+                must_hide && cover.purge.is_done() && hide_at.is_none() && hiding.is_terminated();
+            if let Some((proof, member)) = self.proof.as_ref().zip(fenced.take_if(|_| is_clean)) {
+                let _proves_less = proof.set(Word::Clean, member);
+            }
+            // The farm is waiting, perhaps for a page that one of a frozen daemon's calls has locked.
+            if is_asked && cover.purge.is_stuck() {
+                refuse_at = refuse_at.min(now());
+            }
+            if is_aborting && is_clean {
                 self.abort(&cover)?;
                 is_aborting = false;
+            }
+            if is_clean {
+                (0..std::mem::take(&mut purges_owed)).for_each(|_| self.report(Report::Purged));
             }
             // A node can be fenced just after it has asked, and then waits to hear of its purge.
             if is_handing_back && !is_aborting && purges_owed == 0 && hiding.is_terminated() {
@@ -303,9 +338,6 @@ impl Supervisor {
             // One locked page must not leave all the other files their ends.
             let is_at_rest = cover.purge.is_done() || cover.purge.standstill() >= LEASE_MARGIN;
             let may_hide = hide_at.is_some() && is_at_rest && hiding.is_terminated();
-            if cover.purge.is_done() && hide_at.is_none() {
-                (0..std::mem::take(&mut purges_owed)).for_each(|_| self.report(Report::Purged));
-            }
             tokio::select! {
                 biased;
                 next = self.orders.recv() => match next {
@@ -336,13 +368,19 @@ impl Supervisor {
                     cover.purge.go_around_unlisted_read(&self.board);
                 }
                 request = next_request(&mut reader) => cover.take(request),
+                // A purge wakes us by itself, and must not be cancelled before its patience ends.
+                () = sleep(LOOK_INTERVAL), if self.proof.is_some() && cover.purge.is_done() => {}
             }
         }
     }
 
+    fn member_if(&self, word: Word) -> Option<Incarnation> {
+        self.proof.as_ref()?.member_if(word)
+    }
+
     fn abort(&mut self, cover: &Cover) -> io::Result<()> {
-        let Some((switch, device, proof)) = self.switch.take() else { return Ok(()) };
-        if cover.purge.is_done() {
+        let Some((switch, device)) = self.switch.take() else { return Ok(()) };
+        if let Some(proof) = self.proof.as_ref().filter(|_| cover.purge.is_done()) {
             proof.note_purge(&device);
         }
         switch.abort(&device)

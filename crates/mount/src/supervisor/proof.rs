@@ -3,6 +3,9 @@
 //! A restart alone shows nothing, since a mount whose three processes were killed together looks
 //! just like one whose cache they had emptied. So whichever of them finishes the last purge says so
 //! in a file. They share one lock on it, which is free only when all three have gone.
+//!
+//! Through the same file, a node that fences this one from the same machine asks the supervisor to make
+//! the kernel *clean*: to drop every page, and hide the end of every file.
 
 use std::fs::File;
 use std::io;
@@ -10,8 +13,9 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-use glockworks_cluster::Origin;
+use glockworks_cluster::{Incarnation, Origin};
 use glockworks_runtime::{now, sleep};
+use serde::{Deserialize, Serialize};
 
 use crate::fuse::device::Device;
 
@@ -19,6 +23,31 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(20);
 /// The first byte is one of these, and the [`Origin`] follows.
 const MAY_HAVE_PAGES: u8 = 0;
 const EMPTY: u8 = 1;
+
+const TENANCY_OFFSET: u64 = 128;
+
+/// The offsets of words that each name a member.
+#[derive(Clone, Copy)]
+pub enum Word {
+    /// The last to be served.
+    Member = 64,
+    /// Its locks will not move without proof.
+    Guarded = 72,
+    /// It will never have a lease again, and the kernel is to be made clean.
+    Fenced = 80,
+    /// That has been done.
+    Clean = 88,
+}
+
+/// Whose mount it is.
+#[derive(Serialize, Deserialize)]
+pub struct Tenancy {
+    pub cluster_id: u128,
+    pub node: String,
+    pub connection: u64,
+    /// Since the boot.
+    pub mounted_at: Duration,
+}
 
 pub struct Proof(File);
 
@@ -53,6 +82,36 @@ impl Proof {
     pub fn set_origin(&self, origin: Origin) {
         let bytes = postcard::to_stdvec(&origin).expect("it is only numbers");
         let _proves_less = self.0.write_all_at(&bytes, 1).or_else(|_| self.0.set_len(0));
+    }
+
+    pub fn is_given_up(&self) -> bool {
+        self.0.try_lock_shared().is_ok() && self.0.unlock().is_ok()
+    }
+
+    pub fn tenancy(&self) -> Option<Tenancy> {
+        let mut bytes = [0; 512];
+        let length = self.0.read_at(&mut bytes, TENANCY_OFFSET).ok()?;
+        postcard::from_bytes(&bytes[..length]).ok()
+    }
+
+    pub fn set_tenancy(&self, tenancy: &Tenancy) -> io::Result<()> {
+        let bytes = postcard::to_stdvec(tenancy).expect("it is only a name and numbers");
+        self.0.write_all_at(&bytes, TENANCY_OFFSET)
+    }
+
+    pub fn get(&self, word: Word) -> Option<Incarnation> {
+        let mut bytes = [0; 8];
+        self.0.read_exact_at(&mut bytes, word as u64).ok()?;
+        Some(u64::from_le_bytes(bytes)).filter(|&it| it != 0).map(Incarnation)
+    }
+
+    pub fn set(&self, word: Word, member: Incarnation) -> io::Result<()> {
+        self.0.write_all_at(&member.0.to_le_bytes(), word as u64)
+    }
+
+    /// The last member to be served, if `word` names it.
+    pub fn member_if(&self, word: Word) -> Option<Incarnation> {
+        self.get(word).filter(|&it| self.get(Word::Member) == Some(it))
     }
 
     pub fn is_empty(&self) -> bool {

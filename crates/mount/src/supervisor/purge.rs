@@ -94,6 +94,10 @@ impl Purge {
         self.last_progress.elapsed()
     }
 
+    pub fn is_stuck(&self) -> bool {
+        !self.is_done() && self.standstill() >= STUCK_AFTER
+    }
+
     /// Call whenever it may have advanced.
     pub fn publish(&self, board: &Board) {
         if self.is_done() {

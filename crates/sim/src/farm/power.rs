@@ -140,6 +140,10 @@ impl FenceAgent for Agent {
         false
     }
 
+    fn cuts_power(&self) -> bool {
+        true
+    }
+
     fn machines(&self) -> Vec<String> {
         self.0.machines.borrow().keys().map(Host::to_string).collect()
     }

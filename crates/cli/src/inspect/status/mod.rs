@@ -8,9 +8,9 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::future::{join_all, join5};
 use glockworks_ceph::Review;
-use glockworks_cluster::observer::{Question, Summary};
+use glockworks_cluster::observer::{FencingProgress, Question, Summary};
 use glockworks_cluster::{
-    ClusterStatus, Duty, Incarnation, MemberState, StoreError, View, read_view,
+    ClusterStatus, Duty, Incarnation, MemberState, PROOF_STEP, StoreError, View, read_view,
 };
 use glockworks_disk::Headroom;
 use glockworks_fs::interface::Usage;
@@ -192,7 +192,7 @@ async fn gather(config: &Config) -> Result<Status> {
         nodes: processes::nodes(config, &survey, asked.as_ref(), &summaries),
         shards: Shards::count(&survey),
         fencings: survey.view.iter().flat_map(|view| fencings(view, &summaries)).collect(),
-        obstacles: survey.view.iter().flat_map(obstacles).collect(),
+        obstacles: survey.view.iter().flat_map(|view| obstacles(view, &summaries)).collect(),
         shortfalls: asked.iter().flat_map(|view| shortfalls(view, &summaries)).collect(),
         space,
         headroom,
@@ -223,8 +223,33 @@ fn fencings(view: &View, summaries: &Summaries) -> impl Iterator<Item = Fencing>
     })
 }
 
-fn obstacles(view: &View) -> impl Iterator<Item = String> {
+/// What to do about a duty that waits for proof.
+fn lack_of_proof(duty: Duty, view: &View, summaries: &Summaries) -> Option<String> {
+    let fencings = &summaries.get(&view.holder_of(duty)?)?.fencings;
+    let waits = |victim| fencings.iter().any(|it| it.victim == victim && it.step == PROOF_STEP);
+    match duty {
+        Duty::Fence(victim) => waits(victim).then(|| {
+            let node = &view.members[&victim].name;
+            format!(
+                "The locks of {node} wait for proof that its programs can read no old data. Let it \
+                 join again, or reboot it and mount. Or switch it off, and run `glockworks fence \
+                 {node} --is-off`"
+            )
+        }),
+        Duty::Sweep => waits(FencingProgress::EARLIER_ERAS).then(|| {
+            "All locks wait, since the disk has had nodes that etcd does not know. See that each \
+             machine which had it mounted is listed above, or has been off since. Then run \
+             `glockworks fence --earlier-nodes-are-off`"
+                .to_owned()
+        }),
+    }
+}
+
+fn obstacles(view: &View, summaries: &Summaries) -> impl Iterator<Item = String> {
     view.duties().filter_map(|duty| {
+        if let Some(advice) = lack_of_proof(duty, view, summaries) {
+            return Some(advice);
+        }
         let (who, why) = view.course_of(duty).trouble.as_ref()?;
         let task = match duty {
             Duty::Fence(victim) => format!("fence {}", view.members[&victim].name),

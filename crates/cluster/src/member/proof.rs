@@ -1,0 +1,115 @@
+//! What a dead member's locks wait for if no agent cuts its machine's power.
+//!
+//! The end of its lease proves nothing about its kernel, which shows mapped pages and the ends of files
+//! without asking. So the locks stay until one of these says that it shows none: the member's
+//! sentry, a later member on its machine, its [`Neighbours`], or an operator. In return, a node whose lease has
+//! merely lapsed need not hide the ends of its files.
+
+use std::future::pending;
+use std::time::Duration;
+
+use futures::future::LocalBoxFuture;
+use glockworks_net::LEVEL_OF_0_6;
+use glockworks_runtime::{sleep, timeout};
+
+use super::turns::{RunOut, Turn};
+use super::{Fencer, Member};
+use crate::timing::{LATE, PULSE};
+use crate::{Duty, Era, Incarnation, MemberEntry, Origin};
+
+const ASKING_PAUSE: Duration = Duration::from_millis(100);
+
+/// Members whose leases are over for good.
+#[derive(Clone, Copy, Debug)]
+pub enum Former {
+    Member(Incarnation, Origin),
+    AllOutside(Era),
+}
+
+/// The cluster's mounts on this machine, dead or alive. Under `glockworks up` that is all of them.
+pub trait Neighbours {
+    /// Has them empty the kernel's cache, and says whether it shows nothing of theirs by now.
+    fn are_clean(&self, whom: Former) -> LocalBoxFuture<'static, bool>;
+
+    /// Whether a node of that name may still show what it had in an era other than this one.
+    fn has_stranger(&self, name: &str, era: Era) -> LocalBoxFuture<'static, bool>;
+}
+
+impl Member {
+    /// Resolves once it is certain that none of this member's locks will move without proof.
+    pub async fn proof_is_awaited(&self) {
+        let core = &self.core;
+        core.until(|| core.candidate.origin.is_some() && core.view().level >= LEVEL_OF_0_6).await;
+    }
+}
+
+impl Fencer {
+    /// A member with no origin cannot give proof, and relies on none being asked for.
+    pub(super) fn needs_proof_from(&self, entry: &MemberEntry) -> bool {
+        entry.has_mount
+            && entry.origin.is_some()
+            && self.view.borrow().level >= LEVEL_OF_0_6
+            && !self.agent().is_some_and(|agent| agent.cuts_power())
+    }
+
+    /// Nothing says where the members of earlier eras ran, so an agent needs a list of all machines.
+    pub(super) fn needs_proof_from_strangers(&self) -> bool {
+        self.candidate.origin.is_some()
+            && self.view.borrow().level >= LEVEL_OF_0_6
+            && !self.agent().is_some_and(|it| it.cuts_power() && !it.machines().is_empty())
+    }
+
+    /// Call once its lease is over.
+    pub(super) async fn await_proof_from(
+        &self,
+        turn: &Turn,
+        (victim, entry): (Incarnation, &MemberEntry),
+    ) -> Result<(), RunOut> {
+        let origin = entry.origin.expect("no other member is asked for proof");
+        let is_beside = |other: Option<Origin>| other.is_some_and(|it| it.boot == origin.boot);
+        let own = self.candidate.origin;
+        // The farm has only this machine, and that has been booted since.
+        if entry.address.ip().is_loopback() && own.is_some() && !is_beside(own) {
+            return Ok(());
+        }
+        let may_another_ask =
+            || self.view().live().any(|(id, it)| id != self.incarnation && is_beside(it.origin));
+        let whom = is_beside(own).then_some(Former::Member(victim, origin));
+        let mut proof = std::pin::pin!(self.await_proof(turn.duty, whom));
+        while timeout(PULSE, &mut proof).await.is_err() {
+            if self.has_run_out(turn) && may_another_ask() {
+                return Err(RunOut("it found no proof that the old pages are gone".into()));
+            }
+        }
+        Ok(())
+    }
+
+    /// Call once their leases are over.
+    pub(super) async fn await_proof_from_strangers(&self) {
+        let are_all_here = self.agent().is_none() && self.candidate.address.ip().is_loopback();
+        let whom = are_all_here.then(|| Former::AllOutside(self.view.borrow().era));
+        self.await_proof(Duty::Sweep, whom).await;
+    }
+
+    async fn await_proof(&self, duty: Duty, neighbours: Option<Former>) {
+        let ask = async {
+            let Some((all, whom)) = self.environment.neighbours.as_ref().zip(neighbours) else {
+                return pending().await;
+            };
+            while !all.are_clean(whom).await {
+                sleep(ASKING_PAUSE).await;
+            }
+        };
+        let complain = async {
+            sleep(LATE).await;
+            tracing::error!(?duty, "locks wait for proof; `glockworks status` says what to do");
+            pending().await
+        };
+        tokio::select! {
+            biased;
+            () = self.until(|| self.view.borrow().course_of(duty).has_proof) => {}
+            () = ask => {}
+            () = complain => {}
+        }
+    }
+}

@@ -1,0 +1,170 @@
+//! Asking the other mounts on this machine for proof, through their [`Proof`] files.
+//!
+//! This is what `glockworks up` has in place of a fence agent. It needs no network, and kills nothing.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::OwnedFd;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use futures::future::LocalBoxFuture;
+use glockworks_cluster::{Era, Former, Incarnation, Neighbours};
+
+use crate::durability::exposure::path_of;
+use crate::linux::procfs::{self, Unseen};
+use crate::linux::regions::Region;
+use crate::linux::{abort_switch, blocking};
+use crate::supervisor::{Proof, Tenancy, Word, wake_keepers};
+
+/// For a supervisor that is running to answer.
+const PATIENCE: Duration = Duration::from_millis(250);
+const LOOK_INTERVAL: Duration = Duration::from_millis(5);
+
+#[derive(Clone, Copy)]
+pub struct LocalMounts {
+    pub cluster_id: u128,
+    pub boot: u64,
+}
+
+/// A mount that has served a member of the cluster.
+struct Neighbour {
+    proof: Proof,
+    member: Incarnation,
+    tenancy: Tenancy,
+    /// Its programs are in our namespace of processes.
+    is_in_sight: bool,
+}
+
+impl Neighbours for LocalMounts {
+    fn are_clean(&self, whom: Former) -> LocalBoxFuture<'static, bool> {
+        let mounts = *self;
+        Box::pin(blocking::start(move || mounts.ask(whom).unwrap_or(false)))
+    }
+
+    fn has_stranger(&self, name: &str, era: Era) -> LocalBoxFuture<'static, bool> {
+        let (mounts, name) = (*self, name.to_owned());
+        let is_stranger = move |it: &Neighbour| {
+            it.tenancy.node == name
+                && !era.includes(it.member)
+                && !it.says_clean()
+                && !mounts.is_disused(it)
+        };
+        Box::pin(blocking::start(move || {
+            mounts.list().map_or(true, |all| all.iter().any(is_stranger))
+        }))
+    }
+}
+
+impl LocalMounts {
+    fn ask(self, whom: Former) -> io::Result<bool> {
+        let mut asked = self.list()?;
+        asked.retain(|it| match whom {
+            Former::Member(member, _) => it.member == member,
+            Former::AllOutside(era) => !era.includes(it.member),
+        });
+        if let (Former::Member(member, origin), []) = (whom, &asked[..]) {
+            // It has never been served, or a later member has cleaned up after it.
+            return self.has_proof(|proof| {
+                let is_kin = proof.origin().is_some_and(|it| it.lineage == origin.lineage);
+                is_kin || proof.get(Word::Clean) == Some(member)
+            });
+        }
+        asked.iter().try_for_each(|it| it.proof.set(Word::Fenced, it.member))?;
+        let began = Instant::now();
+        while began.elapsed() < PATIENCE
+            && !asked.iter().all(|it| it.says_clean() || it.proof.is_given_up())
+        {
+            std::thread::sleep(LOOK_INTERVAL);
+        }
+        asked.retain(|it| !it.says_clean() && !self.is_disused(it));
+        asked.iter().for_each(|it| wake_keepers(it.tenancy.connection));
+        Ok(asked.is_empty())
+    }
+
+    /// For a mount that has nobody left to answer for it. Nothing more can be opened on such a one.
+    fn is_disused(self, Neighbour { proof, tenancy, is_in_sight, .. }: &Neighbour) -> bool {
+        let Tenancy { connection, mounted_at, .. } = *tenancy;
+        let has_its_number =
+            |it: Tenancy| it.connection == connection && it.mounted_at > mounted_at;
+        abort_switch::open(connection).is_err_and(|it| it.kind() == io::ErrorKind::NotFound)
+            || self.has_proof(|it| it.tenancy().is_some_and(has_its_number)).unwrap_or(false)
+            || (*is_in_sight && proof.is_given_up() && !may_have_readers(connection))
+    }
+
+    fn list(self) -> io::Result<Vec<Neighbour>> {
+        let mut all = Vec::new();
+        self.visit(|proof, is_in_sight| {
+            if let Some(tenancy) = proof.tenancy().filter(|it| it.cluster_id == self.cluster_id)
+                && let Some(member) = proof.get(Word::Member)
+            {
+                all.push(Neighbour { proof, member, tenancy, is_in_sight });
+            }
+        })?;
+        Ok(all)
+    }
+
+    fn has_proof(self, is_wanted: impl Fn(&Proof) -> bool) -> io::Result<bool> {
+        let mut is_found = false;
+        self.visit(|proof, _| is_found |= is_wanted(&proof)).map(|()| is_found)
+    }
+
+    /// Shows `visit` the proof of each mount since the boot, and whether that mount is in sight.
+    fn visit(self, mut visit: impl FnMut(Proof, bool)) -> io::Result<()> {
+        let example = path_of("/".as_ref(), "proof");
+        let namespace = |path: &Path| Some(path.to_str()?.rsplit_once('-')?.0.to_owned());
+        let folder = example.parent().expect("it is in a folder");
+        for entry in unless_absent(fs::read_dir(folder))?.into_iter().flatten() {
+            let path = entry?.path();
+            if path.extension() == example.extension()
+                && let Some(file) =
+                    unless_absent(File::options().read(true).write(true).open(&path))?
+            {
+                let proof = Proof::from(OwnedFd::from(file));
+                if proof.origin().is_some_and(|it| it.boot == self.boot) {
+                    visit(proof, namespace(&path) == namespace(&example));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Neighbour {
+    fn says_clean(&self) -> bool {
+        // A daemon serves no member before it has cleaned up after the last.
+        self.proof.is_empty()
+            || self.proof.get(Word::Clean) == Some(self.member)
+            || self.proof.get(Word::Member).is_some_and(|it| it != self.member)
+    }
+}
+
+fn unless_absent<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+    match outcome {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}
+
+/// Whether a program may have a file of the mount mapped, or open for reading.
+fn may_have_readers(connection: u64) -> bool {
+    let may_read = |thread| reads(thread, connection).unwrap_or_else(|it| it != Unseen::Ended);
+    // A main thread that has ended shows no files.
+    let threads = |process| [process].into_iter().chain(procfs::threads_of(process).pop());
+    procfs::processes().map_or(true, |all| all.into_iter().flat_map(threads).any(may_read))
+}
+
+fn reads(thread: u32, connection: u64) -> Result<bool, Unseen> {
+    let is_on_it = |&it: &u32| procfs::device_behind(thread, it).is_ok_and(|it| it == connection);
+    for descriptor in procfs::descriptors_of(thread).into_iter().filter(is_on_it) {
+        let about = procfs::read_about_thread(thread, &format!("fdinfo/{descriptor}"));
+        let flags =
+            about.ok().and_then(|it| i32::from_str_radix(procfs::field_of(&it, "flags:")?, 8).ok());
+        if flags.is_none_or(|it| it & (libc::O_WRONLY | libc::O_PATH | libc::O_DIRECTORY) == 0) {
+            return Ok(true);
+        }
+    }
+    let maps = procfs::read_about_thread(thread, "maps")?;
+    let maps = String::from_utf8_lossy(&maps);
+    Ok(maps.lines().filter_map(Region::parse).any(|it| it.device == connection))
+}
