@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -33,6 +33,10 @@ pub struct CephDisk {
 struct Link {
     settings: Arc<CephSettings>,
     image: Image,
+    /// For the writes that [`Link::needs_guard`]. It is opened at the first, since that too waits for room.
+    guarded: OnceLock<Image>,
+    opening_guarded: Mutex<()>,
+    has_snapshots: AtomicBool,
     /// If the image is a snapshot.
     reader: Option<Reader>,
     keys: Keys,
@@ -50,7 +54,6 @@ struct State {
     open: BTreeMap<u64, Request>,
     order: Order,
     bytes_moved: u64,
-    bytes_written: u64,
     space: Space,
     /// For good: no request starts any more.
     has_ended: bool,
@@ -87,7 +90,6 @@ impl Link {
         if !state.has_ended {
             let (number, range) = (state.submissions, offset..offset + length);
             state.submissions += 1;
-            state.bytes_written += if let Transfer::Write(_) = transfer { length } else { 0 };
             state.order.add(number, range.clone(), !matches!(transfer, Transfer::Read));
             let (transfer, submitted) = (Some(transfer), Instant::now());
             state.open.insert(number, Request { range, transfer, submitted, answer });
@@ -105,25 +107,55 @@ impl Link {
         loop {
             let Some((number, range, transfer)) = self.state.lock().start() else { return };
             let lacks_key = !matches!(transfer, Transfer::Read) && !self.keys.is_registered();
-            if !lacks_key && range.end <= self.known_bytes() {
-                self.send(number, range, &transfer);
+            let needs_guard = self.needs_guard(&range, &transfer);
+            let image = if needs_guard { self.guarded.get() } else { Some(&self.image) };
+            if let Some(image) = image.filter(|_| !lacks_key && range.end <= self.known_bytes()) {
+                self.send(image, number, range, &transfer);
                 continue;
             }
             let link = Arc::clone(self);
             thread::spawn(move || {
                 let allowed = if lacks_key { link.require_disuse() } else { Ok(()) };
-                match link.reach(&range).and(allowed) {
-                    Ok(()) => link.send(number, range, &transfer),
+                let image = |()| if needs_guard { link.open_guarded() } else { Ok(&link.image) };
+                match link.reach(&range).and(allowed).and_then(image) {
+                    Ok(image) => link.send(image, number, range, &transfer),
                     Err(error) => link.finish(number, Err(error)),
                 }
             });
         }
     }
 
-    fn send(self: &Arc<Self>, number: u64, range: Range<u64>, transfer: &Transfer) {
+    /// A full pool refuses an unguarded write only if it lengthens an object. Under a snapshot any
+    /// write takes room, and unguarded ones would go on until the OSDs abort.
+    fn needs_guard(&self, range: &Range<u64>, transfer: &Transfer) -> bool {
+        matches!(transfer, Transfer::Write(_))
+            && range.end > self.settings.vital_bytes
+            && self.has_snapshots.load(Ordering::Relaxed)
+    }
+
+    fn open_guarded(&self) -> Result<&Image, DiskError> {
+        let _only_opener = self.opening_guarded.lock();
+        if let Some(image) = self.guarded.get() {
+            return Ok(image);
+        }
+        let image = Image::open(&self.image.pool, &self.settings.image, Access::GuardedWrite);
+        let image = image.map_err(failure)?;
+        // The image may have grown during the opening.
+        while image.size_bytes().map_err(failure)? < self.image.size_bytes().map_err(failure)? {
+            thread::sleep(POLL);
+        }
+        Ok(self.guarded.get_or_init(|| image))
+    }
+
+    /// Each hears of a growth or a snapshot by itself.
+    fn images(&self) -> impl Iterator<Item = &Image> {
+        [&self.image].into_iter().chain(self.guarded.get())
+    }
+
+    fn send(self: &Arc<Self>, image: &Image, number: u64, range: Range<u64>, transfer: &Transfer) {
         let (link, length) = (Arc::clone(self), (range.end - range.start) as usize);
         let then = move |outcome: Result<_, _>| link.finish(number, outcome.map_err(failure));
-        self.image.start(range.start, length, transfer, then);
+        image.start(range.start, length, transfer, then);
     }
 
     fn finish(self: Arc<Self>, number: u64, outcome: Result<Bytes, DiskError>) {
@@ -161,14 +193,19 @@ impl Link {
 
     /// The image may have grown, and librbd may have yet to hear of it.
     fn reach(&self, range: &Range<u64>) -> Result<(), DiskError> {
-        while range.end > self.image.size_bytes().map_err(failure)? {
+        while range.end > self.least_size_bytes()? {
             let size_bytes = self.afresh().and_then(|it| it.size_bytes()).map_err(failure)?;
             let size_bytes = if self.reader.is_some() { 0 } else { size_bytes };
             check_range(range.start, range.end - range.start, size_bytes, SECTOR_BYTES)?;
             thread::sleep(POLL);
         }
-        self.known_bytes.fetch_max(self.image.size_bytes().map_err(failure)?, Ordering::Relaxed);
+        self.known_bytes.fetch_max(self.least_size_bytes()?, Ordering::Relaxed);
         Ok(())
+    }
+
+    fn least_size_bytes(&self) -> Result<u64, DiskError> {
+        let lesser = |least: u64, image: &Image| image.size_bytes().map(|size| size.min(least));
+        self.images().try_fold(u64::MAX, lesser).map_err(failure)
     }
 
     fn afresh(&self) -> std::io::Result<Image> {
@@ -177,8 +214,18 @@ impl Link {
 
     fn knows_of_every_snapshot(&self) -> Result<bool, DiskError> {
         let all = self.afresh().and_then(|it| it.undated_snapshots()).map_err(failure)?;
+        self.has_snapshots.store(!all.is_empty(), Ordering::Relaxed);
+        self.images().try_fold(true, |so_far, image| {
+            let known = image.undated_snapshots().map_err(failure)?;
+            Ok(so_far && known.last().map(|it| it.id) >= all.last().map(|it| it.id))
+        })
+    }
+
+    /// Ceph's own commands make and delete snapshots too, with no word to us.
+    fn look_for_snapshots(&self) -> Result<(), DiskError> {
         let known = self.image.undated_snapshots().map_err(failure)?;
-        Ok(known.last().map(|it| it.id) >= all.last().map(|it| it.id))
+        self.has_snapshots.store(!known.is_empty(), Ordering::Relaxed);
+        Ok(())
     }
 
     fn leave(&self, key: Key) -> Result<(), DiskError> {
@@ -191,7 +238,7 @@ impl Link {
 
     fn sample_space(&self) -> Result<(), DiskError> {
         let take = |keys: Vec<Key>| Sample::take(&self.image.pool, keys.len()).map_err(failure);
-        let sample = self.keys.list().and_then(take);
+        let sample = self.look_for_snapshots().and_then(|()| self.keys.list()).and_then(take);
         self.state.lock().space.handle_sample(sample.clone().unwrap_or(None));
         sample
             .map(drop)
@@ -229,17 +276,22 @@ impl CephDisk {
     ) -> Result<Self, DiskError> {
         let size_bytes = image.size_bytes().map_err(failure)?;
         let (key, was_found_fit, state, quieter) = Default::default();
+        let (guarded, opening_guarded, has_snapshots) = Default::default();
         let link = Link {
             keys: Keys::new(&image.pool, &image.id().map_err(failure)?),
             known_bytes: size_bytes.into(),
             settings,
             image,
+            guarded,
+            opening_guarded,
+            has_snapshots,
             reader,
             key,
             was_found_fit,
             state,
             quieter,
         };
+        link.look_for_snapshots()?;
         Ok(Self { link: Arc::new(link), size_bytes })
     }
 
@@ -305,14 +357,16 @@ impl Disk for CephDisk {
         Box::pin(join(first, rest).map(|(first, rest)| first.and(rest).map(drop)))
     }
 
-    fn headroom(&self) -> DiskFuture<Option<Headroom>> {
+    fn headroom(&self, taken_bytes: u64) -> DiskFuture<Option<Headroom>> {
         let link = Arc::clone(&self.link);
         let ask = move || {
             link.require_life()?;
             let (mut state, now) = (link.state.lock(), Instant::now());
-            let written = state.bytes_written;
-            let wants_sample = state.space.wants_sample(now, written);
-            let answer = state.space.answer(now, written);
+            let wants_sample = state.space.wants_sample(now, taken_bytes);
+            let mut answer = state.space.answer(now, taken_bytes);
+            if let Answer::Known(Some(headroom)) = &mut answer {
+                headroom.charges_overwrites = link.has_snapshots.load(Ordering::Relaxed);
+            }
             drop(state);
             if wants_sample {
                 drop(link.aside(Link::sample_space));

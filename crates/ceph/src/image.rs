@@ -29,6 +29,8 @@ pub struct Image {
 pub enum Access<'a> {
     /// Ceph tells such a handle of every snapshot and growth, and waits up to 5 s for its answer.
     Write,
+    /// The same, through [`Pool::guarded_context`].
+    GuardedWrite,
     /// The image's size and snapshots stay as they were at the opening.
     Read,
     Snapshot(&'a str),
@@ -90,13 +92,17 @@ impl Image {
     pub fn open(pool: &Arc<Pool>, name: &str, access: Access) -> io::Result<Self> {
         let (library, name, mut handle) = (pool.library, CString::new(name)?, Handle::default());
         let (open, snapshot) = match access {
-            Access::Write => (library.rbd_open, None),
+            Access::Write | Access::GuardedWrite => (library.rbd_open, None),
             Access::Read => (library.rbd_open_read_only, None),
             Access::Snapshot(name) => (library.rbd_open_read_only, Some(CString::new(name)?)),
         };
         let snapshot = snapshot.as_ref().map_or(null(), |name| name.as_ptr());
+        let context = match access {
+            Access::GuardedWrite => pool.guarded_context(),
+            _ => pool.context(),
+        };
         // SAFETY: the pool is open, and the names outlive the call.
-        checked(unsafe { open(pool.context(), name.as_ptr(), &mut handle, snapshot) })?;
+        checked(unsafe { open(context, name.as_ptr(), &mut handle, snapshot) })?;
         Ok(Self { pool: Arc::clone(pool), handle })
     }
 

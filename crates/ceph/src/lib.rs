@@ -55,6 +55,8 @@ pub struct CephSettings {
     pub pool: String,
     pub image: String,
     pub encrypts: bool,
+    /// So much at the start of the image holds the leases, and is written however full the pool is.
+    pub vital_bytes: u64,
 }
 
 impl CephSettings {
@@ -211,9 +213,11 @@ impl CephClient {
     pub fn create_snapshot(&self, name: &str) -> DiskFuture<Snapshot> {
         let name = name.to_owned();
         self.connected(move |settings, pool| {
-            let created = settings.open(pool, Access::Write)?.create_snapshot(&name);
-            created.map_err(|error| failure_to_name(error, &name))?;
-            settings.snapshot(pool, &name)
+            let image = settings.open(pool, Access::Write)?;
+            image.create_snapshot(&name).map_err(|error| failure_to_name(error, &name))?;
+            let snapshot = settings.snapshot(pool, &name)?;
+            let undo = |error| image.delete_snapshot(&name).and(Err(error));
+            readers::prepare(pool, &snapshot).or_else(undo).map_err(failure).map(|()| snapshot)
         })
     }
 

@@ -19,6 +19,7 @@ pub struct Pool {
     pub name: String,
     pub client: Handle,
     context: Option<Handle>,
+    guarded_context: Option<Handle>,
 }
 
 pub fn checked(code: c_int) -> io::Result<usize> {
@@ -62,7 +63,8 @@ impl Pool {
         // SAFETY: the strings outlive the calls, and the client lasts until `pool` is dropped.
         unsafe {
             checked((library.rados_create)(&mut client, user.as_ptr()))?;
-            let pool = Self { library, name: settings.pool.clone(), client, context: None };
+            let name = settings.pool.clone();
+            let pool = Self { library, name, client, context: None, guarded_context: None };
             checked((library.rados_conf_read_file)(client, file.as_ptr()))?;
             for &(name, value) in options {
                 let (name, value) = (CString::new(name)?, CString::new(value)?);
@@ -75,19 +77,29 @@ impl Pool {
 
     /// Apart from connecting, since the same codes mean other things here.
     pub fn enter(mut self) -> io::Result<Self> {
-        let (name, mut context) = (CString::new(&*self.name)?, Handle::default());
-        // SAFETY: the client is connected, and the name outlives the call.
-        unsafe {
-            checked((self.library.rados_ioctx_create)(self.client, name.as_ptr(), &mut context))?;
-            // Otherwise a full pool holds up every write, even a lease's or a delete's.
-            (self.library.rados_set_pool_full_try)(context);
-        }
-        self.context = Some(context);
+        self.guarded_context = Some(self.new_context()?);
+        self.context = Some(self.new_context()?);
+        // SAFETY: the context has just been made.
+        unsafe { (self.library.rados_set_pool_full_try)(self.context()) };
         Ok(self)
     }
 
+    fn new_context(&self) -> io::Result<Handle> {
+        let (name, mut context) = (CString::new(&*self.name)?, Handle::default());
+        let create = self.library.rados_ioctx_create;
+        // SAFETY: the client is connected, and the name outlives the call.
+        checked(unsafe { create(self.client, name.as_ptr(), &mut context) }).map(|_| context)
+    }
+
+    /// Its requests are tried on a full pool, or no lease could be renewed there. They pass even an
+    /// OSD's last guard, so they must take only a bounded amount of room.
     pub fn context(&self) -> Handle {
         self.context.expect("the pool has been entered")
+    }
+
+    /// Its writes wait while the pool is full.
+    pub fn guarded_context(&self) -> Handle {
+        self.guarded_context.expect("the pool has been entered")
     }
 
     /// As the blocklist names it.
@@ -251,7 +263,7 @@ impl Drop for Pool {
     fn drop(&mut self) {
         // SAFETY: every image holds its pool, so none is left.
         unsafe {
-            if let Some(context) = self.context {
+            for context in self.context.into_iter().chain(self.guarded_context) {
                 (self.library.rados_ioctx_destroy)(context);
             }
             (self.library.rados_shutdown)(self.client);

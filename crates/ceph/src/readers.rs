@@ -32,11 +32,16 @@ fn unless<T>(outcome: io::Result<T>, is_fine: fn(&io::Error) -> bool) -> io::Res
     outcome.map(drop).or_else(|error| if is_fine(&error) { Ok(()) } else { Err(error) })
 }
 
+/// Makes the object that readers watch. A full pool would refuse that, so it is done with the snapshot.
+pub fn prepare(pool: &Pool, snapshot: &Snapshot) -> io::Result<()> {
+    pool.change_entry(&object_of(snapshot), ("opened", Some("yes")), None).map(drop)
+}
+
 impl Reader {
     pub fn enrol(image: &Image, snapshot: &Snapshot) -> io::Result<Self> {
         let (pool, object) = (Arc::clone(&image.pool), object_of(snapshot));
         unless(image.protect_snapshot(&snapshot.name), |it| it.kind() == ErrorKind::ResourceBusy)?;
-        pool.change_entry(&object, ("opened", Some("yes")), None)?;
+        prepare(&pool, snapshot)?;
         Ok(Self { _watch: Watch::begin(&pool, &object)?, pool, object })
     }
 

@@ -2,8 +2,7 @@
 //!
 //! Ceph's figures are seconds old, and a thousand nodes must not ask for them at every turn. So a
 //! handle keeps a sample, and allows itself only its part of the room during the time that a write
-//! can take to show. One that has written more waits, and is not refused, since it may have only
-//! overwritten.
+//! can take to show. One that has taken more waits, and is not refused, since its count may be too high.
 
 use std::collections::VecDeque;
 use std::io;
@@ -29,6 +28,8 @@ pub struct Sample {
     /// Until Ceph refuses.
     room_bytes: u64,
     writers: u64,
+    /// A quota counts whole objects, or each up to its last written byte.
+    has_quota: bool,
 }
 
 impl Sample {
@@ -70,14 +71,16 @@ impl Sample {
                 (stored_bytes, room_bytes) = (used, most.saturating_sub(used));
             }
         }
-        Ok(Some(Self { stored_bytes, room_bytes, writers: writers.max(1) as u64 }))
+        let has_quota = quota.quota_max_bytes > 0 || quota.quota_max_objects > 0;
+        Ok(Some(Self { stored_bytes, room_bytes, writers: writers.max(1) as u64, has_quota }))
     }
 
     fn headroom(self) -> Headroom {
         let total_bytes = self.stored_bytes + self.room_bytes;
         let reserve = (total_bytes / 20).max(256 << 20);
         let free_bytes = self.room_bytes.saturating_sub(reserve);
-        Headroom { free_bytes, stored_bytes: self.stored_bytes, total_bytes }
+        let grain_bytes = self.has_quota.then_some(1 << OBJECT_BITS);
+        Headroom { grain_bytes, ..Headroom::new(free_bytes, self.stored_bytes, total_bytes) }
     }
 }
 
@@ -87,11 +90,11 @@ pub enum Answer {
     Wait,
 }
 
-/// Pure: its caller takes the samples, and counts what the handle has written.
+/// Pure: its caller takes the samples, and counts the room that the handle has taken.
 #[derive(Default)]
 pub struct Space {
     sample: Option<Sample>,
-    /// When each recent sample was asked for, and what had been written by then. The first is the
+    /// When each recent sample was asked for, and what had been taken by then. The first is the
     /// last of those whose writes the newest sample is sure to show.
     marks: VecDeque<(Instant, u64)>,
     sampling: Option<(Instant, u64)>,
@@ -99,13 +102,13 @@ pub struct Space {
 
 impl Space {
     /// If so, the caller takes one and passes it to [`Self::handle_sample`].
-    pub fn wants_sample(&mut self, now: Instant, written_bytes: u64) -> bool {
-        let lasting = self.sample.filter(|&it| !self.has_used_its_part(it, written_bytes));
+    pub fn wants_sample(&mut self, now: Instant, taken_bytes: u64) -> bool {
+        let lasting = self.sample.filter(|&it| !self.has_used_its_part(it, taken_bytes));
         let life = Duration::from_secs(lasting.map_or(0, |it| it.room_bytes / BYTES_PER_SECOND));
         let is_old = |&(at, _): &(Instant, u64)| now - at >= life.clamp(LEAST_LIFE, LONGEST_LIFE);
         let wants = self.sampling.is_none() && self.marks.back().is_none_or(is_old);
         if wants {
-            self.sampling = Some((now, written_bytes));
+            self.sampling = Some((now, taken_bytes));
         }
         wants
     }
@@ -120,21 +123,21 @@ impl Space {
         self.sample = sample.or(self.sample);
     }
 
-    pub fn answer(&self, now: Instant, written_bytes: u64) -> Answer {
+    pub fn answer(&self, now: Instant, taken_bytes: u64) -> Answer {
         let Some(sample) = self.sample else {
             return if self.marks.is_empty() { Answer::Wait } else { Answer::Known(None) };
         };
         let waits = match sample.headroom().free_bytes {
             // Nobody is refused on old figures, unless the monitors are away.
             0 => self.sampling.is_some_and(|(since, _)| now - since < LEAST_LIFE),
-            _ => self.has_used_its_part(sample, written_bytes),
+            _ => self.has_used_its_part(sample, taken_bytes),
         };
         if waits { Answer::Wait } else { Answer::Known(Some(sample.headroom())) }
     }
 
-    fn has_used_its_part(&self, sample: Sample, written_bytes: u64) -> bool {
+    fn has_used_its_part(&self, sample: Sample, taken_bytes: u64) -> bool {
         let shown_bytes = self.marks.front().map_or(0, |&(_, bytes)| bytes);
-        (written_bytes - shown_bytes) * sample.writers > sample.room_bytes / 2
+        (taken_bytes - shown_bytes) * sample.writers > sample.room_bytes / 2
     }
 }
 
@@ -154,7 +157,12 @@ mod tests {
                 let stored_bytes = history.pop_front().unwrap();
                 if space.wants_sample(now, written) {
                     let room_bytes = total_bytes - stored_bytes;
-                    space.handle_sample(Some(Sample { stored_bytes, room_bytes, writers }));
+                    space.handle_sample(Some(Sample {
+                        stored_bytes,
+                        room_bytes,
+                        writers,
+                        has_quota: false,
+                    }));
                 }
                 if let Answer::Known(headroom) = space.answer(now, written) {
                     written += (headroom.unwrap().free_bytes / (4 * writers)).min(64 << 20);

@@ -496,7 +496,14 @@ impl Config {
     pub fn ceph_client(&self) -> Option<CephClient> {
         let Ceph { pool, image, configuration, user, .. } = self.ceph.clone()?;
         let configuration = self.folder.join(configuration);
-        Some(CephClient::new(CephSettings { configuration, user, pool, image, encrypts: self.tls }))
+        Some(CephClient::new(CephSettings {
+            configuration,
+            user,
+            pool,
+            image,
+            encrypts: self.tls,
+            vital_bytes: glockworks_format::CLUSTER_AREA.end,
+        }))
     }
 
     pub fn path(&self) -> PathBuf {

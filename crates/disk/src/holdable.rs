@@ -151,8 +151,8 @@ impl Disk for HoldableDisk {
         self.disk.writes_in_steps()
     }
 
-    fn headroom(&self) -> DiskFuture<Option<Headroom>> {
-        self.disk.headroom()
+    fn headroom(&self, taken_bytes: u64) -> DiskFuture<Option<Headroom>> {
+        self.disk.headroom(taken_bytes)
     }
 
     fn register(&self, key: Key) -> DiskFuture<()> {

@@ -36,9 +36,20 @@ pub struct Headroom {
     pub stored_bytes: u64,
     /// Of the storage behind the disk, which it may share with others.
     pub total_bytes: u64,
+    /// Whether an overwrite takes new room, as it does while a snapshot has the old bytes.
+    #[serde(skip)]
+    pub charges_overwrites: bool,
+    /// If the first write to an aligned piece of this size can count for all of it, and only a
+    /// discard that reaches its end gives any back.
+    #[serde(skip)]
+    pub grain_bytes: Option<u64>,
 }
 
 impl Headroom {
+    pub fn new(free_bytes: u64, stored_bytes: u64, total_bytes: u64) -> Self {
+        Self { free_bytes, stored_bytes, total_bytes, charges_overwrites: false, grain_bytes: None }
+    }
+
     /// Whether less than `wanted_bytes` is left, and the end is in sight: the disk has four fifths
     /// of all that it can get, or others have left it only a few gigabytes.
     pub fn is_low_for(self, wanted_bytes: u64) -> bool {
@@ -101,7 +112,10 @@ pub trait Disk {
 
     /// `None` if the disk cannot run out, or cannot tell. Only a disk that can tell is taken to
     /// gain anything from a discard.
-    fn headroom(&self) -> DiskFuture<Option<Headroom>> {
+    ///
+    /// `taken_bytes` is all the new room that the handle's writes have needed so far. A disk whose
+    /// figures lag waits for them, if much of that is recent.
+    fn headroom(&self, _taken_bytes: u64) -> DiskFuture<Option<Headroom>> {
         Box::pin(futures::future::ready(Ok(None)))
     }
 

@@ -288,13 +288,13 @@ impl Disk for MemoryDisk {
         })
     }
 
-    fn headroom(&self) -> DiskFuture<Option<Headroom>> {
+    fn headroom(&self, _taken_bytes: u64) -> DiskFuture<Option<Headroom>> {
         self.perform(|state| {
             let total_bytes = state.size_bytes;
             let stored_bytes = state.stored_sectors() * self.sector_bytes() as u64;
             let free = |(capacity, _): (u64, u64)| capacity.saturating_sub(stored_bytes);
             let free_bytes = state.capacity.map_or(total_bytes, free);
-            Ok(Some(Headroom { free_bytes, stored_bytes, total_bytes }))
+            Ok(Some(Headroom::new(free_bytes, stored_bytes, total_bytes)))
         })
     }
 

@@ -63,8 +63,8 @@ impl Disk for DoubtedDisk {
         self.disk.discard(offset, length)
     }
 
-    fn headroom(&self) -> DiskFuture<Option<Headroom>> {
-        self.disk.headroom()
+    fn headroom(&self, taken_bytes: u64) -> DiskFuture<Option<Headroom>> {
+        self.disk.headroom(taken_bytes)
     }
 
     fn register(&self, key: Key) -> DiskFuture<()> {

@@ -192,10 +192,10 @@ impl Disk for StoreDisk {
         }
     }
 
-    fn headroom(&self) -> DiskFuture<Option<Headroom>> {
+    fn headroom(&self, _taken_bytes: u64) -> DiskFuture<Option<Headroom>> {
         let decode = |mut answer: Bytes| {
             let mut next = || answer.try_get_u64().ok();
-            Some(Headroom { free_bytes: next()?, stored_bytes: next()?, total_bytes: next()? })
+            Some(Headroom::new(next()?, next()?, next()?))
         };
         Box::pin(self.session.submit(Operation::Headroom).map_ok(decode))
     }

@@ -215,9 +215,9 @@ impl<'a> Upgrade<'a> {
 
     /// Spares the operator hours of copying to a block store whose host is too small.
     async fn check_storage(&self, target: &dyn Disk) -> Result<(), UpgradeError> {
-        let Some(room) = target.headroom().await? else { return Ok(()) };
+        let Some(room) = target.headroom(0).await? else { return Ok(()) };
         // Unwritten blocks take no storage, and only the earlier store knows how many those are.
-        let stored = self.disk.headroom().await?.map_or(u64::MAX, |it| it.stored_bytes);
+        let stored = self.disk.headroom(0).await?.map_or(u64::MAX, |it| it.stored_bytes);
         let needed = stored.min(self.survey.blocks * BLOCK_BYTES);
         // What an earlier attempt has stored is written over.
         let free = room.free_bytes + room.stored_bytes;

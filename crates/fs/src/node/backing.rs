@@ -33,7 +33,7 @@ pub(crate) async fn fit_journal_to_backing(
     member: &Member,
     geometry: Geometry,
 ) -> Result<Geometry> {
-    let headroom = member.disk().headroom().await?;
+    let headroom = member.disk().headroom(0).await?;
     if headroom.is_none_or(|it| it.free_bytes >= room_for_journals(&member.view(), &geometry)) {
         return Ok(geometry);
     }
@@ -58,7 +58,7 @@ impl Node {
         let backing = &self.space.backing;
         let (spent, unwritten) = (backing.spent.get(), self.storage.unwritten_bytes());
         backing.asked.set((now(), spent));
-        let headroom = self.member.disk().headroom().await?;
+        let headroom = self.member.disk().headroom(spent).await?;
         let members = self.member.view().members.len().max(1) as u64;
         let headroom = headroom.map(|it| usable_headroom(it, &self.member.view(), &self.geometry));
         let share = headroom.map_or(u64::MAX, |Headroom { free_bytes, .. }| {
@@ -86,8 +86,12 @@ impl Node {
         if space.is_hopeless(search) {
             return Err(Error::NoSpace);
         }
-        let is_enough =
-            async || self.renew_backing(bytes).await.map(|()| space.backing.allows(bytes));
+        // If the last snapshot has gone, the transaction may need nothing after all.
+        let charged_overwrites = space.backing.charges_overwrites();
+        let is_cheaper = || charged_overwrites && !space.backing.charges_overwrites();
+        let is_enough = async || {
+            self.renew_backing(bytes).await.map(|()| space.backing.allows(bytes) || is_cheaper())
+        };
         // What this node has yet to write counts against its share, and what it has deleted is
         // not yet free. Other callers may take the room first, but each of those uses some up.
         loop {

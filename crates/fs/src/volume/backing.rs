@@ -1,6 +1,8 @@
 //! A node's share of a thinly provisioned disk's storage. `node::backing` renews it.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use glockworks_disk::Headroom;
@@ -14,6 +16,17 @@ const ASK_AFTER_BYTES: u64 = 4 << 20;
 
 const ASK_AFTER: Duration = Duration::from_secs(1);
 
+/// To forget one only makes it count again.
+const MOST_PAID_GRAINS: usize = 1024;
+
+/// What one transaction takes from the share.
+#[derive(Default)]
+pub(crate) struct Bill {
+    pub(crate) bytes: u64,
+    /// Those of [`Headroom::grain_bytes`] that `bytes` pays for, by number.
+    grains: Vec<u64>,
+}
+
 #[derive(Default)]
 pub(crate) struct Backing {
     /// All that this incarnation has spent, and how far that may go.
@@ -24,6 +37,7 @@ pub(crate) struct Backing {
     pub(crate) headroom: Cell<Option<Headroom>>,
     pub(crate) is_due: Cell<bool>,
     pub(crate) became_due: Signal,
+    paid_grains: RefCell<BTreeSet<u64>>,
 }
 
 impl Backing {
@@ -31,7 +45,41 @@ impl Backing {
         self.spent.get() + bytes <= self.limit.get()
     }
 
-    pub(crate) fn spend(&self, bytes: u64) {
+    pub(crate) fn charges_overwrites(&self) -> bool {
+        self.headroom.get().is_some_and(|it| it.charges_overwrites)
+    }
+
+    pub(crate) fn grain_bytes(&self) -> Option<u64> {
+        self.headroom.get()?.grain_bytes
+    }
+
+    /// For new bytes at these addresses of the disk.
+    pub(crate) fn add_to(&self, bill: &mut Bill, addresses: Range<u64>) {
+        let mut bytes = addresses.end - addresses.start;
+        if let Some(grain_bytes) = self.grain_bytes() {
+            let (paid, before) = (self.paid_grains.borrow(), bill.grains.len());
+            for grain in addresses.start / grain_bytes..addresses.end.div_ceil(grain_bytes) {
+                if !paid.contains(&grain) && !bill.grains.contains(&grain) {
+                    bill.grains.push(grain);
+                }
+            }
+            bytes = bytes.max((bill.grains.len() - before) as u64 * grain_bytes);
+        }
+        bill.bytes += bytes;
+    }
+
+    pub(crate) fn note_discard(&self, addresses: Range<u64>) {
+        if let Some(grain_bytes) = self.grain_bytes() {
+            let shortened = addresses.start / grain_bytes..addresses.end / grain_bytes;
+            self.paid_grains.borrow_mut().retain(|grain| !shortened.contains(grain));
+        }
+    }
+
+    pub(crate) fn spend(&self, Bill { bytes, grains }: &Bill) {
+        if self.paid_grains.borrow().len() >= MOST_PAID_GRAINS {
+            self.paid_grains.take();
+        }
+        self.paid_grains.borrow_mut().extend(grains);
         self.spent.update(|spent| spent + bytes);
         if self.is_out_of_date() && !self.is_due.replace(true) {
             self.became_due.raise();

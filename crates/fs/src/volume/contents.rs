@@ -59,7 +59,8 @@ fn allocate_pages(
             None => {
                 let hole = next..existing.peek().map_or(pages.end, |extent| extent.logical);
                 let filled = fill_hole(change, inode, hole, false)?;
-                change.claim_backing(u64::from(filled.length) * PAGE_BYTES)?;
+                let bytes = u64::from(filled.length) * PAGE_BYTES;
+                change.claim_backing(filled.physical * PAGE_BYTES, bytes)?;
                 filled
             }
         };
@@ -86,6 +87,11 @@ pub(crate) fn fill_hole(
     let run = space::allocate(change, Room::Blocks, goal.map(|goal| goal.run().end()), wanted)?;
     let extent = Extent { logical: hole.start, physical: run.start, length: run.length, unwritten };
     extents::insert(change, tree, extent)?;
+    if change.space.backing.grain_bytes().is_some() {
+        // A long allocation writes nothing else, but each new group's header can count for megabytes.
+        let group = change.geometry.group_of_block(run.start).expect("it came from a group");
+        change.claim_backing(change.geometry.group_place(group).address, 1)?;
+    }
     Ok(extent)
 }
 
@@ -177,6 +183,10 @@ pub(crate) fn write_segment(
     } else {
         if offset < size {
             require_new_version(change, inode)?;
+            // A mapping's stores have been accepted already, so their commit waits for room instead.
+            if segment.may_grow {
+                change.claim_backing_to_overwrite((size - offset).min(data.len() as u64))?;
+            }
         }
         write_blocks(change, inode, offset, &data, size)?;
     }

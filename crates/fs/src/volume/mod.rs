@@ -184,8 +184,9 @@ impl Storage {
         let mut transaction = Transaction::new(&self.geometry, view, &cache, &buffer, space);
         let output = body(&mut transaction)?;
         let changes = transaction.finish()?;
-        if changes.backing_bytes > 0 {
-            space.backing.spend(changes.backing_bytes);
+        // An overwrite that was free counts too, so that the node learns when they no longer are.
+        if changes.bill.bytes > 0 || changes.has_data() {
+            space.backing.spend(&changes.bill);
         }
         if let Some(onlooker) = self.onlooker.get() {
             onlooker(changes.addresses().collect());

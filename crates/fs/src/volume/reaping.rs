@@ -29,6 +29,8 @@ pub(crate) struct Reaping {
     pub(crate) discards: Queue,
     /// The group whose free space is being discarded.
     pub(crate) sweeping: Cell<Option<u32>>,
+    /// Groups in which this node has discarded only parts of the disk's grains, during a shortage.
+    pub(crate) to_sweep: RefCell<BTreeSet<u32>>,
 }
 
 impl Reaping {

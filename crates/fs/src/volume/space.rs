@@ -208,7 +208,8 @@ pub(crate) fn claim_inode(transaction: &mut Transaction, inode: InodeId) -> Step
     }
     header.mark_inode(inode.0)?;
     count_usage(transaction, group, 0, 1)?;
-    transaction.claim_backing(transaction.geometry.sector_bytes() as u64)?;
+    let address = transaction.geometry.inode_address(inode.0);
+    transaction.claim_backing(address, transaction.geometry.sector_bytes() as u64)?;
     Ok(true)
 }
 

@@ -14,6 +14,7 @@ use glockworks_format::{
 };
 use smallvec::SmallVec;
 
+use super::backing::Bill;
 use super::buffer::DataBuffer;
 use super::cache::Cache;
 use super::shortage::Search;
@@ -99,7 +100,7 @@ pub(super) struct Changes {
     data: Vec<DataWrite>,
     lost_data: Option<InodeId>,
     has_stream: bool,
-    pub(super) backing_bytes: u64,
+    pub(super) bill: Bill,
 }
 
 pub(crate) struct Transaction<'a> {
@@ -194,14 +195,27 @@ impl<'a> Transaction<'a> {
     }
 
     /// Call for bytes that go where the disk holds nothing yet, unless they serve a deletion.
-    pub(crate) fn claim_backing(&mut self, bytes: u64) -> Step<()> {
+    pub(crate) fn claim_backing(&mut self, address: u64, bytes: u64) -> Step<()> {
         if self.may_use_reserve {
             return Ok(());
         }
-        self.changes.backing_bytes += bytes;
-        match self.space.backing.allows(self.changes.backing_bytes) {
+        self.space.backing.add_to(&mut self.changes.bill, address..address + bytes);
+        self.require_backing()
+    }
+
+    /// Call for bytes that replace others, and whose writer can still be refused.
+    pub(crate) fn claim_backing_to_overwrite(&mut self, bytes: u64) -> Step<()> {
+        if !self.space.backing.charges_overwrites() {
+            return Ok(());
+        }
+        self.changes.bill.bytes += bytes;
+        self.require_backing()
+    }
+
+    fn require_backing(&self) -> Step<()> {
+        match self.space.backing.allows(self.changes.bill.bytes) {
             true => Ok(()),
-            false => Err(Stop::Wants(Want::Backing(self.changes.backing_bytes, self.search))),
+            false => Err(Stop::Wants(Want::Backing(self.changes.bill.bytes, self.search))),
         }
     }
 
@@ -339,10 +353,10 @@ impl BlocksMut for Transaction<'_> {
         // A slot's tree grows only on the way to freeing something.
         let urgent = self.may_use_reserve || self.geometry.group_of_inode(owner).is_none();
         let room = if urgent { Room::Reserve } else { Room::Blocks };
-        if !urgent {
-            self.claim_backing(BLOCK_BYTES)?;
-        }
         let address = super::space::allocate(self, room, None, 1)?.start * BLOCK_BYTES;
+        if !urgent {
+            self.claim_backing(address, BLOCK_BYTES)?;
+        }
         let place = Place { address, kind: BlockKind::TreeNode, owner };
         self.create_block(place)?;
         Ok(address)
@@ -360,6 +374,10 @@ impl BlocksMut for Transaction<'_> {
 }
 
 impl Changes {
+    pub(super) fn has_data(&self) -> bool {
+        !self.data.is_empty()
+    }
+
     pub(super) fn addresses(&self) -> impl Iterator<Item = u64> {
         (self.copies.iter().map(|copy| copy.place.address))
             .chain(self.freed_nodes.iter().copied())

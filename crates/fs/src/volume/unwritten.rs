@@ -19,7 +19,7 @@ pub(super) static ZEROS: [u8; PAGE] = [0; PAGE];
 /// For a `piece` of an unwritten extent that this transaction writes.
 pub(crate) fn mark_written(change: &mut Transaction, inode: InodeId, piece: Extent) -> Step<()> {
     let (tree, page) = (change.tree(inode), piece.logical);
-    change.claim_backing(u64::from(piece.length) * PAGE_BYTES)?;
+    change.claim_backing(piece.physical * PAGE_BYTES, u64::from(piece.length) * PAGE_BYTES)?;
     extents::mark_written(change, tree, page..piece.logical_end()).map_err(|stop| match stop {
         Stop::Wants(Want::Room(Room::Blocks, search)) => {
             Stop::Wants(Want::RoomToSplit { inode, page, search })
@@ -41,7 +41,7 @@ pub(crate) fn zero_some(
         return Ok(true);
     }
     for block in first..end.min(first + BLOCKS_PER_TRANSACTION) {
-        change.claim_backing(PAGE_BYTES)?;
+        change.claim_backing(block * PAGE_BYTES, PAGE_BYTES)?;
         change.write_data(inode, block, Bytes::from_static(&ZEROS), false);
     }
     let is_last = end - first <= BLOCKS_PER_TRANSACTION;

@@ -395,8 +395,8 @@ impl Disk for Handle {
         self.0.submit(move |client| client.session.discard(offset, length))
     }
 
-    fn headroom(&self) -> DiskFuture<Option<Headroom>> {
-        self.0.submit(|client| client.session.headroom())
+    fn headroom(&self, taken_bytes: u64) -> DiskFuture<Option<Headroom>> {
+        self.0.submit(move |client| client.session.headroom(taken_bytes))
     }
 
     fn register(&self, key: Key) -> DiskFuture<()> {

@@ -302,7 +302,7 @@ impl Volume {
     pub fn headroom(&self) -> Option<Headroom> {
         let Space { free_bytes, total_bytes } = self.reserve.space()?;
         let stored_bytes = self.stored_bytes.load(Ordering::Relaxed);
-        Some(Headroom { free_bytes, stored_bytes, total_bytes })
+        Some(Headroom::new(free_bytes, stored_bytes, total_bytes))
     }
 
     pub fn reserve(&self) -> &Arc<Reserve> {

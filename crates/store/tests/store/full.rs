@@ -49,7 +49,7 @@ fn a_full_host_still_allows_leases_fencing_a_restart_and_discards() {
                 settings.lose_unflushed_writes = loses_unflushed;
             });
             let (disk, _victim) = (rig.join(1).await, rig.join(2).await);
-            let free_bytes = async || disk.headroom().await.unwrap().unwrap().free_bytes;
+            let free_bytes = async || disk.headroom(0).await.unwrap().unwrap().free_bytes;
             assert!(free_bytes().await > 32 * MIB);
             host.fill();
             assert_eq!(free_bytes().await, 0);
@@ -101,7 +101,7 @@ fn short_writes_are_not_rounded_up_into_the_room_that_nodes_leave_for_their_jour
         let mut rig =
             Rig::with(1024 * MIB, |settings| settings.directory = host.0.path().join("store"));
         let disk = rig.join(1).await;
-        let free_bytes = async || disk.headroom().await.unwrap().unwrap().free_bytes;
+        let free_bytes = async || disk.headroom(0).await.unwrap().unwrap().free_bytes;
         let other = vec![1; (free_bytes().await - 100 * MIB) as usize];
         fs::write(host.0.path().join("other"), other).unwrap();
 

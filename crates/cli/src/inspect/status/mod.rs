@@ -139,7 +139,7 @@ async fn gather(config: &Config) -> Result<Status> {
         glockworks_format::check_cluster(&*disk, config.cluster_id).await?;
         let volume = glockworks_format::read_geometry(&*disk).await?;
         space = glockworks_fs::read_usage(&*disk).await.ok().map(Space::from);
-        headroom = disk.headroom().await.ok().flatten().zip(Some(volume));
+        headroom = disk.headroom(0).await.ok().flatten().zip(Some(volume));
         build = wiring.build_of_store().await?;
         Ok(format!("a volume of {}", HumanBytes(volume.volume_bytes())))
     });

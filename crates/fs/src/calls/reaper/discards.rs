@@ -44,6 +44,9 @@ impl Reaper {
         if stretches.is_empty() {
             return Ok(());
         }
+        for blocks in &stretches {
+            self.space.backing.note_discard(blocks.start * BLOCK_BYTES..blocks.end * BLOCK_BYTES);
+        }
         // A task of its own, because the caller may be dropped while a discard is on its way.
         let (done, outcome) = tokio::sync::oneshot::channel();
         let disk = self.member.disk();

@@ -80,6 +80,7 @@ impl Reaper {
                     count_usage(change, group, -i64::from(run.length), 0)
                 })
                 .await?;
+                self.note_freed_in(group);
             }
         }
         Ok(true)

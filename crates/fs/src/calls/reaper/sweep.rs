@@ -49,6 +49,11 @@ impl Reaper {
         let mut has_swept = false;
         loop {
             beat(CARETAKER_PAUSE).await;
+            for group in self.space.reaper.to_sweep.take() {
+                if self.sweep_and_release(group).await.is_err() {
+                    self.note_freed_in(group);
+                }
+            }
             if self.member.cached_mode(CARETAKER) != Mode::Exclusive {
                 continue;
             }
@@ -68,14 +73,28 @@ impl Reaper {
             };
             let covered = first..groups.min(first.saturating_add(per_sector));
             for group in covered.filter(|&group| GroupMap::contains(&map, group)) {
-                match self.sweep_group(group).await {
-                    Ok(()) | Err(Setback::Failed(Error::Damaged(_))) => {}
-                    Err(setback) => return Err(setback),
-                }
-                if !self.space.groups.borrow().contains(&group) {
-                    drop(self.member.release(group_lock(group)));
-                }
+                self.sweep_and_release(group).await?;
             }
+        }
+        Ok(())
+    }
+
+    /// A disk with grains gains nothing from a discard until it is joined to the free space beside it.
+    pub(super) fn note_freed_in(&self, group: u32) {
+        let volume_bytes = self.storage.latest_geometry().volume_bytes();
+        let headroom = self.space.backing.headroom.get();
+        if headroom.is_some_and(|it| it.grain_bytes.is_some() && it.is_low_for(volume_bytes)) {
+            self.space.reaper.to_sweep.borrow_mut().insert(group);
+        }
+    }
+
+    async fn sweep_and_release(self: &Rc<Self>, group: u32) -> Attempt<()> {
+        match self.sweep_group(group).await {
+            Ok(()) | Err(Setback::Failed(Error::Damaged(_))) => {}
+            Err(setback) => return Err(setback),
+        }
+        if !self.space.groups.borrow().contains(&group) {
+            drop(self.member.release(group_lock(group)));
         }
         Ok(())
     }
