@@ -137,7 +137,8 @@ impl Space {
 
     fn has_used_its_part(&self, sample: Sample, taken_bytes: u64) -> bool {
         let shown_bytes = self.marks.front().map_or(0, |&(_, bytes)| bytes);
-        (taken_bytes - shown_bytes) * sample.writers > sample.room_bytes / 2
+        // A question that has waited may be older than the mark.
+        taken_bytes.saturating_sub(shown_bytes) * sample.writers > sample.room_bytes / 2
     }
 }
 

@@ -1,9 +1,12 @@
 //! Servers' addresses as people write them: an IP address or a machine's name, with or without a port.
 
 use std::collections::BTreeSet;
-use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
 
 use serde::{Deserialize, Deserializer};
+
+/// The kernel refuses TCP to a multicast address at once, and sends nothing.
+const FIRST_STAND_IN: Ipv4Addr = Ipv4Addr::new(239, 255, 255, 0);
 
 /// With the text that it came from, so that a file which is saved again keeps its names.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -83,10 +86,27 @@ pub fn one<'a, D: Deserializer<'a>, const PORT: u16>(from: D) -> Result<SocketAd
     Ok(Address::<PORT>::deserialize(from)?.socket)
 }
 
+/// A machine whose name has gone keeps its place in the list, with an address that nothing can reach.
 pub fn list<'a, D: Deserializer<'a>, const PORT: u16>(
     from: D,
 ) -> Result<Vec<SocketAddr>, D::Error> {
-    Ok(Vec::<Address<PORT>>::deserialize(from)?.iter().map(|it| it.socket).collect())
+    let found = Vec::from_iter(Vec::<String>::deserialize(from)?.iter().map(|it| it.parse()));
+    // Any quorum then has a member that is known, so the name need not be looked up again.
+    let most_are_known = 2 * found.iter().flatten().count() >= found.len();
+    let place = |(index, found): (usize, Result<Address<PORT>, _>)| match found {
+        Ok(address) => Ok(address.socket),
+        Err(error @ BadAddress::Unknown(..)) if most_are_known => {
+            eprintln!("Going on without one server: {error}.");
+            Ok((Ipv4Addr::from_bits(FIRST_STAND_IN.to_bits() + index as u32), PORT).into())
+        }
+        Err(error) => Err(serde::de::Error::custom(error)),
+    };
+    found.into_iter().enumerate().map(place).collect()
+}
+
+/// False for what [`list`] gives a machine that it cannot find.
+pub fn is_known(address: &SocketAddr) -> bool {
+    !matches!(address.ip(), IpAddr::V4(ip) if ip.is_multicast() && ip >= FIRST_STAND_IN)
 }
 
 #[cfg(test)]

@@ -99,7 +99,10 @@ fn issue(
 }
 
 fn save(credentials: &Credentials, config: &Config) -> Result<()> {
-    ownership::create_folder(&config.tls_folder(), 0o755)?;
+    ownership::create_folder(
+        &config.tls_folder(),
+        if config.local.is_some() { 0o700 } else { 0o755 },
+    )?;
     Ok(credentials.save(&config.tls_folder())?)
 }
 

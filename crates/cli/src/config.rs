@@ -379,7 +379,7 @@ impl Config {
 
     fn validate_addresses(&self) -> Result<()> {
         let mut seen = BTreeSet::new();
-        for address in self.servers() {
+        for address in self.servers().filter(address::is_known) {
             let ip = address.ip();
             let is_nowhere = ip.is_unspecified() || ip.is_multicast() || ip == Ipv4Addr::BROADCAST;
             ensure!(
@@ -474,7 +474,12 @@ impl Config {
 
     /// One that every node must be able to reach: the store if there is one, or else a master.
     pub fn a_server(&self) -> SocketAddr {
-        self.store.as_ref().map_or(self.masters.addresses[0], |store| store.address)
+        let master = self.masters.addresses.iter().copied().find(address::is_known);
+        self.store
+            .as_ref()
+            .map(|store| store.address)
+            .or(master)
+            .unwrap_or(self.masters.addresses[0])
     }
 
     pub fn store(&self) -> Result<&Store> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use glockworks_cluster::{Kind, LockId, Member, Mode, Request, Wait};
 use glockworks_disk::StoreClient;
-use glockworks_format::{Geometry, check_cluster, fence_tools, read_geometry};
+use glockworks_format::{Geometry, OldGroups, check_cluster, fence_tools, read_geometry};
 use glockworks_runtime::{block_on, now, sleep, timeout};
 use indicatif::HumanBytes;
 
@@ -24,6 +24,24 @@ pub struct Arguments {
     /// First make the block store's disk, or Ceph's image, this large [default: fill the disk as it is]
     #[arg(long)]
     size: Option<Size>,
+    // Neither is a default, since the disk does not show which is right. See
+    // journal/bugs/grow-still-wipes-live-groups.md.
+    /// If the volume was larger before a restore, destroy what lies past its end
+    #[arg(long)]
+    wipe_old_groups: bool,
+    /// If the volume has gone back to a smaller size by damage, keep what lies past its end
+    #[arg(long, conflicts_with = "wipe_old_groups")]
+    keep_old_groups: bool,
+}
+
+impl Arguments {
+    fn old_groups(&self) -> OldGroups {
+        match (self.wipe_old_groups, self.keep_old_groups) {
+            (true, _) => OldGroups::Wipe,
+            (_, true) => OldGroups::Keep,
+            _ => OldGroups::Refuse,
+        }
+    }
 }
 
 pub fn run(arguments: &Arguments) -> Result<()> {
@@ -40,7 +58,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
             ensure!(size.0 <= limit.0.max(now.0), "this volume can grow to {limit} at most");
             grow_disk(&config, &wiring, size).await?;
         }
-        grow_volume(&config, &wiring).await
+        grow_volume(&config, &wiring, arguments.old_groups()).await
     })
     .map_err(crate::volume::advise_on_failure)?;
     let (before, after) = (before.volume_bytes(), after.volume_bytes());
@@ -76,7 +94,11 @@ async fn grow_disk(config: &Config, wiring: &Wiring, size: Size) -> Result<()> {
 }
 
 /// As a member, so that it may write, and is fenced if it stalls while it has the lock.
-async fn grow_volume(config: &Config, wiring: &Wiring) -> Result<(Geometry, Geometry)> {
+async fn grow_volume(
+    config: &Config,
+    wiring: &Wiring,
+    old_groups: OldGroups,
+) -> Result<(Geometry, Geometry)> {
     // An agent finds a member's machine by its name.
     let name = if config.relies_on_agent() { nix::unistd::gethostname()? } else { "grow".into() };
     let (environment, mut settings) = wiring.membership(&name.to_string_lossy()).await?;
@@ -88,7 +110,7 @@ async fn grow_volume(config: &Config, wiring: &Wiring) -> Result<(Geometry, Geom
         let request = Request::new(Mode::Exclusive, Wait::Until(now() + PATIENCE));
         let _holder = member.acquire(GROWING, request).await?;
         fence_tools(&*member.disk()).await?;
-        anyhow::Ok(glockworks_format::grow(&*member.disk()).await?)
+        anyhow::Ok(glockworks_format::grow(&*member.disk(), old_groups).await?)
     };
     let grown = grown.await;
     member.leave().await;

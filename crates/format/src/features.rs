@@ -26,6 +26,8 @@ impl Features {
     pub const INTENTS: u64 = 2;
     /// An incompatible bit: inodes may have [`crate::access_lists`], which an earlier program would ignore.
     pub const ACCESS_LISTS: u64 = 4;
+    /// A compatible bit: the volume was made without lists on purpose.
+    pub const DECLINES_ACCESS_LISTS: u64 = 1;
     pub const OF_A_NEW_VOLUME: Self =
         Self { compatible: 0, incompatible: Self::INTENTS | Self::ACCESS_LISTS };
 
@@ -37,9 +39,14 @@ impl Features {
         self.incompatible & Self::INTENTS != 0
     }
 
-    /// With every bit that a new volume has.
+    /// With every bit that a new volume has, unless it was declined.
     pub fn renewed(self) -> Self {
-        Self { incompatible: self.incompatible | Self::OF_A_NEW_VOLUME.incompatible, ..self }
+        let declines_lists = self.compatible & Self::DECLINES_ACCESS_LISTS != 0;
+        let declined = if declines_lists { Self::ACCESS_LISTS } else { 0 };
+        Self {
+            incompatible: self.incompatible | Self::OF_A_NEW_VOLUME.incompatible & !declined,
+            ..self
+        }
     }
 
     /// Renews those of a volume that no node has mounted. Takes a handle without a key, and uses it up.

@@ -5,7 +5,8 @@
 //! [`Geometry::allowing_growth`].
 //!
 //! But a volume that was restored from an image may once have been larger. The groups that it
-//! abandoned bear its id, and nodes would adopt them, so those are wiped first.
+//! abandoned bear its id, and nodes would adopt them. Live groups look just the same if the
+//! superblocks and the map have gone back, so only an operator can say that they are to be wiped.
 
 use std::ops::Range;
 
@@ -20,12 +21,23 @@ use crate::{BLOCK_BYTES, Geometry, GroupMap, Place, VolumeError, read_geometry, 
 
 const GROUPS_IN_FLIGHT: usize = 64;
 
+/// What to do with groups past the volume's end that it has used, and that its map does not list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OldGroups {
+    Refuse,
+    Keep,
+    Wipe,
+}
+
 /// Makes the volume fill `disk`, as far as it can, and returns what it was and what it is now.
 /// If that is cut short, the volume is as it was.
 ///
 /// Only one may run at a time, since a late one would wipe groups and map sectors that are in use.
-pub async fn grow(disk: &dyn Disk) -> Result<(Geometry, Geometry), VolumeError> {
-    let growth = Growth::plan(disk).await?;
+pub async fn grow(
+    disk: &dyn Disk,
+    old_groups: OldGroups,
+) -> Result<(Geometry, Geometry), VolumeError> {
+    let growth = Growth::plan(disk, old_groups).await?;
     growth.apply(disk).await?;
     Ok((growth.before, growth.after))
 }
@@ -40,17 +52,23 @@ pub struct Growth {
 }
 
 impl Growth {
-    pub async fn plan(disk: &dyn Disk) -> Result<Self, VolumeError> {
+    pub async fn plan(disk: &dyn Disk, old_groups: OldGroups) -> Result<Self, VolumeError> {
         let before = read_geometry(disk).await?;
         let after = before.grown_to(disk.size_bytes());
-        let abandoned = stream::iter(first_new_group(disk, &before).await?..after.groups())
-            .map(async |group| {
-                is_abandoned(disk, &after, group).await.map(|it| it.then_some(group))
-            })
-            .buffered(GROUPS_IN_FLIGHT)
-            .filter_map(async |found| found.transpose())
-            .try_collect()
-            .await?;
+        let mut abandoned: Vec<u32> =
+            stream::iter(first_new_group(disk, &before).await?..after.groups())
+                .map(async |group| {
+                    is_abandoned(disk, &after, group).await.map(|it| it.then_some(group))
+                })
+                .buffered(GROUPS_IN_FLIGHT)
+                .filter_map(async |found| found.transpose())
+                .try_collect()
+                .await?;
+        match old_groups {
+            OldGroups::Refuse if !abandoned.is_empty() => return Err(VolumeError::WasLarger),
+            OldGroups::Refuse | OldGroups::Keep => abandoned.clear(),
+            OldGroups::Wipe => {}
+        }
         let mut missing_sectors = Vec::new();
         for sector in before.map_sectors()..after.map_sectors() {
             if read_map(disk, &after, after.groups_of_map_sector(sector).start).await?.is_none() {
@@ -123,10 +141,21 @@ pub(crate) async fn with_listed_groups(
     let largest = stored.grown_to(disk.size_bytes());
     for sector in stored.map_sectors() - 1..largest.map_sectors() {
         let mut groups = largest.groups_of_map_sector(sector);
-        if let Some(map) = read_map(disk, &largest, groups.start).await?
-            && groups.any(|group| group >= stored.groups() && GroupMap::contains(&map, group))
-        {
-            return Ok(largest);
+        match read_map(disk, &largest, groups.start).await? {
+            Some(map) => {
+                if groups.any(|group| group >= stored.groups() && GroupMap::contains(&map, group)) {
+                    return Ok(largest);
+                }
+            }
+            // It is damaged, and may have listed any of them.
+            None if sector < stored.map_sectors() => {
+                for group in stored.groups()..groups.end.min(largest.groups()) {
+                    if was_used(disk, &largest, group).await? {
+                        return Ok(largest);
+                    }
+                }
+            }
+            None => {}
         }
     }
     Ok(stored)

@@ -36,7 +36,7 @@ pub use fsck::{Problem, ProblemClass, Progress, Report, fsck};
 pub use geometry::{BLOCK_BYTES, CLUSTER_AREA, Geometry, Layout, LayoutError};
 pub use group::{GroupHeader, Run};
 pub use group_map::GroupMap;
-pub use grow::{Growth, grow};
+pub use grow::{Growth, OldGroups, grow};
 pub use inode::{FileType, Inode, Time};
 pub use items::inode_lists::{InodeList, ORPHANS, PENDING_INODES};
 pub use items::{

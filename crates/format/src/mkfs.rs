@@ -72,9 +72,9 @@ async fn has_blank_ends(disk: &dyn Disk) -> Result<bool, DiskError> {
 pub async fn mkfs(disk: &dyn Disk, options: MkfsOptions) -> Result<Geometry, MkfsError> {
     let plan =
         Geometry::plan(random(), disk.size_bytes(), disk.sector_bytes() as u32, options.layout)?;
-    let left_out = if options.without_access_lists { Features::ACCESS_LISTS } else { 0 };
-    let incompatible = plan.features.incompatible & !left_out;
-    let features = Features { incompatible, ..plan.features };
+    let compatible = if options.without_access_lists { Features::DECLINES_ACCESS_LISTS } else { 0 };
+    let features =
+        Features { compatible: plan.features.compatible | compatible, incompatible: 0 }.renewed();
     let geometry = Geometry { cluster_id: options.cluster_id, features, ..plan };
     if options.force {
         superblock::write(disk, vec![0; SUPERBLOCK_BYTES]).await?;

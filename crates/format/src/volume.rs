@@ -28,6 +28,12 @@ pub enum VolumeError {
          ended, run one of them again with --fence-crashed"
     )]
     ToolsCollided,
+    #[error(
+        "the volume was once larger, and files may lie past its end; if `glockworks fsck` finds it \
+         clean, as after a restore, add --wipe-old-groups; otherwise add --keep-old-groups, and \
+         then repair it"
+    )]
+    WasLarger,
 }
 
 /// What the superblock says, or its copy if it is damaged.

@@ -257,6 +257,10 @@ impl Operations for Filesystem {
         InodeId(self.node().geometry.root_inode())
     }
 
+    fn is_snapshot(&self) -> bool {
+        self.node().settings.is_snapshot
+    }
+
     fn takes_lists(&self) -> bool {
         self.node().geometry.features().has_access_lists()
     }

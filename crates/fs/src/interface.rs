@@ -446,6 +446,11 @@ pub trait UpperCache {
 pub trait Operations: 'static {
     fn root(&self) -> InodeId;
 
+    /// If so, no change would last, and the caller must ask for none.
+    fn is_snapshot(&self) -> bool {
+        false
+    }
+
     /// Whether the volume can have access control lists.
     fn takes_lists(&self) -> bool {
         false

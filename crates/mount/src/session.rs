@@ -126,6 +126,13 @@ impl<F: Operations> Session<F> {
         }
 
         let changed = call.request.nodes_to_change();
+        // Root can take the mount's own flag away.
+        if self.filesystem.is_snapshot()
+            && !is_ours
+            && (changed != [None; 2] || call.request.opens_to_write())
+        {
+            return call.fail(Errno::EROFS);
+        }
         // It may have been asked for under a lock that has since gone to another node.
         if (opens || changed != [None; 2]) && self.handles.borrow().barred.has(call.thread()) {
             return call.fail(Errno::EIO);

@@ -10,12 +10,15 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
 
 use super::error::{AtPath, StoreError};
 
+/// Between tries at a change that cannot be refused.
+pub const FULL_HOST_PAUSE: Duration = Duration::from_millis(200);
 const RESERVE_FILE: &str = "reserve";
 /// A node may have accepted 32 MiB when the host fills.
 const SMALLEST_BYTES: u64 = 64 << 20;

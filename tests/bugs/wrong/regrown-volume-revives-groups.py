@@ -22,7 +22,8 @@ def main():
     leave_only_the_store(), subprocess.run(["nbdcopy", "--flush", "/dev/shm/backup", disk], check=True)
     assert gw("down", DIR).returncode == 0; shutil.rmtree(DIR + "/etcd-0")
     assert gw("fsck", *CONFIG).returncode == 0
-    start(); assert "Grew" in gw("grow", *CONFIG).stdout
+    start(); assert "--wipe-old-groups" in gw("grow", *CONFIG).stderr
+    assert "Grew" in gw("grow", "--wipe-old-groups", *CONFIG).stdout
     fill("new")
     assert gw("down", DIR).returncode == 0
     check = gw("fsck", *CONFIG); print(*check.stdout.splitlines()[-4:], check.stderr, sep="\n")

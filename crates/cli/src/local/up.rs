@@ -248,7 +248,10 @@ impl Up {
         if !marker.exists() {
             let own = wiring.reach_disk().await?;
             crate::volume::format_if_blank(&*own, wiring.transport.cluster_id).await?;
-            fs::write(&marker, "While this file exists, `glockworks up` formats nothing.\n")?;
+            ownership::write_secret(
+                &marker,
+                "While this file exists, `glockworks up` formats nothing.\n",
+            )?;
         }
         match read_geometry(&*disk).await {
             Err(VolumeError::Superblock(SuperblockError::Older(format))) => bail!(

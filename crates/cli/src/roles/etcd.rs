@@ -5,7 +5,7 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use glockworks_net::Credentials;
 
 use crate::config::{Config, ConfigArgument};
@@ -30,6 +30,11 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let member = super::own_index("etcd members", &config.etcd.addresses, arguments.index)?;
     crate::wiring::Wiring::new(&config, None)?;
     super::check_free(config.etcd.addresses[member])?;
+    ensure!(
+        config.etcd.addresses.iter().all(crate::address::is_known)
+            || arguments.data.join("member").exists(),
+        "a new member of etcd must know where the others are; add their names to /etc/hosts"
+    );
     crate::system::keep_new_files_private();
     crate::system::raise_priority();
     let error = command(&config, member, &arguments.data, "new").args(&arguments.more).exec();

@@ -31,7 +31,7 @@ pub fn check_free(address: SocketAddr) -> Result<()> {
 }
 
 pub fn is_here(address: SocketAddr) -> bool {
-    UdpSocket::bind((address.ip(), 0)).is_ok()
+    crate::address::is_known(&address) && UdpSocket::bind((address.ip(), 0)).is_ok()
 }
 
 /// Which of the `addresses` of a role this process is: the one asked for, or else this machine's.

@@ -94,6 +94,7 @@ async fn serve(config: &Config, name: &str, mount_point: &Path) -> Result<()> {
         member,
         filesystem: glockworks_fs::Settings {
             memory_bytes: config.nodes.memory.0,
+            is_snapshot: true,
             ..Default::default()
         },
         mount: MountSettings {

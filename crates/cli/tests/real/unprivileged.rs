@@ -125,12 +125,9 @@ fn the_clusters_files_and_processes_are_shut(farm: &Farm) {
         assert_allowed(farm, &script).split_whitespace().collect::<Vec<_>>().join(" ")
     };
     assert_eq!(find("-writable"), "");
-    assert_eq!(
-        find("! -type d -readable"),
-        "./formatted ./glockworks ./tls/ca-cert.pem ./tls/client-cert.pem"
-    );
+    assert_eq!(find("! -type d -readable"), "./glockworks");
     // A folder that can be opened can be locked, which would keep the store from starting.
-    assert_eq!(find("-type d -readable"), ". ./mnt ./tls");
+    assert_eq!(find("-type d -readable"), ". ./mnt");
     for name in ["store", "etcd-0", "master-0", "node-1"] {
         let pid = farm.pid(name);
         assert_refused(farm, &format!("ls /proc/{pid}/fd"), "Permission denied");
@@ -165,7 +162,8 @@ fn the_commands_and_services_refuse(farm: &Farm) {
     let own = farm.path("own");
     fs::create_dir(&own).and_then(|()| chown(&own, Some(USER), Some(USER))).unwrap();
     let init = "../glockworks init . --store ::1 --masters ::1 --etcd ::1";
-    assert_allowed(farm, &format!("cd own; {init} && cp ../tls/ca-cert.pem ."));
+    assert_allowed(farm, &format!("cd own; {init}"));
+    as_root(farm, "install -m 644 tls/ca-cert.pem own");
     as_root(farm, "cat cluster.toml >own/cluster.toml");
     let config = farm.config();
     let etcd = format!(

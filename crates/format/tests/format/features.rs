@@ -28,7 +28,9 @@ fn an_unknown_compatible_bit_outlives_a_growth_and_a_repair() {
     let (disk, before) = volume_with(features);
     let medium = disk.medium();
     medium.grow(2 * disk.size_bytes());
-    assert!(block_on(grow(&*medium.open())).unwrap().1.groups() > before.groups());
+    assert!(
+        block_on(grow(&*medium.open(), OldGroups::Refuse)).unwrap().1.groups() > before.groups()
+    );
     assert_eq!(block_on(read_geometry(&*disk)).unwrap().features(), features);
 
     medium.decay(0, &[0x5a; 512]);
@@ -55,7 +57,7 @@ fn an_unknown_incompatible_bit_is_refused_by_everything_whichever_superblock_is_
             block_on(read_geometry(disk)).unwrap_err().to_string(),
             block_on(check_cluster(disk, 0)).unwrap_err().to_string(),
             block_on(replay(disk, 0)).unwrap_err().to_string(),
-            block_on(grow(disk)).unwrap_err().to_string(),
+            block_on(grow(disk, OldGroups::Refuse)).unwrap_err().to_string(),
             block_on(fsck(disk, |_| {})).unwrap_err().to_string(),
             block_on(Repair::plan(disk, |_| {})).err().unwrap().to_string(),
             block_on(Upgrade::plan(disk, |_| {})).err().unwrap().to_string(),

@@ -14,17 +14,17 @@ fn a_growth_that_is_cut_short_leaves_a_sound_volume_of_either_size() {
     sample.volume.store();
     let (medium, before) = (sample.volume.disk.medium(), sample.volume.geometry);
     medium.grow(1 << 50);
-    let after = block_on(grow(&*medium.fork().open())).unwrap().1;
+    let after = block_on(grow(&*medium.fork().open(), OldGroups::Refuse)).unwrap().1;
     assert!(after.map_sectors() > before.map_sectors());
     assert_eq!(after.volume_bytes(), before.volume_bytes_max());
 
     // Its plan only reads, twice for each new group, so no cut within that leaves another state.
-    let growth = block_on(Growth::plan(&*medium.open())).unwrap();
+    let growth = block_on(Growth::plan(&*medium.open(), OldGroups::Refuse)).unwrap();
     let job = |disk: &Rationed| block_on(growth.apply(disk)).is_ok();
     at_every_point(medium, job, |disk| {
         assert!([before, after].contains(&block_on(read_geometry(&*disk)).unwrap()));
         assert!(block_on(fsck(&*disk, |_| {})).unwrap().is_clean());
-        assert_eq!(block_on(grow(&*disk)).unwrap().1, after);
+        assert_eq!(block_on(grow(&*disk, OldGroups::Refuse)).unwrap().1, after);
         assert!(block_on(fsck(&*disk, |_| {})).unwrap().is_clean());
     });
 }
@@ -35,7 +35,7 @@ fn a_handle_and_a_geometry_from_before_the_growth_serve_the_new_groups() {
     sample.volume.store();
     let (old_disk, before) = (sample.volume.disk.clone(), sample.volume.geometry);
     old_disk.medium().grow(2 * old_disk.size_bytes());
-    let after = block_on(grow(&*old_disk.medium().open())).unwrap().1;
+    let after = block_on(grow(&*old_disk.medium().open(), OldGroups::Refuse)).unwrap().1;
     assert_eq!(block_on(read_geometry(&*old_disk)).unwrap(), after);
 
     let physical = after.data_blocks(after.groups() - 1).start;
@@ -56,7 +56,7 @@ fn grown_and_used() -> (MemoryMedium, Geometry, Geometry) {
     let medium = sample.volume.disk.medium().fork();
     medium.grow(2 * sample.volume.disk.size_bytes());
     let disk = medium.open();
-    let (before, after) = block_on(grow(&*disk)).unwrap();
+    let (before, after) = block_on(grow(&*disk, OldGroups::Refuse)).unwrap();
     let (group, mut header) = (after.groups() - 1, vec![0; BLOCK_BYTES as usize]);
     let id = GroupHeader::initialize(&mut header, &after, group).inode_id(0, 0);
     let mut inode = vec![0; after.sector_bytes()];
@@ -86,9 +86,14 @@ fn groups_that_a_restore_abandoned_are_wiped_wherever_the_next_growth_is_cut_sho
     for address in [0, CLUSTER_AREA.start - SUPERBLOCK_BYTES as u64] {
         block_on(medium.open().write_forced(address, before.to_superblock().into())).unwrap();
     }
-    let job = |disk: &Rationed| block_on(grow(disk)).is_ok();
+    let copy = medium.fork().open();
+    assert!(block_on(grow(&*copy, OldGroups::Refuse)).is_err());
+    assert_eq!(block_on(grow(&*copy, OldGroups::Keep)).unwrap(), (before, after));
+    assert!(!last_group_is_blank(&*copy, &after));
+
+    let job = |disk: &Rationed| block_on(grow(disk, OldGroups::Wipe)).is_ok();
     at_every_point(&medium, job, |disk| {
-        assert_eq!(block_on(grow(&*disk)).unwrap().1, after);
+        assert_eq!(block_on(grow(&*disk, OldGroups::Wipe)).unwrap().1, after);
         assert!(last_group_is_blank(&*disk, &after));
     });
 }
@@ -98,7 +103,7 @@ fn groups_are_kept_if_only_the_superblock_has_gone_back() {
     let (medium, before, after) = grown_and_used();
     let disk = medium.open();
     block_on(disk.write_forced(0, before.to_superblock().into())).unwrap();
-    assert_eq!(block_on(grow(&*disk)).unwrap(), (before, after));
+    assert_eq!(block_on(grow(&*disk, OldGroups::Refuse)).unwrap(), (before, after));
     assert!(!last_group_is_blank(&*disk, &after));
 }
 

@@ -57,7 +57,7 @@ impl Deref for Permissions {
 
 impl Protection {
     /// Whether running the file would give the privileges of its owner or its group.
-    fn has_set_id_bits(&self) -> bool {
+    pub fn has_set_id_bits(&self) -> bool {
         !self.is_directory() && self.mode & (libc::S_ISUID | libc::S_ISGID) != 0
     }
 

@@ -152,6 +152,13 @@ impl Credentials {
         self.settle_set_id_bits(file, asked)
     }
 
+    /// What `chown(-1, -1)` asks for. If it takes a bit away, it is a change of group like any other.
+    pub fn chown_of_nothing(&self, file: &Protection) -> Result<AttributeChanges> {
+        let nothing = AttributeChanges::default();
+        let asked = AttributeChanges { group: Some(file.group), drop_privileges: true, ..nothing };
+        Ok(if self.settle_set_id_bits(file, asked)?.drop_privileges { asked } else { nothing })
+    }
+
     fn may_change_owners(&self, file: &Protection, asked: &AttributeChanges) -> Result<()> {
         if asked.user.or(asked.group).is_none() {
             return Ok(());

@@ -121,6 +121,11 @@ impl Request {
         }
     }
 
+    pub fn opens_to_write(&self) -> bool {
+        let writes = |open: OpenIn| open.flags as i32 & libc::O_ACCMODE != libc::O_RDONLY;
+        self.header.opcode == opcode::OPEN && self.peek().is_ok_and(writes)
+    }
+
     /// Whether this was sent again, and might do harm if it has been carried out already.
     pub fn must_not_be_repeated(&self) -> bool {
         let is_needed = matches!(self.header.opcode, opcode::RELEASE | opcode::RELEASEDIR)

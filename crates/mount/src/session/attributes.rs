@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use glockworks_fs::access::Protection;
+use glockworks_fs::access::{Credentials, Protection};
 use glockworks_fs::interface::{
     AttributeChanges, Attributes, Cacheable, Deadline, Error, NewTime, Operations, PAGE_BYTES,
     Result, Timestamp,
@@ -16,6 +16,7 @@ use crate::callers::call::{Call, Outcome};
 use crate::callers::watches::SystemCall;
 use crate::fuse::abi::{GetAttributesIn, SetAttributesIn, Stat, UsageOut, change};
 use crate::fuse::inodes::{attributes_out, has_type};
+use crate::metadata::protections::History;
 use crate::names::file_handles::stale_if_by_handle;
 use crate::pages::truncates::Notice;
 use crate::session::Session;
@@ -183,7 +184,7 @@ impl<F: Operations> Session<F> {
         };
         let SetAttributesIn { accessed, accessed_nanoseconds, .. } = wanted;
         let SetAttributesIn { modified, modified_nanoseconds, .. } = wanted;
-        let mut changes = AttributeChanges {
+        let changes = AttributeChanges {
             permissions: has(change::MODE).then_some(wanted.mode & !libc::S_IFMT),
             user: has(change::USER).then_some(wanted.user),
             group: has(change::GROUP).then_some(wanted.group),
@@ -196,21 +197,24 @@ impl<F: Operations> Session<F> {
             through_handle: has(change::HANDLE),
         };
         // An allocation sends the same change of nothing, and must leave root the set-id bits.
-        if wanted.valid == 0
-            && let file = self.filesystem.protection(call.inode).await?
-            && file.mode & (libc::S_ISUID | libc::S_ISGID) != 0
-            && file.mode & libc::S_IFMT == libc::S_IFREG
-            && call.system_call().await? == SystemCall::Chown
-        {
-            (changes.group, changes.drop_privileges) = (Some(file.group), true);
-        }
+        let names_no_owner = wanted.valid == 0
+            && self.filesystem.protection(call.inode).await?.has_set_id_bits()
+            && call.system_call().await? == SystemCall::Chown;
         if has(change::HANDLE) {
             self.check_handle(wanted.handle).await?;
             self.settle_claim(wanted.handle).await?;
         } else if has(change::SIZE) {
             self.check_not_running(call.inode).await?;
         }
-        let change = async |caller: &_| self.change_attributes(caller, call.inode, changes).await;
+        let change = async |caller: &Credentials| {
+            let changes = match names_no_owner {
+                true => caller.chown_of_nothing(&self.filesystem.protection(call.inode).await?)?,
+                false => changes,
+            };
+            self.change_attributes(caller, call.inode, changes).await
+        };
+        // The kernel's verdict covers only the change that it has sent.
+        let judged: &[_] = if names_no_owner { &[] } else { &[call.inode] };
         let mut attributes = if wanted.valid == 0
             && !self.cache.kernel.get().maps_direct_handles
             && self.fills_writable(call.inode)
@@ -218,7 +222,7 @@ impl<F: Operations> Session<F> {
         {
             attributes
         } else {
-            self.on_behalf_of(call, &[call.inode], change).await?
+            self.on_behalf_of(call, judged, change).await?
         };
         self.note_changed_here((&attributes).into());
         self.admit_imposed(&mut attributes, call.thread()).await?;
@@ -240,6 +244,7 @@ impl<F: Operations> Session<F> {
     fn note_changed_here(&self, new: Protection) {
         let mut protections = self.cache.protections.borrow_mut();
         let is_news = protections.get(new.inode).is_some_and(|(old, _)| old != new);
+        protections.show(new, History::ChangedHere);
         if is_news {
             protections.doubt(new.inode);
         }

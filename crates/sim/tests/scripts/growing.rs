@@ -1,7 +1,7 @@
 //! The volume grows under nodes that are not told.
 
 use glockworks_disk::{Disk, Key};
-use glockworks_format::grow;
+use glockworks_format::{OldGroups, grow};
 use glockworks_fs::interface::Usage;
 use glockworks_lock::HotPolicy;
 use glockworks_sim::devices::Host;
@@ -16,7 +16,7 @@ async fn double(simulation: &Simulation) {
     medium.grow(2 * medium.open().size_bytes());
     let (disk, key) = (medium.open(), Key(1));
     disk.register(key).await.unwrap();
-    grow(&*disk).await.unwrap();
+    grow(&*disk, OldGroups::Refuse).await.unwrap();
     disk.preempt(key).await.unwrap();
 }
 

@@ -8,9 +8,10 @@ pub mod parity;
 mod tests;
 
 use std::collections::VecDeque;
-use std::mem;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
+use std::{io, mem, thread};
 
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
@@ -21,6 +22,7 @@ use crate::Waits;
 use crate::buffer::{ALIGNMENT, Buffer};
 use crate::error::crash;
 use crate::host::checksum;
+use crate::reserve::{FULL_HOST_PAUSE, MayBeLackOfSpace, Need, Reserve};
 
 /// The room that each lane has in batches not yet written. It bounds how long one commit takes.
 const LANE_BYTES: [usize; 2] = [4 << 20, 1 << 20];
@@ -56,6 +58,7 @@ pub struct Room<'a> {
 
 pub struct Log {
     ring: Ring,
+    reserve: Arc<Reserve>,
     run_id: u64,
     lanes: [Semaphore; 2],
     punches: Semaphore,
@@ -105,9 +108,10 @@ impl State {
 
 impl Log {
     /// `start` must be the ring's saved checkpoint.
-    pub fn new(ring: Ring, start: Cursor) -> Self {
+    pub fn new(ring: Ring, start: Cursor, reserve: Arc<Reserve>) -> Self {
         Self {
             ring,
+            reserve,
             run_id: start.run_id,
             lanes: LANE_BYTES.map(Semaphore::new),
             punches: Semaphore::new(MOST_PUNCHES_OWED),
@@ -222,8 +226,8 @@ impl Log {
             let blocks = &mut batch[..length + ALIGNMENT];
             parity::fill(blocks);
             let began = Instant::now();
-            if let Err(error) = self.ring.write(start, blocks) {
-                crash("writing its log", &error);
+            if !self.insist(|| self.ring.write(start, blocks)) {
+                return;
             }
             self.waits.note(began.elapsed());
 
@@ -242,6 +246,27 @@ impl Log {
                 let _ = waiter.send(());
             }
         }
+    }
+
+    /// The ring's blocks are allocated, but a host that copies on write needs new ones. A write that
+    /// found no room is made again, whole. Returns false if the log has stopped first.
+    fn insist(&self, write: impl Fn() -> io::Result<()>) -> bool {
+        let mut has_complained = false;
+        while let Err(error) = self.reserve.cover(Need::Vital, &write) {
+            if !error.is_lack_of_space() {
+                crash("writing its log", &error);
+            }
+            if !mem::replace(&mut has_complained, true) {
+                tracing::error!(
+                    "every write waits for room on the store's own disk; delete a snapshot"
+                );
+            }
+            thread::sleep(FULL_HOST_PAUSE);
+            if self.state.lock().stopped {
+                return false;
+            }
+        }
+        true
     }
 
     /// Blocks until a checkpoint is due, or for a second. Returns whether to hurry, or `None` once
@@ -265,8 +290,8 @@ impl Log {
 
     /// Frees the ring up to `position`. The files must have all that, durably.
     pub fn save_checkpoint(&self, position: u64) {
-        if let Err(error) = self.ring.save_checkpoint(Cursor { run_id: self.run_id, position }) {
-            crash("writing its log", &error);
+        if !self.insist(|| self.ring.save_checkpoint(Cursor { run_id: self.run_id, position })) {
+            return;
         }
         let mut state = self.state.lock();
         state.checkpoint = position;

@@ -165,7 +165,7 @@ impl Volume {
         reserve.refill();
         let position = end.next_multiple_of(ALIGNMENT as u64);
         let start = Cursor { run_id: manifest.witness(position).run_id, position };
-        ring.save_checkpoint(start).at(&log_path)?;
+        reserve.cover(Need::Vital, || ring.save_checkpoint(start)).at(&log_path)?;
         recovery::withdraw_consent(directory)?;
         Ok(Self {
             size_bytes: AtomicU64::new(manifest.size_bytes),
@@ -177,8 +177,8 @@ impl Volume {
             sectors,
             pending: Pending::default(),
             is_stopped: AtomicBool::new(false),
+            log: Log::new(ring, start, Arc::clone(&reserve)),
             reserve,
-            log: Log::new(ring, start),
             regions: Regions::default(),
             upkeep: RwLock::default(),
             direct_transfers: Semaphore::new(MOST_DIRECT_TRANSFERS),

@@ -22,14 +22,13 @@ use super::sums::{self, SUM_BYTES, Sums};
 use crate::buffer::{ALIGNMENT, Buffer};
 use crate::error::{StoreError, crash};
 use crate::host::BadBlock;
-use crate::reserve::{MayBeLackOfSpace, Need, Reserve};
+use crate::reserve::{FULL_HOST_PAUSE, MayBeLackOfSpace, Need, Reserve};
 
 /// The unit in which short writes take space on the host.
 const GRANULE_BYTES: u64 = 64 << 10;
 /// Enough for the journals of a thousand nodes. To forget one costs only a system call.
 const MOST_REMEMBERED_GRANULES: usize = 1 << 20;
 const HURRIED_THREADS: usize = 4;
-const FULL_HOST_PAUSE: Duration = Duration::from_millis(200);
 /// For how long a block of the host must have held checkpoints up before it is taken for bad, and
 /// not for the victim of an outage.
 const BAD_BLOCK_PATIENCE: Duration = Duration::from_secs(if cfg!(test) { 1 } else { 10 });
