@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**A large `fallocate` overruns a Ceph pool's quota**, and can get its node fenced."
-scripts = ["ceph-fallocate-overruns-quota"]
+status = "fixed"
 +++
 
 # A large `fallocate` overruns a Ceph pool's quota
@@ -17,13 +14,17 @@ Right: ENOSPC comes while 256 MiB are left (P223), a full volume still lets file
 
 ## The cause
 
-By reading: a quota counts each object up to its last written byte, so the header of each group that is first used costs about 2 MiB of it. But a node's share (`claim_backing`, in crates/fs) and the wait for
+A quota counts each object up to its last written byte, so the header of each group that is first used costs about 2 MiB of it. But a node's share (`claim_backing`, in crates/fs) and the wait for
 Ceph's late figures (`bytes_written` in `Link::submit`, and `Space::has_used_its_part`, in crates/ceph) count only the bytes that are written. With CONTROL=1 the files are made by `truncate`.
 
-## What was tried
+## The fix
 
-Nothing yet.
+Under a quota the headroom names a *grain* of 4 MiB. The first new byte that a node puts in a grain costs all of it (`Backing::add_to`), and an allocation pays for its group's header. That covers scattered small writes and a quota of objects too.
+
+## The cost
+
+Under a quota the count is up to twice too high for a stream, so the pauses near the end begin sooner.
 
 ## The test
 
-[`ceph-fallocate-overruns-quota`](../../tests/bugs/stuck/ceph-fallocate-overruns-quota.py) is expected to fail.
+[`ceph-fallocate-overruns-quota`](../../tests/bugs/stuck/ceph-fallocate-overruns-quota.py) showed it on release 0.5.0, and passes now. The script used to pass if the daemon died, which a first draft of the fix made it do, by a subtraction that overflowed. It now demands that each call succeeds.

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**On a full Ceph pool, a snapshot that was never opened cannot be mounted**."
-scripts = ["ceph-full-pool-refuses-snapshot-mount"]
+status = "fixed"
 +++
 
 # On a full Ceph pool, a snapshot that was never opened cannot be mounted
@@ -16,12 +13,16 @@ Right: a snapshot mounts read-only (P231), and a full pool can still be read (P2
 
 ## The cause
 
-By reading: `Reader::enrol` (crates/ceph/src/readers.rs) makes the object `glockworks.readers.ID` at the first opening, and a full pool refuses a new object. With CONTROL=1 the snapshot was checked once before the pool filled.
+`Reader::enrol` (crates/ceph/src/readers.rs) makes the object `glockworks.readers.ID` at the first opening, and a full pool refuses a new object. With CONTROL=1 the snapshot was checked once before the pool filled.
 
-## What was tried
+## The fix
 
-Nothing yet.
+`snapshot create` makes that object, and takes no snapshot if it cannot.
+
+## The cost
+
+A full pool refuses a new snapshot. One that release 0.5.0 or `rbd` made, and that was never opened, still needs room for its first mount.
 
 ## The test
 
-[`ceph-full-pool-refuses-snapshot-mount`](../../tests/bugs/answers/ceph-full-pool-refuses-snapshot-mount.py) is expected to fail.
+[`ceph-full-pool-refuses-snapshot-mount`](../../tests/bugs/answers/ceph-full-pool-refuses-snapshot-mount.py) showed it on release 0.5.0, and passes now.

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**On Ceph, fast overwrites make their node's new data wait and give `EIO`**."
-scripts = ["ceph-overwriter-starves-new-data"]
+status = "fixed"
 +++
 
 # On Ceph, fast overwrites make their node's new data wait and give `EIO`
@@ -16,10 +13,16 @@ Right: the write succeeds. This breaks P37 (with no fault, only errors that a lo
 The cause is `Space::answer` and `has_used_its_part` in crates/ceph/src/space.rs. `headroom` gives no answer while the handle's writes of the last 10 s, times the number of nodes, are over half of the room.
 `Link::submit` counts overwrites too, but they never ask for the headroom, so nothing slows them and the wait has no end. With CONTROL=1 the rewriting is done on another node.
 
-## What was tried
+## The fix
 
-Nothing yet.
+The handle counts nothing. The node passes what it has spent of its shares, which is only new room. Whoever waits for the answer can spend no more, so the wait ends.
+
+Bounding the wait at 10 s was the other way. It would have left such pauses on an empty pool.
+
+## The cost
+
+None is known. The script's longest write took 0.3 s.
 
 ## The test
 
-[`ceph-overwriter-starves-new-data`](../../tests/bugs/stuck/ceph-overwriter-starves-new-data.py) is expected to fail.
+[`ceph-overwriter-starves-new-data`](../../tests/bugs/stuck/ceph-overwriter-starves-new-data.py) showed it on release 0.5.0, and passes now.

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**Deleting small files makes no room under a Ceph pool's quota**."
-scripts = ["ceph-quota-outlasts-deletion"]
+status = "fixed"
 +++
 
 # Deleting small files makes no room under a Ceph pool's quota
@@ -16,14 +13,18 @@ Right: deleting makes room within about 10 s (P223), and at the least an empty v
 
 ## The cause
 
-By reading: a quota counts each object up to its end, and a discard shortens an object only if it reaches that end. `Reaper::discard` (crates/fs/src/calls/reaper/discards.rs) sends only the stretches of one batch,
+A quota counts each object up to its end, and a discard shortens an object only if it reaches that end. `Reaper::discard` (crates/fs/src/calls/reaper/discards.rs) sends only the stretches of one batch,
 never joined to the free space beside them, so objects that have become wholly free stay. `sweep_when_room_is_low` (sweep.rs) would remove them, but it runs once for each shortage, as the pool fills.
 With CONTROL=1 the pool has no quota, and is given as little room by the OSDs' full ratio.
 
-## What was tried
+## The fix
 
-Nothing yet.
+During a shortage under a quota, a node sweeps each group in which it has freed blocks. The sweep discards whole runs of free space, which reach the objects' ends.
+
+## The cost
+
+A group is out of use for the length of each sweep. A group's header is never given back, and can keep most of an object. On the script's volume of 4 GiB, whose groups are tiny, the emptied volume took 133 MiB in place of 270.
 
 ## The test
 
-[`ceph-quota-outlasts-deletion`](../../tests/bugs/stuck/ceph-quota-outlasts-deletion.py) is expected to fail.
+[`ceph-quota-outlasts-deletion`](../../tests/bugs/stuck/ceph-quota-outlasts-deletion.py) showed it on release 0.5.0, and passes now.

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**After a gateway is fenced, a file can give NFSv3 clients `EIO` for good**. Restart Ganesha."
-scripts = ["fenced-gateway-fails-file-for-good"]
+status = "fixed"
 +++
 
 # After a gateway is fenced, a file can give NFSv3 clients `EIO` for good
@@ -17,12 +14,16 @@ Right: the loss is reported, and the gateway then serves every change that has r
 
 ## The cause
 
-By reading: `Handles::survivors` in crates/mount/src/handles/table.rs breaks a writable handle for good, and lets its process live. Ganesha keeps one descriptor for each file, for all NFSv3 clients, and does not open it again.
+`Handles::survivors` in crates/mount/src/handles/table.rs breaks a writable handle for good, and lets its process live. Ganesha keeps one descriptor for each file, for all NFSv3 clients, and does not open it again.
 
-## What was tried
+## The fix
 
-Nothing yet.
+[Nothing that an NFS server was told can be lost](../an-nfs-servers-changes.md), so a fencing does not break its handles.
+
+## The cost
+
+None beyond those commits.
 
 ## The test
 
-[`fenced-gateway-fails-file-for-good`](../../tests/bugs/lost/fenced-gateway-fails-file-for-good.py) is expected to fail.
+[`fenced-gateway-fails-file-for-good`](../../tests/bugs/lost/fenced-gateway-fails-file-for-good.py) showed it on release 0.5.0, and passes now.

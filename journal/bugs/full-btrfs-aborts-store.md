@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**The store aborts when its btrfs fills**."
-scripts = ["full-btrfs-aborts-store"]
+status = "fixed"
 +++
 
 # The store aborts when its btrfs fills
@@ -18,14 +15,18 @@ Right: writers get ENOSPC, and "reads, overwrites, deletions, leases and fencing
 
 ## The cause
 
-By reading: the log's thread (crates/store/src/volume/log.rs) calls `crash` at any failed write, since the ring was allocated in advance. btrfs needs new blocks for
+The log's thread (crates/store/src/volume/log.rs) calls `crash` at any failed write, since the ring was allocated in advance. btrfs needs new blocks for
 every overwrite, the store does not mark its files NOCOW, and `Reserve::cover` does not cover the ring.
 With CONTROL=1 the host's file system is XFS.
 
-## What was tried
+## The fix
 
-Nothing yet.
+As for [snapshots that fill the host](snapshots-fill-store-aborts.md).
+
+## The cost
+
+On a full btrfs an overwrite gives `ENOSPC`, as it does on btrfs itself. P53 had said that overwrites go on.
 
 ## The test
 
-[`full-btrfs-aborts-store`](../../tests/bugs/stuck/full-btrfs-aborts-store.py) is expected to fail.
+[`full-btrfs-aborts-store`](../../tests/bugs/stuck/full-btrfs-aborts-store.py) showed it on release 0.5.0, and passes now.

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**`grow` wipes live files if both superblocks have gone back and the group map is damaged**. Run `fsck` first."
-scripts = ["grow-still-wipes-live-groups"]
+status = "fixed"
 +++
 
 # `grow` wipes live files if both superblocks have gone back and the group map is damaged
@@ -17,12 +14,18 @@ Right (P115, P2): `grow` keeps every file, or refuses.
 
 ## The cause
 
-By reading: `is_abandoned` (crates/format/src/grow.rs) takes a damaged sector of the map for one that does not list the group.
+`is_abandoned` (crates/format/src/grow.rs) takes a damaged sector of the map for one that does not list the group.
 
-## What was tried
+## The fix
 
-Nothing yet.
+`grow` wipes nothing by itself. If it finds a group past the end that the volume has used, and that no sound map lists, it refuses, and names `--wipe-old-groups` and `--keep-old-groups`. A map that has gone back looks just like a restore, so no check of the disk short of a whole `fsck` could choose.
+
+A repair had the same mistake. If the map's last sector is damaged, it now looks at the groups' headers before it gives any up.
+
+## The cost
+
+After a restore to a smaller size, `grow` needs a flag.
 
 ## The test
 
-[`grow-still-wipes-live-groups`](../../tests/bugs/lost/grow-still-wipes-live-groups.py) is expected to fail.
+[`grow-still-wipes-live-groups`](../../tests/bugs/lost/grow-still-wipes-live-groups.py) showed it on release 0.5.0, and passes now. It used to pass at any refusal, and now goes on to demand every file. `regrown-volume-revives-groups` now demands the refusal, and then gives the flag.

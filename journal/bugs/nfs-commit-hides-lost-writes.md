@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**After a gateway is fenced, an NFS client's COMMIT can succeed over lost writes**."
-scripts = ["nfs-commit-hides-lost-writes"]
+status = "fixed"
 +++
 
 # After a gateway is fenced, an NFS client's COMMIT can succeed over lost writes
@@ -17,13 +14,17 @@ Right: a COMMIT that succeeds covers its client's writes. This breaks the second
 
 ## The cause
 
-By reading: a loss is told once (`Losses::tell` in crates/mount/src/durability/losses.rs). Ganesha seems to commit through a handle that it opens for the purpose, and not through the broken one that wrote.
+A loss is told once (`Losses::tell` in crates/mount/src/durability/losses.rs). Ganesha seems to commit through a handle that it opens for the purpose, and not through the broken one that wrote.
 It counts on dying with the unsynced data, but `Handles::survivors` in crates/mount/src/handles/table.rs lets it live.
 
-## What was tried
+## The fix
 
-Nothing yet.
+[Each change that an NFS server makes is committed before its reply](../an-nfs-servers-changes.md).
+
+## The cost
+
+Each NFS write, and each change of names or attributes, waits for a commit.
 
 ## The test
 
-[`nfs-commit-hides-lost-writes`](../../tests/bugs/lost/nfs-commit-hides-lost-writes.py) is expected to fail.
+[`nfs-commit-hides-lost-writes`](../../tests/bugs/lost/nfs-commit-hides-lost-writes.py) showed it on release 0.5.0, and passes now.

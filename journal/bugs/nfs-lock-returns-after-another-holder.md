@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "two-holders"
-issue = "**An NFS client gets a lock back after another holder has had it**, when Ganesha restarts. Set `Graceless = true`."
-scripts = ["nfs-lock-returns-after-another-holder"]
+status = "fixed"
 +++
 
 # An NFS client gets a lock back after another holder has had it
@@ -19,12 +16,18 @@ Right: whoever has lost a lock is killed or gets an error (P30, P47). With CONTR
 
 ## The cause
 
-By reading: `kill_losers` in crates/mount/src/linux/killer.rs ends only Ganesha, and the manual's settings let its clients reclaim. Nothing keeps the other nodes out until they have.
+`kill_losers` in crates/mount/src/linux/killer.rs ends only Ganesha, and the manual's settings let its clients reclaim. Nothing keeps the other nodes out until they have.
 
-## What was tried
+## The fix
 
-Nothing yet.
+The manual's settings have `Graceless = true`, so nothing is reclaimed, and the tests add nothing to them but a folder. They also turn off NFSv3's lock manager, whose protocol cannot fail the reads and writes of a client that has lost a lock.
+
+Keeping the farm out during a grace period would need locks that outlive their node, and a dead gateway would then stop the farm.
+
+## The cost
+
+A restart of Ganesha takes every NFSv4 lock away, and its holder gets an error. A client that locks files must use version 4.
 
 ## The test
 
-[`nfs-lock-returns-after-another-holder`](../../tests/bugs/lost/nfs-lock-returns-after-another-holder.py) is expected to fail.
+[`nfs-lock-returns-after-another-holder`](../../tests/bugs/lost/nfs-lock-returns-after-another-holder.py) showed it on release 0.5.0, and passes now.

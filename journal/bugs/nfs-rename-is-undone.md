@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**A rename that a gateway has answered is undone if the gateway fails**."
-scripts = ["nfs-rename-is-undone"]
+status = "fixed"
 +++
 
 # A rename that a gateway has answered is undone if the gateway fails
@@ -17,12 +14,16 @@ With CONTROL=1 a program on the gateway syncs the folder first.
 
 ## The cause
 
-By reading: Ganesha does not sync after a change of names or attributes, and the mount has no setting like `dirsync` that would make up for it (`Session::dispatch` in crates/mount/src/session.rs answers before any commit).
+Ganesha does not sync after a change of names or attributes, and the mount has no setting like `dirsync` that would make up for it (`Session::dispatch` in crates/mount/src/session.rs answers before any commit).
 
-## What was tried
+## The fix
 
-Nothing yet.
+[Each change that an NFS server makes is committed before its reply](../an-nfs-servers-changes.md).
+
+## The cost
+
+Each NFS write, and each change of names or attributes, waits for a commit.
 
 ## The test
 
-[`nfs-rename-is-undone`](../../tests/bugs/lost/nfs-rename-is-undone.py) is expected to fail.
+[`nfs-rename-is-undone`](../../tests/bugs/lost/nfs-rename-is-undone.py) showed it on release 0.5.0, and passes now.

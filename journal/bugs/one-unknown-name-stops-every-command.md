@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**One name in `cluster.toml` that does not resolve stops every command and mount**. Use addresses."
-scripts = ["one-unknown-name-stops-every-command"]
+status = "fixed"
 +++
 
 # One name in `cluster.toml` that does not resolve stops every command and mount
@@ -19,13 +16,17 @@ Right: "Any one master is enough to carry on" (P143). `status` goes on without w
 
 ## The cause
 
-By reading: `Address::from_str` (crates/cli/src/address.rs) looks every name up while `Config::load` parses the file, and any one failure refuses the whole file.
+`Address::from_str` (crates/cli/src/address.rs) looks every name up while `Config::load` parses the file, and any one failure refuses the whole file.
 With CONTROL=1 the master dies, and its name stays.
 
-## What was tried
+## The fix
 
-Nothing yet.
+A master or a member of etcd whose name is unknown keeps its index, with an address that the kernel refuses at once, and the process says so. At least half of each list must be known. Any quorum of etcd then has a known member, and masters are found through the view, so nothing is looked up again.
+
+## The cost
+
+A new member of etcd still needs every name. A machine with only a node's certificate reads the view through the masters that it knew at its start. `status` shows the stand-in address.
 
 ## The test
 
-[`one-unknown-name-stops-every-command`](../../tests/bugs/stuck/one-unknown-name-stops-every-command.py) is expected to fail.
+[`one-unknown-name-stops-every-command`](../../tests/bugs/stuck/one-unknown-name-stops-every-command.py) showed it on release 0.5.0, and passes now.

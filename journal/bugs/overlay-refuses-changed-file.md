@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**Through a container's overlay, a file whose mode was changed on that node gives `EACCES`**, to a user who reads by a supplementary group."
-scripts = ["overlay-refuses-changed-file"]
+status = "fixed"
 +++
 
 # Through a container's overlay, a file whose mode was changed on that node gives `EACCES`
@@ -18,10 +15,14 @@ overlayfs calls with its mounter's credentials, so `find_details` (crates/mount/
 It would trust the kernel for an inode with `History::ChangedHere`, but nothing records that: `note_changed_here` (crates/mount/src/session/attributes.rs) leaves it to `show`, which says `ChangedElsewhere`.
 CONTROL=1 makes the changes on another node, before this one has seen the files.
 
-## What was tried
+## The fix
 
-Nothing yet.
+`note_changed_here` records that history again.
+
+## The cost
+
+None. By reading, such a caller can still be refused a file whose mode another node changed while this kernel kept the inode, or that a list lets it read by a supplementary group.
 
 ## The test
 
-[`overlay-refuses-changed-file`](../../tests/bugs/answers/overlay-refuses-changed-file.py) is expected to fail.
+[`overlay-refuses-changed-file`](../../tests/bugs/answers/overlay-refuses-changed-file.py) showed it on release 0.5.0, and passes now.

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**A snapshot that is remounted `rw` takes writes, and loses them**."
-scripts = ["remounted-snapshot-loses-writes"]
+status = "fixed"
 +++
 
 # A snapshot that is remounted `rw` takes writes, and loses them
@@ -18,13 +15,17 @@ Right: the remount or the writes fail with EROFS, as on a read-only device. A sn
 
 ## The cause
 
-By reading: `serve` (crates/cli/src/snapshot/mount.rs) runs an ordinary node on a `Scratch` disk, whose writes stay in memory. Only the kernel's flag keeps it read-only.
+`serve` (crates/cli/src/snapshot/mount.rs) runs an ordinary node on a `Scratch` disk, whose writes stay in memory. Only the kernel's flag keeps it read-only.
 With CONTROL=1 there is no remount.
 
-## What was tried
+## The fix
 
-Nothing yet.
+A snapshot's node answers every change, and every open for writing, with `EROFS`, whatever the mount's flags say.
+
+## The cost
+
+None. The remount itself still succeeds.
 
 ## The test
 
-[`remounted-snapshot-loses-writes`](../../tests/bugs/lost/remounted-snapshot-loses-writes.py) is expected to fail.
+[`remounted-snapshot-loses-writes`](../../tests/bugs/lost/remounted-snapshot-loses-writes.py) showed it on release 0.5.0, and passes now.

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**The store aborts when snapshots fill its host**. Delete one, and start it again."
-scripts = ["snapshots-fill-store-aborts"]
+status = "fixed"
 +++
 
 # The store aborts when snapshots fill its host
@@ -19,14 +16,24 @@ Right: "If it fills, the farm waits until you delete one" (backup.md). Reads, le
 
 ## The cause
 
-By reading: the log's thread (crates/store/src/volume/log.rs, and `save_checkpoint`) calls `crash` at any failed write, since the ring was allocated in advance.
+The log's thread (crates/store/src/volume/log.rs, and `save_checkpoint`) calls `crash` at any failed write, since the ring was allocated in advance.
 A reflink copy or a btrfs snapshot shares the ring, so each write to it needs a new block, and `Reserve::cover` does not cover it.
 With CONTROL=1 no snapshot is taken, and another file fills the host.
 
-## What was tried
+## The fix
 
-Nothing yet.
+1. The log's writes draw on the reserve, and then wait for room (`Log::insist`). They are whole, forced writes, so making one again is safe.
+2. The store tells nodes that overwrites take room, on btrfs or while it has a snapshot. Those then spend the node's share, and get `ENOSPC` while the reserve is whole.
+
+With the first alone the store lived, but the overwrite used up the reserve, and gave `EIO` after 25 s. On XFS a read on another node did too.
+Marking the files NOCOW was not tried: it turns off btrfs's own repair from a mirror, and does nothing under a snapshot.
+
+A failed *sync* of the store's files still ends it. XFS and btrfs refuse at the write, so that takes a host that is thin beneath its file system.
+
+## The cost
+
+Under a snapshot, an overwrite on a full host gives `ENOSPC`, as it does on XFS itself.
 
 ## The test
 
-[`snapshots-fill-store-aborts`](../../tests/bugs/stuck/snapshots-fill-store-aborts.py) is expected to fail.
+[`snapshots-fill-store-aborts`](../../tests/bugs/stuck/snapshots-fill-store-aborts.py) showed it on release 0.5.0, and passes now. It now also demands `ENOSPC`, a read meanwhile, and a write once there is room.

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "users"
-issue = "**Any user can take the set-id bits off another's file**, by `chown(path, -1, -1)`."
-scripts = ["stranger-clears-set-id"]
+status = "fixed"
 +++
 
 # Any user can take the set-id bits off another's file
@@ -16,13 +13,19 @@ Right: EPERM, and the mode stays, as in a local folder. Only the owner may chang
 
 ## The cause
 
-By reading: `set_attributes` in crates/mount/src/session/attributes.rs turns this call into a change of group. The kernel has judged no such change, but `on_behalf_of` says that it has,
+`set_attributes` in crates/mount/src/session/attributes.rs turns this call into a change of group. The kernel has judged no such change, but `on_behalf_of` says that it has,
 so `Credentials::require` in crates/fs/src/access/rules.rs lets it pass.
 
-## What was tried
+## The fix
 
-Nothing yet.
+The change that the daemon makes up comes with no pass from the kernel, so the rules judge it. `Credentials::chown_of_nothing` asks for a change only if a bit would go, and for any inode but a directory.
+
+Every other caller of `on_behalf_of` was read. Each passes only inodes that the kernel judged for that same request, and the one other change that the daemon makes up, `drop_privileges`, passes none.
+
+## The cost
+
+None.
 
 ## The test
 
-[`stranger-clears-set-id`](../../tests/bugs/wrong/stranger-clears-set-id.py) is expected to fail.
+[`stranger-clears-set-id`](../../tests/bugs/wrong/stranger-clears-set-id.py) showed it on release 0.5.0, and passes now. It now compares twelve cases with a local folder.

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "users"
-issue = "**Other users can read three files in the folder of `glockworks up`**, none of them secret, and can write one if it was made under a umask of 0. Use a stricter umask."
-scripts = ["up-leaves-readable-files"]
+status = "fixed"
 +++
 
 # Other users can read three files in the folder of `up`
@@ -16,10 +13,14 @@ An independent tester of [the promises](../promise-checks.md#at-44210d2) found i
 
 By reading of their modes, those files are made with the usual rights, and their folders can be passed through.
 
-## What was tried
+## The fix
 
-Nothing. The fix that is left to try is to make them private, and to give clients that need the certificates copies of their own.
+`up` makes the marker and the folder of certificates private.
+
+## The cost
+
+A folder that an earlier release made keeps its modes.
 
 ## The test
 
-[`up-leaves-readable-files`](../../tests/bugs/users/up-leaves-readable-files.py) is expected to fail.
+[`up-leaves-readable-files`](../../tests/bugs/users/up-leaves-readable-files.py) showed it on release 0.5.0, and passes now.

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**`glockworks upgrade` turns lists on for a volume that was made with `--no-access-lists`**."
-scripts = ["upgrade-turns-refused-lists-on"]
+status = "fixed"
 +++
 
 # `glockworks upgrade` turns lists on for a volume that was made with `--no-access-lists`
@@ -18,13 +15,17 @@ Right: a volume from `format --no-access-lists` "refuses lists with EOPNOTSUPP, 
 
 ## The cause
 
-By reading: `Features::renewed` (crates/format/src/features.rs) sets every bit of a new volume, and nothing records that this one was left out on purpose.
+`Features::renewed` (crates/format/src/features.rs) sets every bit of a new volume, and nothing records that this one was left out on purpose.
 With CONTROL=1 `upgrade` is not run.
 
-## What was tried
+## The fix
 
-Nothing yet.
+`format --no-access-lists` sets a compatible feature bit, and `upgrade` heeds it.
+
+## The cost
+
+A volume that 0.4.0 or 0.5.0 made has no such bit, and cannot be told from one of 0.3.0. This release needs no `upgrade`, so do not run it there.
 
 ## The test
 
-[`upgrade-turns-refused-lists-on`](../../tests/bugs/answers/upgrade-turns-refused-lists-on.py) is expected to fail.
+[`upgrade-turns-refused-lists-on`](../../tests/bugs/answers/upgrade-turns-refused-lists-on.py) showed it on release 0.5.0, and passes now.

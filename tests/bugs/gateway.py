@@ -14,7 +14,7 @@ def serve(port, *command):
     until(lambda: socket.socket().connect_ex(("127.0.0.1", port)) == 0)
     return server
 def start_ganesha():
-    write(HERE + "/ganesha.conf", settings("ganesha").replace("NFSV4 {", f"NFSV4 {{ Graceless = true; RecoveryRoot = {HERE};").encode())
+    write(HERE + "/ganesha.conf", settings("ganesha").replace("NFSV4 {", f"NFSV4 {{ RecoveryRoot = {HERE};").encode())
     return serve(2049, "ganesha.nfsd", "-F", "-f", HERE + "/ganesha.conf", "-L", HERE + "/ganesha.log", "-p", HERE + "/ganesha.pid")
 def url(name, version): return f"nfs://127.0.0.1/farm/{name}?version={version}"
 def make_folders():

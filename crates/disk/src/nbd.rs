@@ -80,7 +80,7 @@ pub mod command {
     pub const PING: u16 = 0x4704;
     /// Carries the new size in the offset field.
     pub const GROW: u16 = 0x4705;
-    /// Answered with the bytes that are free, those stored, and the total.
+    /// Answered with the bytes that are free, those stored, and the total, and then 1 if overwrites take room.
     pub const HEADROOM: u16 = 0x4706;
     /// Carries [`Steps`](crate::Steps).
     pub const WRITE_IN_STEPS: u16 = 0x4707;

@@ -336,7 +336,9 @@ impl Connection {
             command::END_HOLD => export.holds.end(gate.id)?,
             command::HEADROOM => {
                 let fields = export.volume.headroom().into_iter();
-                let fields = fields.flat_map(|it| [it.free_bytes, it.stored_bytes, it.total_bytes]);
+                let fields = fields.flat_map(|it| {
+                    [it.free_bytes, it.stored_bytes, it.total_bytes, it.charges_overwrites.into()]
+                });
                 return Ok(fields.flat_map(u64::to_be_bytes).collect());
             }
             command::PING => {

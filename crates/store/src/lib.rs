@@ -132,6 +132,11 @@ impl Store {
         self.address
     }
 
+    /// While the folder has anything, clients are told that overwrites take room.
+    pub fn watch_for_snapshots(&self, folder: PathBuf) {
+        self.export.volume.reserve().snapshots.get_or_init(|| folder);
+    }
+
     pub fn traffic(&self) -> Traffic {
         self.export.meters.total()
     }

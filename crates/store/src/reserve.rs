@@ -8,12 +8,13 @@
 use std::fs::{File, OpenOptions};
 use std::io;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
+use rustix::fs::{FallocateFlags, fallocate, fstatfs, fstatvfs};
 
 use super::error::{AtPath, StoreError};
 
@@ -72,6 +73,9 @@ pub struct Reserve {
     /// The file's length, which changes only under `resizing`.
     held_bytes: AtomicU64,
     resizing: Mutex<()>,
+    /// Where the snapshots of the disk are kept.
+    pub snapshots: OnceLock<PathBuf>,
+    copies_on_write: AtomicBool,
 }
 
 impl Reserve {
@@ -86,7 +90,26 @@ impl Reserve {
         let host_bytes = host_space(&file).map_or(0, |host| host.total_bytes);
         let share = (disk_bytes / 64).min(host_bytes / 256).clamp(SMALLEST_BYTES, LARGEST_BYTES);
         let wanted_bytes = share.min(host_bytes / 4);
-        Ok(Self { file, wanted_bytes, held_bytes: held_bytes.into(), resizing: Mutex::new(()) })
+        let (resizing, snapshots, copies_on_write) = Default::default();
+        Ok(Self {
+            file,
+            wanted_bytes,
+            held_bytes: held_bytes.into(),
+            resizing,
+            snapshots,
+            copies_on_write,
+        })
+    }
+
+    /// Whether an overwrite took new room on the host, as of the last [`Self::refill`].
+    pub fn copies_on_write(&self) -> bool {
+        self.copies_on_write.load(SeqCst)
+    }
+
+    fn look_for_copying(&self) {
+        let is_btrfs = fstatfs(&self.file).is_ok_and(|it| it.f_type == libc::BTRFS_SUPER_MAGIC);
+        let a_snapshot = self.snapshots.get().and_then(|it| it.read_dir().ok()?.next());
+        self.copies_on_write.store(is_btrfs || a_snapshot.is_some(), SeqCst);
     }
 
     /// What is left for new data. `None` if the host's file system does not say how large it is.
@@ -105,6 +128,7 @@ impl Reserve {
 
     /// Takes back as much as the host can spare. If it cannot, the headroom stays lower instead.
     pub fn refill(&self) {
+        self.look_for_copying();
         let _resizing = self.resizing.lock();
         let held = self.held_bytes.load(SeqCst);
         let Some(owed @ 1..) = self.wanted_bytes.checked_sub(held) else { return };

@@ -9,17 +9,21 @@ def ceph(*words: str) -> str:
     return subprocess.run(["ceph", "-c", DIR + "/ceph.conf", *words], check=True, capture_output=True, text=True, timeout=60).stdout
 
 
+def call_full_at(share: str) -> None:
+    for level in "nearfull", "backfillfull", "full": ceph("osd", f"set-{level}-ratio", share)
+
+
 def main() -> bool:
     save(M[1] + "/texture", b"pixels"), save(M[0] + "/cache", bytes(len(NEW))), os.stat(M[1] + "/texture")
     view = mmap.mmap(os.open(M[0] + "/cache", os.O_RDWR), 0)
     until(lambda: gw("snapshot", "create", "monday", "--config", DIR).returncode == 0)
-    ceph("osd", "set-full-ratio", "0.001"), until(lambda: "full" in ceph("osd", "pool", "ls", "detail")), time.sleep(3)
+    call_full_at("0.001"), until(lambda: "full" in ceph("osd", "pool", "ls", "detail")), time.sleep(3)
 
     def store() -> None: view[:] = NEW; view.flush()
     storer = fork(store); time.sleep(10)
     if os.waitpid(storer, os.WNOHANG) == (storer, 0): return True
     assert open(M[1] + "/texture").read() == "pixels"
-    ceph("osd", "set-full-ratio", "0.95")
+    call_full_at("0.95")
     assert wait(storer) == 0 and open(M[1] + "/cache", "rb").read() == NEW and not logged("marked dead")
     return False
 

@@ -42,6 +42,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         trace: config.trace_file("store")?,
         ..settings
     })?;
+    store.watch_for_snapshots(config.folder.join(&config.snapshots.folder));
     if let Some(revoked) = revoked {
         let own = config.clone();
         let follow = async move || {

@@ -11,7 +11,7 @@ use serde::Deserialize;
 #[serde(default, deny_unknown_fields)]
 pub struct SnapshotsTable {
     hold_seconds: f64,
-    pub(super) folder: PathBuf,
+    pub folder: PathBuf,
     pub(super) create: String,
     pub(super) delete: String,
 }

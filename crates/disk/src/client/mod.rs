@@ -195,7 +195,9 @@ impl Disk for StoreDisk {
     fn headroom(&self, _taken_bytes: u64) -> DiskFuture<Option<Headroom>> {
         let decode = |mut answer: Bytes| {
             let mut next = || answer.try_get_u64().ok();
-            Some(Headroom::new(next()?, next()?, next()?))
+            let headroom = Headroom::new(next()?, next()?, next()?);
+            // Release 0.5.0 neither sends this nor looks for it.
+            Some(Headroom { charges_overwrites: next() == Some(1), ..headroom })
         };
         Box::pin(self.session.submit(Operation::Headroom).map_ok(decode))
     }

@@ -2,7 +2,7 @@
 //!
 //! From the top: `workers` runs a handle's requests on threads, in an order that respects
 //! overlaps; `guard` turns the device's registrations into fencing; and an `attachment` is the
-//! device itself: `linux`, with `scsi` or `nvme` for its reservations.
+//! device itself: `linux`, with `scsi` or `nvme` for its reservations, and `returning` to open it again.
 //!
 //! Every write is forced. A device that restarts loses its write cache and then flushes as if all
 //! were well, and the kernel hides the restart, so there would be no knowing when to write again.
@@ -13,6 +13,7 @@ mod guard;
 mod image;
 mod linux;
 mod nvme;
+mod returning;
 mod scsi;
 mod workers;
 
@@ -31,6 +32,7 @@ use tokio::sync::oneshot;
 pub use self::attachment::{Attachment, Claim, Fault, Holders, Reservation, Reservations};
 use self::guard::Guard;
 use self::linux::BlockDevice;
+use self::returning::Returning;
 use self::workers::{Operation, Workers};
 use crate::interface::check_range;
 use crate::{Disk, DiskError, DiskFuture, Key};
@@ -62,7 +64,8 @@ pub struct DeviceClient {
 
 impl DeviceClient {
     pub fn new(path: PathBuf, fencing: Fencing) -> Self {
-        Self::attached_by(move || Ok(Box::new(BlockDevice::open(&path)?)), fencing)
+        let open: Arc<Attach> = Arc::new(move || Ok(Box::new(BlockDevice::open(&path)?)));
+        Self::attached_by(move || Ok(Box::new(Returning::new(open()?, Arc::clone(&open)))), fencing)
     }
 
     /// Reads a copy of a disk, which may be a plain file.

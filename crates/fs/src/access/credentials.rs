@@ -18,6 +18,8 @@ pub struct Credentials {
     /// The kernel has certainly judged this call by these, and let it pass. Its verdict stands for
     /// an inode that still matches, so most members of a group never need their details found.
     pub passed: SmallVec<[Protection; 2]>,
+    /// The caller takes a change for durable once it is answered.
+    pub never_syncs: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -92,10 +94,11 @@ impl Credentials {
         group: 0,
         details: Some(Details::assumed(0)),
         passed: SmallVec::new_const(),
+        never_syncs: false,
     };
 
     pub fn new(user: u32, group: u32) -> Self {
-        Self { user, group, details: None, passed: SmallVec::new() }
+        Self { user, group, details: None, passed: SmallVec::new(), never_syncs: false }
     }
 
     /// Root can read the cluster's keys whatever its capabilities are, so a second check of its

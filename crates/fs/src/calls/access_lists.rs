@@ -95,6 +95,9 @@ impl Calls {
             Ok(Protection::from(&attributes_of(&change.inode(inode)?)))
         });
         let is_news = before.must_announce(&after.await?) && !held.only_here.get();
-        Ok(Untold::new(self, inode, if is_news { Audience::Everybody } else { Audience::Nobody }))
+        let untold =
+            Untold::new(self, inode, if is_news { Audience::Everybody } else { Audience::Nobody });
+        self.commit_for(caller).await?;
+        Ok(untold)
     }
 }

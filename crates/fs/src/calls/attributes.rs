@@ -168,6 +168,7 @@ impl Calls {
             Audience::Nobody
         };
         let untold = untold(audience);
+        self.commit_for(caller).await?;
         Ok((self.cacheable(&held.state, attributes), untold))
     }
 
@@ -270,7 +271,8 @@ impl Calls {
             change.inode_mut(inode)?.changed = now();
             Ok(())
         })
-        .await
+        .await?;
+        self.commit_for(caller).await
     }
 
     pub(crate) async fn hold_size(

@@ -56,6 +56,14 @@ impl Calls {
         }
     }
 
+    /// Call after a change, while its locks are still held, so that the answer stays true.
+    pub(crate) async fn commit_for(&self, caller: &Credentials) -> Attempt<()> {
+        if caller.never_syncs {
+            Box::pin(self.storage.commit_all()).await?;
+        }
+        Ok(())
+    }
+
     /// Checks that `caller` may take a name for `child` out of `directory`.
     pub(crate) async fn check_removal(
         self: &Rc<Self>,

@@ -31,6 +31,7 @@ impl<F: Operations> Serving<F> {
         };
         let mut caller = Credentials::new(header.user, header.group);
         caller.passed = with_history(History::Steady);
+        caller.never_syncs = call.never_syncs;
         loop {
             match operation(&caller).await {
                 Err(Error::Undecided) if caller.details.is_none() => {}

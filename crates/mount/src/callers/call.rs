@@ -25,6 +25,8 @@ pub struct Call {
     pub before_reply: Option<Box<dyn FnOnce()>>,
     /// Where the supervisor has no other way to fail it.
     pub listing: Option<Box<Listing>>,
+    /// It is a change, from [an NFS server](super::nfs_servers).
+    pub never_syncs: bool,
     is_owed: bool,
 }
 
@@ -57,6 +59,7 @@ impl Call {
             machine,
             before_reply: None,
             listing: None,
+            never_syncs: false,
             is_owed: true,
         }
     }

@@ -5,6 +5,7 @@ pub(crate) mod call;
 mod credentials;
 pub(crate) mod glances;
 pub(crate) mod intents;
+mod nfs_servers;
 pub(crate) mod stacks;
 mod system_calls;
 mod turns;
@@ -13,7 +14,7 @@ pub(crate) mod watches;
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::turns::Turns;
 use crate::machine::Machine;
@@ -24,12 +25,14 @@ pub struct Callers {
     answered: RefCell<FxHashSet<u32>>,
     late: RefCell<FxHashSet<u32>>,
     looks: Turns,
+    /// Whether each thread is part of one, until the next sweep.
+    nfs_servers: RefCell<FxHashMap<u32, bool>>,
 }
 
 impl Callers {
     pub fn new(machine: Rc<dyn Machine>) -> Self {
-        let (answered, late, looks) = Default::default();
-        Self { machine, answered, late, looks }
+        let (answered, late, looks, nfs_servers) = Default::default();
+        Self { machine, answered, late, looks, nfs_servers }
     }
 
     pub fn note_answer(&self, thread: u32) {
@@ -48,5 +51,6 @@ impl Callers {
 
     pub fn sweep(&self) {
         self.looks.sweep();
+        self.nfs_servers.take();
     }
 }

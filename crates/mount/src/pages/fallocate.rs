@@ -49,7 +49,12 @@ impl<F: Operations> FileData<F> {
                 self.admit_allocation(inode, bytes.end, thread).await
             }
         };
+        let commit = async || match call.never_syncs {
+            true => self.filesystem.sync_all().await,
+            false => Ok(()),
+        };
         let Some(hold) = self.filesystem.change_space(inode, bytes.clone(), change).await? else {
+            commit().await?;
             admit_size().await?;
             return call.reply(&());
         };
@@ -75,6 +80,7 @@ impl<F: Operations> FileData<F> {
         }
         in_time(self.filesystem.clear(&hold, bytes.clone(), change)).await??;
         punch.enter(Phase::Held);
+        commit().await?;
         admit_size().await?;
         let wipe = self.cache.send_size(inode, thread, 0, Effect::Wipe);
         let cache = Rc::clone(&self.cache);

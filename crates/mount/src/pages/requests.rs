@@ -217,7 +217,7 @@ impl<F: Operations> FileData<F> {
             self.handles.borrow_mut().set_astray(handle, placed != offset);
         }
         let end = offset + u64::from(length);
-        let syncs = flags & libc::O_DSYNC as u32 != 0;
+        let syncs = flags & libc::O_DSYNC as u32 != 0 || call.never_syncs;
         // The kernel counts an append on from the size that it had when the call began.
         let falls_short = placed > offset && !self.filesystem.is_in_a_race(call.inode);
         let raise =

@@ -197,7 +197,9 @@ impl<F: Operations> Session<F> {
     ) -> Outcome<OpenOut> {
         let access = Access::of(flags);
         let at = ticks(self.cache.machine.uptime());
-        let opener = Opener { account: call.account(), thread: call.thread(), at };
+        let is_nfs_server =
+            access != Access::Read && self.cache.callers.is_nfs_server(call.thread());
+        let opener = Opener { is_nfs_server, account: call.account(), thread: call.thread(), at };
         let handle =
             self.handles.borrow_mut().add(inode, flags, opener, Box::new(watch.hand_over()));
         if access != Access::Read {

@@ -302,7 +302,11 @@ impl Volume {
     pub fn headroom(&self) -> Option<Headroom> {
         let Space { free_bytes, total_bytes } = self.reserve.space()?;
         let stored_bytes = self.stored_bytes.load(Ordering::Relaxed);
-        Some(Headroom::new(free_bytes, stored_bytes, total_bytes))
+        let charges_overwrites = self.reserve.copies_on_write();
+        Some(Headroom {
+            charges_overwrites,
+            ..Headroom::new(free_bytes, stored_bytes, total_bytes)
+        })
     }
 
     pub fn reserve(&self) -> &Arc<Reserve> {

@@ -146,6 +146,7 @@ impl Names {
             })?
         };
         directory.modified_seconds.set(attributes.changed.seconds);
+        self.commit_for(caller).await?;
         held.opens.update(|opens| opens + u32::from(open));
         Ok(self.cacheable_name(&directory, self.cacheable(&held, attributes)))
     }
@@ -279,6 +280,7 @@ impl Names {
             }
             Some(linked) => linked?,
         };
+        self.commit_for(caller).await?;
         Ok(self.cacheable_name(locks.get(parent), self.cacheable(locks.get(inode), attributes)))
     }
 

@@ -100,6 +100,7 @@ impl Names {
             let unlink = |at: &mut Transaction| links::drop_link(at, child.inode);
             let claimed = self.claims.senders.change(&self.hosts, directory, wanted, unlink);
             if let Claimed::Done(()) = Box::pin(claimed).await? {
+                self.commit_for(caller).await?;
                 return verdict;
             }
         }
@@ -115,6 +116,7 @@ impl Names {
                     let work = Work::Remove { name: Bytes::copy_from_slice(name), child };
                     self.change_name_at_host(directory, child.inode, work, false).await?;
                     self.announce_removal(&locks, parent, child).await?;
+                    self.commit_for(caller).await?;
                     return Ok(unlinked);
                 }
                 // As the host, this node has no doubt to find room for.
@@ -128,6 +130,7 @@ impl Names {
         })
         .await?;
         self.announce_removal(&locks, parent, child).await?;
+        self.commit_for(caller).await?;
         Ok(unlinked)
     }
 }

@@ -198,6 +198,7 @@ impl Names {
                 let _changing = self.changing_names(&locks, rename.inodes());
                 self.transact_on(&locks, |change| rename.apply(change)).await?;
                 self.announce_replacement(&locks, &rename).await?;
+                self.commit_for(caller).await?;
                 return Ok(renamed);
             };
             self.confirm_names(&locks, &rename).await?;
@@ -223,6 +224,7 @@ impl Names {
                     outcome?;
                     self.remember_name(sent.locks.get(to.0), to.1, child);
                     self.announce_replacement(&sent.locks, &rename).await?;
+                    self.commit_for(caller).await?;
                     return Ok(renamed);
                 }
             }
