@@ -141,12 +141,10 @@ pub(crate) async fn with_listed_groups(
     let largest = stored.grown_to(disk.size_bytes());
     for sector in stored.map_sectors() - 1..largest.map_sectors() {
         let mut groups = largest.groups_of_map_sector(sector);
+        let is_listed =
+            |map: &Bytes, group| group >= stored.groups() && GroupMap::contains(map, group);
         match read_map(disk, &largest, groups.start).await? {
-            Some(map) => {
-                if groups.any(|group| group >= stored.groups() && GroupMap::contains(&map, group)) {
-                    return Ok(largest);
-                }
-            }
+            Some(map) if groups.any(|group| is_listed(&map, group)) => return Ok(largest),
             // It is damaged, and may have listed any of them.
             None if sector < stored.map_sectors() => {
                 for group in stored.groups()..groups.end.min(largest.groups()) {
@@ -155,7 +153,7 @@ pub(crate) async fn with_listed_groups(
                     }
                 }
             }
-            None => {}
+            _ => {}
         }
     }
     Ok(stored)
