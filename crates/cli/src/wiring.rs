@@ -174,8 +174,9 @@ impl Wiring {
             );
             environment.fence_agent = Some(Rc::new(CommandAgent::new(agent)));
         }
-        let (cluster_id, boot) = (self.config.cluster_id, boot()?);
-        environment.neighbours = Some(Rc::new(glockworks_mount::LocalMounts { cluster_id, boot }));
+        let boot = boot()?;
+        let neighbours = glockworks_mount::LocalMounts::open(self.config.cluster_id, boot);
+        environment.neighbours = neighbours.ok().map(|it| Rc::new(it) as _);
         settings.origin = Some(Origin::new(boot));
         Ok((environment, settings))
     }

@@ -2,14 +2,19 @@
 //!
 //! This is what `glockworks up` has in place of a fence agent. It needs no network, and kills nothing.
 
-use std::fs::{self, File};
+use std::ffi::OsStr;
+use std::fs::{DirBuilder, File};
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::Path;
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use futures::future::LocalBoxFuture;
 use glockworks_cluster::{Era, Former, Incarnation, Neighbours};
+use rustix::fs::{Dir, Mode, OFlags, openat};
+use rustix::io::Errno;
 
 use crate::durability::exposure::path_of;
 use crate::linux::procfs::{self, Unseen};
@@ -21,10 +26,13 @@ use crate::supervisor::{Proof, Tenancy, Word, wake_keepers};
 const PATIENCE: Duration = Duration::from_millis(250);
 const LOOK_INTERVAL: Duration = Duration::from_millis(5);
 
+/// As this process first found it. The proofs stay there if something is later mounted over it.
+static FIRST_FOLDER: OnceLock<File> = OnceLock::new();
+
 #[derive(Clone, Copy)]
 pub struct LocalMounts {
-    pub cluster_id: u128,
-    pub boot: u64,
+    cluster_id: u128,
+    boot: u64,
 }
 
 /// A mount that has served a member of the cluster.
@@ -57,6 +65,12 @@ impl Neighbours for LocalMounts {
 }
 
 impl LocalMounts {
+    /// Fails for a user who may not look at them.
+    pub fn open(cluster_id: u128, boot: u64) -> io::Result<Self> {
+        let _is_open_already = FIRST_FOLDER.set(open_folder()?);
+        Ok(Self { cluster_id, boot })
+    }
+
     fn ask(self, whom: Former) -> io::Result<bool> {
         let mut asked = self.list()?;
         asked.retain(|it| match whom {
@@ -112,17 +126,26 @@ impl LocalMounts {
     /// Shows `visit` the proof of each mount since the boot, and whether that mount is in sight.
     fn visit(self, mut visit: impl FnMut(Proof, bool)) -> io::Result<()> {
         let example = path_of("/".as_ref(), "proof");
-        let namespace = |path: &Path| Some(path.to_str()?.rsplit_once('-')?.0.to_owned());
-        let folder = example.parent().expect("it is in a folder");
-        for entry in unless_absent(fs::read_dir(folder))?.into_iter().flatten() {
-            let path = entry?.path();
-            if path.extension() == example.extension()
-                && let Some(file) =
-                    unless_absent(File::options().read(true).write(true).open(&path))?
-            {
-                let proof = Proof::from(OwnedFd::from(file));
+        let namespace =
+            |path: &Path| Some(path.file_name()?.to_str()?.rsplit_once('-')?.0.to_owned());
+        let (present, first) = (open_folder()?, FIRST_FOLDER.get());
+        let identity = |folder: &File| folder.metadata().map(|it| (it.dev(), it.ino())).ok();
+        for folder in
+            first.filter(|it| identity(it) != identity(&present)).into_iter().chain([&present])
+        {
+            for entry in Dir::read_from(folder)? {
+                let entry = entry?;
+                let name = Path::new(OsStr::from_bytes(entry.file_name().to_bytes()));
+                if name.extension() != example.extension() {
+                    continue;
+                }
+                let proof =
+                    match openat(folder, name, OFlags::RDWR | OFlags::CLOEXEC, Mode::empty()) {
+                        Err(Errno::NOENT) => continue,
+                        file => Proof::from(file?),
+                    };
                 if proof.origin().is_some_and(|it| it.boot == self.boot) {
-                    visit(proof, namespace(&path) == namespace(&example));
+                    visit(proof, namespace(name) == namespace(&example));
                 }
             }
         }
@@ -139,11 +162,11 @@ impl Neighbour {
     }
 }
 
-fn unless_absent<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
-    match outcome {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        outcome => outcome.map(Some),
-    }
+fn open_folder() -> io::Result<File> {
+    let example = path_of("/".as_ref(), "proof");
+    let folder = example.parent().expect("it is in a folder");
+    DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    File::open(folder)
 }
 
 /// Whether a program may have a file of the mount mapped, or open for reading.
