@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "wrong-data"
-issue = "**Calls on a node that is being fenced go by a size of 4 EiB**, which fails an append or pads a copy."
-scripts = ["fencing-throws-position-to-far-end"]
+status = "fixed"
 +++
 
 # Calls on a node that is being fenced go by a size of 4 EiB
@@ -18,15 +15,17 @@ Right: each call fails, or does what it would on a local disk (P19, P46). A cure
 
 ## The cause
 
-By reading: `hide` in crates/mount/src/supervisor/ends.rs raises the kernel's size to 2^62, and the kernel counts from there.
+`hide` in crates/mount/src/supervisor/ends.rs raises the kernel's size to 2^62, and the kernel counts from there.
 `place_write` in crates/mount/src/pages/appends.rs lets that append succeed.
 
 With CONTROL=1 the pause lasts for 0.6 s.
 
-## What was tried
+## The fix
 
-[A write at a hidden end now fails](hidden-end-makes-huge-file.md), so the position stays right. The padded copy is left.
+[A write at a hidden end fails](hidden-end-makes-huge-file.md), so the position stays right. For 25 s after an end was hidden, so does a write whose thread is in a `copy_file_range` from the same file.
+
+The cost is a look at each writer in that time, and [`EIO` for such a copy](fenced-node-shows-false-size.md) even if it met the true size. Breaking every writable handle of those files was the other way, but it kills their mappers.
 
 ## The test
 
-[`fencing-throws-position-to-far-end`](../../tests/bugs/wrong/fencing-throws-position-to-far-end.py) is expected to fail.
+[`fencing-throws-position-to-far-end`](../../tests/bugs/wrong/fencing-throws-position-to-far-end.py) shows it on release 0.5.0.

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**A truncate, and a fault on the page that it cuts, can wait for each other** if their node goes without its lease just then. The fault gets `SIGBUS` after 25 s, and the truncate then ends. Do not shorten a file while programs on the same node use its last page."
-scripts = ["hidden-end-stalls-truncate"]
+status = "fixed"
 +++
 
 # A hidden end stalls a truncate and a fault
@@ -35,6 +32,10 @@ None of these was built.
 | Answer the truncate with the kernel's own size, and lower that by a `stat` of ours, which sets no flag | The truncate would return first. `FIONREAD` would then give the old size, and a wrong answer is worse than a wait |
 
 The first is the one to build. A cure for all handles would have to keep the faulting thread back until the truncate has had the page.
+
+## The fix
+
+[A mere lapse no longer hides any end](../no-lock-moves-without-proof.md), since no lock moves without proof. That file has the cost. [A fencing still hides them](fenced-node-shows-false-size.md).
 
 ## The test
 

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "wrong-data"
-issue = "**Once etcd has lost its data, a frozen machine that is not listed keeps its power, and reads old data**. List every machine."
-scripts = ["new-era-spares-unclean-machine"]
+status = "fixed"
 +++
 
 # Once etcd has lost its data, a frozen machine that is not listed keeps its power, and reads old data
@@ -17,12 +14,12 @@ Right (P71, P3, P6, and the brief's fourth promise): the agent has succeeded bef
 
 ## The cause
 
-By reading: `power_off_strangers` (crates/cluster/src/member/power.rs) goes only for `agent.machines()`, which is empty without a list.
+`power_off_strangers` (crates/cluster/src/member/power.rs) goes only for `agent.machines()`, which is empty without a list.
 
-## What was tried
+## The fix
 
-Nothing yet.
+If the agent has no list, [a new era waits for an operator's word](../no-lock-moves-without-proof.md). If it has one, a machine that is not in it may not mount.
 
 ## The test
 
-[`new-era-spares-unclean-machine`](../../tests/bugs/wrong/new-era-spares-unclean-machine.py) is expected to fail.
+[`new-era-spares-unclean-machine`](../../tests/bugs/wrong/new-era-spares-unclean-machine.py) shows it on release 0.5.0. It demanded that the write succeed by itself. It now demands that the write wait, and succeed after the operator's word.

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "wrong-data"
-issue = "**Once etcd has lost its data, a machine's second mount vouches for a first that reads old data**. Mount once on each."
-scripts = ["new-era-trusts-second-mount"]
+status = "fixed"
 +++
 
 # Once etcd has lost its data, a machine's second mount vouches for a first that reads old data
@@ -17,12 +14,12 @@ Right (P71, P265, P3): the agent has succeeded before another node can write.
 
 ## The cause
 
-By reading: `power_off_strangers` (crates/cluster/src/member/power.rs) spares a machine with any clean mount, and `Leftovers::inherit` looks only at its own mount point.
+`power_off_strangers` (crates/cluster/src/member/power.rs) spares a machine with any clean mount, and `Leftovers::inherit` looks only at its own mount point.
 
-## What was tried
+## The fix
 
-Nothing yet.
+A node that joins a new era first reads the proof files of its machine's other mounts. If one of its name may still show what it had in another era, it gives no proof.
 
 ## The test
 
-[`new-era-trusts-second-mount`](../../tests/bugs/wrong/new-era-trusts-second-mount.py) is expected to fail.
+[`new-era-trusts-second-mount`](../../tests/bugs/wrong/new-era-trusts-second-mount.py) shows it on release 0.5.0.

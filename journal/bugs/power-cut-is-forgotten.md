@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**After a power cut, machines that are still booting can be switched off**, if the first mount is started twice."
-scripts = ["power-cut-is-forgotten"]
+status = "fixed"
 +++
 
 # After a power cut, machines that are still booting can be switched off
@@ -17,13 +14,15 @@ Right: after a power cut, the machines have three minutes to mount (P87).
 
 ## The cause
 
-By reading: `PowerCut::shown_by` (crates/cluster/src/member/power.rs) knows a power cut only by its own machine's member from before the boot, which is
+`PowerCut::shown_by` (crates/cluster/src/member/power.rs) knows a power cut only by its own machine's member from before the boot, which is
 removed 2 s after the first join. The conclusion is kept only in that process (`Environment::power_cut`), and not in the view.
 
-## What was tried
+## The fix
 
-Nothing yet.
+The masters judge it, and record it in the view. It takes a member that is admitted while no other is heard, and either a new boot of its machine, or a master that has never heard the others. It is over as soon as one of them is heard.
+
+Each process counts the three minutes from when it learns of the cut. So a first machine that mounts again makes a missing machine's locks wait longer.
 
 ## The test
 
-[`power-cut-is-forgotten`](../../tests/bugs/stuck/power-cut-is-forgotten.py) is expected to fail.
+[`power-cut-is-forgotten`](../../tests/bugs/stuck/power-cut-is-forgotten.py) shows it on release 0.5.0.

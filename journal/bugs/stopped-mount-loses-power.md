@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**A machine is switched off if its mount is stopped while it waits to begin**."
-scripts = ["stopped-mount-loses-power"]
+status = "fixed"
 +++
 
 # A machine is switched off if its mount is stopped while it waits to begin
@@ -17,12 +14,12 @@ Right: it leaves, and keeps its power. No node is fenced for another's failure (
 
 ## The cause
 
-By reading: `Incarnation::begin` (crates/mount/src/node.rs) calls `Member::abandon` if it is stopped during `Filesystem::start`. That gives up, and no successor brings proof.
+`Incarnation::begin` (crates/mount/src/node.rs) calls `Member::abandon` if it is stopped during `Filesystem::start`. That gives up, and no successor brings proof.
 
-## What was tried
+## The fix
 
-Nothing yet.
+A member that is stopped before it has served anything tells the masters so, and the view records that as its proof. Where only the agent can stop writes, the machine still loses its power.
 
 ## The test
 
-[`stopped-mount-loses-power`](../../tests/bugs/stuck/stopped-mount-loses-power.py) is expected to fail.
+[`stopped-mount-loses-power`](../../tests/bugs/stuck/stopped-mount-loses-power.py) shows it on release 0.5.0.

@@ -126,7 +126,7 @@ pub struct FenceAgent {
     pub options: AgentOptions,
     pub machines: BTreeMap<String, AgentOptions>,
     // `false` lets an agent for a switch stop a dead node's writes to a device that cannot. It has
-    // the risks of "none", and is for such a farm only. See journal/no-lock-leaves-a-machine-with-power.md.
+    // the waits of "none", and is for such a farm only. See journal/no-lock-leaves-a-machine-with-power.md.
     pub cuts_power: bool,
 }
 
@@ -151,8 +151,8 @@ pub struct Nodes {
     pub memory: Size,
     // `init` leaves this empty, and `mount` then refuses to run, since only the operator knows the
     // program. "none" lets a farm do without power control, and `up` writes it. That is not the
-    // default because programs on a failed machine can then read old data
-    // (journal/bugs/no-fence-agent.md). Choose it only where nothing can cut a machine's power.
+    // default because a failed machine's locks can then wait for an operator
+    // (journal/no-lock-moves-without-proof.md). Choose it only where nothing can cut a machine's power.
     pub fence_agent: String,
     // The trace lets something outside check that no two nodes held conflicting modes: it showed a
     // planted double grant in the same millisecond (journal/planting-bugs-for-the-audit.md). It is
@@ -445,7 +445,7 @@ impl Config {
             !program.is_empty(),
             "{} names no fence agent; under [nodes], set fence_agent to a program that cuts a \
              machine's power, such as \"fence_ipmilan\", or else to \"{NO_AGENT}\". With \
-             \"{NO_AGENT}\", programs on a failed machine can go on reading old data",
+             \"{NO_AGENT}\", a failed machine's locks wait until it is back, or you say that it is off",
             file.display()
         );
         ensure!(

@@ -44,9 +44,10 @@ impl Member {
 }
 
 impl Fencer {
-    /// A member with no origin cannot give proof, and relies on none being asked for.
+    /// Only a member with a sentry has pages in a kernel. One with no origin cannot give proof, and
+    /// does not count on being asked for it.
     pub(super) fn needs_proof_from(&self, entry: &MemberEntry) -> bool {
-        entry.has_mount
+        entry.sentry.is_some()
             && entry.origin.is_some()
             && self.view.borrow().level >= LEVEL_OF_0_6
             && !self.agent().is_some_and(|agent| agent.cuts_power())

@@ -109,6 +109,32 @@ fn locks_wait_for(switch: Switch) {
 }
 
 #[test]
+fn an_agent_that_cuts_no_power_leaves_the_locks_until_there_is_proof() {
+    run(async |rig| {
+        let switch = Switch::new();
+        let agent =
+            AgentSettings { is_alone: true, cuts_power: false, ..agent_in(switch.folder.path()) };
+        let fence_agent = Some(Rc::new(CommandAgent::new(agent)) as _);
+        let environment = Environment { fence_agent, ..rig.environment() };
+        let (sentry, _silent) = Sentry::bind(LOOPBACK).unwrap();
+        let join = async |name| {
+            let settings = MemberSettings::new(name, LOOPBACK, rig.slots);
+            let settings = MemberSettings { origin: Some(FIRST), sentry: Some(sentry), ..settings };
+            Member::join(&environment, settings).await.unwrap()
+        };
+        let (survivor, victim) = (join("a").await, join("b").await);
+        let incarnation = victim.incarnation();
+        drop(take(&victim, 1).await);
+        drop(victim);
+        switch.until_calls(1).await;
+        sleep(3 * timing::LEASE).await;
+        assert_eq!(obstacle(&survivor, 1).await, Some(incarnation));
+        let _successor = join("b").await;
+        drop(take(&survivor, 1).await);
+    });
+}
+
+#[test]
 fn a_command_that_the_disk_has_fenced_needs_no_agent() {
     run(async |rig| {
         let switch = Switch::beside_reservations();

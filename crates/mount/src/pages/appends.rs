@@ -28,6 +28,7 @@ use crate::supervisor::HIDDEN_END;
 
 /// The kernel's function for `write`.
 const PLAIN_WRITE: &str = "ksys_write";
+const COPY: &str = "vfs_copy_file_range";
 
 pub struct Write {
     pub offset: u64,
@@ -61,6 +62,15 @@ impl<F: Operations> FileData<F> {
         let previous = self.handles.borrow_mut().replace_append(inode, None);
         if offset >= HIDDEN_END {
             return Box::pin(self.refuse_far_write(call, write)).await;
+        }
+        // The kernel limits a copy by its own size. Under a hidden end, one runs on into what it has added.
+        if self.cache.has_just_hidden_an_end()
+            // The thread behind a direct write need not be waiting for it.
+            && (!write.is_direct || is_seen_in(&*call.machine, thread, COPY))
+            && !call.is_from_outside()
+            && Box::pin(self.cache.callers.may_copy_within(call, write.piece())).await?
+        {
+            return Err(Errno::EIO.into());
         }
         if write.is_cached {
             return Ok(Box::pin(self.write_at(inode, WriteAt::Copied(offset), write)).await?);

@@ -1,0 +1,28 @@
+"""For scripts in which a failed node can give no proof, so that its locks must stay."""
+from watch import *
+
+
+def waits_for_proof():
+    return re.search(r"glockworks fence \S* ?--\S+-off", gw("status", "--config", DIR).stdout)
+
+
+class Change:
+    """Another node's work, which needs a failed node's lock. This returns once it is done, or has waited for proof for 3 s."""
+    def __init__(self, work, *words):
+        self.is_done = False
+        threading.Thread(target=self.insist, args=(work, *words), daemon=True).start()
+        until(lambda: self.is_done or waits_for_proof(), 60), within(3, lambda: self.is_done)
+
+    def insist(self, *call):
+        while (outcome := attempt(*call)) == "EIO": time.sleep(0.2)
+        self.is_done = not isinstance(outcome, str)
+
+    def must_end(self):
+        until(lambda: self.is_done)
+
+
+def expect_no_proof():
+    """Has the supervisors hide the ends of files at a mere lapse, as they do until the protocol's level has been raised to 15."""
+    proofs = glob.glob(f"/run/glockworks/{os.stat('/proc/self/ns/pid').st_ino}-{open('/proc/1/stat').read().rsplit(')')[-1].split()[19]}-*.proof"); assert proofs
+    for path in proofs:
+        with open(path, "r+b") as file: file.seek(72), file.write(bytes(8))   # `Word::Guarded`
