@@ -5,7 +5,7 @@ from proc_lock import *
 def main():
     stop("node-0"); processes, daemon = start_traced("node-0"), pid("node-0")
     save(M[0] + "/frame", b"old")
-    page = libc.mmap(None, 4096, mmap.PROT_READ, mmap.MAP_SHARED | mmap.MAP_POPULATE, os.open(M[0] + "/frame", os.O_RDONLY), ctypes.c_long(0))
+    page = libc.mmap(None, 4096, mmap.PROT_READ, mmap.MAP_SHARED | mmap.MAP_POPULATE, file := os.open(M[0] + "/frame", os.O_RDONLY), ctypes.c_long(0))
     server = hold_lock_of_proc(); watchers = set(processes) - {daemon}
     signal_all(watchers, signal.SIGSTOP), signal_all(watchers, signal.SIGKILL), time.sleep(1)   # ample for a successor to start
     os.kill(daemon, signal.SIGSTOP); written = threading.Event()
@@ -13,6 +13,6 @@ def main():
     until(lambda: written.is_set() or logged("locks wait for proof")); is_written = written.wait(3)   # `status` could not start
     seen = ctypes.string_at(page, 3) if is_cached(page) else "no page"; print("another node has written:", is_written, "; the mapping has", seen)
     os.kill(server, signal.SIGKILL), os.kill(daemon, signal.SIGCONT)
-    assert written.wait(30)
+    libc.munmap(ctypes.c_void_p(page), 4096), attempt(os.close, file); assert written.wait(30)
     return is_written and seen == b"old"
 run(main)

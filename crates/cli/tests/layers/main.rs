@@ -18,6 +18,7 @@ const MOUNT: &Layers = &[
         "session",
         "cache",
         "leftovers",
+        "neighbours",
         "old_kernels",
     ],
     &["names"],
