@@ -274,6 +274,17 @@ impl Holding {
             .map(|(bytes, &mode)| (Range { first: *bytes.start(), last: *bytes.end() }, mode))
     }
 
+    /// The same segments, cut to the range.
+    pub fn within(&self, range: Range) -> impl Iterator<Item = Segment> {
+        self.overlapping(range).map(move |(held, mode)| (held.intersection(range), mode))
+    }
+
+    /// Makes the range the same as in `source`.
+    pub fn copy(&mut self, source: &Self, range: Range) {
+        self.clear(range);
+        source.within(range).for_each(|(part, mode)| self.set(part, mode));
+    }
+
     /// The segments that would keep another owner from taking the range in `mode`.
     pub fn conflicts(&self, range: Range, mode: RecordMode) -> impl Iterator<Item = Segment> {
         self.overlapping(range)

@@ -68,6 +68,10 @@ impl RecordLocks {
         self.start(target, owner, Operation::Test { mode, range })
     }
 
+    pub fn are_lost(&self) -> bool {
+        self.core.is_over()
+    }
+
     pub fn holds_any(&self, target: Target, owner: u64) -> bool {
         !self.core.is_over() && self.core.locks.client.borrow().holds_records(target, owner)
     }
@@ -102,26 +106,26 @@ impl RecordLocks {
             }
             Ok(found)
         });
-        RecordCall { core: Rc::clone(&self.core), ticket, outcome }
+        let key = (target, owner.id);
+        RecordCall { core: Rc::clone(&self.core), key, ticket, outcome, has_succeeded: false }
     }
 }
 
-/// Dropping it is an interrupt whose outcome nobody sees. A set that had taken effect stays until
-/// it is unlocked, as does one that failed only for want of a lease.
+/// A set that fails, or is dropped before it has ended, leaves its owner no more than it had.
+/// An unlock always takes effect.
 #[must_use]
 pub struct RecordCall {
     core: Rc<Locking>,
+    key: (Target, u64),
     ticket: Option<Ticket>,
     outcome: LocalBoxFuture<'static, RecordResult>,
+    has_succeeded: bool,
 }
 
 impl RecordCall {
-    /// Awaiting the call afterwards gives `Interrupted` if nothing changed, and otherwise the
-    /// outcome that came first.
-    pub fn interrupt(&self) {
-        if let Some(ticket) = self.ticket {
-            self.core.drive(|client, _| client.interrupt_record(ticket));
-        }
+    /// For a set whose success could not be passed on.
+    pub fn undo(mut self) {
+        self.has_succeeded = false;
     }
 }
 
@@ -129,12 +133,18 @@ impl Future for RecordCall {
     type Output = RecordResult;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<RecordResult> {
-        self.outcome.as_mut().poll(context)
+        let outcome = self.outcome.as_mut().poll(context);
+        self.has_succeeded = matches!(outcome, Poll::Ready(Ok(_)));
+        outcome
     }
 }
 
 impl Drop for RecordCall {
     fn drop(&mut self) {
-        self.interrupt();
+        let Some(ticket) = self.ticket else { return };
+        self.core.drive(|client, _| {
+            client.interrupt_record(ticket);
+            client.conclude_record(self.key, ticket, self.has_succeeded);
+        });
     }
 }

@@ -27,8 +27,13 @@ fn a_waiter_can_be_interrupted_and_is_served_by_an_unlock() {
 
         let mut interrupted = lock(&other, 1, true);
         assert!(timeout(Duration::from_millis(50), &mut interrupted).await.is_err());
-        interrupted.interrupt();
-        assert_eq!(interrupted.await, Err(RecordError::Interrupted));
+        drop(interrupted);
+
+        let mut unheard = lock(&other, 99, false);
+        assert_eq!((&mut unheard).await, Ok(None));
+        unheard.undo();
+        assert!(!other.records().holds_any(flock(99), OWNER.id));
+        assert_eq!(lock(&holder, 99, true).await, Ok(None));
 
         let waiting = lock(&other, 1, true);
         assert_eq!(holder.records().unlock(flock(1), OWNER, Range::WHOLE).await, Ok(None));

@@ -7,6 +7,7 @@ mod glock;
 mod hold;
 mod inspect;
 mod links;
+mod provisional;
 mod records;
 
 use std::time::Duration;

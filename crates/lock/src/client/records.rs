@@ -6,6 +6,7 @@ use glockworks_runtime::Instant;
 
 use super::allowances::{Allowances, Key};
 use super::context::Context;
+use super::provisional::Provisional;
 use super::{Client, ClientAction};
 use crate::records::{
     Answer, Family, FromOwner, HeldRecord, Holding, MAX_KEEPS, Operation, Owner, Range,
@@ -16,6 +17,7 @@ use crate::{DEFAULT_WAIT, MasterId, RequestId, ShardId, Ticket, ToMaster};
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct Records {
     held: BTreeMap<Key, Holding>,
+    provisional: Provisional,
     allowances: Allowances,
     /// Sets and tests that await an answer. Each is numbered as its caller's ticket.
     questions: BTreeMap<RequestId, Question>,
@@ -64,7 +66,7 @@ struct Step {
 }
 
 impl Client {
-    /// Exactly one [`ClientAction::RecordDone`] follows.
+    /// Exactly one [`ClientAction::RecordDone`] follows. After a set, call [`Self::conclude_record`].
     pub fn request_record(
         &mut self,
         target: Target,
@@ -86,6 +88,15 @@ impl Client {
             self.records.questions.get(&id).is_some_and(|it| it.purpose == Purpose::Split);
         if !is_an_unlock && self.records.withdraw(id, &mut self.context) {
             self.records.finish(ticket, Err(RecordError::Interrupted), &mut self.context);
+        }
+    }
+
+    /// Says whether the caller of a set has heard that it succeeded. If not, any grant is undone.
+    pub fn conclude_record(&mut self, key: (Target, u64), ticket: Ticket, has_heard: bool) {
+        if has_heard {
+            self.records.provisional.confirm((key, ticket));
+        } else {
+            self.records.undo(key, ticket, &mut self.context);
         }
     }
 
@@ -282,6 +293,7 @@ impl Records {
             holding.user = user;
         }
         holding.pid = owner.pid;
+        self.provisional.add((question.key(), Ticket(id.0)), range, mode, holding);
         holding.set(range, mode);
         if downgrades {
             self.lower(question.lowering(Some(Ticket(id.0))), context);
@@ -322,8 +334,21 @@ impl Records {
         true
     }
 
+    fn undo(&mut self, key @ (target, owner): Key, ticket: Ticket, context: &mut Context) {
+        let holding = self.held.entry(key).or_default();
+        let undone = self.provisional.undo((key, ticket), holding);
+        if holding.is_empty() {
+            self.held.remove(&key);
+        }
+        if let Some(range) = undone {
+            self.lower(Lowering { target, owner, range, caller: None }, context);
+            self.settle(key);
+        }
+    }
+
     fn unlock(&mut self, lowering: Lowering, context: &mut Context) {
         let key = lowering.key();
+        self.provisional.note_unlock(key, lowering.range);
         match self.held.get_mut(&key) {
             Some(holding) if holding.overlapping(lowering.range).next().is_some() => {
                 holding.clear(lowering.range);
@@ -366,9 +391,7 @@ impl Lowering {
     /// more on record than we believe in, which is safe.
     fn send(self, id: RequestId, held: &BTreeMap<Key, Holding>, context: &mut Context) -> Step {
         let Self { target, owner, mut range, .. } = self;
-        let mut segments = (held.get(&self.key()).into_iter())
-            .flat_map(|holding| holding.overlapping(self.range))
-            .map(|(held, mode)| (held.intersection(self.range), mode));
+        let mut segments = held.get(&self.key()).into_iter().flat_map(|holding| holding.within(self.range));
         let keeps = segments.by_ref().take(MAX_KEEPS).collect();
         if let Some((next, _)) = segments.next() {
             range.last = next.first - 1;

@@ -18,7 +18,7 @@ pub struct Node {
     /// The targets of the demotes in progress.
     pub demotes: BTreeMap<LockId, Mode>,
     pub releases: Vec<LockId>,
-    pub record_calls: Vec<Ticket>,
+    pub record_calls: Vec<(Ticket, (Target, u64))>,
     pub errors: Vec<LockError>,
     pub record_results: Vec<RecordResult>,
     pub outbox: Vec<(MasterId, ToMaster)>,
@@ -74,7 +74,8 @@ impl Node {
     }
 
     pub fn record(&mut self, target: Target, owner: Owner, operation: Operation) {
-        self.record_calls.push(self.client.request_record(target, owner, operation, self.now));
+        let ticket = self.client.request_record(target, owner, operation, self.now);
+        self.record_calls.push((ticket, (target, owner.id)));
     }
 
     pub fn receive(&mut self, from: MasterId, message: ToClient) {
@@ -108,7 +109,9 @@ impl Node {
                 }
                 ClientAction::Released { lock } => take_one(&mut self.releases, |&l| l == lock),
                 ClientAction::RecordDone { ticket, result } => {
-                    take_one(&mut self.record_calls, |&waiting| waiting == ticket);
+                    let call = self.record_calls.iter().position(|it| it.0 == ticket);
+                    let (_, key) = self.record_calls.remove(call.expect("one outcome for a call"));
+                    self.client.conclude_record(key, ticket, result.is_ok());
                     self.record_results.push(result);
                 }
                 ClientAction::ModeChanged { from, to, .. } => {

@@ -16,7 +16,7 @@ use glockworks_cluster::records::{
     Conflict, Family, Owner, Range, RecordError, RecordMode, RecordResult, Target, Waiting,
 };
 use glockworks_fs::interface::{InodeId, Operations};
-use glockworks_runtime::sleep;
+use glockworks_runtime::{sleep, timeout};
 use nix::errno::Errno;
 use tokio::sync::oneshot;
 
@@ -26,10 +26,12 @@ use super::table::Taker;
 use crate::admission::deadlines::in_time;
 use crate::callers::call::{Call, Outcome};
 use crate::callers::intents::LockIntent;
-use crate::fuse::abi::{self, FileLock, InHeader, LockIn, opcode};
+use crate::fuse::abi::{self, FileLock, LockIn, opcode};
 
 /// The last offset that a file can have, where a range that has no end ends.
 const LAST_BYTE: u64 = i64::MAX as u64;
+/// How long a signal is put off to learn whether a lock is free, if no answer comes.
+const SIGNAL_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub struct Wanted {
@@ -54,6 +56,16 @@ impl Wanted {
         let owner = Owner { id: owner, pid: lock.process };
         Self { target: Target { file: inode.0, family }, owner, mode, range }
     }
+
+    fn locker(&self) -> Locker {
+        Locker { family: self.target.family, owner: self.owner.id }
+    }
+}
+
+/// A lock of which its taker has yet to hear.
+struct Granted {
+    set: RecordCall,
+    taker: Taker,
 }
 
 /// A range of the same length that starts at `distance` from `end`.
@@ -114,17 +126,23 @@ impl<F: Operations> OpenFiles<F> {
                 let size = file.or(Err(Errno::ENOLCK))?.value.size;
                 wanted.range = moved(wanted.range, size, intent.distance)?;
             }
-            // We hear of no seek, so only a position of zero shows that it no longer stems from that
-            // append. Few programs try an unlock again, so that much is believed of one.
+            // We hear of no seek, so even a position of zero may stem from that append. But few
+            // programs try an unlock again, and one from there that names all they hold is no slip.
             libc::SEEK_CUR if !is_whole && self.handles.borrow().is_astray(request.handle) => {
                 let position = wanted.range.first.checked_sub_signed(intent.distance);
-                if wanted.mode.is_some() || position != Some(0) {
+                if wanted.mode.is_some() || position != Some(0) || self.holds_outside(&wanted) {
                     return Err(Errno::ENOLCK);
                 }
             }
             _ => {}
         }
         Ok((wanted, intent.is_of_a_description))
+    }
+
+    fn holds_outside(&self, &Wanted { target, owner, range, .. }: &Wanted) -> bool {
+        let first_from = |first| self.records.own(target, owner.id, Range { first, ..Range::WHOLE });
+        first_from(0).is_some_and(|(held, _)| held.first < range.first)
+            || first_from(range.last + 1).is_some()
     }
 
     /// A lock in the way whose holder had not closed its file when this was called.
@@ -144,92 +162,110 @@ impl<F: Operations> OpenFiles<F> {
     }
 
     /// One more try is enough, since whatever is in its way then was taken during this call.
-    pub(super) async fn try_lock(&self, wanted: &Wanted, user: u32) -> RecordResult {
-        let &Wanted { target, owner, mode: Some(mode), range } = wanted else { return Ok(None) };
-        let set = || self.records.set(target, owner, mode, range, Waiting::No, user);
-        match set().await {
+    pub(super) async fn try_lock(&self, wanted: &Wanted, user: u32) -> Result<RecordCall, RecordError> {
+        match self.ask_for(wanted, Waiting::No, user).await {
             Err(RecordError::WouldBlock) if self.find_conflict(wanted).await?.is_none() => {
-                set().await
+                self.ask_for(wanted, Waiting::No, user).await
             }
             outcome => outcome,
         }
     }
 
-    pub(crate) async fn set_lock(self: &Rc<Self>, call: &mut Call) -> Outcome {
-        self.lock_calls.update(|count| count + 1);
-        let outcome = self.change_lock(call).await;
-        self.lock_calls.update(|count| count - 1);
-        outcome
+    /// An interrupted wait returns before its master hears of it, so a deadlock must be found twice.
+    async fn wait_for_lock(&self, wanted: &Wanted, taker: Taker) -> Result<RecordCall, RecordError> {
+        let wait = if taker.is_a_description { Waiting::AsDescription } else { Waiting::AsProcess };
+        match self.ask_for(wanted, wait, taker.account).await {
+            Err(RecordError::Deadlock) => {
+                let heard = in_time(self.filesystem.await_ended_waits(wanted.target));
+                let _a_node_is_silent = Box::pin(heard).await;
+                self.ask_for(wanted, wait, taker.account).await
+            }
+            outcome => outcome,
+        }
     }
 
-    async fn change_lock(self: &Rc<Self>, call: &mut Call) -> Outcome {
+    /// Yields the call once it has succeeded, so that it can still be undone.
+    async fn ask_for(&self, wanted: &Wanted, wait: Waiting, user: u32) -> Result<RecordCall, RecordError> {
+        let &Wanted { target, owner, mode, range } = wanted;
+        let mode = mode.expect("an unlock is not asked for");
+        let mut set = self.records.set(target, owner, mode, range, wait, user);
+        (&mut set).await.map(|_| set)
+    }
+
+    pub(crate) async fn set_lock(self: &Rc<Self>, call: &mut Call) -> Outcome {
         let request: LockIn = call.request.take()?;
-        let (InHeader { opcode, unique, .. }, user) = (call.request.header, call.account());
-        let placed = async {
-            if request.lock.kind != libc::F_UNLCK as u32 {
-                self.check_handle(request.handle).await?;
-            }
-            Outcome::Ok(self.place_lock(call, request).await?)
+        self.lock_calls.update(|count| count + 1);
+        let outcome = match request.lock.kind as i32 {
+            libc::F_UNLCK => self.unlock(call, request).await,
+            _ => self.lock(call, request).await,
         };
-        let (wanted @ Wanted { target, owner, mode, range }, is_of_a_description) =
-            if opcode == opcode::SETLKW && request.lock.kind != libc::F_UNLCK as u32 {
-                self.unless_interrupted(unique, placed).await.map_err(errno)??
-            } else {
-                placed.await?
-            };
-        Box::pin(self.keep_wal_on_this_node(call, &wanted)).await?;
-        let locker = Locker { family: target.family, owner: owner.id };
-        let taker =
-            Taker { process: owner.pid, account: user, is_a_description: is_of_a_description };
-        if mode.is_some() {
-            self.part_from_namesake((call.inode, request.handle), locker, taker);
-        } else if range.first == 0 && range.last >= LAST_BYTE {
+        self.lock_calls.update(|count| count - 1);
+        let wanted = Wanted::new(call.inode, request);
+        // After fencing, the record must stay, to show which handles have lost a lock.
+        if !self.records.are_lost() && !self.records.holds_any(wanted.target, wanted.owner.id) {
+            self.handles.borrow_mut().remove_locker(call.inode, wanted.locker());
+        }
+        // Only an unlock is still owed its reply.
+        outcome.and_then(|()| call.reply(&()))
+    }
+
+    async fn unlock(&self, call: &Call, request: LockIn) -> Outcome {
+        let (wanted @ Wanted { target, owner, range, .. }, _) = self.place_lock(call, request).await?;
+        if range.first == 0 && range.last >= LAST_BYTE {
             // Its caller has given the lock up, even if a fencing fails this call.
-            self.handles.borrow_mut().locked.remove_locker(call.inode, locker);
+            self.handles.borrow_mut().locked.remove_locker(call.inode, wanted.locker());
         }
-        let held_before = self.records.holds_any(target, owner.id);
-        let outcome = match mode {
-            None => self.records.unlock(target, owner, range).await,
-            Some(mode) => {
-                self.handles.borrow().check(request.handle)?;
-                if opcode == opcode::SETLKW {
-                    let wait = if is_of_a_description {
-                        Waiting::AsDescription
-                    } else {
-                        Waiting::AsProcess
-                    };
-                    let set = || self.records.set(target, owner, mode, range, wait, user);
-                    self.handles.borrow_mut().set_waiting(request.handle, true);
-                    let outcome = self.wait_for_lock(unique, target, set).await;
-                    // A waiter that its node's failure has sent away may end before the search.
-                    if !matches!(outcome, Err(RecordError::Fenced | RecordError::Stopped)) {
-                        self.handles.borrow_mut().set_waiting(request.handle, false);
-                    }
-                    outcome
-                } else {
-                    self.try_lock(&wanted, user).await
-                }
-            }
-        };
-        if !self.records.holds_any(target, owner.id) {
-            // After fencing, the record must stay, to show which handles have lost a lock.
-            if outcome != Err(RecordError::Fenced) {
-                self.handles.borrow_mut().remove_locker(call.inode, locker);
-            }
-        } else if mode.is_some() {
-            self.handles.borrow_mut().add_locker(request.handle, locker, taker);
-        }
-        outcome.map_err(errno)?;
+        self.records.unlock(target, owner, range).await.map_err(errno)?;
         // An unlock may be the only call that a program makes through the handle.
-        if mode.is_none() {
-            self.handles.borrow().check(request.handle)?;
-        }
-        // A caller that was told of an error will not unlock, unless it held something already.
-        if !call.deliver(&[], &[]) && !held_before {
-            let locker = self.handles.borrow_mut().remove_locker(call.inode, locker);
-            self.drop_locks(call.inode, locker).await;
+        Ok(self.handles.borrow().check(request.handle)?)
+    }
+
+    /// Replies if it succeeds. A caller that is told of an error will not unlock, and so gains nothing.
+    async fn lock(self: &Rc<Self>, call: &mut Call, request: LockIn) -> Outcome {
+        let Granted { set, taker } = match call.request.header.opcode {
+            opcode::SETLKW => self.obtain_unless_interrupted(call, request).await?,
+            _ => self.obtain(call, request, false).await?,
+        };
+        let locker = Wanted::new(call.inode, request).locker();
+        self.handles.borrow_mut().add_locker(request.handle, locker, taker);
+        if !call.deliver(&[], &[]) {
+            set.undo();
         }
         Ok(())
+    }
+
+    /// A signal ends only a wait. It may come before anything is known to be in the way.
+    async fn obtain_unless_interrupted(self: &Rc<Self>, call: &Call, request: LockIn) -> Outcome<Granted> {
+        let (unique, (signal, signalled)) = (call.request.header.unique, oneshot::channel());
+        self.lock_waiters.borrow_mut().insert(unique, signal);
+        tokio::select! {
+            biased;
+            // The kernel takes `EINTR` to mean that a signal is pending, and restarts the call when
+            // it has been handled. With no signal, the program would get the kernel's inner code.
+            sent = signalled => sent.or(Err(errno(RecordError::Stopped)))?,
+            outcome = self.obtain(call, request, true) => {
+                self.lock_waiters.borrow_mut().remove(&unique);
+                return outcome;
+            }
+        }
+        match timeout(SIGNAL_PATIENCE, Box::pin(self.obtain(call, request, false))).await {
+            Ok(Ok(granted)) => Ok(granted),
+            _ => Err(Errno::EINTR.into()),
+        }
+    }
+
+    async fn obtain(self: &Rc<Self>, call: &Call, request: LockIn, may_wait: bool) -> Outcome<Granted> {
+        self.check_handle(request.handle).await?;
+        let (wanted, is_a_description) = self.place_lock(call, request).await?;
+        Box::pin(self.keep_wal_on_this_node(call, request.handle, &wanted)).await?;
+        let taker = Taker { process: wanted.owner.pid, account: call.account(), is_a_description };
+        self.part_from_namesake((call.inode, request.handle), wanted.locker(), taker);
+        self.handles.borrow().check(request.handle)?;
+        let set = match may_wait {
+            true => self.wait_for_lock(&wanted, taker).await,
+            false => self.try_lock(&wanted, taker.account).await,
+        };
+        Ok(Granted { set: set.map_err(errno)?, taker })
     }
 
     /// An owner that has locked only through other handles may be a closed description, whose number
@@ -263,52 +299,6 @@ impl<F: Operations> OpenFiles<F> {
         if let Some(signal) = self.lock_waiters.borrow_mut().remove(&unique) {
             let _may_have_ended = signal.send(());
         }
-    }
-
-    async fn unless_interrupted<T>(
-        &self,
-        unique: u64,
-        wait: impl Future<Output = T>,
-    ) -> Result<T, RecordError> {
-        let (signal, signalled) = oneshot::channel();
-        self.lock_waiters.borrow_mut().insert(unique, signal);
-        tokio::select! {
-            biased;
-            // The kernel takes `EINTR` to mean that a signal is pending, and restarts the call when
-            // it has been handled. With no signal, the program would get the kernel's inner code.
-            sent = signalled => {
-                Err(if sent.is_ok() { RecordError::Interrupted } else { RecordError::Stopped })
-            }
-            outcome = wait => {
-                self.lock_waiters.borrow_mut().remove(&unique);
-                Ok(outcome)
-            }
-        }
-    }
-
-    /// An interrupted wait returns before its master hears of it, so a deadlock must be found twice.
-    async fn wait_for_lock(
-        &self,
-        unique: u64,
-        target: Target,
-        set: impl Fn() -> RecordCall,
-    ) -> RecordResult {
-        let outcome = self.interruptibly(unique, set()).await;
-        if outcome != Err(RecordError::Deadlock) {
-            return outcome;
-        }
-        let heard = Box::pin(in_time(self.filesystem.await_ended_waits(target)));
-        let _a_node_is_silent = self.unless_interrupted(unique, heard).await?;
-        self.interruptibly(unique, set()).await
-    }
-
-    async fn interruptibly(&self, unique: u64, mut set: RecordCall) -> RecordResult {
-        let reason = match self.unless_interrupted(unique, &mut set).await {
-            Ok(outcome) => return outcome,
-            Err(reason) => reason,
-        };
-        set.interrupt();
-        set.await.map_err(|error| if error == RecordError::Interrupted { reason } else { error })
     }
 
     /// Starts at once, and ends when the other nodes can have the locks.

@@ -33,6 +33,8 @@ const BRIEF_WRITER: Duration = Duration::from_secs(1);
 pub enum Claim {
     Run,
     Write,
+    /// To use the index of an SQLite database's WAL. A handle has this beside any other.
+    Wal,
 }
 
 impl Claim {
@@ -48,6 +50,7 @@ impl Claim {
         let (mode, range) = match self {
             Self::Run => (RecordMode::Read, Range::WHOLE),
             Self::Write => (RecordMode::Write, byte(random())),
+            Self::Wal => (RecordMode::Write, byte(WAL_IN_USE)),
         };
         Wanted { target: target(inode), owner: self.owner(), mode: Some(mode), range }
     }
@@ -178,8 +181,8 @@ impl<F: Operations> OpenFiles<F> {
 
     /// SQLite never syncs the index of its WAL, and trusts it while anybody has this byte locked. A
     /// node's crash would lose part of it under the others, so only one node at a time may use it.
-    pub(super) async fn keep_wal_on_this_node(&self, call: &Call, wanted: &Wanted) -> Outcome {
-        if wanted.mode.is_none() || wanted.range != byte(WAL_IN_USE) {
+    pub(super) async fn keep_wal_on_this_node(&self, call: &Call, handle: u64, wanted: &Wanted) -> Outcome {
+        if wanted.range != byte(WAL_IN_USE) {
             return Ok(());
         }
         let (own, inode) = (self.cache.own_calls.clone(), call.inode);
@@ -189,9 +192,10 @@ impl<F: Operations> OpenFiles<F> {
         });
         let name = in_time(name).await?.or(Err(Errno::ENOLCK))?;
         if name.strip_suffix(b" (deleted)").unwrap_or(&name).ends_with(b"-shm") {
-            let alone = Wanted { range: wanted.range, ..Claim::Write.lock(inode) };
-            let taken = in_time(self.try_lock(&alone, !call.account())).await?;
-            self.drop_unused_claim(inode, Claim::Write);
+            self.handles.borrow_mut().note_use_of_wal(handle);
+            let taken = in_time(self.try_lock(&Claim::Wal.lock(inode), !call.account())).await?;
+            let taken = taken.map(drop);
+            self.drop_unused_claim(inode, Claim::Wal);
             let last = self.handles.borrow().last_wal_complaint;
             if taken == Err(RecordError::WouldBlock)
                 && last.is_none_or(|it| it.elapsed() > COMPLAINT_INTERVAL)

@@ -114,8 +114,10 @@ struct OpenFile {
     broken_readers: usize,
     writable: usize,
     mappable: usize,
-    /// How many handles have each [`Claim`].
+    /// How many handles have each [`Claim`] that comes with an open.
     claims: [usize; 2],
+    /// The handles behind [`Claim::Wal`], whether they can write or not.
+    wal_users: BTreeSet<u64>,
     /// The handles whose claims were not waited for, and may have been refused.
     doubted: BTreeSet<u64>,
     lockers: Lockers,
@@ -192,6 +194,7 @@ impl Handles {
         let file = self.files.get_mut(&inode).expect("every handle is counted");
         file.handles.remove(&handle);
         file.doubted.remove(&handle);
+        file.wal_users.remove(&handle);
         file.broken_readers -= usize::from(broken && access != Access::Write);
         file.writable -= usize::from(access != Access::Read);
         file.mappable -= usize::from(access == Access::Both);
@@ -397,7 +400,16 @@ impl Handles {
     }
 
     pub fn has_claim(&self, inode: InodeId, claim: Claim) -> bool {
-        self.files.get(&inode).is_some_and(|file| file.claims[claim as usize] > 0)
+        self.files.get(&inode).is_some_and(|file| match claim {
+            Claim::Run | Claim::Write => file.claims[claim as usize] > 0,
+            Claim::Wal => !file.wal_users.is_empty(),
+        })
+    }
+
+    pub fn note_use_of_wal(&mut self, number: u64) {
+        if let Some(handle) = self.handles.get(&number) {
+            self.files.entry(handle.inode).and_modify(|file| _ = file.wal_users.insert(number));
+        }
     }
 
     pub fn end_claim(&mut self, handle: u64) {

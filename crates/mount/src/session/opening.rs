@@ -14,6 +14,7 @@ use crate::callers::call::{Call, Outcome};
 use crate::fuse::abi::{self, CreateIn, EntryOut, FlushIn, OpenIn, OpenOut, opened};
 use crate::fuse::inodes::has_type;
 use crate::handles::lockers::Locker;
+use crate::handles::programs::Claim;
 use crate::handles::table::{Access, Opener};
 use crate::linux::stakes::ticks;
 use crate::names::file_handles::stale_if_by_handle;
@@ -277,6 +278,7 @@ impl<F: Operations> Session<F> {
         self.settle_for_release(call.inode, handle).await;
         let faulted = self.handles.borrow().faulted_pages(handle);
         self.drop_handle(handle);
+        self.drop_unused_claim(call.inode, Claim::Wal);
         if !self.handles.borrow().is_open(call.inode) {
             self.cache.ends().forget(call.inode);
         } else if let Some((done, in_use)) = faulted {
