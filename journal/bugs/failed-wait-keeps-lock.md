@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**A wait for a file lock can give `EIO` in an outage, and keep the lock**. Close the file."
-scripts = ["failed-wait-keeps-lock"]
+status = "fixed"
 +++
 
 # A wait for a file lock can give `EIO` in an outage, and keep the lock

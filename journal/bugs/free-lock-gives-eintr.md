@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**A free file lock gives `EINTR` if a signal comes during the call**."
-scripts = ["free-lock-gives-eintr"]
+status = "fixed"
 +++
 
 # A free file lock gives `EINTR` if a signal comes during the call

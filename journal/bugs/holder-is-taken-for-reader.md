@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "two-holders"
-issue = "**A process that only inherited a `flock` or an open file description's lock can outlive it,** if another handle of that file on its node has the same access mode and the process has lost its parent or was sent the descriptor. Its own descriptor fails, but it can change other files. Take the lock in the process that does the work, or use an `fcntl` lock."
-scripts = ["holder-is-taken-for-reader"]
+status = "fixed"
 +++
 
 # A holder is taken for a reader, and outlives its lock

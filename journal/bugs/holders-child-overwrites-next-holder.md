@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "two-holders"
-issue = "**A child with no descriptor of a lost lock goes on beside the next holder**, as under `flock -o` or `subprocess.run`."
-scripts = ["holders-child-overwrites-next-holder"]
+status = "fixed"
 +++
 
 # A child with no descriptor of a lost lock goes on beside the next holder

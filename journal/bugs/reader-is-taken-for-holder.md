@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**A process that holds no lock can be killed with those that lose a `flock` or an open file description's lock,** if it has that file open in the same access mode, is of the same user or the lock was root's, and nothing shows where its descriptor came from, as when both have forked into the background. Open a lock file in another mode to read it."
-scripts = ["reader-is-taken-for-holder"]
+status = "fixed"
 +++
 
 # A reader is taken for a holder, and killed

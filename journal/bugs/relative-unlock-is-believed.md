@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "two-holders"
-issue = "**After a racing append, an unlock from the file's position can free the wrong bytes**. Lock from `SEEK_SET`."
-scripts = ["relative-unlock-is-believed"]
+status = "fixed"
 +++
 
 # After a racing append, an unlock from the file's position can free the wrong bytes

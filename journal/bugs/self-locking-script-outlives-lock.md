@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "two-holders"
-issue = "**The job of a script that locks itself goes on beside the lock's next holder**. Lock another file."
-scripts = ["self-locking-script-outlives-lock"]
+status = "fixed"
 +++
 
 # The job of a script that locks itself goes on beside the lock's next holder

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**SQLite's WAL mode lets a second node in beside a reader who cannot write, and a crash then loses commits**."
-scripts = ["wal-viewer-lets-second-node-in"]
+status = "fixed"
 +++
 
 # SQLite's WAL mode lets a second node in beside a reader who cannot write, and a crash then loses commits

@@ -32,6 +32,7 @@ pub use crate::linux::blocking::Lane;
 use crate::linux::killer::Barred;
 pub use crate::linux::procfs::Unseen;
 use crate::linux::stakes::Stake;
+use crate::linux::tags::{Lead, Tag};
 
 pub struct BlockedThread {
     pub thread: u32,
@@ -175,6 +176,9 @@ pub trait Worker {
 
     /// What `fdinfo` says of one of the thread's descriptors.
     fn read_about_descriptor(&self, thread: u32, descriptor: u32) -> Blocking<'_, Option<Vec<u8>>>;
+
+    /// Ties the tag to a description. The flushes that this causes come from [`Self::thread`].
+    fn attach_tag<'a>(&'a self, tag: &'a Tag, lead: Lead) -> Blocking<'a, io::Result<()>>;
 
     /// Kills the programs that have lost one of these.
     fn kill_losers(&self, stakes: Vec<Stake>) -> Blocking<'_, Barred>;

@@ -135,7 +135,8 @@ impl Service {
         self.cache.link.publish_lease(|| membership.lease_left());
         self.reader = Some(self.cache.machine.requests());
         self.cache.device.set(connection);
-        self.cache.link.watch(mount_point, connection).await;
+        let locks = self.handles.borrow().locked.path();
+        self.cache.link.watch(mount_point, connection, locks).await;
     }
 
     /// Call once mounted, before any request is served.
@@ -329,6 +330,7 @@ async fn serve_requests<F: Operations>(
 async fn take_back<F: Operations>(session: &Session<F>, link: &Link, membership: &impl Membership) {
     while membership.lease_left() < 2 * LEASE_MARGIN {
         session.drop_refused_calls();
+        link.publish_silence(membership.silences().master);
         sleep(ANXIOUS_INTERVAL).await;
     }
     link.publish_lease(|| membership.lease_left());

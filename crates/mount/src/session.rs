@@ -221,7 +221,7 @@ impl<F: Operations> Session<F> {
     }
 
     /// Refuses new calls, lets the others end, takes back all pages, hides the ends of the open files
-    /// and closes them. Requests must still be dispatched meanwhile.
+    /// and closes them, and kills the holders of locks. Requests must still be dispatched meanwhile.
     pub async fn wind_down(&self) {
         self.closing.set(true);
         self.end_waits_for_locks();
@@ -230,6 +230,8 @@ impl<F: Operations> Session<F> {
         self.cache.recall_all_pages().await;
         self.cache.link.hide_ends(&self.cache.machine).await;
         self.cache.sizes.has_lost_count.set(true);
+        self.handles.borrow_mut().lose_locks();
+        self.kill_the_condemned().await;
         let open = self.handles.borrow_mut().close_all();
         let pinned = self.walks.take_pinned();
         open.into_iter().chain(pinned).for_each(|inode| self.filesystem.close(inode));

@@ -1,5 +1,5 @@
 # needs: kind=waits cores=2 seconds=15
-"""A node has lost a lock, and its looks at two processes do not end, as when their memory is stuck. One is the holder. Right: the node serves again in seconds, and those two
+"""A node has lost a lock, and its looks at two of root's processes do not end, as when their memory is stuck. One has inherited the lock. Right: the node serves again in seconds, and those two
 can open and change nothing. Once they are seen, the holder is killed and the other goes on. A process that gets a killed holder's number is served,
 and a fencing that takes no lock causes no search."""
 from holders import *
@@ -9,7 +9,7 @@ def hold_looks(thread, arguments, answer):
     HELD.append(answer) if any(path[:len(it)] == it for it in STUCK) else answer()
 def program(name):
     file = os.open(M[0] + "/lock", os.O_RDWR if name == "holder" else os.O_RDONLY); data = os.open(M[0] + "/data", os.O_WRONLY)
-    if name == "holder": fcntl.flock(file, fcntl.LOCK_EX)
+    if name == "holder": wait(fork(lambda: fcntl.flock(file, fcntl.LOCK_EX)))
     mark(name), marker("back"); assert attempt(os.write, data, b"old") == attempt(os.open, M[0] + "/lock", os.O_RDONLY) == "EIO"
     mark(name + ".refused"), marker("seen"), save(M[0] + "/other", b"did")
 def write_as(number):
@@ -22,7 +22,7 @@ def main():
     for name in "lock", "data", "other": save(f"{M[1]}/{name}", b"..."), os.chmod(f"{M[1]}/{name}", 0o666)
     file = os.open(M[0] + "/lock", os.O_RDWR); fcntl.flock(file, fcntl.LOCK_EX), fcntl.flock(file, fcntl.LOCK_UN), lose_locks(), os.close(file)
     assert not logged("searched for programs")
-    holder, other = [fork(lambda: program(name), 1001) and marker(name) for name in ("holder", "other")]
+    holder, other = [fork(lambda: program(name)) and marker(name) for name in ("holder", "other")]
     STUCK.extend(b"%d/task/%d/fd/" % (it, it) for it in (holder, other))
     began = time.time(); lose_locks(); took = time.time() - began; print(f"the node was back after {took:.1f} s")
     if took > 15: return True

@@ -391,7 +391,8 @@ impl Lowering {
     /// more on record than we believe in, which is safe.
     fn send(self, id: RequestId, held: &BTreeMap<Key, Holding>, context: &mut Context) -> Step {
         let Self { target, owner, mut range, .. } = self;
-        let mut segments = held.get(&self.key()).into_iter().flat_map(|holding| holding.within(self.range));
+        let mut segments =
+            held.get(&self.key()).into_iter().flat_map(|holding| holding.within(self.range));
         let keeps = segments.by_ref().take(MAX_KEEPS).collect();
         if let Some((next, _)) = segments.next() {
             range.last = next.first - 1;

@@ -41,6 +41,8 @@ pub enum Purpose {
     Discard,
     /// To put the [`super::decoy`] into the kernel.
     Plant,
+    /// To close a copy of a program's descriptor, which succeeds only if it is of this handle.
+    Tag(u64),
 }
 
 #[derive(Clone, Default)]

@@ -1,35 +1,46 @@
-//! The locks that this mount's programs hold, kept where the next daemon can read them.
+//! The locks that this mount's programs hold, kept where the supervisor and the next daemon can read them.
 //!
 //! On one machine, a lock is taken from a program only by its death. So a lock that ends with an
 //! incarnation or a daemon takes its holders with it, before any call is served again.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use glockworks_fs::interface::InodeId;
+use glockworks_runtime::{now, sleep};
+use nix::errno::Errno;
 use slab::Slab;
-use zerocopy::{IntoBytes, TryFromBytes};
+use zerocopy::IntoBytes;
 
 use super::lockers::Locker;
 use crate::durability::exposure::{FOLDER, make_anew, path_of};
 use crate::linux::stakes::Stake;
 
 const SLOT_BYTES: usize = size_of::<Stake>();
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Entry {
-    Handle(u64),
-    /// With an account, since several users can lock one description.
-    Lock(Locker, u32),
-}
+/// So many locks can be listed however full something else makes the folder.
+const RESERVED_SLOTS: usize = 1024;
+/// For the last node's supervisor, which may be paused, to kill the holders.
+const PREDECESSOR_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct LockedFiles {
-    file: Option<(File, u64)>,
+    /// `None` on a machine with no real processes.
+    list: Option<List>,
     stakes: Slab<Stake>,
-    slots: BTreeMap<(InodeId, Entry), usize>,
+    /// With an account, since several users can lock one description.
+    slots: BTreeMap<(InodeId, Locker, u32), usize>,
+}
+
+struct List {
+    /// `None` if it could not be made.
+    file: Option<File>,
+    path: PathBuf,
+    device: u64,
+    has_failed: bool,
 }
 
 /// A number is given out again only when nobody has a file open on it. Its next mount empties its last
@@ -39,65 +50,98 @@ fn second_name(connection: u64) -> PathBuf {
 }
 
 impl LockedFiles {
-    pub fn left_at(mount_point: &Path) -> Vec<Stake> {
-        let bytes = fs::read(path_of(mount_point, "locked")).unwrap_or_default();
-        bytes.chunks_exact(SLOT_BYTES).flat_map(Stake::try_read_from_bytes).collect()
+    /// The locks whose holders the last node here has not killed. It is given time to, since only its
+    /// own processes have the tags.
+    pub async fn left_at(mount_point: &Path) -> io::Result<Vec<Stake>> {
+        let (path, began) = (path_of(mount_point, "locked"), now());
+        let list = match File::open(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+            opened => opened.map_err(|error| explain(&path, &error))?,
+        };
+        loop {
+            let is_abandoned = list.try_lock().is_ok() || began.elapsed() > PREDECESSOR_PATIENCE;
+            let stakes = Stake::listed_in(&list).map_err(|error| explain(&path, &error))?;
+            if stakes.is_empty() || is_abandoned {
+                return Ok(stakes.into_iter().map(|stake| Stake { tag: 0, ..stake }).collect());
+            }
+            sleep(PREDECESSOR_PATIENCE / 500).await;
+        }
     }
 
     pub fn keep_for(&mut self, mount_point: &Path, connection: u64) {
         let path = path_of(mount_point, "locked");
-        let made = make_anew(&path, "holders will outlive their locks");
+        let file = make_anew(&path, "every lock will be refused");
         let by_number = second_name(connection);
         let _is_absent = File::options().write(true).truncate(true).open(&by_number);
         let _is_absent = fs::remove_file(&by_number);
-        let _was_logged = fs::hard_link(&path, &by_number);
-        self.file = made.map(|file| (file, connection));
+        let _only_spares_others = fs::hard_link(&path, &by_number);
+        let _or_locks_fail =
+            file.as_ref().map(|it| it.write_all_at(&vec![0; RESERVED_SLOTS * SLOT_BYTES], 0));
+        self.list = Some(List { file, path, device: connection, has_failed: false });
     }
 
-    /// Call before the holder hears that it has the lock.
-    pub fn add(&mut self, entry: Entry, stake: Stake) {
-        let place = self.slots.entry((InodeId(stake.inode), entry));
-        let slot = *place.or_insert_with(|| self.stakes.insert(Stake::default()));
-        if std::mem::replace(&mut self.stakes[slot], stake) != stake {
-            let device = self.file.as_ref().map_or(0, |&(_, connection)| connection);
-            self.write(slot, Stake { device, ..stake }.as_bytes());
+    pub fn path(&self) -> Option<PathBuf> {
+        self.list.as_ref().map(|list| list.path.clone())
+    }
+
+    /// Call before the holder hears that it has the lock, which it must not if this fails.
+    pub fn add(&mut self, locker: Locker, mut stake: Stake) -> Result<(), Errno> {
+        let key = (InodeId(stake.inode), locker, stake.account);
+        let Some(&slot) = self.slots.get(&key) else {
+            self.write(self.stakes.vacant_key(), Some(stake))?;
+            self.slots.insert(key, self.stakes.insert(stake));
+            return Ok(());
+        };
+        stake.since = self.stakes[slot].since;
+        if self.stakes[slot] != stake {
+            self.write(slot, Some(stake))?;
+            self.stakes[slot] = stake;
         }
-    }
-
-    pub fn remove_handle(&mut self, inode: InodeId, handle: u64) {
-        self.remove((inode, Entry::Handle(handle)));
+        Ok(())
     }
 
     pub fn remove_locker(&mut self, inode: InodeId, locker: Locker) {
-        let accounts = (inode, Entry::Lock(locker, 0))..=(inode, Entry::Lock(locker, u32::MAX));
+        let accounts = (inode, locker, 0)..=(inode, locker, u32::MAX);
         while let Some((&key, _)) = self.slots.range(accounts.clone()).next() {
             self.remove(key);
         }
     }
 
     pub fn remove_all_locks(&mut self) {
-        let locks = self.slots.iter().filter(|&(_, &slot)| self.stakes[slot].kind.is_loss());
-        Vec::from_iter(locks.map(|(&key, _)| key)).into_iter().for_each(|key| self.remove(key));
+        while let Some(&key) = self.slots.keys().next() {
+            self.remove(key);
+        }
     }
 
     pub fn stakes(&self) -> impl Iterator<Item = Stake> {
         self.stakes.iter().map(|(_, &stake)| stake)
     }
 
-    fn remove(&mut self, key: (InodeId, Entry)) {
+    fn remove(&mut self, key: (InodeId, Locker, u32)) {
         if let Some(slot) = self.slots.remove(&key) {
             self.stakes.remove(slot);
-            self.write(slot, &[0; SLOT_BYTES]);
+            let _or_it_counts_as_held = self.write(slot, None);
         }
     }
 
-    fn write(&self, slot: usize, bytes: &[u8]) {
-        if let Some((file, _)) = &self.file
-            && let Err(error) = file.write_all_at(bytes, (slot * SLOT_BYTES) as u64)
+    fn write(&mut self, slot: usize, stake: Option<Stake>) -> Result<(), Errno> {
+        let Some(list) = &mut self.list else { return Ok(()) };
+        let stake = stake.map(|stake| Stake { device: list.device, ..stake });
+        let bytes = stake.as_ref().map_or(&[0; SLOT_BYTES][..], Stake::as_bytes);
+        let file = list.file.as_ref().ok_or(io::Error::from(io::ErrorKind::NotFound));
+        let written = file.and_then(|it| it.write_all_at(bytes, (slot * SLOT_BYTES) as u64));
+        if !std::mem::replace(&mut list.has_failed, written.is_err())
+            && let Err(error) = &written
         {
-            tracing::warn!(%error, "cannot list a locked file in {FOLDER}");
+            tracing::error!(%error, "refusing locks that cannot be listed; make room in {FOLDER}");
         }
+        written.or(Err(Errno::ENOLCK))
     }
+}
+
+fn explain(list: &Path, error: &io::Error) -> io::Error {
+    let list = list.display();
+    io::Error::other(format!("cannot read the last node's list of locks, {list}: {error}"))
 }
 
 #[cfg(test)]
@@ -110,12 +154,14 @@ mod tests {
         let number = u64::MAX - u64::from(std::process::id());
         let [first, second] = ["/first", "/second"].map(Path::new);
         let mut locked = LockedFiles::default();
+        let left = || glockworks_runtime::block_on(LockedFiles::left_at(first)).unwrap();
+        let locker = Locker { family: glockworks_cluster::records::Family::Fcntl, owner: 1 };
         locked.keep_for(first, number);
-        locked.add(Entry::Handle(1), Stake { kind: Kind::RecordLock, ..Stake::default() });
-        assert_eq!(LockedFiles::left_at(first).len(), 1);
+        locked.add(locker, Stake::new(Kind::RecordLock, 1, 0)).unwrap();
+        assert_eq!(left().len(), 1);
 
         LockedFiles::default().keep_for(second, number);
-        assert_eq!(LockedFiles::left_at(first), []);
+        assert_eq!(left(), []);
         for path in [path_of(first, "locked"), path_of(second, "locked"), second_name(number)] {
             fs::remove_file(path).unwrap();
         }

@@ -15,7 +15,7 @@ use glockworks_cluster::RecordCall;
 use glockworks_cluster::records::{
     Conflict, Family, Owner, Range, RecordError, RecordMode, RecordResult, Target, Waiting,
 };
-use glockworks_fs::interface::{InodeId, Operations};
+use glockworks_fs::interface::{Deadline, InodeId, Operations};
 use glockworks_runtime::{sleep, timeout};
 use nix::errno::Errno;
 use tokio::sync::oneshot;
@@ -24,9 +24,12 @@ use super::OpenFiles;
 use super::lockers::Locker;
 use super::table::Taker;
 use crate::admission::deadlines::in_time;
+use crate::barriers::own_calls::Purpose;
 use crate::callers::call::{Call, Outcome};
 use crate::callers::intents::LockIntent;
 use crate::fuse::abi::{self, FileLock, LockIn, opcode};
+use crate::linux::stakes::ticks;
+use crate::linux::tags::Lead;
 
 /// The last offset that a file can have, where a range that has no end ends.
 const LAST_BYTE: u64 = i64::MAX as u64;
@@ -140,7 +143,8 @@ impl<F: Operations> OpenFiles<F> {
     }
 
     fn holds_outside(&self, &Wanted { target, owner, range, .. }: &Wanted) -> bool {
-        let first_from = |first| self.records.own(target, owner.id, Range { first, ..Range::WHOLE });
+        let first_from =
+            |first| self.records.own(target, owner.id, Range { first, ..Range::WHOLE });
         first_from(0).is_some_and(|(held, _)| held.first < range.first)
             || first_from(range.last + 1).is_some()
     }
@@ -162,7 +166,11 @@ impl<F: Operations> OpenFiles<F> {
     }
 
     /// One more try is enough, since whatever is in its way then was taken during this call.
-    pub(super) async fn try_lock(&self, wanted: &Wanted, user: u32) -> Result<RecordCall, RecordError> {
+    pub(super) async fn try_lock(
+        &self,
+        wanted: &Wanted,
+        user: u32,
+    ) -> Result<RecordCall, RecordError> {
         match self.ask_for(wanted, Waiting::No, user).await {
             Err(RecordError::WouldBlock) if self.find_conflict(wanted).await?.is_none() => {
                 self.ask_for(wanted, Waiting::No, user).await
@@ -172,7 +180,11 @@ impl<F: Operations> OpenFiles<F> {
     }
 
     /// An interrupted wait returns before its master hears of it, so a deadlock must be found twice.
-    async fn wait_for_lock(&self, wanted: &Wanted, taker: Taker) -> Result<RecordCall, RecordError> {
+    async fn wait_for_lock(
+        &self,
+        wanted: &Wanted,
+        taker: Taker,
+    ) -> Result<RecordCall, RecordError> {
         let wait = if taker.is_a_description { Waiting::AsDescription } else { Waiting::AsProcess };
         match self.ask_for(wanted, wait, taker.account).await {
             Err(RecordError::Deadlock) => {
@@ -185,7 +197,12 @@ impl<F: Operations> OpenFiles<F> {
     }
 
     /// Yields the call once it has succeeded, so that it can still be undone.
-    async fn ask_for(&self, wanted: &Wanted, wait: Waiting, user: u32) -> Result<RecordCall, RecordError> {
+    async fn ask_for(
+        &self,
+        wanted: &Wanted,
+        wait: Waiting,
+        user: u32,
+    ) -> Result<RecordCall, RecordError> {
         let &Wanted { target, owner, mode, range } = wanted;
         let mode = mode.expect("an unlock is not asked for");
         let mut set = self.records.set(target, owner, mode, range, wait, user);
@@ -210,7 +227,8 @@ impl<F: Operations> OpenFiles<F> {
     }
 
     async fn unlock(&self, call: &Call, request: LockIn) -> Outcome {
-        let (wanted @ Wanted { target, owner, range, .. }, _) = self.place_lock(call, request).await?;
+        let (wanted @ Wanted { target, owner, range, .. }, _) =
+            self.place_lock(call, request).await?;
         if range.first == 0 && range.last >= LAST_BYTE {
             // Its caller has given the lock up, even if a fencing fails this call.
             self.handles.borrow_mut().locked.remove_locker(call.inode, wanted.locker());
@@ -227,15 +245,36 @@ impl<F: Operations> OpenFiles<F> {
             _ => self.obtain(call, request, false).await?,
         };
         let locker = Wanted::new(call.inode, request).locker();
-        self.handles.borrow_mut().add_locker(request.handle, locker, taker);
-        if !call.deliver(&[], &[]) {
+        let now = ticks(self.cache.machine.uptime());
+        let listed = self.handles.borrow_mut().list_lock(request.handle, locker, taker, now);
+        if listed.is_err() || !call.deliver(&[], &[]) {
             set.undo();
         }
-        Ok(())
+        Ok(listed?)
+    }
+
+    /// A description that cannot be tagged may still be locked. Its twins then die with its holders.
+    async fn tag_description(&self, call: &Call, handle: u64, process: u32) -> Outcome {
+        let Some(tag) = self.handles.borrow_mut().tag_to_attach(handle) else { return Ok(()) };
+        let (own, inode, device) =
+            (self.cache.own_calls.clone(), call.inode, self.cache.device.get());
+        let attach =
+            self.cache.callers.with_locked_descriptor(call, async move |worker, descriptor| {
+                let _own = own.enter(worker, inode, Purpose::Tag(handle));
+                worker.attach_tag(&tag, Lead { process, descriptor, device, inode: inode.0 }).await
+            });
+        if let Some(Err(error)) = attach.await {
+            tracing::debug!(process, %error, "cannot tag a description");
+        }
+        if Deadline::current().has_passed() { Err(Errno::ENOLCK.into()) } else { Ok(()) }
     }
 
     /// A signal ends only a wait. It may come before anything is known to be in the way.
-    async fn obtain_unless_interrupted(self: &Rc<Self>, call: &Call, request: LockIn) -> Outcome<Granted> {
+    async fn obtain_unless_interrupted(
+        self: &Rc<Self>,
+        call: &Call,
+        request: LockIn,
+    ) -> Outcome<Granted> {
         let (unique, (signal, signalled)) = (call.request.header.unique, oneshot::channel());
         self.lock_waiters.borrow_mut().insert(unique, signal);
         tokio::select! {
@@ -254,11 +293,19 @@ impl<F: Operations> OpenFiles<F> {
         }
     }
 
-    async fn obtain(self: &Rc<Self>, call: &Call, request: LockIn, may_wait: bool) -> Outcome<Granted> {
+    async fn obtain(
+        self: &Rc<Self>,
+        call: &Call,
+        request: LockIn,
+        may_wait: bool,
+    ) -> Outcome<Granted> {
         self.check_handle(request.handle).await?;
         let (wanted, is_a_description) = self.place_lock(call, request).await?;
         Box::pin(self.keep_wal_on_this_node(call, request.handle, &wanted)).await?;
         let taker = Taker { process: wanted.owner.pid, account: call.account(), is_a_description };
+        if is_a_description {
+            Box::pin(self.tag_description(call, request.handle, taker.process)).await?;
+        }
         self.part_from_namesake((call.inode, request.handle), wanted.locker(), taker);
         self.handles.borrow().check(request.handle)?;
         let set = match may_wait {
@@ -280,7 +327,7 @@ impl<F: Operations> OpenFiles<F> {
             drop(self.drop_locks(inode, closed));
         } else {
             // The release of another handle must not undo this call.
-            self.handles.borrow_mut().add_locker(handle, locker, taker);
+            self.handles.borrow_mut().add_locker(handle, locker);
         }
     }
 

@@ -181,7 +181,12 @@ impl<F: Operations> OpenFiles<F> {
 
     /// SQLite never syncs the index of its WAL, and trusts it while anybody has this byte locked. A
     /// node's crash would lose part of it under the others, so only one node at a time may use it.
-    pub(super) async fn keep_wal_on_this_node(&self, call: &Call, handle: u64, wanted: &Wanted) -> Outcome {
+    pub(super) async fn keep_wal_on_this_node(
+        &self,
+        call: &Call,
+        handle: u64,
+        wanted: &Wanted,
+    ) -> Outcome {
         if wanted.range != byte(WAL_IN_USE) {
             return Ok(());
         }

@@ -49,7 +49,7 @@ impl<F: Operations> OpenFiles<F> {
     /// Call before any call is served again. See [`super::locked_files`].
     pub async fn kill_the_condemned(&self) {
         let stakes = self.handles.borrow().condemned_on(self.cache.device.get());
-        if stakes.iter().any(|it| it.kind.is_loss()) {
+        if !stakes.is_empty() {
             let lost = stakes.clone();
             let barred = self.cache.machine.start(async |it| it.kill_losers(lost).await).await;
             self.handles.borrow_mut().barred.add(barred);

@@ -3,6 +3,7 @@
 use std::any::Any;
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 
 use glockworks_fs::interface::InodeId;
 use glockworks_runtime::Instant;
@@ -10,7 +11,7 @@ use nix::errno::Errno;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
-use super::locked_files::{Entry, LockedFiles};
+use super::locked_files::LockedFiles;
 use super::lockers::{Locker, Lockers};
 use super::long_appends::{Refused, Unfinished};
 use super::programs::Claim;
@@ -18,6 +19,7 @@ use crate::durability::exposure::{Exposure, Legacy};
 use crate::durability::losses::Losses;
 use crate::linux::killer::Barred;
 use crate::linux::stakes::{Kind, Stake};
+use crate::linux::tags::Tag;
 
 /// For each user but root. An open file keeps about 2 KiB of the daemon's memory in use.
 const MOST_HANDLES: usize = 1 << 17;
@@ -74,8 +76,6 @@ pub struct Handles {
 pub struct Opener {
     pub account: u32,
     pub thread: u32,
-    /// As [`Stake::opened`].
-    pub at: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -98,8 +98,8 @@ struct Handle {
     broken: bool,
     /// Its last append landed elsewhere than the kernel believes, which has moved the position wrongly.
     is_astray: bool,
-    /// A lock is being waited for through it, or was when the node failed.
-    is_waiting: bool,
+    /// From when its description is first to be locked.
+    tag: Option<Arc<Tag>>,
     /// Spans the pages that the kernel has asked for through it, if it can be mapped writable.
     faulted: Option<Range<u64>>,
     /// The count of write-backs when it was opened, and when each thread last read through it.
@@ -121,20 +121,9 @@ struct OpenFile {
     /// The handles whose claims were not waited for, and may have been refused.
     doubted: BTreeSet<u64>,
     lockers: Lockers,
-    /// A description has been locked, so all of the handles are among the `locked` from now on.
-    is_listed: bool,
     last_write_back: u64,
     append: Option<Unfinished>,
     refused: Refused,
-}
-
-impl Handle {
-    fn stake(&self, number: u64) -> Stake {
-        let (inode, access) = (self.inode.0, self.access as u16);
-        let Opener { thread: opener, at: opened, .. } = self.opener;
-        let kind = if self.is_waiting { Kind::Waiting } else { Kind::Open };
-        Stake { inode, handle: number, opened, opener, access, kind, ..Stake::default() }
-    }
 }
 
 impl Handles {
@@ -161,14 +150,11 @@ impl Handles {
             _watch: watch,
             broken: false,
             is_astray: false,
-            is_waiting: false,
+            tag: None,
             faulted: None,
             opened_at,
             last_reads,
         };
-        if file.is_listed {
-            self.locked.add(Entry::Handle(number), handle.stake(number));
-        }
         self.handles.insert(number, handle);
         number
     }
@@ -179,12 +165,9 @@ impl Handles {
         self.last_handle
     }
 
-    /// Returns the inode to close. Unless the handle `is_released`, it stays among the `locked`.
-    pub fn remove(&mut self, handle: u64, is_released: bool) -> Option<InodeId> {
+    /// Returns the inode to close.
+    pub fn remove(&mut self, handle: u64) -> Option<InodeId> {
         let Handle { inode, access, claim, opener, broken, .. } = self.handles.remove(&handle)?;
-        if is_released {
-            self.locked.remove_handle(inode, handle);
-        }
         let user = opener.account;
         let count = self.count_by_user.get_mut(&user).expect("every handle is counted");
         *count -= 1;
@@ -207,10 +190,9 @@ impl Handles {
         was_open.then_some(inode)
     }
 
-    /// They stay among the `locked`, since their programs still have them.
     pub fn close_all(&mut self) -> Vec<InodeId> {
         let handles: Vec<_> = self.handles.keys().copied().collect();
-        handles.into_iter().filter_map(|handle| self.remove(handle, false)).collect()
+        handles.into_iter().filter_map(|handle| self.remove(handle)).collect()
     }
 
     pub fn mappable_by(&self, accounts: &FxHashSet<u32>) -> FxHashSet<InodeId> {
@@ -234,27 +216,35 @@ impl Handles {
         self.handles.get(&handle).is_some_and(|handle| handle.is_astray)
     }
 
-    pub fn add_locker(&mut self, number: u64, locker: Locker, taker: Taker) {
-        let Some(handle) = self.handles.get(&number) else { return };
-        let file = self.files.get_mut(&handle.inode).expect("every handle is counted");
-        file.lockers.add(number, locker);
-        let Taker { process, account, is_a_description } = taker;
-        if is_a_description && !std::mem::replace(&mut file.is_listed, true) {
-            for &other in &file.handles {
-                self.locked.add(Entry::Handle(other), self.handles[&other].stake(other));
-            }
-        }
-        let kind = if is_a_description { Kind::DescriptionLock } else { Kind::RecordLock };
-        let stake = Stake { kind, taker: process, account, ..handle.stake(number) };
-        self.locked.add(Entry::Lock(locker, account), stake);
+    /// `None` if the handle's description has its tag already.
+    pub fn tag_to_attach(&mut self, handle: u64) -> Option<Arc<Tag>> {
+        let tag = self.handles.get_mut(&handle)?.tag.get_or_insert_with(|| Tag::reserve().into());
+        tag.number().is_none().then(|| Arc::clone(tag))
     }
 
-    pub fn set_waiting(&mut self, number: u64, is_waiting: bool) {
-        let Some(handle) = self.handles.get_mut(&number) else { return };
-        handle.is_waiting = is_waiting;
-        if self.files[&handle.inode].is_listed {
-            self.locked.add(Entry::Handle(number), handle.stake(number));
+    pub fn add_locker(&mut self, number: u64, locker: Locker) {
+        if let Some(handle) = self.handles.get(&number) {
+            self.files.entry(handle.inode).and_modify(|file| file.lockers.add(number, locker));
         }
+    }
+
+    /// Call before the taker hears that it has the lock, which it must not if this fails.
+    pub fn list_lock(
+        &mut self,
+        handle: u64,
+        locker: Locker,
+        taker: Taker,
+        now: u64,
+    ) -> Result<(), Errno> {
+        self.add_locker(handle, locker);
+        let Handle { inode, access, tag, .. } = self.handles.get(&handle).ok_or(Errno::EBADF)?;
+        let (kind, tag) = match taker.is_a_description {
+            true => (Kind::DescriptionLock, tag.as_ref().and_then(|it| it.number()).unwrap_or(0)),
+            false => (Kind::RecordLock, 0),
+        };
+        let (bare, access) = (Stake::new(kind, inode.0, taker.account), *access as u16);
+        self.locked
+            .add(locker, Stake { handle, since: now, tag, taker: taker.process, access, ..bare })
     }
 
     pub fn note_fill(&mut self, handle: u64, pages: &Range<u64>) {
@@ -317,8 +307,15 @@ impl Handles {
 
     pub fn condemned_on(&self, device: u64) -> Vec<Stake> {
         let locks = self.are_locks_lost.then(|| self.locked.stakes()).into_iter().flatten();
-        let files = self.condemned.iter();
-        let files = files.map(|&(inode, kind)| Stake { inode: inode.0, kind, ..Stake::default() });
+        let files = self.condemned.iter().flat_map(|&(inode, kind)| {
+            let handles = self.files.get(&inode).into_iter().flat_map(|file| &file.handles);
+            let losers = handles.map(|it| &self.handles[it]).filter(|it| match kind {
+                Kind::Program => it.claim == Some(Claim::Run),
+                _ => it.access == Access::Both,
+            });
+            let accounts = BTreeSet::from_iter(losers.map(|it| it.opener.account).chain([0]));
+            accounts.into_iter().map(move |account| Stake::new(kind, inode.0, account))
+        });
         locks.chain(files).map(|stake| Stake { device, ..stake }).collect()
     }
 

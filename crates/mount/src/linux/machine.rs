@@ -27,6 +27,7 @@ use super::own_mount::OwnMount;
 use super::procfs::{self, Unseen, read_about_thread, status_of};
 use super::stakes::Stake;
 use super::subordinates::Subordinates;
+use super::tags::{Lead, Tag};
 use super::{anchors, crowding, shelves, starvation};
 use crate::fuse::abi::Stat;
 use crate::fuse::device::{Device, Reader};
@@ -191,8 +192,12 @@ impl Worker for Linux {
         Box::pin(async move { read_about_thread(thread, &format!("fdinfo/{descriptor}")).ok() })
     }
 
+    fn attach_tag<'a>(&'a self, tag: &'a Tag, lead: Lead) -> Blocking<'a, io::Result<()>> {
+        Box::pin(async move { tag.attach(lead) })
+    }
+
     fn kill_losers(&self, stakes: Vec<Stake>) -> Blocking<'_, Barred> {
-        Box::pin(async move { killer::kill_losers(stakes) })
+        Box::pin(async move { killer::kill_losers(stakes, std::process::id()) })
     }
 
     fn read_memory(&self, thread: u32, addresses: Range<u64>) -> Blocking<'_, Option<Vec<u8>>> {

@@ -19,6 +19,7 @@ mod shelves;
 pub mod stakes;
 pub mod starvation;
 mod subordinates;
+pub mod tags;
 pub(crate) mod tuning;
 
 pub use self::machine::Linux;

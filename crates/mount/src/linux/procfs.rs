@@ -191,7 +191,7 @@ pub fn device_behind(thread: u32, descriptor: u32) -> io::Result<u64> {
     Ok(device_number(found.stx_dev_major.into(), found.stx_dev_minor.into()))
 }
 
-fn numbers_in(directory: &str) -> io::Result<Vec<u32>> {
+pub(super) fn numbers_in(directory: &str) -> io::Result<Vec<u32>> {
     let mut numbers = Vec::new();
     for entry in Dir::new(open_with(directory, OFlags::DIRECTORY)?)? {
         numbers.extend(entry?.file_name().to_str().ok().and_then(|it| it.parse::<u32>().ok()));

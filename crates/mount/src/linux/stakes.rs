@@ -1,37 +1,27 @@
 //! What programs stand to lose with their node, and the rule that says which of them have lost it.
 //!
-//! A record lock names its process. A `flock` or a description's lock belongs to a handle, and `/proc`
-//! shows only a descriptor's file and access mode. That is exact unless another handle of that file
-//! has the same mode. Then the rule goes by who opened each, and by descent: see
-//! journal/a-lost-lock-ends-its-holder.md for where that errs.
+//! A record lock names its process. A `flock` or a description's lock belongs to whoever has that
+//! description, which its [tag](super::tags) shows. See journal/a-lost-lock-ends-its-holder.md.
 
+use std::fs::File;
+use std::io::{self, Read, Seek};
 use std::time::Duration;
 
-use rustc_hash::FxHashSet;
 use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, TryFromBytes, IntoBytes, Immutable)]
+/// The lists of release 0.5.0 also have the kinds 1 and 6, which are no losses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, TryFromBytes, IntoBytes, Immutable)]
 #[repr(u16)]
 pub enum Kind {
-    /// A handle of a file that has been locked. It condemns nobody, but can explain a descriptor.
-    #[default]
-    Open = 1,
-    RecordLock,
-    DescriptionLock,
-    Stores,
-    Program,
-    /// As `Open`, for a handle through which a lock is being waited for.
-    Waiting,
+    RecordLock = 2,
+    DescriptionLock = 3,
+    Stores = 4,
+    Program = 5,
 }
 
 impl Kind {
-    pub fn is_loss(self) -> bool {
-        !matches!(self, Self::Open | Self::Waiting)
-    }
-
     pub fn reason(self) -> &'static str {
         match self {
-            Self::Open | Self::Waiting => "it had a file open",
             Self::RecordLock => "it has lost an fcntl lock",
             Self::DescriptionLock => "it has lost a flock or an open file description lock",
             Self::Stores => "stores to a file that it has mapped may have been lost",
@@ -40,19 +30,20 @@ impl Kind {
     }
 }
 
-/// The next daemon reads these as they lie in memory. All zeros is none.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, TryFromBytes, IntoBytes, Immutable)]
+/// Other processes, which may be of another release, read these as they lie in memory. All zeros is none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, TryFromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub struct Stake {
     pub device: u64,
     pub inode: u64,
     pub handle: u64,
-    /// When the handle was opened, in [`ticks`].
-    pub opened: u64,
-    /// The thread that opened it.
-    pub opener: u32,
-    /// The process that took the lock, and its user's account.
+    /// When the lock was taken, in [`ticks`]. What its holders have started since then ends with them.
+    pub since: u64,
+    /// That of the locked description, or zero if it has none.
+    pub tag: u32,
+    /// The process that took the lock.
     pub taker: u32,
+    /// That of the user who took the lock, or else of one who opened the file.
     pub account: u32,
     /// As `O_ACCMODE` gives it.
     pub access: u16,
@@ -65,205 +56,129 @@ pub fn ticks(uptime: Duration) -> u64 {
 }
 
 /// One way in which a process has a file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Use {
-    Descriptor { access: u16 },
+#[derive(Clone, Copy)]
+pub enum Use<'a> {
+    Descriptor { access: u16, may_have_tag: &'a dyn Fn(u32) -> bool },
     Mapping { stores: bool, runs: bool },
 }
 
-impl Use {
-    fn may_be_through(self, stake: &Stake) -> bool {
-        match self {
-            Self::Descriptor { access } => access == stake.access,
-            Self::Mapping { stores: true, .. } => stake.access == libc::O_RDWR as u16,
-            Self::Mapping { .. } => stake.access != libc::O_WRONLY as u16,
-        }
-    }
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Clear,
+    Lost,
+    /// Nothing shows a mapping's description. But if that is closed when others die, it was not this one.
+    LostUnlessClosed,
 }
 
+#[derive(Clone)]
 pub struct Suspect {
     pub process: u32,
     pub accounts: Vec<u32>,
 }
 
-/// A suspect, or one of its ancestors.
-pub struct Generation {
-    pub process: u32,
-    pub threads: Vec<u32>,
-    pub born: u64,
-}
-
 impl Stake {
+    /// It names no process, and ends no descendants.
+    pub fn new(kind: Kind, inode: u64, account: u32) -> Self {
+        let (device, handle, tag, taker, access) = Default::default();
+        Self { device, inode, handle, since: u64::MAX, tag, taker, account, access, kind }
+    }
+
+    pub fn listed_in(mut list: &File) -> io::Result<Vec<Self>> {
+        let mut bytes = Vec::new();
+        list.rewind()?;
+        list.read_to_end(&mut bytes)?;
+        Ok(bytes.chunks_exact(size_of::<Self>()).flat_map(Self::try_read_from_bytes).collect())
+    }
+
     /// Anybody can lock a descriptor that they were handed, such as their launcher's log. So only
     /// root's lock ends other users' programs, as only root could.
     pub fn concerns(&self, suspect: &Suspect) -> bool {
         match self.kind {
-            Kind::Open | Kind::Waiting => false,
             Kind::RecordLock => self.taker == suspect.process,
-            Kind::DescriptionLock => {
-                self.taker == suspect.process
-                    || self.account == 0
-                    || suspect.accounts.contains(&self.account)
-            }
+            Kind::DescriptionLock => self.account == 0 || self.points_to(suspect),
             Kind::Stores | Kind::Program => true,
         }
     }
 
-    fn began_with(&self, generation: &Generation) -> bool {
-        self.taker == generation.process || generation.threads.contains(&self.opener)
+    /// Whether a suspect whom it concerns is killed if it cannot be examined. To be root's is not
+    /// enough, since the machine's own services are.
+    pub fn points_to(&self, suspect: &Suspect) -> bool {
+        self.taker == suspect.process
+            || self.account != 0 && suspect.accounts.contains(&self.account)
     }
-}
 
-/// What the suspect has lost, if anything. `stakes` and `uses` are those of one file. `line` is the
-/// suspect and then its ancestors, and `lives` tells whether a thread was alive as the search began.
-pub fn loss_of(
-    suspect: &Suspect,
-    stakes: &[Stake],
-    uses: &[Use],
-    line: impl Fn() -> Vec<Generation>,
-    lives: impl Fn(u32) -> bool,
-) -> Option<Kind> {
-    let lost = Vec::from_iter(stakes.iter().filter(|it| it.concerns(suspect)));
-    let has = |kind| lost.iter().any(|it| it.kind == kind);
-    let mut distinct = Vec::new();
-    for &how in uses {
-        if !distinct.contains(&how) {
-            distinct.push(how);
+    /// For one use of its file.
+    pub fn judge(&self, suspect: &Suspect, how: Use) -> Verdict {
+        let lost_if = |is_lost| if is_lost { Verdict::Lost } else { Verdict::Clear };
+        match (self.kind, how) {
+            _ if !self.concerns(suspect) => Verdict::Clear,
+            (Kind::RecordLock, _) => Verdict::Lost,
+            (Kind::Stores, _) => lost_if(matches!(how, Use::Mapping { stores: true, .. })),
+            (Kind::Program, _) => lost_if(matches!(how, Use::Mapping { runs: true, .. })),
+            (Kind::DescriptionLock, Use::Descriptor { access, may_have_tag }) => {
+                lost_if(access == self.access && may_have_tag(self.tag))
+            }
+            (Kind::DescriptionLock, Use::Mapping { stores, .. }) => match i32::from(self.access) {
+                libc::O_WRONLY => Verdict::Clear,
+                libc::O_RDONLY if stores => Verdict::Clear,
+                _ if self.taker == suspect.process => Verdict::Lost,
+                _ => Verdict::LostUnlessClosed,
+            },
         }
     }
-    distinct.into_iter().find_map(|how| match how {
-        _ if has(Kind::RecordLock) => Some(Kind::RecordLock),
-        Use::Mapping { stores: true, .. } if has(Kind::Stores) => Some(Kind::Stores),
-        Use::Mapping { runs: true, .. } if has(Kind::Program) => Some(Kind::Program),
-        _ => {
-            let is_locked =
-                |it: &&Stake| it.kind == Kind::DescriptionLock && how.may_be_through(it);
-            let locked = Vec::from_iter(lost.iter().copied().filter(is_locked));
-            let handles = FxHashSet::from_iter(locked.iter().map(|it| it.handle));
-            let others = stakes.iter().filter(|it| !it.kind.is_loss() && how.may_be_through(it));
-            let others = Vec::from_iter(others.filter(|it| !handles.contains(&it.handle)));
-            let count = match how {
-                Use::Descriptor { .. } => uses.iter().filter(|&&it| it == how).count(),
-                Use::Mapping { .. } => 1,
-            };
-            let holds = !locked.is_empty()
-                && (others.is_empty() || descends_from(&locked, &others, count, &line(), &lives));
-            holds.then_some(Kind::DescriptionLock)
-        }
-    })
-}
-
-/// Whether one of a process's `count` descriptors is taken to be of a `locked` handle, where each
-/// could as well be of the `others`. A process has what it opened, and what its ancestors had opened
-/// when they forked.
-fn descends_from(
-    locked: &[&Stake],
-    others: &[&Stake],
-    count: usize,
-    line: &[Generation],
-    lives: impl Fn(u32) -> bool,
-) -> bool {
-    let Some(own) = line.first() else { return true };
-    if locked.iter().any(|it| it.taker == own.process) {
-        return true;
-    }
-    let (mut explained, mut forked) = (0, u64::MAX);
-    for generation in line {
-        let had = |it: &&&Stake| it.began_with(generation) && it.opened <= forked;
-        explained += others.iter().filter(had).count();
-        let is_explained = explained >= count;
-        // What a process has opened for itself counts before what it may only have passed on.
-        if locked.iter().any(|it| had(&it)) && !(is_explained && generation.process == own.process)
-        {
-            return true;
-        } else if is_explained {
-            return false;
-        }
-        forked = generation.born;
-    }
-    // It is an orphan, was sent the descriptor, or has copied one.
-    let is_untraceable = |it: &&Stake| !lives(it.opener) && !lives(it.taker);
-    // Waiters end when their node fails, and whoever shares their handle was to be a holder too.
-    let may_be_its_own = |it: &&Stake| it.kind != Kind::Waiting && is_untraceable(it);
-    locked.iter().any(|it| is_untraceable(it) && it.opened <= own.born)
-        || explained == 0 && !others.iter().any(may_be_its_own)
 }
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
+
+    use super::Verdict::{Clear, Lost, LostUnlessClosed};
     use super::*;
 
-    const READER: Use = Use::Descriptor { access: 0 };
-    const ENDED: u32 = 99;
+    const HOLDER: Use = Use::Descriptor { access: 0, may_have_tag: &|_| true };
+    const TWIN: Use = Use::Descriptor { access: 0, may_have_tag: &|_| false };
 
-    fn handle(handle: u64, opener: u32, opened: u64) -> Stake {
-        Stake { handle, opener, opened, ..Stake::default() }
+    fn mapping(stores: bool, runs: bool) -> Use<'static> {
+        Use::Mapping { stores, runs }
     }
 
-    /// Handle 1, which was opened at 10 and locked by user 5.
-    fn locked(opener: u32, taker: u32) -> [Stake; 2] {
-        let open = handle(1, opener, 10);
-        [open, Stake { kind: Kind::DescriptionLock, taker, account: 5, ..open }]
-    }
-
-    /// `line` has each process with its birth.
-    fn dies(stakes: &[&[Stake]], uses: &[Use], line: &[(u32, u64)]) -> bool {
-        let suspect = Suspect { process: line[0].0, accounts: vec![5] };
-        let generation = |&(process, born)| Generation { process, threads: vec![process], born };
-        let line = || line.iter().map(generation).collect();
-        loss_of(&suspect, &stakes.concat(), uses, line, |it| it != ENDED && it != 0).is_some()
+    /// Process 2 has taken it, and the suspect is user 5's.
+    fn verdict(kind: Kind, account: u32, process: u32, how: Use) -> Verdict {
+        Stake { taker: 2, ..Stake::new(kind, 1, account) }
+            .judge(&Suspect { process, accounts: vec![5] }, how)
     }
 
     #[test]
-    fn a_record_lock_ends_its_process_and_not_the_children() {
-        let lock = [Stake { kind: Kind::RecordLock, taker: 2, ..handle(1, 2, 10) }];
-        assert!(dies(&[&lock], &[READER], &[(2, 0)]));
-        assert!(!dies(&[&lock], &[], &[(2, 0)]));
-        assert!(!dies(&[&lock], &[READER], &[(3, 20), (2, 0)]));
+    fn only_its_taker_holds_a_record_lock() {
+        assert_eq!(
+            [2, 3].map(|process| verdict(Kind::RecordLock, 5, process, TWIN)),
+            [Lost, Clear]
+        );
     }
 
     #[test]
-    fn the_only_handle_of_its_mode_ends_whoever_has_it_if_its_user_could() {
-        assert!(dies(&[&locked(ENDED, ENDED)], &[READER], &[(7, 0)]));
-        assert!(!dies(&[&locked(2, 2)], &[Use::Descriptor { access: 2 }], &[(3, 20), (2, 0)]));
-        let of = |account| locked(2, ENDED).map(|it| Stake { account, ..it });
-        assert!(dies(&[&of(0)], &[READER], &[(2, 0)]) && !dies(&[&of(6)], &[READER], &[(2, 0)]));
-    }
-
-    #[test]
-    fn a_reader_and_its_children_live_beside_a_holder_and_its_children() {
-        for lock in [locked(2, 2), locked(2, ENDED), locked(ENDED, ENDED)] {
-            let stakes: [&[Stake]; 2] = [&lock, &[handle(2, 4, 30)]];
-            assert!(dies(&stakes, &[READER], &[(3, 20), (2, 0)]));
-            assert!(!dies(&stakes, &[READER], &[(4, 20), (2, 0)]));
-            assert!(dies(&stakes, &[READER, READER], &[(4, 20), (2, 0)]));
-            assert!(!dies(&stakes, &[READER], &[(5, 40), (4, 20)]));
-            assert!(dies(&stakes, &[READER], &[(5, 25), (4, 20)]));
-        }
-    }
-
-    #[test]
-    fn a_reader_whose_opener_has_ended_lives_unless_it_could_be_the_holders_orphan() {
-        let reader = [handle(2, ENDED, 5)];
-        assert!(!dies(&[&locked(2, 2), &reader], &[READER], &[(4, 20)]));
-        assert!(!dies(&[&locked(ENDED, ENDED), &reader], &[READER], &[(4, 7)]));
-        assert!(dies(&[&locked(ENDED, ENDED), &reader], &[READER], &[(4, 20)]));
-    }
-
-    #[test]
-    fn a_waiter_lives_but_its_end_spares_no_orphan() {
-        let waiting = |opener| [Stake { kind: Kind::Waiting, ..handle(2, opener, 15) }];
-        assert!(!dies(&[&locked(2, 2), &waiting(4)], &[READER], &[(4, 12)]));
-        assert!(dies(&[&locked(2, 2), &waiting(ENDED)], &[READER], &[(4, 20)]));
+    fn whoever_has_a_description_holds_its_lock_if_the_lock_is_its_users_or_roots() {
+        let of = |account, how| verdict(Kind::DescriptionLock, account, 3, how);
+        assert_eq!([0, 5, 6].map(|account| of(account, HOLDER)), [Lost, Lost, Clear]);
+        let uses = [TWIN, mapping(true, false), mapping(false, false)];
+        assert_eq!(uses.map(|how| of(5, how)), [Clear, Clear, LostUnlessClosed]);
     }
 
     #[test]
     fn lost_stores_and_a_changed_program_spare_those_who_only_read() {
-        let mapping = |stores, runs| [READER, Use::Mapping { stores, runs }];
         for (kind, stores, runs) in [(Kind::Stores, true, false), (Kind::Program, false, true)] {
-            let stake = [Stake { kind, ..Stake::default() }];
-            assert!(dies(&[&stake], &mapping(stores, runs), &[(2, 0)]));
-            assert!(!dies(&[&stake], &mapping(!stores, !runs), &[(2, 0)]));
+            let uses = [mapping(stores, runs), mapping(!stores, !runs), HOLDER];
+            assert_eq!(uses.map(|how| verdict(kind, 6, 3, how)), [Lost, Clear, Clear]);
         }
+    }
+
+    #[test]
+    fn an_older_releases_list_gives_its_locks_and_not_its_open_files() {
+        let (lock, mut list) =
+            (Stake::new(Kind::DescriptionLock, 7, 5), tempfile::tempfile().unwrap());
+        for kind in [1_u16, 0, 3, 6] {
+            list.write_all(&[&lock.as_bytes()[..46], kind.as_bytes()].concat()).unwrap();
+        }
+        assert_eq!(Stake::listed_in(&list).unwrap(), [lock]);
     }
 }

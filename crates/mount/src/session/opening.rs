@@ -16,7 +16,6 @@ use crate::fuse::inodes::has_type;
 use crate::handles::lockers::Locker;
 use crate::handles::programs::Claim;
 use crate::handles::table::{Access, Opener};
-use crate::linux::stakes::ticks;
 use crate::names::file_handles::stale_if_by_handle;
 use crate::names::retries::Race;
 use crate::pages::sizes::SizeWatch;
@@ -197,8 +196,7 @@ impl<F: Operations> Session<F> {
         watch: SizeWatch,
     ) -> Outcome<OpenOut> {
         let access = Access::of(flags);
-        let at = ticks(self.cache.machine.uptime());
-        let opener = Opener { account: call.account(), thread: call.thread(), at };
+        let opener = Opener { account: call.account(), thread: call.thread() };
         let handle =
             self.handles.borrow_mut().add(inode, flags, opener, Box::new(watch.hand_over()));
         if access != Access::Read {
@@ -292,7 +290,7 @@ impl<F: Operations> Session<F> {
     fn drop_handle(&self, handle: u64) {
         self.forget_pages_of(handle);
         let claim = self.handles.borrow().claim_of(handle);
-        let inode = self.handles.borrow_mut().remove(handle, true);
+        let inode = self.handles.borrow_mut().remove(handle);
         if let Some((inode, claim, _)) = claim {
             self.unsent_claims.borrow_mut().remove(&(inode, handle));
             self.drop_unused_claim(inode, claim);

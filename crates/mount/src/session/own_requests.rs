@@ -67,6 +67,10 @@ impl<F: Operations> Session<F> {
                 call.deliver(OpenOut { handle, ..OpenOut::default() }.as_bytes(), &[]);
             }
             (opcode::FSYNC, Purpose::AwaitCopies) => _ = call.deliver(&[], &[]),
+            (opcode::FLUSH, Purpose::Tag(handle)) if call.request.peek() == Ok(handle) => {
+                call.deliver(&[], &[]);
+            }
+            (opcode::FLUSH, Purpose::Tag(_)) => call.fail(Errno::EBADF),
             (opcode::READ, Purpose::Probe) => call.fail(Errno::EIO),
             (opcode::SETATTR, Purpose::Probe) => {
                 self.cache.forget_old_ends(call.inode);

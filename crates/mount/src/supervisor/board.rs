@@ -31,7 +31,9 @@ const PURGE_TRUSTED: usize = 6;
 const OFFICE: usize = 7;
 /// A [`Farewell`].
 const FAREWELL: usize = 8;
-const HEADER_WORDS: usize = 9;
+/// When a daemon that had no lease last heard its masters.
+const LAST_IN_TOUCH: usize = 9;
+const HEADER_WORDS: usize = 10;
 const CLOSED: u64 = u64::MAX;
 /// A node, or zero; then what [`Row`] has.
 const ROW_WORDS: usize = 3;
@@ -102,6 +104,17 @@ impl Board {
         let end = now + lease_left();
         self.words()[LAST_SEEN].store(now.as_nanos() as u64, SeqCst);
         self.words()[LEASE_END].store(end.as_nanos() as u64, SeqCst);
+    }
+
+    pub fn publish_silence(&self, silence: Duration) {
+        let heard = self.machine.uptime().saturating_sub(silence);
+        self.words()[LAST_IN_TOUCH].store(heard.as_nanos() as u64, SeqCst);
+    }
+
+    /// For how long the node could have been fenced without its daemon knowing.
+    pub fn time_out_of_touch(&self) -> Duration {
+        let [lease, masters] = [LEASE_END, LAST_IN_TOUCH].map(|it| self.words()[it].load(SeqCst));
+        self.machine.uptime().saturating_sub(Duration::from_nanos(lease.max(masters)))
     }
 
     pub fn publish_oldest_call(&self, age: Option<Duration>) {

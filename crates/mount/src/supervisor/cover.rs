@@ -16,6 +16,7 @@ use super::kept::Kept;
 use super::purge::Purge;
 use crate::fuse::abi::{self, TransferIn, opcode};
 use crate::fuse::request::Request;
+use crate::linux::killer::has_been_killed;
 use crate::machine::Machine;
 
 /// How long a truncate may hold up the writeback, and so the purge, of its file.
@@ -71,7 +72,13 @@ impl Cover {
             }
             return;
         }
-        match (opcode, self.refusal) {
+        // Whether a lock had other holders shows only once the killed ones have closed their files.
+        let is_of_the_killed = opcode == opcode::FLUSH
+            && self
+                .machine
+                .glance(request.header.thread, "status")
+                .is_ok_and(|it| has_been_killed(&it));
+        match (opcode, self.refusal.or(is_of_the_killed.then_some(Errno::EIO))) {
             (opcode::FORGET | opcode::BATCH_FORGET, _) | (opcode::INTERRUPT, Some(_)) => {}
             // An unmount waits for this, and has nothing to gain from that.
             (opcode::DESTROY, _) => self.machine.fail(unique, Errno::ENOSYS),
@@ -133,7 +140,8 @@ impl Cover {
         // Resending renames the requests, which makes the daemon's late replies miss.
         let has_resent = self.machine.resend().is_ok();
         if has_resent {
-            self.held.clear();
+            // Those that have been failed are not sent again.
+            self.held.retain(|request| request.drops_locks() && request.header.thread == 0);
         } else {
             board.unanswered_calls().for_each(|unique| self.machine.fail(unique, error));
         }

@@ -8,7 +8,7 @@ use std::io;
 use std::net::{IpAddr, UdpSocket};
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,6 +25,7 @@ use super::{Proof, Starting, ends, last_purge, reap, start_as};
 use crate::fuse::device::Device;
 use crate::fuse::request::Request;
 use crate::linux::bell::Bell;
+use crate::linux::tags;
 use crate::machine::Machine;
 
 /// The undertaker has no socket to the daemon.
@@ -74,8 +75,13 @@ impl Starter {
         let name = std::env::args_os().next().unwrap_or_default();
         let (process, socket) = start_as(&name, &self.arguments)?;
         drop(self.latest.replace(Some(process)).map(reap));
-        let descriptors =
-            [self.device.as_fd(), self.board.as_fd(), self.sentry.1.as_fd(), self.proof.as_fd()];
+        let descriptors = [
+            self.device.as_fd(),
+            self.board.as_fd(),
+            self.sentry.1.as_fd(),
+            self.proof.as_fd(),
+            tags::set()?,
+        ];
         channel::send_descriptors(
             &socket,
             descriptors.map(|it| it.as_raw_fd()),
@@ -185,11 +191,16 @@ impl Link {
     }
 
     /// Serve nothing until this ends: a daemon that froze before the order had left would have no cover.
-    pub async fn watch(&self, mount_point: &Path, connection: u64) {
+    pub async fn watch(&self, mount_point: &Path, connection: u64, locks: Option<PathBuf>) {
         let (mount_point, processes) = (mount_point.into(), [std::process::id(), 0]);
         let sentry = self.sentry();
-        self.give_charge(Charge { mount_point, connection, sentry, processes, number: 0 });
+        self.give_charge(Charge { mount_point, connection, locks, sentry, processes, number: 0 });
         self.until(|| self.0.reports_awaited.get() == 0 || self.0.gone.get()).await;
+    }
+
+    /// Call while there is no lease, with the masters' silence.
+    pub fn publish_silence(&self, silence: Duration) {
+        self.0.board.publish_silence(silence);
     }
 
     pub fn sentry(&self) -> Option<Sentry> {

@@ -12,6 +12,7 @@ mod channel;
 mod cover;
 mod ends;
 mod forcing;
+mod holders;
 mod kept;
 mod last_purge;
 mod link;
@@ -48,6 +49,7 @@ use self::channel::{Charge, Order, Report};
 use self::cover::Cover;
 pub use self::ends::HIDDEN_END;
 pub use self::forcing::{abort_if_abandoned, empty_and_abort};
+use self::holders::Holders;
 pub use self::link::{Link, Listing};
 pub use self::proof::Proof;
 use self::undertaker::{Life, certain_life_of, life_of};
@@ -58,7 +60,7 @@ use crate::linux::abort_switch::AbortSwitch;
 use crate::linux::background::BackgroundLimit;
 use crate::linux::bell::{Bell, LastResort};
 use crate::linux::machine::Linux;
-use crate::linux::{blocking, mount_table};
+use crate::linux::{blocking, mount_table, tags};
 use crate::machine::{Machine, Requests};
 
 /// Covering begins when this much of the lease is left.
@@ -125,9 +127,10 @@ async fn supervise_over(
     mut orphaned: tokio::signal::unix::Signal,
     forced: LocalBoxFuture<'static, ()>,
 ) -> io::Result<()> {
-    let ([device, board, post, proof], bell) = channel::receive_descriptors(&socket)?;
+    let ([device, board, post, proof, tag_set], bell) = channel::receive_descriptors(&socket)?;
     let (reports, mut orders) = channel::open(socket)?;
     let Some(Order::Watch(mut charge)) = orders.recv().await else { return Ok(()) };
+    let holders = Holders::of(&charge);
     // No signal tells of a death before we asked for one. The last undertaker is still there for that.
     let daemon = charge.processes[0];
     if life_of(daemon) != Life::Running {
@@ -139,7 +142,8 @@ async fn supervise_over(
     charge.processes[1] = std::process::id();
     let Charge { ref mount_point, connection, sentry, number, .. } = charge;
     let (descriptors, file) =
-        ([&device, &board, &post, &proof].map(AsRawFd::as_raw_fd), board.into());
+        ([&device, &board, &post, &proof, &tag_set].map(AsRawFd::as_raw_fd), board.into());
+    tags::share_set(tag_set);
     let device = Device::from(device);
     let bell = bell.map(|it| Bell::over(it, device.clone(), mount_point)).transpose()?;
     let end_the_mount = Box::new(|| _ = nix::sys::signal::raise(forcing::ORDER));
@@ -169,6 +173,7 @@ async fn supervise_over(
             }
         }
     };
+    let holders_board = Board::open(&file, Rc::clone(&machine))?;
     let background = BackgroundLimit::default();
     background.attach(connection);
     let mut supervisor =
@@ -179,9 +184,10 @@ async fn supervise_over(
         () = died => {}
         outcome = supervisor.watch() => outcome?,
         never = replace_undertakers => never,
+        never = holders.kill_when_left_out(&holders_board) => match never {},
     }
     supervisor.background.widen();
-    let cover = last_purge::run(&supervisor.machine, &supervisor.board).await;
+    let cover = holders.end_with_the_mount(&supervisor.machine, &supervisor.board).await;
     sentry::prepare_farewell(&*supervisor.machine, &device, &supervisor.board, &cover, daemon);
     supervisor.abort(&cover)?;
     sentry::linger(&supervisor.board).await;
@@ -379,7 +385,7 @@ mod tests {
             let machine: Rc<dyn Machine> = Rc::new(Linux::new(OwnedFd::from(device).into()));
             let (link, supervise) = in_this_process(Rc::clone(&machine), machine);
             let ask = async {
-                link.watch("/".as_ref(), 0).await;
+                link.watch("/".as_ref(), 0, None).await;
                 timeout(Duration::from_secs(20), join(link.purge(), link.take_back())).await
             };
             tokio::select! {

@@ -20,6 +20,7 @@ use glockworks_runtime::{block_on, sleep, timeout};
 
 use super::board::Board;
 use super::channel::{self, Charge};
+use super::holders::Holders;
 use super::{LEASE_MARGIN, Proof, last_purge, reap, sentry, start_as};
 use crate::fuse::device::Device;
 use crate::linux::abort_switch::AbortSwitch;
@@ -28,7 +29,7 @@ use crate::linux::bell::Bell;
 use crate::linux::loan_book::LoanBook;
 use crate::linux::machine::Linux;
 use crate::linux::procfs::{self, Unseen, status_of};
-use crate::linux::{mount_table, starvation};
+use crate::linux::{mount_table, starvation, tags};
 use crate::machine::Machine;
 
 /// Its name, and its first argument, by which this program knows its part.
@@ -48,7 +49,7 @@ pub enum Life {
 
 /// Starts an undertaker. The result ends when that one has died.
 pub async fn engage(
-    descriptors: [RawFd; 4],
+    descriptors: [RawFd; 5],
     bell: Option<&Bell>,
     charge: Charge,
 ) -> io::Result<impl Future<Output = ()> + use<>> {
@@ -73,7 +74,8 @@ pub fn run(socket: UnixStream) -> io::Result<()> {
     leave_the_control_group();
     let _needs_a_capability =
         procfs::open_to_write("self/oom_score_adj").and_then(|mut file| file.write_all(b"-1000"));
-    let ([device, board, post, proof], bell) = channel::receive_descriptors(&socket)?;
+    let ([device, board, post, proof, tag_set], bell) = channel::receive_descriptors(&socket)?;
+    tags::share_set(tag_set);
     block_on(async {
         let (reports, mut charges) = channel::open::<(), Charge>(socket)?;
         let Some(charge) = charges.recv().await else { return Ok(()) };
@@ -81,6 +83,7 @@ pub fn run(socket: UnixStream) -> io::Result<()> {
         let bell =
             bell.map(|it| Bell::over(it, device.clone(), &charge.mount_point)).transpose()?;
         let switch = AbortSwitch::of(&device, &charge.mount_point, charge.connection, bell);
+        let holders = Holders::of(&charge);
         let _died_meanwhile = reports.send(());
         let machine: Rc<dyn Machine> = Rc::new(Linux::new(device.clone()));
         let file = board.into();
@@ -96,7 +99,7 @@ pub fn run(socket: UnixStream) -> io::Result<()> {
         let background = BackgroundLimit::default();
         background.attach(charge.connection);
         background.widen();
-        let mut cover = last_purge::run(&machine, &board).await;
+        let mut cover = holders.end_with_the_mount(&machine, &board).await;
         if cover.purge.is_done() {
             proof.note_purge(&device);
         }

@@ -12,6 +12,7 @@ use glockworks_fs::interface::{InodeId, PAGE_BYTES};
 use glockworks_mount::abi;
 use glockworks_mount::linux::killer::Barred;
 use glockworks_mount::linux::stakes::Stake;
+use glockworks_mount::linux::tags::{Lead, Tag};
 use glockworks_mount::machine::{
     Anchor, BlockedThread, Blocking, Frame, Job, Lane, Machine, OwnFile, Requests, Unseen, Worker,
 };
@@ -224,6 +225,10 @@ impl Worker for Thread {
 
     fn kill_losers(&self, _: Vec<Stake>) -> Blocking<'_, Barred> {
         Box::pin(async { Barred::default() })
+    }
+
+    fn attach_tag<'a>(&'a self, _: &'a Tag, _: Lead) -> Blocking<'a, io::Result<()>> {
+        Box::pin(async { Err(io::ErrorKind::Unsupported.into()) })
     }
 
     fn read_memory(&self, _: u32, _: Range<u64>) -> Blocking<'_, Option<Vec<u8>>> {

@@ -10,6 +10,7 @@ use super::decode::Arguments;
 use super::memory::Process;
 use crate::callers::Callers;
 use crate::callers::call::Call;
+use crate::machine::Worker;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LockIntent {
@@ -54,6 +55,18 @@ impl LockIntent {
 }
 
 impl Callers {
+    /// Runs `work` with the descriptor that a caller of `flock` or `fcntl` named. The caller can
+    /// block whoever touches that. `None` if it does not show, or the deadline has passed.
+    pub(crate) async fn with_locked_descriptor<T: Send + 'static>(
+        &self,
+        call: &Call,
+        work: impl AsyncFnOnce(&dyn Worker, i32) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (_, [descriptor, ..]) = arguments_of(call).await?.of_a_program()?;
+        let work = async move |process: Process| work(process.worker, descriptor as i32).await;
+        self.read_in_turn(call, work).await.ok()
+    }
+
     pub(crate) async fn lock_intent(&self, call: &Call) -> Result<LockIntent, Errno> {
         if call.is_from_outside() {
             return Err(Errno::ENOLCK);
