@@ -4,6 +4,8 @@ topic = "fencing"
 
 # A lost lock ends its holder
 
+The rule by openers and descent, and the sparing of children, have since been [replaced](finding-holders-exactly.md).
+
 ## The problem
 
 A node's locks go to others when it is fenced or its daemon dies, and its programs go on. Nothing says what a lock guards, so to break the locked handle is not enough:

@@ -4,7 +4,7 @@ status = "fixed"
 
 # A wait for a file lock can give `EIO` in an outage, and keep the lock
 
-## How it shows
+## How it showed
 
 An independent tester of membership and fencing found it, on release 0.5.0.
 
@@ -14,13 +14,20 @@ Right: a wait that has failed holds nothing, so the free lock is granted (P30), 
 
 ## The cause
 
-By reading: `RecordLocks::start` (crates/cluster/src/member/records.rs) turns a grant into `TimedOut` after 25 s without a lease, and leaves it in force.
+In release 0.5.0: `RecordLocks::start` (crates/cluster/src/member/records.rs) turns a grant into `TimedOut` after 25 s without a lease, and leaves it in force.
 `change_lock` (crates/mount/src/handles/locks.rs) then returns at `outcome.map_err(errno)?`, above the lines that undo a lock whose caller was told of an error.
 
-## What was tried
+## The fix
 
-Nothing yet.
+A grant is provisional until its caller has heard of it (`lock::client::provisional`). A `RecordCall` that fails, is dropped or is undone takes its grant back, so no caller has to remember to.
+The owner keeps what it had before, and what its other threads have been granted meanwhile.
+
+That also covers `F_SETLK`, an owner that held other ranges, a reply that the supervisor has overtaken, and the claims of running programs and of SQLite's WAL.
+
+## The cost
+
+A change from a write lock to a read lock that fails may still have taken effect, as a failed unlock does: other nodes may have the range by then.
 
 ## The test
 
-[`failed-wait-keeps-lock`](../../tests/bugs/stuck/failed-wait-keeps-lock.py) is expected to fail.
+[`failed-wait-keeps-lock`](../../tests/bugs/stuck/failed-wait-keeps-lock.py) fails without the fix. Unit tests of `provisional` cover earlier ranges and several threads.

@@ -4,7 +4,7 @@ status = "fixed"
 
 # A free file lock gives `EINTR` if a signal comes during the call
 
-## How it shows
+## How it showed
 
 An independent tester of the clients and gateways found it, on release 0.5.0.
 
@@ -13,12 +13,16 @@ Right: a signal interrupts a waiter, and a free lock is granted (P30, P19), as i
 
 ## The cause
 
-By reading: `change_lock` in crates/mount/src/handles/locks.rs lets a signal end the look at the caller, and the first question to the master, before anything is known to be in the way.
+In release 0.5.0: `change_lock` in crates/mount/src/handles/locks.rs lets a signal end the look at the caller, and the first question to the master, before anything is known to be in the way.
 
-## What was tried
+## The fix
 
-Nothing yet.
+After a signal the wait is withdrawn, and the lock is tried once without waiting. The call gives `EINTR` only if that fails.
+
+## The cost
+
+An interrupted wait takes a few more round trips, and up to a second if its master or the holder's node is silent. A free lock whose master is silent for that long still gives `EINTR`.
 
 ## The test
 
-[`free-lock-gives-eintr`](../../tests/bugs/answers/free-lock-gives-eintr.py) is expected to fail.
+[`free-lock-gives-eintr`](../../tests/bugs/answers/free-lock-gives-eintr.py) fails without the fix.

@@ -4,7 +4,7 @@ status = "fixed"
 
 # A child with no descriptor of a lost lock goes on beside the next holder
 
-## How it shows
+## How it showed
 
 An independent tester of suspected losses found it, on release 0.5.0.
 
@@ -15,12 +15,16 @@ Right (P30, P2, P19): the fault ends the work that the lock guarded, as a machin
 
 ## The cause
 
-By reading: `loss_of` (crates/mount/src/linux/stakes.rs) condemns only processes that have the locked file, and the join counts that as proof.
+In release 0.5.0: `loss_of` (crates/mount/src/linux/stakes.rs) condemns only processes that have the locked file, and the join counts that as proof.
 
-## What was tried
+## The fix
 
-Nothing yet.
+[What a holder has started since the lock was taken](../finding-holders-exactly.md#descendants) dies with it.
+
+## The cost
+
+A child that has nothing to do with the lock dies too, whatever its user. [A job that detaches itself wholly](detached-job-outlives-lock.md) still goes on.
 
 ## The test
 
-[`holders-child-overwrites-next-holder`](../../tests/bugs/lost/holders-child-overwrites-next-holder.py) is expected to fail.
+[`holders-child-overwrites-next-holder`](../../tests/bugs/lost/holders-child-overwrites-next-holder.py) fails without the fix. In [`lost-lock-ends-its-holders`](../../tests/bugs/lost/lost-lock-ends-its-holders.py), four cases that had to go on must now die: `records_child`, `child_that_closed`, `child_that_reopened` and `closed_command`. It has new cases for a child that is older than the lock, and for a launcher's other jobs, which go on.

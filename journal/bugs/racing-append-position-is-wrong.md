@@ -1,7 +1,7 @@
 +++
 status = "open"
 class = "wrong-data"
-issue = "**The file position is wrong after an append** that overlaps another node's change of the size. An unlock from `SEEK_CUR` then gives `ENOLCK` and frees nothing, even after a seek to anywhere but the start. Hold a lock, or do not rely on the position."
+issue = "**The file position is wrong after an append** that overlaps another node's change of the size. An unlock from `SEEK_CUR` then gives `ENOLCK` and frees nothing, even after a seek, unless it is from the start and names all that its owner holds. Hold a lock, or do not rely on the position."
 races = ["racing-append-position-is-wrong", "unlock-at-wrong-position-is-refused"]
 +++
 

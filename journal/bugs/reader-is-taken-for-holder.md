@@ -4,26 +4,22 @@ status = "fixed"
 
 # A reader is taken for a holder, and killed
 
-## How it shows
+## How it showed
 
-Two programs of one user open a file in the same mode and fork into the background. Only the first has taken a `flock`. The node is fenced, and both are killed.
-
-By reading, these die too:
-
-- A reader that was sent its descriptor by a process that is not its ancestor.
-- A reader that has copied its descriptor, or whose opening thread has ended, if it is a child of a holder, or younger than a lock whose opener and taker have both ended.
-- An orphan that shares the handle of a waiter whose opener has ended.
-- The process that took the lock, if it has left that handle to another and opened the file again.
-- A program that has mapped a file to write and has stored nothing, when another's stores to that file are lost. A store causes no request that says who made it, and their next faults would have raised `SIGBUS` anyway.
+It was found as the first rule for holders was written. Two programs of one user opened a file in the same mode and forked into the background. Only the first had taken a `flock`. The node was fenced, and both were killed.
 
 ## The cause
 
 FUSE says through which handle a lock is taken, but not who shares that handle. `/proc` shows a descriptor's file and mode, but not its handle.
 
-## What was tried
+## The fix
 
-[The decision](../a-lost-lock-ends-its-holder.md) has the rule, and the other ways. To settle this doubt the other way would spare every daemon whose lock file has a reader, and a killed task costs less than a spoiled file.
+[The kernel is asked](../finding-holders-exactly.md) whether each descriptor is of the locked description.
+
+## The cost
+
+Where it cannot be asked, [a reader still dies](massacre-kills-readers.md).
 
 ## The test
 
-[`reader-is-taken-for-holder`](../../tests/bugs/wrong/reader-is-taken-for-holder.py) is expected to fail.
+[`reader-is-taken-for-holder`](../../tests/bugs/wrong/reader-is-taken-for-holder.py) fails without the fix.

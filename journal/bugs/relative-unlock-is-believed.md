@@ -4,7 +4,7 @@ status = "fixed"
 
 # After a racing append, an unlock from the file's position can free the wrong bytes
 
-## How it shows
+## How it showed
 
 An independent tester of suspected losses found it, on release 0.5.0.
 
@@ -14,12 +14,17 @@ Right (P30): the unlock frees only what was meant, or fails.
 
 ## The cause
 
-By reading: `place_lock` (crates/mount/src/handles/locks.rs) believes an unlock after a racing append if the position is 0, though a relative seek carries the append's error there.
+In release 0.5.0: `place_lock` (crates/mount/src/handles/locks.rs) believes an unlock after a racing append if the position is 0, though a relative seek carries the append's error there.
 
-## What was tried
+## The fix
 
-Nothing yet.
+After an append that has raced, an unlock from position 0 is believed only if its range covers all that its owner holds of the file. It then frees nothing that the owner meant to keep beside it.
+To refuse every such unlock would bring [an older bug](failed-unlock-keeps-lock.md) back, where a program rewinds and frees the one range that it has locked.
+
+## The cost
+
+Any other unlock from there gives `ENOLCK` and frees nothing, even after an absolute seek. That is part of [an open bug](racing-append-position-is-wrong.md).
 
 ## The test
 
-[`relative-unlock-is-believed`](../../tests/bugs/lost/relative-unlock-is-believed.py) is expected to fail.
+[`relative-unlock-is-believed`](../../tests/bugs/lost/relative-unlock-is-believed.py) fails without the fix.

@@ -4,7 +4,7 @@ status = "fixed"
 
 # The job of a script that locks itself goes on beside the lock's next holder
 
-## How it shows
+## How it showed
 
 An independent tester of the clients and gateways found it, on release 0.5.0.
 
@@ -15,13 +15,17 @@ Right: each process that has the description of a lost `flock` is killed (P30, a
 
 ## The cause
 
-By reading: `descends_from` in crates/mount/src/linux/stakes.rs explains the job's one descriptor by the handle through which the shell reads the script, though that was closed on `exec`.
+In release 0.5.0: `descends_from` in crates/mount/src/linux/stakes.rs explains the job's one descriptor by the handle through which the shell reads the script, though that was closed on `exec`.
 It stops there, before it comes to `flock`. A handle that only a mapping or an `exec` keeps open explains a descriptor in the same way.
 
-## What was tried
+## The fix
 
-Nothing yet.
+[The kernel is asked](../finding-holders-exactly.md) whether each descriptor is of the locked description. The rule by openers and descent is deleted.
+
+## The cost
+
+[The first lock of each description is slower](../finding-holders-exactly.md#the-cost).
 
 ## The test
 
-[`self-locking-script-outlives-lock`](../../tests/bugs/lost/self-locking-script-outlives-lock.py) is expected to fail.
+[`self-locking-script-outlives-lock`](../../tests/bugs/lost/self-locking-script-outlives-lock.py) fails without the fix.

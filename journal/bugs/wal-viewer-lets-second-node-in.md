@@ -4,21 +4,23 @@ status = "fixed"
 
 # SQLite's WAL mode lets a second node in beside a reader who cannot write, and a crash then loses commits
 
-## How it shows
+## How it showed
 
-An independent tester of a studio's programs found it, on release 0.5.0.
+An independent tester found it, on release 0.5.0. A viewer that could not write kept a database in WAL mode open on one node. The owner opened it on another, and was not refused.
+It made five commits with `synchronous=FULL`, and that node crashed. All five were gone for good.
 
-An SQLite database in WAL mode belongs to one user, with mode 644. Another user's viewer has it open on node 0, where the owner's program has since ended.
-The owner now opens it on node 1, and is not refused. It commits with `synchronous=FULL`, and node 1 crashes. Every node then lacks those commits, and the next writer overwrites them for good.
-Right: node 1 is refused (P284), or what it has committed survives (P2, P19). It takes one crash.
-`keep_wal_on_this_node` (crates/mount/src/handles/programs.rs) makes its guard part of the node's `Claim::Write`, which `drop_unused_claim` gives up once no handle can write.
-SQLite opens the `-shm` file read-only for a user who may not write it. That viewer's lock on byte 128 then has no guard, yet stops everybody from rebuilding the index.
-CONTROL=1 gives the database mode 666, and node 1 is refused. CONTROL=2 puts all three programs on one node, and kills only the writer.
+## The cause
 
-## What was tried
+The guard was part of the claim to write, which ends with the last writable handle. SQLite opens the index read-only for a user who may not write it. That lock then had no guard, yet kept the index from being rebuilt.
 
-Nothing yet.
+## The fix
+
+The guard is a claim of its own, `Claim::Wal`. It lasts until the last handle that has asked for byte 128 is released, whatever its mode.
+
+## The cost
+
+A viewer that cannot write now keeps other nodes out too.
 
 ## The test
 
-[`wal-viewer-lets-second-node-in`](../../tests/bugs/lost/wal-viewer-lets-second-node-in.py) is expected to fail.
+[`wal-viewer-lets-second-node-in`](../../tests/bugs/lost/wal-viewer-lets-second-node-in.py) fails without the fix.

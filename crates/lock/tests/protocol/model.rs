@@ -166,7 +166,7 @@ impl State {
             }
             Step::Interrupt { node, call } => {
                 left.cancels -= 1;
-                rig.on_node(node, |node| node.client.interrupt_record(node.record_calls[call]));
+                rig.on_node(node, |node| node.client.interrupt_record(node.record_calls[call].0));
             }
             Step::Fail(failure) => {
                 left.failures -= 1;

@@ -103,7 +103,7 @@ fn an_interrupt_that_crosses_the_grant_undoes_it() {
     rig.call(A, set(Read, bytes(0, 4)));
     rig.start(A, wait(Write, bytes(0, 9)));
     rig.master_hears(A);
-    rig.on_node(A, |node| node.client.interrupt_record(node.record_calls[0]));
+    rig.on_node(A, |node| node.client.interrupt_record(node.record_calls[0].0));
     assert_eq!(rig.outcome(A), Some(Err(RecordError::Interrupted)));
     assert_eq!(rig.call(B, set(Read, bytes(0, 9))), DONE);
     assert_eq!(rig.call(B, set(Write, bytes(4, 4))), Some(Err(RecordError::WouldBlock)));
@@ -146,7 +146,7 @@ fn a_cycle_over_several_files_is_refused_until_one_of_its_waits_has_ended() {
     let all = wait(Write, Range::WHOLE);
     assert_eq!([rig.call_on(A, file(B), all), rig.call_on(B, file(C), all)], [None; 2]);
     assert_eq!(rig.call_on(C, file(A), all), Some(Err(RecordError::Deadlock)));
-    for ticket in rig.nodes[B].record_calls.clone() {
+    for (ticket, _) in rig.nodes[B].record_calls.clone() {
         rig.on_node(B, |node| node.client.interrupt_record(ticket));
     }
     rig.outcome(B);
@@ -217,7 +217,7 @@ fn an_interrupt_undoes_a_grant_over_many_ranges_in_steps() {
         (0..3 * MAX_KEEPS).for_each(|piece| assert_eq!(rig.call(A, split(piece)), DONE));
         rig.start(A, wait(Write, Range::WHOLE));
         rig.master_hears(A);
-        rig.on_node(A, |node| node.client.interrupt_record(node.record_calls[0]));
+        rig.on_node(A, |node| node.client.interrupt_record(node.record_calls[0].0));
         rig.master_hears(A);
         if replaces_master {
             rig.replace_master();
@@ -235,7 +235,7 @@ fn interrupted_waits_do_not_pile_up_while_the_master_is_silent() {
     let mut rig = Rig::new(1);
     let mut wait_briefly = || {
         rig.start(A, wait(Write, Range::WHOLE));
-        if let Some(&ticket) = rig.nodes[A].record_calls.first() {
+        if let Some(&(ticket, _)) = rig.nodes[A].record_calls.first() {
             rig.on_node(A, |node| node.client.interrupt_record(ticket));
         }
         rig.nodes[A].record_results.last().copied()
@@ -355,7 +355,7 @@ fn waiters_come_out_of_their_users_share_until_they_leave() {
             rig.on_node(B, |node| node.record(FCNTL, owner, wait(Read, Range::WHOLE)));
         }
         assert_eq!(rig.outcome(B), TOO_MANY);
-        let waiting = rig.nodes[B].record_calls.clone();
+        let waiting = Vec::from_iter(rig.nodes[B].record_calls.iter().map(|call| call.0));
         assert!((150..200).contains(&waiting.len()), "{}", waiting.len());
         for ticket in waiting {
             rig.on_node(B, |node| node.client.interrupt_record(ticket));

@@ -1,0 +1,35 @@
++++
+status = "open"
+class = "two-holders"
+issue = "**A job that was started under a lock outlives it, if it has no descriptor of the lock and its parent has ended,** unless it is still in a session or process group that the holder leads. Let such a job inherit the descriptor of a `flock`, or take the lock itself."
+scripts = ["detached-job-outlives-lock"]
++++
+
+# A job that has detached itself from a lock's holder outlives the lock
+
+## How it shows
+
+It is what [the fix for a holder's children](holders-child-overwrites-next-holder.md) leaves. A holder starts a job, which closes the descriptor and forks into a session of its own. The node is fenced, and kills the holder.
+The job overwrites what the next holder has synced.
+
+By reading, these escape too:
+
+- The child of a holder that has ended by itself before the search, as on an error that the fault caused. One machine would free that lock too.
+- A worker that is older than the lock, and is only told what to do.
+- A process of another user than the one who locked, unless that was root or a holder has started it. Otherwise any job could end its launcher, by locking the log that it was handed.
+- Process 1, and one that has the description only in flight on a socket, or registered with an `io_uring`.
+
+## The cause
+
+Linux keeps no record of an orphan's first parent.
+
+## What was tried
+
+Orphans are followed by their session and process group. To kill every orphan of the holder's user that is younger than the lock would end other jobs' daemons.
+
+Two ways are left to try. The kernel's connector reports each fork, but only to a process in the machine's first namespaces, and it drops reports under load.
+A value in the taker's unused `RLIMIT_LOCKS` would be inherited through any fork. To set it for another user's process needs `CAP_SYS_RESOURCE`, which a node need not have, and which the test machine withholds.
+
+## The test
+
+[`detached-job-outlives-lock`](../../tests/bugs/lost/detached-job-outlives-lock.py) is expected to fail.
