@@ -56,6 +56,7 @@ An outage of the disk alone, or of the masters alone, kills nobody.
 
 ## The cost
 
-COST
+The first `flock` or description lock through each handle takes a look at its caller and two flushes. An open, a lock, an unlock and a close took a median of 805 µs, where release 0.5.0 took 438 µs.
+Locking the same handle again took 353 µs, against 311 µs. Each is of 2,000 rounds on a busy machine, and the new build was not optimised in full. That first lock also writes the file's dirty pages back, as any close does.
 
 The list in `/run` no longer has a locked file's other handles, so their opens and closes write nothing.
