@@ -17,7 +17,7 @@ use nix::errno::Errno;
 use scopeguard::ScopeGuard;
 
 use crate::cache::KernelCache;
-use crate::durability::exposure::Legacy;
+use crate::durability::exposure::{Legacy, explain};
 use crate::fuse::device::Device;
 use crate::fuse::doorstep::Doorstep;
 use crate::handles::locked_files::LockedFiles;
@@ -248,7 +248,7 @@ impl Mount {
     }
 
     async fn mount(&mut self, membership: &impl Membership) -> io::Result<mount_table::Served> {
-        let legacy = Legacy::of(&self.mount_point, self.predecessor.is_some());
+        let legacy = Legacy::of(&self.mount_point, self.predecessor.is_some()).map_err(explain)?;
         let loop_device = self.loop_device.take().expect("a mount that fails ends the node");
         let unattached = match &self.service.rings {
             Some(rings) => Some(self.make_with_a_bell(rings, &loop_device).await?),
@@ -269,7 +269,7 @@ impl Mount {
         }
         let connection = served.connection;
         self.leftovers.note_mount(connection)?;
-        self.service.take_over(&self.mount_point, connection, legacy);
+        self.service.take_over(&self.mount_point, connection, legacy).map_err(explain)?;
         self.own_mount.attach(&self.mount_point, connection, device.clone(), loop_device.into());
         self.service.connect(membership, &self.mount_point, connection).await;
         self.service.cache.background.attach(connection);

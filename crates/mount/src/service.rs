@@ -139,13 +139,19 @@ impl Service {
     }
 
     /// Call once mounted, before any request is served.
-    pub(crate) fn take_over(&self, mount_point: &Path, connection: u64, legacy: Legacy) {
+    pub(crate) fn take_over(
+        &self,
+        mount_point: &Path,
+        connection: u64,
+        legacy: Legacy,
+    ) -> std::io::Result<()> {
         let mut handles = self.handles.borrow_mut();
-        handles.exposure.keep_mark(mount_point, connection, &self.cache.at_risk);
-        handles.inherit(legacy);
+        handles.exposure.keep_mark(mount_point, connection, &self.cache.at_risk)?;
+        handles.inherit(&legacy);
         handles.review_exposure(|_| true);
-        handles.exposure.replace_the_last(mount_point);
+        handles.exposure.replace_the_last(mount_point, &legacy)?;
         handles.locked.keep_for(mount_point, connection);
+        Ok(())
     }
 
     pub(crate) fn bar(&self, barred: Barred) {

@@ -130,6 +130,12 @@ impl<F: Operations> Session<F> {
         if (opens || changed != [None; 2]) && self.handles.borrow().barred.has(call.thread()) {
             return call.fail(Errno::EIO);
         }
+        if changed != [None; 2]
+            && !is_ours
+            && self.handles.borrow_mut().exposure.admit_change().is_err()
+        {
+            return call.fail(Errno::EIO);
+        }
         for inode in changed.into_iter().flatten().map(|node| self.cache.inode_of(node)) {
             self.handles.borrow_mut().review_stores(inode, || self.filesystem.is_durable(inode));
         }

@@ -27,9 +27,15 @@ impl Hosts {
         Ok(())
     }
 
-    /// The host's side.
+    /// The host's side. The syncs that come during one round of calls share the next, or else a file
+    /// that every node syncs would cost the square of their number.
     pub(crate) async fn call_storers(&self, inode: InodeId, watchers: &Watchers) {
-        let storers = watchers.storers.borrow().clone();
+        let asked = self.next_number();
+        let mut last_round = watchers.last_round.lock().await;
+        if *last_round > asked {
+            return;
+        }
+        let (began, storers) = (self.next_number(), watchers.storers.borrow().clone());
         let call = async |(to, since)| {
             let goes_on = match to == self.member.incarnation() {
                 true => self.send_stores(inode).await,
@@ -38,6 +44,7 @@ impl Hosts {
             watchers.storers.borrow_mut().retain(|&it, &mut at| goes_on || (it, at) != (to, since));
         };
         join_all(storers.into_iter().map(call)).await;
+        *last_round = began;
     }
 
     /// The storer's side. Returns whether it still is one.

@@ -41,6 +41,8 @@ pub(crate) struct Watchers {
     readers: RefCell<BTreeSet<Incarnation>>,
     /// See `hot::storers`. Each has the number that its latest word was given.
     pub(crate) storers: RefCell<BTreeMap<Incarnation, u64>>,
+    /// Is held while the storers are called. It has the number with which the last whole round began.
+    pub(crate) last_round: tokio::sync::Mutex<u64>,
     /// The greatest size that the readers are to be told, and that all are.
     wanted: Cell<u64>,
     wanted_by_all: Cell<u64>,

@@ -21,8 +21,8 @@ pub struct Call {
     /// What `names` keeps for a call that has started over.
     pub pass: Option<Rc<dyn Any>>,
     pub machine: Rc<dyn Machine>,
-    /// Runs just before a reply that is no error.
-    pub before_reply: Option<Box<dyn FnOnce()>>,
+    /// Runs just before a reply that is no error, and can make it one.
+    pub before_reply: Option<Box<dyn FnOnce() -> Result<(), Errno>>>,
     /// Where the supervisor has no other way to fail it.
     pub listing: Option<Box<Listing>>,
     is_owed: bool,
@@ -108,8 +108,8 @@ impl Call {
 
     /// Returns false if the caller has gone, or the supervisor has answered in our place.
     pub fn deliver(&mut self, first: &[u8], second: &[u8]) -> bool {
-        if let Some(before_reply) = self.before_reply.take() {
-            before_reply();
+        if let Some(Err(error)) = self.before_reply.take().map(|before_reply| before_reply()) {
+            self.fail(error);
         }
         let unique = self.request.header.unique;
         std::mem::take(&mut self.is_owed) && self.machine.reply(unique, first, second).is_ok()

@@ -1,25 +1,30 @@
 //! The inodes whose next `fsync` must fail if this daemon dies now, kept where the next can read them.
 //!
 //! An inode is listed before a change that is not durable is answered, and struck off before any
-//! node's sync can confirm that change. The file is an array of inode numbers, with 0 in a free slot.
+//! node's sync can confirm that change. A second file has the threads that made those changes, each
+//! of which must be told too.
 //!
 //! A store to a mapping comes with no request. So a file is also listed for as long as it can be
 //! mapped and the kernel has a writable page of it, or a page that has gone may still be pinned.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
-use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::fs::File;
+use std::io;
 use std::rc::Rc;
 
 use glockworks_fs::interface::InodeId;
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use super::exposure::Change;
+use super::losses::MOST_AUTHORS;
+use super::slots::Slots;
 
-const SLOT_BYTES: usize = size_of::<u64>();
-const FREE: u64 = 0;
+pub type InodeSlots = Slots<1>;
+/// An inode and a thread.
+pub type AuthorSlots = Slots<2>;
 
 #[derive(Default)]
 pub struct AtRisk {
@@ -31,10 +36,11 @@ pub struct AtRisk {
 type Stores = (Change, Option<Change>);
 
 struct List {
-    file: File,
+    inodes: InodeSlots,
+    authors: AuthorSlots,
     listed: FxHashMap<InodeId, Risk>,
-    free_slots: Vec<usize>,
-    has_complained: bool,
+    /// The slots of the authors of lost changes, who have not been told.
+    owed: BTreeMap<(InodeId, u32), usize>,
 }
 
 struct Risk {
@@ -42,29 +48,53 @@ struct Risk {
     /// Shared with each change that has been accepted, but has not reached the file system.
     on_the_way: Rc<()>,
     has_untold_loss: bool,
+    /// Each thread with its slot, oldest first.
+    authors: SmallVec<[(u32, usize); 1]>,
 }
 
 impl AtRisk {
-    pub fn read(path: &Path) -> Vec<InodeId> {
-        let bytes = fs::read(path).unwrap_or_default();
-        let slots = bytes.as_chunks::<SLOT_BYTES>().0.iter().map(|&slot| u64::from_ne_bytes(slot));
-        slots.filter(|&slot| slot != FREE).map(InodeId).collect()
+    /// Nothing is listed until this has been called.
+    pub fn keep_in(&self, inodes: File, authors: File) -> io::Result<()> {
+        let (inodes, authors) = (Slots::new(inodes)?, Slots::new(authors)?);
+        let (listed, owed) = Default::default();
+        self.list.replace(Some(List { inodes, authors, listed, owed }));
+        Ok(())
     }
 
-    /// Nothing is listed until this has been called.
-    pub fn keep_in(&self, file: File) {
-        let (listed, free_slots) = Default::default();
-        self.list.replace(Some(List { file, listed, free_slots, has_complained: false }));
+    pub fn make_room(&self) -> io::Result<()> {
+        self.change(|list| list.inodes.make_room().and_then(|()| list.authors.make_room()))
     }
 
     /// It stays listed at least as long as the result lives.
-    pub fn add(&self, inode: InodeId) -> Option<Rc<()>> {
-        Some(Rc::clone(&self.list.borrow_mut().as_mut()?.enter(inode)?.on_the_way))
+    pub fn add(&self, inode: InodeId) -> io::Result<Option<Rc<()>>> {
+        self.change(|list| Ok(Some(Rc::clone(&list.enter(inode)?.on_the_way))))
+    }
+
+    pub fn add_author(&self, inode: InodeId, thread: u32) -> io::Result<()> {
+        self.change(|list| {
+            if list.enter(inode)?.authors.iter().all(|&(author, _)| author != thread) {
+                let slot = list.authors.add([inode.0, thread.into()])?;
+                let authors = &mut list.enter(inode)?.authors;
+                authors.push((thread, slot));
+                if authors.len() > MOST_AUTHORS {
+                    let (_, oldest) = authors.remove(0);
+                    list.authors.remove(oldest);
+                }
+            }
+            Ok(())
+        })
     }
 
     /// Call before a writable page is delivered.
-    pub fn expect_stores(&self, inode: InodeId, begin_change: impl FnOnce() -> Change) {
-        self.mapped.borrow_mut().entry(inode).or_insert_with(|| (begin_change(), self.add(inode)));
+    pub fn expect_stores(
+        &self,
+        inode: InodeId,
+        begin_change: impl FnOnce() -> io::Result<Change>,
+    ) -> io::Result<()> {
+        if let Entry::Vacant(entry) = self.mapped.borrow_mut().entry(inode) {
+            entry.insert((begin_change()?, self.add(inode)?));
+        }
+        Ok(())
     }
 
     pub fn expects_stores(&self) -> bool {
@@ -79,16 +109,34 @@ impl AtRisk {
         self.mapped.borrow_mut().retain(|&inode, _| may_have_stores(inode));
     }
 
-    /// It stays listed until [`Self::note_told`].
-    pub fn note_loss(&self, inode: InodeId) {
-        if let Some(risk) = self.list.borrow_mut().as_mut().and_then(|list| list.enter(inode)) {
+    /// It stays listed until [`Self::note_told`], and so does each of its authors.
+    pub fn note_loss(&self, inode: InodeId) -> io::Result<()> {
+        self.change(|list| {
+            let risk = list.enter(inode)?;
             risk.has_untold_loss = true;
-        }
+            for (thread, slot) in std::mem::take(&mut risk.authors) {
+                if let Some(twin) = list.owed.insert((inode, thread), slot) {
+                    list.authors.remove(twin);
+                }
+            }
+            Ok(())
+        })
     }
 
-    pub fn note_told(&self, inode: InodeId) {
-        if let Some(list) = self.list.borrow_mut().as_mut() {
-            list.listed.entry(inode).and_modify(|risk| risk.has_untold_loss = false);
+    /// For an author of what an earlier daemon has lost. Call once for each.
+    pub fn owe(&self, inode: InodeId, thread: u32) -> io::Result<()> {
+        self.change(|list| {
+            list.owed.insert((inode, thread), list.authors.add([inode.0, thread.into()])?);
+            Ok(())
+        })
+    }
+
+    /// With no `thread`, none of its authors will be told any more.
+    pub fn note_told(&self, inode: InodeId, thread: Option<u32>) {
+        if let Some(List { listed, owed, authors, .. }) = self.list.borrow_mut().as_mut() {
+            listed.entry(inode).and_modify(|risk| risk.has_untold_loss = false);
+            let told = (inode, thread.unwrap_or(0))..=(inode, thread.unwrap_or(u32::MAX));
+            owed.extract_if(told, |_, _| true).for_each(|(_, slot)| authors.remove(slot));
         }
     }
 
@@ -98,9 +146,9 @@ impl AtRisk {
             && let Entry::Occupied(entry) = list.listed.entry(inode)
             && entry.get().ends_with_a_commit()
         {
-            let slot = entry.remove().slot;
-            list.write(slot, FREE);
-            list.free_slots.push(slot);
+            let risk = entry.remove();
+            risk.authors.iter().for_each(|&(_, slot)| list.authors.remove(slot));
+            list.inodes.remove(risk.slot);
         }
     }
 
@@ -113,6 +161,11 @@ impl AtRisk {
         }
         durable.into_iter().for_each(|inode| self.note_durable(inode));
     }
+
+    /// Does nothing where no list is kept.
+    fn change<T: Default>(&self, change: impl FnOnce(&mut List) -> io::Result<T>) -> io::Result<T> {
+        self.list.borrow_mut().as_mut().map_or_else(|| Ok(T::default()), change)
+    }
 }
 
 impl Risk {
@@ -122,24 +175,14 @@ impl Risk {
 }
 
 impl List {
-    fn enter(&mut self, inode: InodeId) -> Option<&mut Risk> {
-        if !self.listed.contains_key(&inode) {
-            let slot = self.free_slots.last().copied().unwrap_or(self.listed.len());
-            self.write(slot, inode.0).then_some(())?;
-            self.free_slots.pop();
-            let risk = Risk { slot, on_the_way: Rc::default(), has_untold_loss: false };
-            self.listed.insert(inode, risk);
-        }
-        self.listed.get_mut(&inode)
-    }
-
-    fn write(&mut self, slot: usize, value: u64) -> bool {
-        let written = self.file.write_all_at(&value.to_ne_bytes(), (slot * SLOT_BYTES) as u64);
-        if let Err(error) = &written
-            && !std::mem::replace(&mut self.has_complained, true)
-        {
-            tracing::error!(%error, "cannot list a changed file in /run; make room there");
-        }
-        written.is_ok()
+    fn enter(&mut self, inode: InodeId) -> io::Result<&mut Risk> {
+        Ok(match self.listed.entry(inode) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let (slot, (on_the_way, authors)) =
+                    (self.inodes.add([inode.0])?, Default::default());
+                entry.insert(Risk { slot, on_the_way, has_untold_loss: false, authors })
+            }
+        })
     }
 }

@@ -8,9 +8,12 @@
 //! so a mark that could not be made counts against it. Its second name is after the connection, by
 //! which an unmount finds it from any bind of the mount.
 //!
-//! Beside it lies the list of the inodes that are [`AtRisk`], for `fsync`.
+//! Beside it lies the list of the inodes that are [`AtRisk`], for `fsync`. No change is accepted
+//! while either cannot be written, and no daemon mounts that cannot read or replace them.
 
+use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File};
+use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -19,8 +22,8 @@ use std::rc::Rc;
 use glockworks_fs::interface::InodeId;
 use rustc_hash::FxHashMap;
 
-use super::at_risk::AtRisk;
-use crate::linux::procfs;
+use super::at_risk::{AtRisk, AuthorSlots, InodeSlots};
+use crate::linux::procfs::{self, Unseen};
 
 pub const FOLDER: &str = "/run/glockworks";
 const EXPOSED: u64 = 0;
@@ -33,6 +36,7 @@ pub type Change = Rc<()>;
 pub struct Exposure {
     mark: Option<File>,
     is_safe: bool,
+    is_refusing: bool,
     changed: FxHashMap<InodeId, Change>,
     at_risk: Rc<AtRisk>,
 }
@@ -42,6 +46,8 @@ pub struct Exposure {
 pub struct Legacy {
     pub may_have_lost_changes: bool,
     pub inodes: Vec<InodeId>,
+    /// The threads that are still running, and whose changes to an inode may have been lost.
+    pub authors: BTreeSet<(InodeId, u32)>,
 }
 
 /// Containers may share the folder. A namespace's number is used again, but not with the same start.
@@ -57,11 +63,24 @@ pub fn path_of(mount_point: &Path, kind: &str) -> PathBuf {
 }
 
 pub fn make_anew(path: &Path, otherwise: &str) -> Option<File> {
+    let complain = |error: &_| tracing::info!(%error, ?path, "cannot make this, so {otherwise}");
+    create_afresh(path).inspect_err(complain).ok()
+}
+
+pub fn create_afresh(path: &Path) -> io::Result<File> {
     let _is_there = DirBuilder::new().mode(0o700).create(FOLDER);
     // Its last owner may still be running, and have it open.
     let _is_absent = fs::remove_file(path);
-    let complain = |error: &_| tracing::info!(%error, ?path, "cannot make this, so {otherwise}");
-    File::create_new(path).inspect_err(complain).ok()
+    File::create_new(path)
+}
+
+/// For an error that keeps a daemon from mounting.
+pub fn explain(error: io::Error) -> io::Error {
+    let text = format!(
+        "cannot use the records in {FOLDER} ({error}), so `fsync` could hide what a crash has \
+         lost; make that folder readable and writable, with some room"
+    );
+    io::Error::new(error.kind(), text)
 }
 
 fn mark_of(connection: u64) -> PathBuf {
@@ -88,58 +107,77 @@ pub fn may_have_lost_changes(connection: u64) -> bool {
 
 /// Call once an unmount has reported them, and only if that has ended the node.
 pub fn forget_losses(mount_point: &Path) {
-    for kind in ["inodes", "mark"] {
+    for kind in ["authors", "inodes", "mark"] {
         let _is_absent = fs::remove_file(path_of(mount_point, kind));
     }
 }
 
 impl Legacy {
-    pub fn of(mount_point: &Path, has_dead_mount: bool) -> Self {
-        let may_have_lost_changes = (has_dead_mount || has_had_a_node(mount_point))
-            && is_exposed(&path_of(mount_point, "mark"));
-        let inodes = AtRisk::read(&path_of(mount_point, "inodes"));
-        Self { may_have_lost_changes, inodes }
+    pub fn of(mount_point: &Path, has_dead_mount: bool) -> io::Result<Self> {
+        let mark = path_of(mount_point, "mark");
+        let may_have_lost_changes = (has_dead_mount || mark.try_exists()?) && is_exposed(&mark);
+        let inodes = InodeSlots::read(&path_of(mount_point, "inodes"))?;
+        let inodes = inodes.into_iter().map(|[inode]| InodeId(inode)).collect();
+        let authors = (AuthorSlots::read(&path_of(mount_point, "authors"))?.into_iter())
+            .map(|[inode, thread]| (InodeId(inode), thread as u32))
+            .filter(|&(_, thread)| procfs::read_about_thread(thread, "comm") != Err(Unseen::Ended));
+        Ok(Self { may_have_lost_changes, inodes, authors: authors.collect() })
     }
 }
 
 impl Exposure {
     /// The last daemon's files stay until [`Self::replace_the_last`].
-    pub fn keep_mark(&mut self, mount_point: &Path, connection: u64, at_risk: &Rc<AtRisk>) {
-        let make = |kind, otherwise| make_anew(&path_of(mount_point, kind), otherwise);
-        self.mark = make("mark.new", "a `syncfs` will fail after any crash");
+    pub fn keep_mark(
+        &mut self,
+        mount_point: &Path,
+        connection: u64,
+        at_risk: &Rc<AtRisk>,
+    ) -> io::Result<()> {
+        let make = |kind| create_afresh(&path_of(mount_point, kind));
         let _is_absent = fs::remove_file(mark_of(connection));
-        let _counts_as_exposed =
-            fs::hard_link(path_of(mount_point, "mark.new"), mark_of(connection));
+        self.mark = Some(make("mark.new")?);
+        fs::hard_link(path_of(mount_point, "mark.new"), mark_of(connection))?;
         (self.is_safe, self.at_risk) = (false, Rc::clone(at_risk));
-        if let Some(list) = make("inodes.new", "no `fsync` will report a crash") {
-            at_risk.keep_in(list);
-        }
+        at_risk.keep_in(make("inodes.new")?, make("authors.new")?)
     }
 
-    /// Call once the [`Legacy`] has been inherited.
-    pub fn replace_the_last(&self, mount_point: &Path) {
-        for kind in ["inodes", "mark"] {
-            let path = path_of(mount_point, kind);
-            let renamed = fs::rename(path_of(mount_point, &format!("{kind}.new")), &path);
-            let _was_logged = renamed.or_else(|_| fs::remove_file(path));
+    /// Call once the mark shows the `legacy`, which must outlast this daemon too.
+    pub fn replace_the_last(&self, mount_point: &Path, legacy: &Legacy) -> io::Result<()> {
+        legacy.inodes.iter().try_for_each(|&inode| self.at_risk.add(inode).map(drop))?;
+        legacy.authors.iter().try_for_each(|&(inode, thread)| self.at_risk.owe(inode, thread))?;
+        ["authors", "inodes", "mark"].into_iter().try_for_each(|kind| {
+            fs::rename(path_of(mount_point, &format!("{kind}.new")), path_of(mount_point, kind))
+        })
+    }
+
+    /// Call just before [`Self::begin_change`]. It fails if a crash could hide the change's loss.
+    pub fn admit_change(&mut self) -> io::Result<()> {
+        let admitted = self.set_safe(false).and_then(|()| self.at_risk.make_room());
+        if !std::mem::replace(&mut self.is_refusing, admitted.is_err())
+            && let Err(error) = &admitted
+        {
+            tracing::error!(%error, "refusing changes, which cannot be listed in {FOLDER}; make room there");
         }
+        admitted
     }
 
     /// Call before the change can be answered.
     pub fn begin_change(&mut self, inode: InodeId) -> Change {
-        self.set_safe(false);
+        let _was_admitted = self.set_safe(false);
         Rc::clone(self.changed.entry(inode).or_default())
     }
 
     /// No sync will report the loss of the `forgotten` inode any more.
     pub fn note_loss(&mut self, inode: InodeId, forgotten: Option<InodeId>) {
-        self.set_safe(false);
-        self.at_risk.note_loss(inode);
-        forgotten.into_iter().for_each(|inode| self.note_told(inode));
+        // Both were written when the lost change was admitted, so this seldom writes anything.
+        if let Err(error) = self.set_safe(false).and(self.at_risk.note_loss(inode)) {
+            tracing::error!(%error, "cannot list a loss in {FOLDER}; make room there");
+        }
+        forgotten.into_iter().for_each(|inode| self.at_risk.note_told(inode, None));
     }
 
-    pub fn note_told(&self, inode: InodeId) {
-        self.at_risk.note_told(inode);
+    pub fn note_told(&self, inode: InodeId, thread: u32) {
+        self.at_risk.note_told(inode, Some(thread));
     }
 
     /// A loss that nobody has heard of would be forgotten in a crash, and so counts too.
@@ -147,22 +185,28 @@ impl Exposure {
         self.changed.retain(|&inode, change| Rc::strong_count(change) > 1 || !is_durable(inode));
         self.at_risk.review(is_durable);
         self.changed.shrink_to(4 * self.changed.len());
-        self.set_safe(self.changed.is_empty() && !has_untold_loss);
+        let _is_tried_again = self.set_safe(self.changed.is_empty() && !has_untold_loss);
     }
 
-    fn set_safe(&mut self, is_safe: bool) {
-        if std::mem::replace(&mut self.is_safe, is_safe) != is_safe
-            && let Some(mark) = &self.mark
-            && let Err(error) = mark.set_len(if is_safe { SAFE } else { EXPOSED })
-        {
-            tracing::error!(%error, "cannot change the mark in {FOLDER}; check that file system");
+    fn set_safe(&mut self, is_safe: bool) -> io::Result<()> {
+        if let Some(mark) = self.mark.as_ref().filter(|_| self.is_safe != is_safe) {
+            mark.set_len(if is_safe { SAFE } else { EXPOSED })?;
         }
+        self.is_safe = is_safe;
+        Ok(())
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_change_is_admitted_while_the_mark_cannot_be_set() {
+        let mark = File::open("/dev/null").ok();
+        let mut exposure = Exposure { mark, is_safe: true, ..Exposure::default() };
+        assert!(exposure.admit_change().is_err() && exposure.admit_change().is_err());
+    }
 
     #[test]
     fn a_node_is_safe_once_its_changes_have_ended_and_are_durable_and_its_losses_are_told() {

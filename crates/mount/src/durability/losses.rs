@@ -21,7 +21,7 @@ use smallvec::SmallVec;
 /// Several fencings' worth. Beyond it, the oldest is left for `syncfs` alone to report.
 const MOST_LOSSES: usize = 100_000;
 /// For an inode that is changed so often that it is never found durable.
-const MOST_AUTHORS: usize = 256;
+pub const MOST_AUTHORS: usize = 256;
 
 /// Handles are numbered in the order of their opening.
 pub type HandleNumber = u64;
@@ -110,6 +110,15 @@ impl Losses {
             (self.oldest_first.len() > MOST_LOSSES).then(|| self.oldest_first.pop_front())??;
         self.of_inodes.remove(&oldest);
         Some(oldest)
+    }
+
+    /// For an author of a loss by an earlier daemon, which may have told everybody else.
+    pub fn owe(&mut self, inode: InodeId, thread: u32) {
+        let reported = || {
+            self.oldest_first.push_back(inode);
+            Loss { reported_at: Some(0), ..Loss::new(Errno::EIO, 0, None, &[]) }
+        };
+        self.of_inodes.entry(inode).or_insert_with(reported).untold_authors.insert(thread);
     }
 
     /// For the daemon before this one, which may have lost more than it listed.

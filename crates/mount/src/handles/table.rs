@@ -279,10 +279,6 @@ impl Handles {
         handles.any(|handle| self.handles[handle].faulted.is_some())
     }
 
-    pub fn is_mapped(&self, handle: u64) -> bool {
-        self.handles.get(&handle).is_some_and(|it| it.faulted.is_some())
-    }
-
     pub fn has_broken_reader(&self, inode: InodeId) -> bool {
         self.files.get(&inode).is_some_and(|file| file.broken_readers > 0)
     }
@@ -468,15 +464,16 @@ impl Handles {
         self.exposure.note_loss(inode, forgotten);
     }
 
-    pub fn inherit(&mut self, legacy: Legacy) {
+    pub fn inherit(&mut self, legacy: &Legacy) {
         if legacy.may_have_lost_changes {
             tracing::warn!("the last node here may have lost changes; the next `syncfs` will fail");
             self.losses.note_crash();
         }
-        for inode in legacy.inodes {
+        for &inode in &legacy.inodes {
             let forgotten = self.losses.note_for_inode(inode, Errno::EIO, self.last_handle);
             self.exposure.note_loss(inode, forgotten);
         }
+        legacy.authors.iter().for_each(|&(inode, thread)| self.losses.owe(inode, thread));
     }
 
     pub fn review_exposure(&mut self, is_durable: impl Fn(InodeId) -> bool) {
@@ -494,7 +491,7 @@ impl Handles {
 
     /// Call for each sync, with its thread.
     pub fn report_loss(&mut self, inode: InodeId, handle: u64, thread: u32) -> Result<(), Errno> {
-        self.exposure.note_told(inode);
+        self.exposure.note_told(inode, thread);
         self.losses.tell(Some(inode), (handle, thread), self.last_handle)
     }
 

@@ -117,7 +117,7 @@ impl<F: Operations> FileData<F> {
         };
         if writable {
             if self.fills_writable(inode) {
-                self.cache.at_risk.expect_stores(inode, || self.begin_change(inode));
+                self.expect_stores(inode)?;
             }
             self.merge_into_fill(inode, &pages, &mut parts).await?;
         }

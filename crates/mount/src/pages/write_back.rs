@@ -17,6 +17,15 @@ use crate::callers::call::{Call, Outcome};
 use crate::fuse::abi::{LengthOut, TransferIn};
 
 impl<F: Operations> FileData<F> {
+    /// Call before a writable page is delivered. It fails if a crash could hide the loss of a store.
+    pub(super) fn expect_stores(&self, inode: InodeId) -> Result<(), Errno> {
+        let begin = || {
+            self.handles.borrow_mut().exposure.admit_change()?;
+            Ok(self.begin_change(inode))
+        };
+        self.cache.at_risk.expect_stores(inode, begin).or(Err(Errno::EIO))
+    }
+
     /// The kernel is never told of a failure, since its next `close` would then send no flush, and
     /// so keep the process's locks. The flush and the syncs report the loss instead.
     pub(crate) async fn write_back(self: &Rc<Self>, call: &mut Call) -> Outcome {

@@ -24,11 +24,9 @@ async fn process_of(worker: &dyn Worker, thread: u32) -> Option<u32> {
 
 impl<F: Operations> Session<F> {
     pub(crate) async fn sync(self: &Rc<Self>, call: &mut Call) -> Outcome {
-        let (handle, flags): (u64, u32) = (call.request.take()?, call.request.take().unwrap_or(0));
+        let handle = call.request.take()?;
         self.check_handle(handle).await?;
-        // An `msync` covers this node's stores. It comes as an `fdatasync` through the mapped handle.
-        let may_be_msync = flags & 1 != 0 && self.handles.borrow().is_mapped(handle);
-        if call.request.header.opcode == opcode::FSYNC && !may_be_msync {
+        if call.request.header.opcode == opcode::FSYNC {
             Box::pin(self.filesystem.gather_stores(call.inode)).await?;
         }
         self.merge_late_stores(call.inode, WHOLE_FILE).await?;
@@ -81,13 +79,14 @@ impl<F: Operations> Session<F> {
         if changed == [None; 2] {
             return;
         }
-        let session = Rc::clone(self);
+        let (session, thread) = (Rc::clone(self), call.thread());
         call.before_reply = Some(Box::new(move || {
             for inode in changed.into_iter().flatten().map(|node| session.cache.inode_of(node)) {
                 if !session.filesystem.is_durable(inode) {
-                    session.cache.at_risk.add(inode);
+                    session.cache.at_risk.add_author(inode, thread).or(Err(Errno::EIO))?;
                 }
             }
+            Ok(())
         }));
     }
 
