@@ -1,32 +1,25 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**`fdatasync` after a prefetch leaves out other nodes' stores to a mapping**, which their crash then loses. Use `fsync`."
-scripts = ["fdatasync-after-prefetch-misses-store"]
+status = "fixed"
 +++
 
-# `fdatasync` after a prefetch leaves out other nodes' stores to a mapping
+# `fdatasync` after a prefetch left out other nodes' stores to a mapping
 
-## How it shows
+## How it showed
 
-An independent tester of file contents found it, on release 0.5.0.
-
-`fdatasync` returns 0 without covering another node's store to a mapping, though its handle has never been mapped. The store is lost
-when that node crashes. It is enough that `posix_fadvise`, `sendfile` or `copy_file_range` has once fetched a page through the handle.
-
-Right: the store is kept. Only a handle that has been mapped is excepted. This breaks P38 (P255 in the newer list).
+An independent tester of file contents found it, on release 0.5.0. After one `posix_fadvise`, `sendfile` or `copy_file_range` through a handle, its `fdatasync` returned 0, and another node's crash then lost an earlier store.
 
 ## The cause
 
-By reading: `Session::sync` (mount/src/session/syncing.rs) takes the call for an `msync` if `Handles::is_mapped` (handles/table.rs), and that
-is true after any fill through an `O_RDWR` handle (`Handles::note_fill`).
+Any handle that had asked for a page was taken to be mapped, and its `fdatasync` for an `msync`.
 
-With CONTROL=1 the handle is read with `pread` instead. HOW=sendfile or HOW=copy tries the other calls.
+## The fix
 
-## What was tried
+The guess is deleted, since [every sync now covers other nodes' stores](fdatasync-skips-other-nodes-stores.md).
 
-Nothing yet.
+## The cost
+
+None beyond that fix's.
 
 ## The test
 
-[`fdatasync-after-prefetch-misses-store`](../../tests/bugs/lost/fdatasync-after-prefetch-misses-store.py) is expected to fail.
+[`fdatasync-after-prefetch-misses-store`](../../tests/bugs/lost/fdatasync-after-prefetch-misses-store.py).

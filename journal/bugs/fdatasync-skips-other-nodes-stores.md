@@ -1,28 +1,25 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**`msync` and `fdatasync` leave out other nodes' stores to a mapping**, which their crash then loses. Use `fsync`."
-scripts = ["fdatasync-skips-other-nodes-stores"]
+status = "fixed"
 +++
 
-# `msync` and `fdatasync` leave out other nodes' stores to a mapping
+# `msync` and `fdatasync` left out other nodes' stores to a mapping
 
-## How it shows
+## How it showed
 
-An independent tester of suspected losses found it, on release 0.5.0.
-
-Workers on two nodes map one file. The one on node 0 stores a result. The one on node 1 confirms the file with `msync`,
-or with `fdatasync`. Both give 0. Node 0 then crashes, and the result is gone. It is kept if node 1 has read that page. The control uses `fsync`.
-Right (P2, P19; P255 excepts it): as on one machine, the store is kept.
+An independent tester of suspected losses found it, on release 0.5.0. Workers on two nodes mapped one file. One stored a result, and the other confirmed the file with `msync` or `fdatasync`. The first node crashed, and the result was gone.
 
 ## The cause
 
-By reading: `may_be_msync` in `Session::sync` (crates/mount/src/session/syncing.rs) skips `gather_stores`.
+`Session::sync` did not call the file's storers for an `fdatasync` through a handle that had asked for a page. That was [chosen for speed](fsync-misses-store-after-one-open.md).
 
-## What was tried
+## The fix
 
-Nothing yet.
+Every sync of a file calls its storers. The syncs that reach the host during one round of calls share the next, or else a frame that every node syncs would cost the square of their number.
+
+## The cost
+
+An `msync` of a hot file takes every node's writable pages of it away. It needs the host, and waits for a storer that is silent until that is fenced. [The record of losses](../a-record-of-losses.md#what-it-costs) has the figures.
 
 ## The test
 
-[`fdatasync-skips-other-nodes-stores`](../../tests/bugs/lost/fdatasync-skips-other-nodes-stores.py) is expected to fail.
+[`fdatasync-skips-other-nodes-stores`](../../tests/bugs/lost/fdatasync-skips-other-nodes-stores.py).

@@ -22,7 +22,7 @@ With the masters away, the `fsync` of a node that held the deferred lock gave `E
 
 A node tells the host before it hands out a writable page, and is then a *storer* (`fs::peers::storers`). An `fsync` has the host call the storers, which send their pages. A new host takes every holder of the lock for a storer, until it has said otherwise.
 
-`msync` still covers only its own node's stores. It reaches the daemon as an `fdatasync` through the mapped handle, so such an `fdatasync` does too.
+`msync` was [left out until 0.6.0](fdatasync-skips-other-nodes-stores.md), and with it an `fdatasync` through the mapped handle.
 With those covered as well, every `msync` of the render job took all nodes' pages away: four nodes made 65 to 92 tasks a second, against 92 to 124, on a noisy machine.
 
 ## The cost

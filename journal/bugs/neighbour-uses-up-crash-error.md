@@ -1,28 +1,25 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**After a crash another program's `fsync` can take the one error, and the author's gives 0**."
-scripts = ["neighbour-uses-up-crash-error"]
+status = "fixed"
 +++
 
-# After a crash another program's `fsync` can take the one error, and the author's gives 0
+# After a crash a neighbour's `fsync` took the one error, and the author's gave 0
 
-## How it shows
+## How it showed
 
-An independent tester of suspected losses found it, on release 0.5.0.
-
-A job appends to a shared log and closes it. Its node's daemon crashes, loses the record, and is started again. Another job appends to the log, and its `fsync` gets the one EIO.
-The first job then opens the log and syncs it, and gets 0. After a fencing it gets EIO. The control has no neighbour.
-Right (P48): one `fsync` by each thread that made a lost change fails.
+An independent tester of suspected losses found it, on release 0.5.0. A job appended to a shared log and closed it, and its daemon's crash lost the record. Another job's `fsync` got `EIO`. The first job then opened the log again, and its `fsync` gave 0.
 
 ## The cause
 
-By reading: `AtRisk` (crates/mount/src/durability/at_risk.rs) lists inodes but not their authors, so `Losses::note_for_inode` has none after a crash.
+The list in `/run` named inodes, but not the threads that had changed them. After a fencing those were known, in memory.
 
-## What was tried
+## The fix
 
-Nothing yet.
+A second file lists the authors (`durability::at_risk`). Each stays there until its change is durable or it has been told, through any number of restarts. The next daemon drops those that have ended. The first file is as 0.5.0 reads and writes it.
+
+## The cost
+
+Two more writes to `/run` for each thread that changes a file between two commits.
 
 ## The test
 
-[`neighbour-uses-up-crash-error`](../../tests/bugs/lost/neighbour-uses-up-crash-error.py) is expected to fail.
+[`neighbour-uses-up-crash-error`](../../tests/bugs/lost/neighbour-uses-up-crash-error.py).

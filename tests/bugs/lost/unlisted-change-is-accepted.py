@@ -12,8 +12,8 @@ def fill_run():
 def main():
     resource.setrlimit(resource.RLIMIT_NOFILE, (2048, resource.getrlimit(resource.RLIMIT_NOFILE)[1]))
     for name in NAMES + ["/written"]:
-        with open(M[0] + name, "wb") as file: file.write(b"old")
-    assert libc.syncfs(os.open(M[0], os.O_RDONLY)) == 0
+        with open(M[1] + name, "wb") as file: file.write(b"old")
+    assert libc.syncfs(os.open(M[1], os.O_RDONLY)) == 0
     source, views = os.memfd_create("source"), []; os.write(source, b"new")
     def store(name):   # a mapping keeps its file listed. The kernel makes the store, so that a refusal is no signal
         file = os.open(M[0] + name, os.O_RDWR); views.append(mmap.mmap(file, 3)), os.close(file)
