@@ -114,6 +114,8 @@ impl Inode {
     pub const WAS_EXECUTABLE: u32 = 8;
     /// A flag: the directory has [`crate::claimants`], so its entries may not be its true names.
     pub const CLAIMED: u32 = 16;
+    /// A flag: the file may have a record of [`crate::losses`].
+    pub const HAS_LOSS_RECORD: u32 = 32;
     /// A flag: no node has ever set out to take a name from the inode, unless it died doing so.
     /// It is set only on a volume with intents, which no program that would fail to clear it can open.
     pub const HAS_EVERY_NAME: u32 = 64;

@@ -26,8 +26,8 @@ use crate::hot::sizes::Sizes;
 use crate::hot::{Demotions, Hosts};
 use crate::interface::{
     AttributeChanges, Attributes, Cacheable, Entry, Error, Expected, ExtendedAttributeMode,
-    InodeId, Kept, Listed, NewInode, Opened, Operations, RenameMode, Renamed, Result, Seek,
-    SizeHold, SpaceChange, Unlinked, UpperCache, Usage, WriteAt,
+    InodeId, Kept, Listed, Loss, LossCounts, NewInode, Opened, Operations, RenameMode, Renamed,
+    Result, Seek, SizeHold, SpaceChange, Unlinked, UpperCache, Usage, WriteAt,
 };
 use crate::node::backing::fit_journal_to_backing;
 use crate::node::{Node, lock_of, patient};
@@ -501,6 +501,22 @@ impl Operations for Filesystem {
 
     fn take_losses(&self) -> Vec<(InodeId, Error)> {
         self.node().take_losses()
+    }
+
+    async fn count_losses(&self, file: InodeId) -> Result<LossCounts> {
+        call!(self.node.count_losses(file))
+    }
+
+    fn losses_at_hand(&self, file: InodeId) -> Option<LossCounts> {
+        self.node().losses_at_hand(file)
+    }
+
+    fn record_loss(&self, file: InodeId) {
+        self.node().record_loss(file, Loss::Dropped);
+    }
+
+    async fn next_recovery(&self) {
+        self.node().member.next_recovery().await;
     }
 
     async fn change_space(

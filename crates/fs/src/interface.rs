@@ -198,13 +198,53 @@ pub enum ExtendedAttributeMode {
     ReplaceOnly,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Opened {
     /// Many nodes are changing the file, so reads should bypass the page cache.
     pub contended: bool,
     /// With an [`UpperCache::interest`], a size that the file has had since that began. The upper
     /// cache is told of later growth.
     pub size: u64,
+    /// Those that came before this opening.
+    pub losses: LossCounts,
+}
+
+/// How a file can lose changes that were accepted. They are in the order in which the disk counts them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Loss {
+    NoSpace,
+    Dropped,
+    /// A node has died that may have had unsynced writes.
+    DeadWriter,
+    /// A node has died that had writable pages.
+    DeadStorer,
+}
+
+impl From<&Error> for Loss {
+    fn from(refusal: &Error) -> Self {
+        if *refusal == Error::NoSpace { Self::NoSpace } else { Self::Dropped }
+    }
+}
+
+/// How often a file has had each kind of [`Loss`] that concerned more than one node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LossCounts(pub(crate) [u32; 4]);
+
+impl LossCounts {
+    pub fn of(self, loss: Loss) -> u32 {
+        self.0[loss as usize]
+    }
+
+    /// Takes in one kind from `later`. Returns whether that had more.
+    pub fn catch_up(&mut self, later: Self, loss: Loss) -> bool {
+        let known = self.of(loss);
+        self.0[loss as usize] = known.max(later.of(loss));
+        known < later.of(loss)
+    }
+
+    pub(crate) fn add(&mut self, loss: Loss) {
+        self.0[loss as usize] = self.of(loss).saturating_add(1);
+    }
 }
 
 /// How closely an upper cache must follow a file's growth, since some calls go by a size of its own.
@@ -280,6 +320,8 @@ pub enum Error {
     Misplaced,
     #[error("the volume takes no access control lists; unmount and run `glockworks upgrade`")]
     NoLists,
+    #[error("a change that was accepted has been dropped: {0}")]
+    Dropped(String),
 }
 
 impl Error {
@@ -302,9 +344,11 @@ impl Error {
             Self::Stale | Self::Unexpected => libc::ESTALE,
             Self::NoLists => libc::EOPNOTSUPP,
             Self::Misplaced => libc::EAGAIN,
-            Self::OnePageAtATime | Self::Damaged(_) | Self::Unavailable(_) | Self::Fenced => {
-                libc::EIO
-            }
+            Self::OnePageAtATime
+            | Self::Damaged(_)
+            | Self::Dropped(_)
+            | Self::Unavailable(_)
+            | Self::Fenced => libc::EIO,
         }
     }
 }
@@ -657,6 +701,24 @@ pub trait Operations: 'static {
     /// The inodes with changes that were answered but may never be durable, and that no sync has
     /// reported. Once the incarnation has ended, that includes all that are not durable.
     fn take_losses(&self) -> Vec<(InodeId, Error)>;
+
+    /// Call after [`Operations::gather_stores`]. It then includes all that any node had lost by then.
+    async fn count_losses(&self, _file: InodeId) -> Result<LossCounts> {
+        Ok(LossCounts::default())
+    }
+
+    /// Counts that include every death that this node knows of, if they can be had without waiting.
+    fn losses_at_hand(&self, _file: InodeId) -> Option<LossCounts> {
+        Some(LossCounts::default())
+    }
+
+    /// The upper cache has dropped a store, of which the other nodes' syncs must hear too.
+    fn record_loss(&self, _file: InodeId) {}
+
+    /// Ends when a dead node has next lost its locks.
+    async fn next_recovery(&self) {
+        std::future::pending().await
+    }
 
     /// A punch or a zeroing only begins here: the file keeps its times, its size and its bytes.
     /// It returns a writable hold, as [`Operations::hold_size`] does, for [`Operations::clear`].

@@ -158,7 +158,9 @@ impl UpperCache for KernelCache {
     }
 
     fn may_store(&self, inode: InodeId) -> bool {
-        self.has_writable_pages(inode) || self.has_unanswered_reads(inode)
+        self.has_writable_pages(inode)
+            || self.has_unanswered_reads(inode)
+            || self.backlog.has(inode)
     }
 
     fn read_only_pages(&self, inode: InodeId) -> Vec<Range<u64>> {

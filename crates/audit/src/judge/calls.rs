@@ -5,7 +5,8 @@ use std::collections::HashSet;
 use super::contention::{Hold, holds};
 use super::durability::UNSYNCED_LIFE;
 use super::{Promise, Verdict};
-use crate::record::{Call, Chore, Fault, Node, Reach, Record, Reply, Request};
+use crate::load::layout;
+use crate::record::{Call, Chore, Fault, Node, Object, Reach, Record, Reply, Request};
 use crate::time::{Nanos, SECOND, Span, seconds};
 
 const LONGEST_CALL: Nanos = 30 * SECOND;
@@ -137,6 +138,9 @@ fn judge_failure(record: &Record, call: &Call, verdict: &mut Verdict) {
         Reply::Hung => return verdict.blame(Promise::Timeliness, "a call never returned", &[call]),
         Reply::Error(libc::ENOSPC) => record.faults_during(attached).any(|it| it.fills_volume),
         Reply::Error(libc::EIO) if !reached && !struck && reports_a_loss(record, call) => true,
+        Reply::Error(libc::EIO) if !reached && !struck && reports_anothers_loss(record, call) => {
+            true
+        }
         Reply::Error(libc::EIO) | Reply::Signal(libc::SIGBUS) => {
             record.header.overloaded || reached || struck
         }
@@ -183,12 +187,47 @@ fn reports_a_loss(record: &Record, sync: &Call) -> bool {
         });
         !was_told
             && (was_at_risk
-                || sync.syncs_whole_mount && had_changes_to_lose(record, sync.node, fault))
+                || sync.syncs_whole_mount
+                    && had_changes_to_lose(record, sync.node, fault, |_| true))
+    })
+}
+
+/// A sync reports another node's loss too. But that node must really have been fenced, while it had a
+/// change to the same file to lose, or may have had a page of it mapped. A client is told only once.
+fn reports_anothers_loss(record: &Record, sync: &Call) -> bool {
+    let (Request::Sync(object), false) = (sync.request, sync.syncs_whole_mount) else {
+        return false;
+    };
+    let file = layout::path(object);
+    let is_in_file = |object| layout::path(object) == file;
+    record.faults.iter().filter(|fault| fault.active.from < sync.span.to).any(|fault| {
+        let had_mapped = |node| {
+            let mut calls = record.calls.iter().filter(|it| it.span.from < fault.recovered);
+            calls.any(|it| {
+                matches!(it.request, Request::Read(read, _) | Request::Write(read, _) | Request::Increment(read)
+                    if it.node == node && read.is_stored_through_a_mapping() && is_in_file(read))
+            })
+        };
+        let has_lost = |&(node, at): &(Node, Nanos)| {
+            node != sync.node
+                && fault.aftermath().overlaps(Span::new(at, at))
+                && (had_changes_to_lose(record, node, fault, is_in_file) || had_mapped(node))
+        };
+        let was_told = || {
+            let mut alike = record.calls.iter().filter(|it| it.client == sync.client && it.request == sync.request);
+            alike.any(|it| !it.syncs_whole_mount && (fault.recovered..sync.span.from).contains(&it.span.from))
+        };
+        record.fences.iter().any(has_lost) && !was_told()
     })
 }
 
 /// Whether the fault met a change that neither a sync nor its age had made safe.
-fn had_changes_to_lose(record: &Record, node: Node, fault: &Fault) -> bool {
+fn had_changes_to_lose(
+    record: &Record,
+    node: Node,
+    fault: &Fault,
+    counts: impl Fn(Object) -> bool,
+) -> bool {
     let mut synced = HashSet::new();
     let calls = record.calls.iter().filter(|it| it.node == node && it.span.from < fault.recovered);
     calls.rev().any(|call| {
@@ -201,6 +240,7 @@ fn had_changes_to_lose(record: &Record, node: Node, fault: &Fault) -> bool {
             let is_young = call.span.to + UNSYNCED_LIFE > fault.active.from;
             (is_young || object.is_stored_through_a_mapping())
                 && !synced.contains(&(call.client, object))
+                && counts(object)
         })
     })
 }
@@ -209,7 +249,7 @@ fn had_changes_to_lose(record: &Record, node: Node, fault: &Fault) -> bool {
 mod tests {
     use super::*;
     use crate::judge::story::Story;
-    use crate::record::{Guard, Margin, Object};
+    use crate::record::{Guard, Margin};
 
     const SYNC: Request = Request::Sync(Object::Log(0));
     const COUNTER: Object = Object::Counter(Guard::Flock);
@@ -295,6 +335,20 @@ mod tests {
         fails(changed().done(1, 0.7, SYNC).fence(1, 1.5), 9.0).breaks(Promise::Containment);
         fails(Story::new().join(1, 0.1).crash(1, 1.0).fence(1, 1.5), 9.0)
             .breaks(Promise::Containment);
+    }
+
+    #[test]
+    fn a_sync_may_report_another_nodes_real_loss_of_the_same_file_once() {
+        let changed =
+            |log| Story::new().join(1, 0.1).done(1, 0.5, Request::Append(Object::Log(log), 1));
+        let fails = |story: Story, at| story.call(0, at, SYNC, Reply::Error(libc::EIO));
+        let fenced = |story: Story| story.crash(1, 1.0).fence(1, 1.5);
+        fails(fenced(changed(0)), 9.0).passes();
+
+        fails(fails(fenced(changed(0)), 9.0), 10.0).breaks(Promise::Containment);
+        fails(fenced(changed(1)), 9.0).breaks(Promise::Containment);
+        fails(fenced(changed(0).done(1, 0.7, SYNC)), 9.0).breaks(Promise::Containment);
+        fails(changed(0).crash(1, 1.0), 9.0).breaks(Promise::Containment);
     }
 
     #[test]

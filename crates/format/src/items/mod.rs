@@ -10,6 +10,7 @@ pub mod extents;
 pub mod inline;
 pub mod inode_lists;
 pub mod intents;
+pub mod losses;
 pub mod offcuts;
 pub mod pending_frees;
 pub mod receipts;

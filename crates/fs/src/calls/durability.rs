@@ -7,7 +7,7 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
-use futures::future::join;
+use futures::future::{join, try_join_all};
 use glockworks_cluster::Mode;
 use glockworks_format::Inode;
 
@@ -59,6 +59,9 @@ impl Calls {
 
     /// Needs no lock: what came from other nodes was durable before it came.
     pub(crate) async fn sync_own(self: &Rc<Self>, inode: InodeId) -> Attempt<()> {
+        if let Some(state) = self.inodes.get(inode).filter(|state| !state.is_deferred()) {
+            self.withdraw(&state).await?;
+        }
         match self.inodes.get(inode).and_then(|state| state.deferred()) {
             Some(deferred) => _ = join(deferred.outbox.drain(), deferred.tails.flush()).await,
             None => self.storage.commit(Owner::Inode(inode)).await?,
@@ -72,6 +75,10 @@ impl Calls {
         for deferred in self.inodes.all().iter().filter_map(|state| state.deferred()) {
             join(deferred.outbox.drain(), deferred.tails.flush()).await;
         }
+        let all = self.inodes.all();
+        let held =
+            all.iter().filter(|state| state.mode() == Mode::Exclusive && self.is_exposed(state));
+        try_join_all(held.map(|state| self.withdraw(state))).await?;
         Ok(self.storage.commit_all().await?)
     }
 

@@ -166,7 +166,7 @@ impl Hosts {
                 Ok(_) => {}
                 Err(Setback::Failed(Error::Fenced)) => return,
                 Err(Setback::Failed(error)) if !matches!(error, Error::Unavailable(_)) => {
-                    self.refusals.note(state.id, error);
+                    self.note_refusal(state.id, error);
                 }
                 Err(_) => {
                     sleep(LONG_PAUSE).await;

@@ -127,7 +127,7 @@ impl Demoting {
             for (offset, data) in self.upper.take_late_stores(inode, &mut rest) {
                 let store = async || self.write_back(inode, offset, data.clone()).await;
                 if let Err(error) = Box::pin(self.call_patiently(store)).await {
-                    self.refusals.note(inode, error);
+                    self.note_refusal(inode, error);
                 }
             }
             if !rest.is_empty() {
@@ -188,6 +188,7 @@ impl Demoting {
             self.recall_pages(&state, ALL_PAGES, true).await;
             self.let_pages_go(&state, ALL_PAGES).await;
             self.drop_refused_pages(&state, ALL_PAGES).await;
+            self.withdraw_for_good(&state).await;
             self.tell_own_kernel(&state).await;
             self.finish_telling(&state).await;
             self.upper.refresh_attributes(inode);
@@ -206,6 +207,9 @@ impl Demoting {
             // In this order, because sending the last pages may make this node the host.
             deferred.outbox.drain().await;
             deferred.tails.flush().await;
+        }
+        self.withdraw_for_good(&state).await;
+        if let Some(deferred) = state.deferred() {
             deferred.pages.release(&*self.member, inode);
             self.member.release(lock_of(Kind::Host, inode)).await;
         }

@@ -2,30 +2,57 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use super::Hosts;
-use crate::interface::{Error, InodeId};
+use crate::interface::{Error, InodeId, Loss};
 use crate::volume::Owner;
 
-/// Why a host refused pages that this node had accepted. Each is reported once.
+/// A loss, with a number that tells it from a later one.
+type Unrecorded = (Loss, u64);
+
+/// The changes that this node had accepted, and has dropped.
 #[derive(Default)]
-pub(crate) struct Refusals(RefCell<BTreeMap<InodeId, Error>>);
+pub(crate) struct Refusals {
+    /// Each is reported once.
+    unreported: RefCell<BTreeMap<InodeId, Error>>,
+    /// Those that the inodes' records lack. See [`super::losses`].
+    unrecorded: RefCell<BTreeMap<InodeId, Unrecorded>>,
+}
 
 impl Refusals {
-    pub(super) fn note(&self, inode: InodeId, error: Error) {
-        self.0.borrow_mut().insert(inode, error);
-    }
-
     pub(crate) fn take(&self, inode: InodeId) -> Option<Error> {
-        self.0.borrow_mut().remove(&inode)
+        self.unreported.borrow_mut().remove(&inode)
     }
 
     pub(crate) fn take_all(&self) -> BTreeMap<InodeId, Error> {
-        self.0.take()
+        self.unreported.take()
+    }
+
+    /// Returns whether the inode had none.
+    pub(super) fn note_unrecorded(&self, inode: InodeId, loss: Unrecorded) -> bool {
+        self.unrecorded.borrow_mut().insert(inode, loss).is_none()
+    }
+
+    pub(super) fn unrecorded(&self, inode: InodeId) -> Option<Unrecorded> {
+        self.unrecorded.borrow().get(&inode).copied()
+    }
+
+    pub(super) fn note_recorded(&self, inode: InodeId, recorded: Option<Unrecorded>) {
+        if self.unrecorded(inode) == recorded {
+            self.unrecorded.borrow_mut().remove(&inode);
+        }
     }
 }
 
 impl Hosts {
+    pub(super) fn note_refusal(self: &Rc<Self>, inode: InodeId, error: Error) {
+        self.record_loss(inode, Loss::from(&error));
+        // The sync that reports it must not be taken for one that has only run out of time.
+        let error = if let Error::Unavailable(why) = error { Error::Dropped(why) } else { error };
+        self.refusals.unreported.borrow_mut().insert(inode, error);
+    }
+
     pub(crate) fn is_durable(&self, inode: InodeId) -> bool {
         if !self.storage.is_durable(self.claims.senders.commit_of(inode)) {
             return false;
@@ -41,7 +68,7 @@ impl Hosts {
     }
 
     pub(crate) fn tell_if_durable(&self, inode: InodeId) {
-        if self.is_durable(inode) && !self.refusals.0.borrow().contains_key(&inode) {
+        if self.is_durable(inode) && !self.refusals.unreported.borrow().contains_key(&inode) {
             self.upper.note_durable(inode);
         }
     }

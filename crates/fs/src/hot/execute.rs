@@ -139,12 +139,13 @@ impl<'a> Site<'a> {
             Work::Write(segments) => self.write(segments).await,
             Work::Locate(pages) => self.locate(pages).await.map(Answer::Layout),
             Work::MayStore(pages) => {
-                let watchers = self.enter().map(|_pass| self.node.watchers(self.state))?;
-                watchers.storers.borrow_mut().insert(self.caller, self.node.next_number() + 1);
+                self.note_storer()?;
                 self.locate(pages).await.map(Answer::Layout)
             }
             Work::Move(work) => Box::pin(self.move_name(work)).await,
             Work::Attract(directory) => Box::pin(self.attract(*directory)).await,
+            Work::Declare(it) => Box::pin(self.take_statement(*it)).await.map(Answer::Losses),
+            Work::CountLosses => Box::pin(self.count_losses()).await.map(Answer::Losses),
             Work::Commit => Ok(Answer::Done),
             Work::Gather => {
                 let watchers = self.enter().map(|_pass| self.node.watchers(self.state))?;
@@ -245,6 +246,8 @@ impl<'a> Site<'a> {
             | Work::Deliver(_)
             | Work::Collect
             | Work::Gather
+            | Work::Declare(_)
+            | Work::CountLosses
             | Work::Commit
             | Work::AwaitWatchers(_)
             | Work::Attract(_) => {

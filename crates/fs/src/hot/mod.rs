@@ -29,6 +29,7 @@ mod execute;
 mod guesses;
 mod known;
 mod last_seen;
+mod losses;
 mod moves;
 mod outbox;
 mod pages;

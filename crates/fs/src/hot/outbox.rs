@@ -121,7 +121,7 @@ impl Hosts {
                     && !segment.may_grow
                 {
                     self.note_refused_pages(&state, pages_of(segment.offset, segment.data.len()));
-                    self.refusals.note(state.id, error);
+                    self.note_refusal(state.id, error);
                 }
             }
             outbox.progress.raise();
@@ -178,7 +178,8 @@ impl Hosts {
                 let written = self.write_when_room_can_be_locked(inode, &segment).await;
                 let pages = pages_of(offset, segment.data.len());
                 self.recent_pages.note_write_back(inode, &pages);
-                if matches!(written, Err(Setback::Failed(_))) {
+                if let Err(Setback::Failed(error)) = &written {
+                    self.record_loss(inode, error.into());
                     self.note_refused_pages(state, pages);
                 }
                 written

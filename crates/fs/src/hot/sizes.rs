@@ -31,6 +31,7 @@ use std::rc::Rc;
 
 use futures::future::join_all;
 use glockworks_cluster::{Incarnation, Kind, Mode, Tenure};
+use glockworks_format::FileType;
 use glockworks_runtime::{Tasks, timeout};
 
 use super::{Deferred, Hosts, Work, answer};
@@ -41,6 +42,7 @@ use crate::peers::Peers;
 use crate::peers::messages::{Growth, Message};
 use crate::peers::watchers::{Watchers, Whom, Word};
 use crate::setback::{Attempt, Setback};
+use crate::volume::losses::Unsaved;
 use crate::volume::{Owner, Step, Transaction, View};
 
 const REVIEWED_AT_ONCE: usize = 64;
@@ -230,32 +232,6 @@ impl Sizes {
         })
     }
 
-    /// As [`Self::transact`], for the holder of the exclusive lock, whose `body` may change the size.
-    pub(crate) async fn transact_resizing<T>(
-        self: &Rc<Self>,
-        state: &InodeState,
-        mut body: impl FnMut(&mut Transaction) -> Step<T>,
-    ) -> Attempt<T> {
-        let watchers = self.watchers(state);
-        loop {
-            let mut untold = None;
-            let checked = |change: &mut Transaction| {
-                let old = change.inode(state.id)?.size.get();
-                let output = body(change)?;
-                let new = change.inode(state.id)?.size.get();
-                if new > old && watchers.are_behind(new, Whom::All) {
-                    untold = Some(new);
-                    return Err(Setback::Changed.into());
-                }
-                state.notes.get::<Watching>().has_grown.update(|has_grown| has_grown || new > old);
-                Ok(output)
-            };
-            let outcome = self.transact(checked).await;
-            let Some(size) = untold else { return outcome };
-            self.tell_watchers(state.id, &watchers, size, Whom::All).await;
-        }
-    }
-
     /// Ends when they have a size of at least `size`. The telling goes on if this is dropped.
     pub(crate) async fn tell_watchers(
         self: &Rc<Self>,
@@ -381,6 +357,43 @@ impl Sizes {
 }
 
 impl Hosts {
+    /// As [`Self::transact`], for the holder of the exclusive lock, whose `body` may change the size.
+    pub(crate) async fn transact_resizing<T>(
+        self: &Rc<Self>,
+        state: &InodeState,
+        mut body: impl FnMut(&mut Transaction) -> Step<T>,
+    ) -> Attempt<T> {
+        let watchers = self.watchers(state);
+        loop {
+            let (mut untold, mut must_expose) = (None, false);
+            let checked = |change: &mut Transaction| {
+                let before = change.inode(state.id)?;
+                let output = body(change)?;
+                let after = change.inode(state.id)?;
+                let (old, new) = (before.size.get(), after.size.get());
+                must_expose = after.file_type() == Some(FileType::Regular)
+                    && after.contents_version() != before.contents_version()
+                    && self.must_expose(state, Unsaved::Writes);
+                if must_expose {
+                    return Err(Setback::Changed.into());
+                }
+                if new > old && watchers.are_behind(new, Whom::All) {
+                    untold = Some(new);
+                    return Err(Setback::Changed.into());
+                }
+                state.notes.get::<Watching>().has_grown.update(|has_grown| has_grown || new > old);
+                Ok(output)
+            };
+            let outcome = self.transact(checked).await;
+            if must_expose {
+                Box::pin(self.expose(state, Unsaved::Writes)).await?;
+                continue;
+            }
+            let Some(size) = untold else { return outcome };
+            self.tell_watchers(state.id, &watchers, size, Whom::All).await;
+        }
+    }
+
     /// Makes this node a watcher, and returns a size that the file has had since. The caller holds
     /// the inode's deferred lock.
     pub(crate) async fn start_watching(self: &Rc<Self>, state: &InodeState) -> Attempt<u64> {

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use futures::future::join_all;
 use glockworks_cluster::Mode;
 
-use super::{Hosts, Work};
+use super::{Hosts, Site, Work};
 use crate::interface::InodeId;
 use crate::peers::messages::Message;
 use crate::peers::watchers::Watchers;
@@ -29,7 +29,7 @@ impl Hosts {
 
     /// The host's side. The syncs that come during one round of calls share the next, or else a file
     /// that every node syncs would cost the square of their number.
-    pub(crate) async fn call_storers(&self, inode: InodeId, watchers: &Watchers) {
+    pub(crate) async fn call_storers(self: &Rc<Self>, inode: InodeId, watchers: &Watchers) {
         let asked = self.next_number();
         let mut last_round = watchers.last_round.lock().await;
         if *last_round > asked {
@@ -48,7 +48,7 @@ impl Hosts {
     }
 
     /// The storer's side. Returns whether it still is one.
-    pub(crate) async fn send_stores(&self, inode: InodeId) -> bool {
+    pub(crate) async fn send_stores(self: &Rc<Self>, inode: InodeId) -> bool {
         let Some(state) = self.inodes.get(inode) else { return false };
         let Some(deferred) = state.deferred() else { return false };
         // Its call to the host may be on its way, or a fill may be about to hand a page out.
@@ -57,6 +57,15 @@ impl Hosts {
         self.recall_pages(&state, 0..u64::MAX, true).await;
         deferred.outbox.drain().await;
         self.tell_if_durable(inode);
+        let _fenced = Box::pin(self.insist(async || self.withdraw(&state).await)).await;
         goes_on
+    }
+}
+
+impl Site<'_> {
+    pub(super) fn note_storer(&self) -> Attempt<()> {
+        let watchers = self.enter().map(|_pass| self.node.watchers(self.state))?;
+        watchers.storers.borrow_mut().insert(self.caller, self.node.next_number() + 1);
+        Ok(())
     }
 }

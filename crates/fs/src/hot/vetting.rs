@@ -133,6 +133,7 @@ impl Work {
             }
             (_, Answer::EarlyOffset(_, tail)) if !tail.is_well_formed() => false,
             (Self::Commit, Answer::Done) => true,
+            (Self::Declare(_) | Self::CountLosses, Answer::Losses(_)) => true,
             (Self::ExtendedAttribute(_), Answer::Bytes(value)) => {
                 value.len() <= extended_attributes::VALUE_BYTES_MAX
             }

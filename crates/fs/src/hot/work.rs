@@ -9,12 +9,15 @@ use serde::{Deserialize, Serialize};
 use super::claims::{Claim, Delivery, Grant, Reservation};
 use super::tails::Tail;
 use super::tips::Tips;
-use crate::interface::{AttributeChanges, Attributes, Error, InodeId, Interest, Listed};
+use crate::interface::{
+    AttributeChanges, Attributes, Error, InodeId, Interest, Listed, LossCounts,
+};
 use crate::peers::watchers::Word;
 use crate::setback::Attempt;
 use crate::volume::contents::Segment;
 use crate::volume::entries::Child;
 use crate::volume::file::Layout;
+use crate::volume::losses::Statement;
 
 /// It is followed by the host's time, in nanoseconds.
 pub(crate) type Reply = Attempt<Answer>;
@@ -111,6 +114,10 @@ pub(crate) enum Work {
     Reserve(Box<Reservation>),
     /// As `Describe`, but a directory's times may be behind, so it waits for nothing.
     Outline,
+    /// Changes the sender's entry in the file's record of [losses](super::losses). From level 15.
+    Declare(Statement),
+    /// From level 15.
+    CountLosses,
 }
 
 impl Work {
@@ -132,7 +139,7 @@ impl Work {
     /// Data has no durable view, because it is changed in place.
     pub(super) fn is_answered_after_a_commit(&self) -> bool {
         self.changes_inode() && !matches!(self, Self::Claim(_))
-            || matches!(self, Self::Read { .. } | Self::Commit)
+            || matches!(self, Self::Read { .. } | Self::Commit | Self::Declare(_))
     }
 
     pub(super) fn kind_of_use(&self) -> Use {
@@ -186,6 +193,7 @@ pub(crate) enum Answer {
     /// One outcome for each segment, and the writer's turn after the last that was written.
     Written(Vec<Attempt<()>>, Option<u64>),
     Granted(Grant),
+    Losses(LossCounts),
 }
 
 impl Answer {

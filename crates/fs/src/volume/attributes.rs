@@ -1,7 +1,7 @@
 //! Reading and changing an inode's attributes, within one transaction.
 
 use bytes::Bytes;
-use glockworks_format::{BLOCK_BYTES, FileType, Inode, Time, extended_attributes};
+use glockworks_format::{BLOCK_BYTES, FileType, Inode, Time, extended_attributes, losses};
 use glockworks_runtime::wall_clock;
 
 use super::growth::require_last_page;
@@ -154,7 +154,7 @@ pub(crate) fn extended_names(
     let (tree, mut names, mut next) = (reading.tree(inode), Vec::new(), None);
     let has_ended = reading.stretch(|blocks| {
         extended_attributes::scan(blocks, tree, position, |name, following| {
-            names.push(Bytes::copy_from_slice(name));
+            names.extend((name != losses::NAME).then(|| Bytes::copy_from_slice(name)));
             next = following;
         })
     })?;

@@ -18,6 +18,7 @@ pub(crate) mod entries;
 pub(crate) mod file;
 pub(crate) mod growth;
 pub(crate) mod lists;
+pub(crate) mod losses;
 mod patient;
 pub(crate) mod reaping;
 pub(crate) mod shape;

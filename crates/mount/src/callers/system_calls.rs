@@ -91,6 +91,15 @@ impl Call {
         SystemCall::from_file(text.await)
     }
 
+    /// For a sync. `None` unless it is seen to be an `msync`.
+    pub async fn length_of_msync(&self) -> Option<u64> {
+        let text = read_once_asleep(&*self.machine, self.thread(), "syscall", Patience::Full);
+        let text = String::from_utf8(text.await.ok()??).ok()?;
+        let mut fields = text.split_ascii_whitespace();
+        fields.next().filter(|number| number.parse() == Ok(libc::SYS_msync))?;
+        u64::from_str_radix(fields.nth(1)?.strip_prefix("0x")?, 16).ok()
+    }
+
     /// For a request for attributes: whether no program is going to see them.
     pub async fn only_checks_permission(&self) -> bool {
         let is_no_stat = |call: SystemCall| !call.may_be(SystemCall::Stat);

@@ -112,6 +112,19 @@ impl Losses {
         Some(oldest)
     }
 
+    /// As [`Self::note_for_inode`], for a loss that may be another node's. No `close` hears of that.
+    pub fn note_from_record(
+        &mut self,
+        inode: InodeId,
+        error: Errno,
+        newest: HandleNumber,
+    ) -> Option<InodeId> {
+        let happened_at = self.of_inodes.get(&inode).map_or(0, |own| own.happened_at);
+        let forgotten = self.note_for_inode(inode, error, newest);
+        self.of_inodes.entry(inode).and_modify(|loss| loss.happened_at = happened_at);
+        forgotten
+    }
+
     /// For an author of a loss by an earlier daemon, which may have told everybody else.
     pub fn owe(&mut self, inode: InodeId, thread: u32) {
         let reported = || {

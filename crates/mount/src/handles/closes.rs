@@ -10,9 +10,10 @@ use std::io::ErrorKind;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use glockworks_fs::interface::InodeId;
 use glockworks_runtime::sleep;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 
 use crate::barriers::gateway::Gateway;
 use crate::barriers::own_calls::Purpose;
@@ -71,7 +72,11 @@ impl Transfers {
     }
 }
 
+/// Begins to end the programs that must not keep their locks on a file. See [`super::mappers`].
+type Reviewer = Box<dyn Fn(InodeId) -> Option<oneshot::Receiver<()>>>;
+
 pub struct Closes {
+    reviewer: RefCell<Option<Reviewer>>,
     gateway: Rc<Gateway>,
     pub transfers: Rc<Transfers>,
     pub markers: Markers,
@@ -79,10 +84,17 @@ pub struct Closes {
 
 impl Closes {
     pub fn new(gateway: Rc<Gateway>) -> Rc<Self> {
-        Rc::new(Self { gateway, transfers: Rc::default(), markers: Markers::default() })
+        let (reviewer, transfers, markers) = Default::default();
+        Rc::new(Self { reviewer, gateway, transfers, markers })
+    }
+
+    pub(super) fn set_reviewer(&self, reviewer: Reviewer) {
+        self.reviewer.replace(Some(reviewer));
     }
 
     pub(crate) async fn await_releases(&self, inode: InodeId) {
+        let review = self.reviewer.borrow().as_ref().and_then(|begin| begin(inode));
+        OptionFuture::from(review).await;
         self.drain_queue().await;
         self.transfers.outwait(inode).await;
         self.drain_queue().await;

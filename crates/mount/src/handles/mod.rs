@@ -5,6 +5,7 @@ pub(crate) mod locked_files;
 pub(crate) mod lockers;
 mod locks;
 pub(crate) mod long_appends;
+mod mappers;
 mod programs;
 mod reopening;
 pub(crate) mod table;

@@ -4,7 +4,7 @@ use std::any::Any;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use glockworks_fs::interface::InodeId;
+use glockworks_fs::interface::{InodeId, Loss, LossCounts};
 use glockworks_runtime::Instant;
 use nix::errno::Errno;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -124,6 +124,11 @@ struct OpenFile {
     last_write_back: u64,
     append: Option<Unfinished>,
     refused: Refused,
+    /// Those in its record that came before it was opened here, or that `losses` has been given.
+    known_losses: LossCounts,
+    /// How many of its storers had died before its present mappers came.
+    storers_outlived: u32,
+    mappers_killed_at: Option<Instant>,
 }
 
 impl Handle {
@@ -464,6 +469,58 @@ impl Handles {
         self.exposure.note_loss(inode, forgotten);
     }
 
+    /// Call for a handle that has just been added.
+    pub fn note_earlier_losses(&mut self, handle: u64, counts: LossCounts) {
+        let is_first_mapper = self.file_mapped_only_by(handle).is_some();
+        let file =
+            self.files.get_mut(&self.handles[&handle].inode).expect("every handle is counted");
+        if file.handles.len() == 1 {
+            file.known_losses = counts;
+        }
+        if is_first_mapper {
+            file.storers_outlived = counts.of(Loss::DeadStorer);
+        }
+    }
+
+    /// Has each of the file's handles told of those of these `kinds` that are news.
+    pub fn note_recorded_losses(&mut self, inode: InodeId, counts: LossCounts, kinds: &[Loss]) {
+        let Some(file) = self.files.get_mut(&inode) else { return };
+        for &loss in kinds.iter().filter(|&&loss| file.known_losses.catch_up(counts, loss)) {
+            let error = if loss == Loss::NoSpace { Errno::ENOSPC } else { Errno::EIO };
+            let forgotten = self.losses.note_from_record(inode, error, self.last_handle);
+            self.exposure.note_loss(inode, forgotten);
+        }
+    }
+
+    pub fn is_news(&self, inode: InodeId, counts: LossCounts, loss: Loss) -> bool {
+        self.files.get(&inode).is_some_and(|file| file.known_losses.of(loss) < counts.of(loss))
+    }
+
+    pub fn open_files(&self) -> Vec<InodeId> {
+        self.files.keys().copied().collect()
+    }
+
+    /// `None` unless the file is both locked and mapped here. See [`super::mappers`].
+    pub fn storers_outlived(&self, inode: InodeId) -> Option<u32> {
+        Some(self.locked_and_mapped(inode)?.storers_outlived)
+    }
+
+    pub fn locked_mappers_killed_at(&self, inode: InodeId) -> Option<Instant> {
+        self.locked_and_mapped(inode)?.mappers_killed_at
+    }
+
+    fn locked_and_mapped(&self, inode: InodeId) -> Option<&OpenFile> {
+        let is_locked = |file: &&OpenFile| file.lockers.handles().next().is_some();
+        self.files.get(&inode).filter(is_locked).filter(|_| self.has_faulted(inode))
+    }
+
+    pub fn note_mappers_killed(&mut self, inode: InodeId, dead_storers: u32, at: Instant) {
+        if let Some(file) = self.files.get_mut(&inode) {
+            file.storers_outlived = file.storers_outlived.max(dead_storers);
+            file.mappers_killed_at = Some(at);
+        }
+    }
+
     pub fn inherit(&mut self, legacy: &Legacy) {
         if legacy.may_have_lost_changes {
             tracing::warn!("the last node here may have lost changes; the next `syncfs` will fail");
@@ -545,7 +602,7 @@ impl Handles {
     }
 
     /// A broken handle does not stop a store to a page that somebody else has brought in.
-    fn condemn_mappers(&mut self, inode: InodeId) {
+    pub fn condemn_mappers(&mut self, inode: InodeId) {
         if self.is_mappable(inode) {
             self.condemned.insert((inode, Kind::Stores));
         }

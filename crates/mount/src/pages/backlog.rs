@@ -43,12 +43,15 @@ impl Backlog {
     /// How long the kernel may be kept waiting for a writeback, and whether the backlog overflows after that.
     /// It sends a recalled file's pages one by one, so only the first may wait.
     pub fn patience(&self, inode: InodeId) -> (Duration, bool) {
-        let has_file = self.latest.borrow().range((inode, 0)..(inode, u64::MAX)).next().is_some();
         match self.pages.get() > self.most_pages {
             true if self.is_overflowing.get() => (Duration::ZERO, false),
             true => (PATIENCE_WHEN_FULL, true),
-            false => (if has_file { Duration::ZERO } else { PATIENCE }, false),
+            false => (if self.has(inode) { Duration::ZERO } else { PATIENCE }, false),
         }
+    }
+
+    pub fn has(&self, inode: InodeId) -> bool {
+        self.latest.borrow().range((inode, 0)..(inode, u64::MAX)).next().is_some()
     }
 
     /// Lists a writeback until the result is dropped. It must wait for the earlier ones of its pages.

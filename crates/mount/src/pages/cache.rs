@@ -27,7 +27,7 @@ pub struct PageCache {
     pub(super) punches: Punches,
     pub(super) inodes: Records<Cached>,
     pub(super) retained: RefCell<Retained>,
-    pub(super) backlog: Rc<Backlog>,
+    pub(crate) backlog: Rc<Backlog>,
     pub at_risk: Rc<AtRisk>,
     pub(super) streams: RefCell<Streams>,
     /// Woken whenever the file system has refused dirty pages, which the kernel takes to be written.

@@ -90,6 +90,7 @@ impl<F: Operations> FileData<F> {
         });
         // This outlives a fencing, as the wipe can.
         let (cache, handles) = (Rc::clone(&self.cache), Rc::clone(&self.handles));
+        let session = Rc::downgrade(self);
         spawn(async move {
             cache.see_landed(inode, |it| it.number == wipe).await;
             if punch.may_drop_stores.get()
@@ -97,6 +98,7 @@ impl<F: Operations> FileData<F> {
             {
                 tracing::warn!(inode = inode.0, "a punch has wiped stores that raced with it");
                 handles.borrow_mut().note_loss(inode, Errno::EIO);
+                session.upgrade().inspect(|it| it.filesystem.record_loss(inode));
             }
         });
         call.reply(&())

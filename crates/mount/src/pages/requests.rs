@@ -60,6 +60,10 @@ impl<F: Operations> FileData<F> {
             let punch =
                 self.cache.punch_over(inode, &pages).filter(|it| it.has_reached(Phase::Held));
             let (parts, writable) = self.fetch_pages(inode, &pages).await?;
+            if writable && !is_ours && !self.may_mappers_go_on(inode) {
+                Box::pin(self.judge_mappers(inode)).await?;
+                continue;
+            }
             if writable && checks < MOST_CHECKS && self.check_absences(inode, &pages).await? {
                 checks += 1;
                 continue;

@@ -78,7 +78,7 @@ impl<F: Operations> Session<F> {
                     let recalls = self.cache.names.recalls.of(entry.value.value.inode);
                     locked_at = (!entry.value.keep_for.is_zero()).then_some(recalls);
                     let watch = self.watch_size(entry.value.value.inode, flags);
-                    let opened = Opened { contended: false, size: 0 };
+                    let opened = Opened::default();
                     break (self.new_entry(call, &name, &entry), opened, watch);
                 }
                 Err(Error::Exists) if !has_flag(flags, libc::O_EXCL) => {}
@@ -100,8 +100,7 @@ impl<F: Operations> Session<F> {
         let file = self.on_behalf_of(call, &[call.inode], make).await?;
         let watch = self.watch_size(file.inode, flags);
         self.admit_new(&file, call.thread());
-        let (entry, opened) =
-            (self.entry(call, &file, Duration::ZERO), Opened { contended: false, size: 0 });
+        let (entry, opened) = (self.entry(call, &file, Duration::ZERO), Opened::default());
         self.hand_out_made(call, flags, (entry, opened, watch), None).await
     }
 
@@ -200,6 +199,7 @@ impl<F: Operations> Session<F> {
         let opener = Opener { account: call.account(), thread: call.thread(), at };
         let handle =
             self.handles.borrow_mut().add(inode, flags, opener, Box::new(watch.hand_over()));
+        self.handles.borrow_mut().note_earlier_losses(handle, file.losses);
         if access != Access::Read {
             let appends = has_flag(flags, libc::O_APPEND);
             self.cache.ends().watch(inode, self.cache.size_bounds(inode), appends);

@@ -2,11 +2,11 @@
 
 use std::rc::Rc;
 
-use glockworks_fs::interface::{Error, Operations};
+use glockworks_fs::interface::{Error, Loss, Operations, PAGE_BYTES};
 use nix::errno::Errno;
 
 use crate::admission::deadlines::in_time;
-use crate::callers::call::{Call, Outcome};
+use crate::callers::call::{Call, Failure, Outcome};
 use crate::callers::watches::SystemCall;
 use crate::fuse::abi::opcode;
 use crate::linux::procfs::{Unseen, field_of};
@@ -26,15 +26,36 @@ impl<F: Operations> Session<F> {
     pub(crate) async fn sync(self: &Rc<Self>, call: &mut Call) -> Outcome {
         let handle = call.request.take()?;
         self.check_handle(handle).await?;
-        if call.request.header.opcode == opcode::FSYNC {
+        let is_of_a_file = call.request.header.opcode == opcode::FSYNC;
+        if is_of_a_file {
             Box::pin(self.filesystem.gather_stores(call.inode)).await?;
         }
         self.merge_late_stores(call.inode, WHOLE_FILE).await?;
         let synced = self.make_durable(call.inode, F::sync).await;
+        if is_of_a_file
+            && !matches!(synced, Err(Failure::Filesystem(Error::Unavailable(_) | Error::Fenced)))
+        {
+            Box::pin(self.read_record_of_losses(call)).await?;
+        }
         // Afterwards, since it may be another call that learns of a loss meanwhile.
         self.handles.borrow_mut().report_loss(call.inode, handle, call.thread())?;
         synced?;
         call.reply(&())
+    }
+
+    /// The record does not say which pages a dead node had. So an `msync` of only part of the file is
+    /// not failed for those, or one crash would end the job of every other tile of a frame.
+    async fn read_record_of_losses(&self, call: &Call) -> Outcome {
+        let counts = self.filesystem.count_losses(call.inode).await?;
+        let mut kinds = vec![Loss::DeadWriter, Loss::Dropped, Loss::NoSpace];
+        if self.handles.borrow().is_news(call.inode, counts, Loss::DeadStorer) {
+            let pages = self.cache.size_bounds(call.inode).floor.div_ceil(PAGE_BYTES);
+            if call.length_of_msync().await.is_none_or(|it| it.div_ceil(PAGE_BYTES) >= pages) {
+                kinds.push(Loss::DeadStorer);
+            }
+        }
+        self.handles.borrow_mut().note_recorded_losses(call.inode, counts, &kinds);
+        Ok(())
     }
 
     pub(crate) async fn sync_all(&self, call: &mut Call) -> Outcome {

@@ -397,7 +397,7 @@ impl Operations for Node {
     async fn open(&self, _: &Credentials, inode: InodeId, _: Rights) -> Result<Opened> {
         let _held = self.lock(inode, false).await?;
         self.0.volume.with(inode, |it| it.opens += 1);
-        Ok(Opened { contended: false, size: 0 })
+        Ok(Opened::default())
     }
 
     async fn may_be_running(&self, inode: InodeId) -> Result<bool> {

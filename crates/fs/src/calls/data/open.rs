@@ -36,8 +36,13 @@ impl Data {
             }
         };
         self.check(caller, &held, |caller, file| caller.may_access(file, wanted)).await?;
+        let losses = match self.losses_at_hand(inode) {
+            Some(losses) => losses,
+            None if !self.upper.is_watching(inode) => Default::default(),
+            None => Box::pin(self.count_under_lock(&held)).await?,
+        };
         held.opens.update(|opens| opens + 1);
-        Ok(Opened { contended: held.is_deferred(), size })
+        Ok(Opened { contended: held.is_deferred(), size, losses })
     }
 
     pub(crate) fn close(self: &Rc<Self>, inode: InodeId) {

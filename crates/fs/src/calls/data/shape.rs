@@ -100,10 +100,11 @@ impl Data {
         kind: SpaceChange,
     ) -> Result<()> {
         self.upper.bytes_will_change(inode, bytes.clone());
+        let state = self.inodes.get(inode).ok_or(Error::Fenced)?;
         let (mut method, end) = (Method::of(kind), bytes.end);
         while !bytes.is_empty() {
             let step = |change: &mut Transaction| clear_some(change, inode, &bytes, method);
-            let attempt = async || self.transact(step).await;
+            let attempt = async || self.transact_resizing(&state, step).await;
             match self.call_patiently(attempt).await {
                 Ok(rest) => {
                     (bytes, method) = (rest, Method::of(kind));
@@ -117,7 +118,6 @@ impl Data {
             }
         }
         if matches!(kind, SpaceChange::Zero { keep_size: false }) {
-            let state = self.inodes.get(inode).ok_or(Error::Fenced)?;
             let step = |change: &mut Transaction| {
                 change.may_use_reserve = true;
                 extend(change, inode, end)

@@ -86,6 +86,8 @@ impl Site<'_> {
         let durable = Inode::view(&sector);
         if durable.mode.get() & (libc::S_ISUID | libc::S_ISGID) != 0
             || followers.len() > MOST_FOLLOWERS
+            // No other node would keep it, so one crash would lose it with nobody left to say so.
+            || self.caller == self.node.member.incarnation()
         {
             return false;
         }
