@@ -32,6 +32,7 @@ impl<F: Operations> OpenFiles<F> {
 
     pub(crate) async fn judge_mappers(&self, inode: InodeId) -> Outcome {
         let dead = self.filesystem.count_losses(inode).await?.of(Loss::DeadStorer);
+        let _alone = self.killing_mappers.lock().await;
         if self.handles.borrow().storers_outlived(inode).is_none_or(|outlived| dead <= outlived) {
             return Ok(());
         }

@@ -17,7 +17,7 @@ use std::rc::Rc;
 use glockworks_cluster::RecordLocks;
 use glockworks_fs::interface::{InodeId, Operations, UpperCache};
 use rustc_hash::FxHashMap;
-use tokio::sync::oneshot;
+use tokio::sync::{Mutex, oneshot};
 
 use self::table::Handles;
 use crate::admission::serving::Serving;
@@ -38,6 +38,7 @@ pub struct OpenFiles<F> {
     /// By request. Sending tells the wait of a signal, and dropping the sender just ends it.
     lock_waiters: RefCell<FxHashMap<u64, oneshot::Sender<()>>>,
     lock_calls: Cell<usize>,
+    killing_mappers: Mutex<()>,
 }
 
 rests_on!(OpenFiles<F>, serving: Rc<Serving<F>>);
@@ -50,8 +51,8 @@ impl<F: Operations> OpenFiles<F> {
         unsent_claims: UnsentClaims,
         upper: Rc<dyn UpperCache>,
     ) -> Rc<Self> {
-        let (lock_waiters, lock_calls) = Default::default();
-        Rc::new(Self { serving, handles, unsent_claims, upper, records, lock_waiters, lock_calls })
+        let (lock_waiters, lock_calls, killing_mappers) = Default::default();
+        Rc::new(Self { serving, handles, unsent_claims, upper, records, lock_waiters, lock_calls, killing_mappers })
     }
 
     pub fn end_waits_for_locks(&self) {
