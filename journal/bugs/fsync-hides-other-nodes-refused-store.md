@@ -1,32 +1,25 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**On a full volume, `fsync` gives 0 though another node's stores were refused**. Sync on the node that stores."
-scripts = ["fsync-hides-other-nodes-refused-store"]
+status = "fixed"
 +++
 
-# On a full volume, `fsync` gives 0 though another node's stores were refused
+# On a full volume, `fsync` gave 0 though another node's stores were refused
 
-## How it shows
+## How it showed
 
-An independent tester of file contents found it, on release 0.5.0.
-
-On a full volume, `fsync` returns 0 though the stores that it has just taken from another node's mapping were refused, and are lost.
-Node 1 stores into a hole of a frame. Node 0, which has had the frame open all along, then syncs it. That is what has the pages written back.
-
-Right: `ENOSPC`, as for any handle on one machine. This breaks P38 and P48 (P255 and P273 in the newer list), and so P2.
+An independent tester of file contents found it, on release 0.5.0. One node stored into a hole of a frame. Another's `fsync` had the pages written back, they found no room, and it returned 0.
 
 ## The cause
 
-By reading: a refusal is noted only on the storer's node (`FileData::lose_stores` in mount/src/pages/write_back.rs, `Hosts::deliver` in
-fs/src/hot/outbox.rs). Neither `Hosts::send_stores` (fs/src/hot/storers.rs) nor a demote passes it on, so `gather_stores` succeeds.
+A refusal was noted only on the storer's node. By reading, so were a dropped late store, a store that a punch had wiped, and a tail that could not be put back. One kind of refusal was also taken for a timeout, and so reached only one handle.
 
-With CONTROL=1 the volume has room. HOT=1 makes the frame hot first. SYNCER=1 syncs on the storer's node, which gives `ENOSPC`.
+## The fix
 
-## What was tried
+Each of those raises a count in [the inode's record](../a-record-of-losses.md), before the lock leaves or a sync has its answer.
 
-Nothing yet.
+## The cost
+
+The record may take one block, from the reserve.
 
 ## The test
 
-[`fsync-hides-other-nodes-refused-store`](../../tests/bugs/lost/fsync-hides-other-nodes-refused-store.py) is expected to fail.
+[`fsync-hides-other-nodes-refused-store`](../../tests/bugs/lost/fsync-hides-other-nodes-refused-store.py). It now brings the pages in before it fills the volume, since [a later fault fails](mapped-store-lost-on-full-volume.md).

@@ -1,25 +1,28 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**LMDB loses synced commits if a node crashes while another has the database open**. Use it on one node at a time."
-scripts = ["lmdb-loses-synced-commits"]
+status = "fixed"
 +++
 
-# LMDB loses synced commits if a node crashes while another has the database open
+# LMDB lost synced commits if a node crashed while another had the database open
 
-## How it shows
+## How it showed
 
-An independent tester of a studio's programs found it, on release 0.5.0.
+An independent tester of a studio's programs found it, on release 0.5.0. One node made five synced commits and crashed. An idle program on another then made one. That commit and the fifth were both gone.
 
-A program on node 0 has an LMDB database open, and is idle. One on node 1 makes five synced commits, and then node 1 crashes. No two transactions ever overlap.
-Node 0 then makes a synced commit, with no error. Once all have closed the database, both that one and node 1's last are gone. Right: what was confirmed survives (P2, P19), as it does when a program dies on one machine.
-LMDB keeps the number of the last commit in its mapped `lock.mdb`, never syncs that, and trusts it while anybody has its first byte locked. The crash loses node 1's stores to it,
-and the mappers on other nodes go on. `keep_wal_on_this_node` (crates/mount/src/handles/programs.rs) guards only SQLite against this. CONTROL=1 kills the writer and not its node. It uses python3-lmdb.
+## The cause
 
-## What was tried
+LMDB keeps the number of its last commit in the mapped `lock.mdb`, never syncs that, and trusts it while anybody has its first byte locked. The crash undid the stores to it, and the other mappers went on.
 
-Nothing yet.
+## The fix
+
+When a node dies with writable pages of a file, each node on which that file is locked kills its writable mappers (`mount::handles::mappers`). It goes by [the record of losses](../a-record-of-losses.md), and by no name.
+The node looks after each recovery, before it hands out a page, and before its locks have a newcomer's refused. So the newcomer gets the lock, and starts afresh.
+
+A lock is what tells such a program that the memory is still good. To kill [mappers that lock nothing](tile-mapper-misses-loss.md) would end every job on a frame at each crash.
+
+## The cost
+
+One crash kills the users of an LMDB database on every node, even if the dead node had only read the page. While a mapped file is locked, its first fault after any node has come or gone asks the host.
 
 ## The test
 
-[`lmdb-loses-synced-commits`](../../tests/bugs/lost/lmdb-loses-synced-commits.py) is expected to fail.
+[`lmdb-loses-synced-commits`](../../tests/bugs/lost/lmdb-loses-synced-commits.py). It demanded that the idler lives, and now that no confirmed commit is missing. It also has the case of a newcomer.

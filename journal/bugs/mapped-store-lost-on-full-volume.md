@@ -1,28 +1,29 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**On a full volume, stores into a mapping's holes are dropped with no `SIGBUS`**. Call `fallocate` first."
-scripts = ["mapped-store-lost-on-full-volume"]
+status = "fixed"
 +++
 
-# On a full volume, stores into a mapping's holes are dropped with no `SIGBUS`
+# On a full volume, stores into a mapping's holes were dropped with no `SIGBUS`
 
-## How it shows
+## How it showed
 
-An independent tester of suspected losses found it, on release 0.5.0.
-
-On a full volume, a job sizes a file with `ftruncate`, maps it, fills it, unmaps it and closes it, and ends with 0. It gets no SIGBUS, as it would on a local disk.
-Its stores are dropped, and every reader gets zeros. Once there is room again, an `fsync` on another node gives 0. The control leaves room.
-Right (P19, P25, P255, P48; P273 admits the loss, but promises ENOSPC from "the file's next msync or fsync"): SIGBUS, or the data, or at least a failed `fsync`.
+An independent tester of suspected losses found it, on release 0.5.0. A job sized a file, mapped it, filled it and ended with 0. Every reader got zeros.
 
 ## The cause
 
-By reading: no room is set aside when a hole's page is made writable, and the loss is noted only on the node that had it (crates/mount/src/durability/losses.rs).
+A hole got its blocks only when its page was written back.
 
-## What was tried
+## The fix
 
-Nothing yet.
+While the volume is short of room, a fault through a handle that can be mapped writable gives blocks to its holes first, or fails (`fs::calls::data::holes`).
+It is short with under 1 GiB free for each node, or an eighth of a small volume, or if this node can find no group with room. [A page that came earlier](cached-hole-loses-store.md) still has none.
+
+To do that always would be exact. But FUSE does not say whether a fault is a store, so reading a sparse file would fill it in. That was reasoned about, and not built.
+
+## The cost
+
+A node with such faults reads the other slots' counts twice a second. While the volume is short, each fault on holes costs a commit, and [a read of them takes room or fails](mapped-hole-cannot-be-read.md).
 
 ## The test
 
-[`mapped-store-lost-on-full-volume`](../../tests/bugs/lost/mapped-store-lost-on-full-volume.py) is expected to fail.
+[`mapped-store-lost-on-full-volume`](../../tests/bugs/lost/mapped-store-lost-on-full-volume.py). It took a failed `fsync` for enough, and now demands that every store is kept, also when the volume fills midway.
+Six tests of refused stores now bring their pages in before they fill the volume: `full-volume-store`, `close-that-fails-keeps-lock`, `outsiders-syncfs-hears-of-loss`, `fsync-hides-other-nodes-refused-store`, and two in `mishaps.rs`.

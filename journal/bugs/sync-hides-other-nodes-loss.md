@@ -1,28 +1,28 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**`fsync` gives 0 though another node's crash has lost a change to that file**."
-scripts = ["sync-hides-other-nodes-loss"]
+status = "fixed"
 +++
 
-# `fsync` gives 0 though another node's crash has lost a change to that file
+# `fsync` gave 0 though another node's crash had lost a change to that file
 
-## How it shows
+## How it showed
 
-An independent tester of suspected losses found it, on release 0.5.0.
-
-A collector on node 1 has a file open. A worker on node 0 writes to it, closes it and ends well. Node 0's daemon crashes. The collector's `fsync` gives 0, and the write is gone.
-In the control the `fsync` comes before the crash, and keeps the write.
-Right (P48, "its next fsync fails, whoever opens it"; P19): the write is there, or the `fsync` fails.
+An independent tester of suspected losses found it, on release 0.5.0. A collector had a file open. A worker on another node appended to it and ended, and its daemon crashed. The collector's `fsync` gave 0, and the append was gone.
 
 ## The cause
 
-By reading: losses are known only in the /run of the node that had them (crates/mount/src/durability/at_risk.rs). Recovery marks no inode.
+A loss was known only on the node that had it.
 
-## What was tried
+## The fix
 
-Nothing yet.
+The inode has [a record of losses](../a-record-of-losses.md), in which a node enters itself before it answers for an unsynced change. A hot log's host no longer answers its own appends before their commit, since no other node kept those. [A handle that is opened later](later-opener-misses-loss.md) is still not told.
+
+## The cost
+
+A commit before the first unsynced change to a file that another node has open. A healthy node's sync can now fail after a crash elsewhere, [sometimes needlessly](dead-mapper-fails-others-sync.md).
 
 ## The test
 
-[`sync-hides-other-nodes-loss`](../../tests/bugs/lost/sync-hides-other-nodes-loss.py) is expected to fail.
+[`sync-hides-other-nodes-loss`](../../tests/bugs/lost/sync-hides-other-nodes-loss.py), and [`sync-hides-dead-storers-loss`](../../tests/bugs/lost/sync-hides-dead-storers-loss.py) for mappings, hot files, a master that dies too, and files that must give no error.
+
+Three older tests changed. The audit's judge lets a healthy node's sync fail once, if a fenced node had an unsynced change or a mapped page of that file.
+The stories of `tails` expect the host's own append to be durable. In `no_call_waits_for_as_long_as_an_outage_holds_up_a_punch` the far node opens the file during the outage, since the store's fault would otherwise wait for a commit.

@@ -159,6 +159,11 @@ def intercept_recalls(hold):
     intercept(20, lambda thread, arguments, answer: hold(answer) if attempt(is_recall, thread, arguments[1]) is True else answer())
 
 
+def bring_in(view, length=None):
+    """Faults a mapping's pages in, and keeps them from reclaim. Once the volume is full, a fault on a hole would give SIGBUS."""
+    assert libc.mlock(ctypes.byref(ctypes.c_char.from_buffer(view)), ctypes.c_size_t(length or len(view))) == 0
+
+
 def is_cached(page):
     found = ctypes.create_string_buffer(1); assert libc.mincore(ctypes.c_void_p(page), 4096, found) == 0
     return found.raw[0] & 1

@@ -474,6 +474,10 @@ impl Operations for Filesystem {
         call!(self.data.fill(inode, pages.clone(), writable))
     }
 
+    async fn set_room_aside(&self, inode: InodeId, pages: Range<u64>) -> Result<()> {
+        call!(self.data.set_room_aside(inode, pages.clone()))
+    }
+
     async fn write_back(&self, inode: InodeId, offset: u64, data: Bytes) -> Result<()> {
         let node = self.node();
         node.call_patiently(async || node.write_back(inode, offset, data.clone()).await).await

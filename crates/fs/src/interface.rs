@@ -679,6 +679,11 @@ pub trait Operations: 'static {
     /// A page in which the file ends is recalled before the file grows.
     async fn fill(&self, inode: InodeId, pages: Range<u64>, writable: bool) -> Result<Bytes>;
 
+    /// Call before a fill for a mapping that can store. It fails if those stores would find no room.
+    async fn set_room_aside(&self, _inode: InodeId, _pages: Range<u64>) -> Result<()> {
+        Ok(())
+    }
+
     /// Takes changes to pages that were filled writable and whose recall has not ended. It never
     /// waits for the locks that cover them, and never makes the file longer.
     async fn write_back(&self, inode: InodeId, offset: u64, data: Bytes) -> Result<()>;

@@ -1,7 +1,7 @@
 # needs: kind=busy cores=4 seconds=10
 """A program outside the daemon's process namespace has been handed a file, whose stores a full volume then refuses. Such programs cannot be told apart.
 Right: their `syncfs` succeeds before the loss and fails every time after it, they can still `fsync` and close, and a program inside still hears of the loss once."""
-from rig import *
+from tools import *
 import socket
 
 APART = "/dev/shm/apart"
@@ -13,8 +13,9 @@ def insider(channel):
     until(lambda: os.path.exists(APART + "/other"))
     frame, filler, other = (os.open(f"{APART}/{name}", os.O_CREAT | os.O_RDWR) for name in ("frame", "filler", "other"))
     socket.send_fds(channel, [b"."], [other]), channel.recv(1), os.ftruncate(frame, 64 << 20)
-    assert libc.fallocate(filler, 0, ctypes.c_long(0), ctypes.c_long(4 << 30)) != 0
     with mmap.mmap(frame, 64 << 20) as view, contextlib.suppress(OSError):
+        bring_in(view)
+        assert libc.fallocate(filler, 0, ctypes.c_long(0), ctypes.c_long(4 << 30)) != 0
         view[:] = b"x" * len(view)
         view.flush()
     channel.send(b"."), channel.recv(1)

@@ -128,7 +128,7 @@ fn counted(record: &Record, call: &Call, wait: Span) -> Nanos {
 }
 
 fn judge_failure(record: &Record, call: &Call, verdict: &mut Verdict) {
-    // A full volume explains `ENOSPC`, and no other error.
+    // A full volume explains `ENOSPC` and `SIGBUS`, and no other error.
     let mut faults = record.faults_during(call.span).filter(|fault| !fault.fills_volume);
     let reached = faults.any(|it| it.reach == Reach::NobodyElseFenced || it.strikes(call.node));
     // A descriptor that lost data in a fence reports it when it is next used, however late.
@@ -139,6 +139,12 @@ fn judge_failure(record: &Record, call: &Call, verdict: &mut Verdict) {
         Reply::Error(libc::ENOSPC) => record.faults_during(attached).any(|it| it.fills_volume),
         Reply::Error(libc::EIO) if !reached && !struck && reports_a_loss(record, call) => true,
         Reply::Error(libc::EIO) if !reached && !struck && reports_anothers_loss(record, call) => {
+            true
+        }
+        // A fault on a hole that finds no room.
+        Reply::Signal(libc::SIGBUS)
+            if record.faults_during(call.span).any(|it| it.fills_volume) =>
+        {
             true
         }
         Reply::Error(libc::EIO) | Reply::Signal(libc::SIGBUS) => {

@@ -68,17 +68,19 @@ fn a_store_that_a_hot_file_has_no_room_for_fails_the_sync_of_every_handle() {
     let [storer, neighbour, other_node] = [0, 0, 1].map(|node| open_frame(&farm, node));
     storer.set_len(16 * MIB).unwrap();
     storer.write_all_at(&[1; 4096], 0).unwrap();
-    let mut filler = File::create_new(farm.on(0, "filler")).unwrap();
-    for bytes in [MIB, 4096] {
-        let block = pattern(0, bytes);
-        while filler.write_all(&block).is_ok() {}
-    }
     for file in [&other_node, &storer].repeat(10) {
         file.write_all_at(&[2], 0).unwrap();
     }
 
     let mapping = memmap2::MmapRaw::map_raw(&storer).unwrap();
     let memory = File::options().read(true).write(true).open("/proc/self/mem").unwrap();
+    // Once the volume is full, a fault on a hole would fail.
+    mapping.lock().unwrap();
+    let mut filler = File::create_new(farm.on(0, "filler")).unwrap();
+    for bytes in [MIB, 4096] {
+        let block = pattern(0, bytes);
+        while filler.write_all(&block).is_ok() {}
+    }
     memory.write_all_at(&pattern(1, MIB), mapping.as_ptr().addr() as u64).unwrap();
     for file in [&neighbour, &storer] {
         assert_eq!(file.sync_all().unwrap_err().kind(), ErrorKind::StorageFull);
@@ -96,14 +98,16 @@ fn a_store_that_a_full_volume_refused_is_gone_on_its_own_node_too() {
     let farm = Farm::start("--nodes 2 --size 1G");
     let frame = open_frame(&farm, 0);
     frame.set_len(8192).unwrap();
+    let mapping = memmap2::MmapRaw::map_raw(&frame).unwrap();
+    let memory = File::options().read(true).write(true).open("/proc/self/mem").unwrap();
+    let address = mapping.as_ptr().addr() as u64;
+    // Once the volume is full, a fault on a hole would fail.
+    mapping.lock().unwrap();
     let filler = File::create_new(farm.on(0, "filler")).unwrap();
     for bytes in [1024 * MIB as i64, 2048 * MIB as i64] {
         fallocate(&filler, FallocateFlags::empty(), 0, bytes).unwrap_err();
     }
 
-    let mapping = memmap2::MmapRaw::map_raw(&frame).unwrap();
-    let memory = File::options().read(true).write(true).open("/proc/self/mem").unwrap();
-    let address = mapping.as_ptr().addr() as u64;
     memory.write_all_at(b"hello", address).unwrap();
     assert_eq!(mapping.flush().unwrap_err().kind(), ErrorKind::StorageFull);
     // This node first, since another's read would take the page away in any case.

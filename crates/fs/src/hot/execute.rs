@@ -146,6 +146,7 @@ impl<'a> Site<'a> {
             Work::Attract(directory) => Box::pin(self.attract(*directory)).await,
             Work::Declare(it) => Box::pin(self.take_statement(*it)).await.map(Answer::Losses),
             Work::CountLosses => Box::pin(self.count_losses()).await.map(Answer::Losses),
+            Work::SetAside(pages) => Box::pin(self.set_aside(pages.clone())).await,
             Work::Commit => Ok(Answer::Done),
             Work::Gather => {
                 let watchers = self.enter().map(|_pass| self.node.watchers(self.state))?;
@@ -248,6 +249,7 @@ impl<'a> Site<'a> {
             | Work::Gather
             | Work::Declare(_)
             | Work::CountLosses
+            | Work::SetAside(_)
             | Work::Commit
             | Work::AwaitWatchers(_)
             | Work::Attract(_) => {

@@ -106,7 +106,7 @@ impl Work {
             Self::Insert { name, .. } | Self::Remove { name, .. } => check_name(name),
             Self::Rename { from, to, .. } => check_name(from).and(check_name(to)),
             Self::Move(work) => check_name(&work.from.1).and(check_name(&work.to.1)),
-            Self::Locate(pages) | Self::MayStore(pages) => {
+            Self::Locate(pages) | Self::MayStore(pages) | Self::SetAside(pages) => {
                 require(pages.start <= pages.end && pages.end <= 2 * (SIZE_MAX / PAGE_BYTES))
             }
             Self::Read { length, .. } => require(*length <= HOSTED_READ_BYTES_MAX),
@@ -132,7 +132,7 @@ impl Work {
                 describes(it, inode, geometry) && tail.is_well_formed()
             }
             (_, Answer::EarlyOffset(_, tail)) if !tail.is_well_formed() => false,
-            (Self::Commit, Answer::Done) => true,
+            (Self::Commit | Self::SetAside(_), Answer::Done) => true,
             (Self::Declare(_) | Self::CountLosses, Answer::Losses(_)) => true,
             (Self::ExtendedAttribute(_), Answer::Bytes(value)) => {
                 value.len() <= extended_attributes::VALUE_BYTES_MAX

@@ -118,6 +118,8 @@ pub(crate) enum Work {
     Declare(Statement),
     /// From level 15.
     CountLosses,
+    /// Gives blocks to the holes among these pages. From level 15.
+    SetAside(Range<u64>),
 }
 
 impl Work {
@@ -139,7 +141,10 @@ impl Work {
     /// Data has no durable view, because it is changed in place.
     pub(super) fn is_answered_after_a_commit(&self) -> bool {
         self.changes_inode() && !matches!(self, Self::Claim(_))
-            || matches!(self, Self::Read { .. } | Self::Commit | Self::Declare(_))
+            || matches!(
+                self,
+                Self::Read { .. } | Self::Commit | Self::Declare(_) | Self::SetAside(_)
+            )
     }
 
     pub(super) fn kind_of_use(&self) -> Use {

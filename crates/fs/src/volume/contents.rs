@@ -19,7 +19,7 @@ use super::{Step, Stop, Transaction, Want};
 use crate::interface::{InodeId, PAGE_BYTES};
 
 /// Leaves room in an inode for a name in doubt, or a receipt or two.
-const INLINE_BYTES_MAX: u64 = 256;
+pub(crate) const INLINE_BYTES_MAX: u64 = 256;
 /// The block store caches new files for their first readers, but that halves a stream's speed.
 const CACHED_BYTES_MAX: u64 = 64 << 20;
 

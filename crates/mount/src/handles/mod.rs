@@ -52,7 +52,16 @@ impl<F: Operations> OpenFiles<F> {
         upper: Rc<dyn UpperCache>,
     ) -> Rc<Self> {
         let (lock_waiters, lock_calls, killing_mappers) = Default::default();
-        Rc::new(Self { serving, handles, unsent_claims, upper, records, lock_waiters, lock_calls, killing_mappers })
+        Rc::new(Self {
+            serving,
+            handles,
+            unsent_claims,
+            upper,
+            records,
+            lock_waiters,
+            lock_calls,
+            killing_mappers,
+        })
     }
 
     pub fn end_waits_for_locks(&self) {

@@ -46,6 +46,9 @@ impl<F: Operations> FileData<F> {
                 self.retained().note_user(inode, call.thread());
                 self.settle_claim_of_mappers(inode).await?;
             }
+            if !is_ours && self.handles.borrow().can_map(handle) {
+                Box::pin(self.filesystem.set_room_aside(inode, pages.clone())).await?;
+            }
             in_time(self.cache.backlog.has_room()).await?;
             in_time(self.cache.backlog.landed(inode, &pages)).await?;
             if self.cache.kernel.get().writes_from_copies && !is_ours {

@@ -129,7 +129,8 @@ fn no_call_waits_for_as_long_as_an_outage_holds_up_a_punch() {
     play(2, async |stage, _| {
         let [puncher, storer] =
             [map(stage, 0, Temper::PROMPT).await, map(stage, 0, Temper::PROMPT).await];
-        let far = map(stage, 1, Temper::PROMPT).await;
+        // If it had the file open, the store's fault would wait for a commit.
+        let far = stage.cast(1, 0, Temper::PROMPT);
         let fillers: Vec<_> = (0..16).map(|_| stage.cast(0, 0, Temper::PROMPT)).collect();
         for (number, filler) in fillers.iter().enumerate() {
             let create = Call::Open(format!("/filler{number}"), O_CREAT | O_RDWR, 0o666);
@@ -147,7 +148,11 @@ fn no_call_waits_for_as_long_as_an_outage_holds_up_a_punch() {
         let store = async {
             stage.call(&storer, Call::Store(0, NEW)).await.unwrap();
             world().sleep(Duration::from_secs(1)).await;
-            let ends = join(stage.call(&storer, Call::Sync), stage.call(&far, Call::Read(0))).await;
+            let ends = join(
+                stage.call(&storer, Call::Sync),
+                stage.call(&far, Call::OpenAndClose("/log".into(), O_RDWR, 0)),
+            )
+            .await;
             assert!(ends.0.is_err() && ends.1.is_err(), "the outage held nothing up: {ends:?}");
         };
         let others = async {

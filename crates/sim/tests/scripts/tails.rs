@@ -26,7 +26,7 @@ async fn log_with_a_tail(mut nodes: [Node; 3]) -> (InodeId, [Node; 3]) {
     nodes.sort_by_key(|node| node.mount.life.member().unwrap().tenure(lock).is_none());
     for (node, value) in nodes.iter().zip(1..) {
         node.append(file, bytes(value, 1)).await.unwrap();
-        assert!(!is_durable(node, file).await, "the append has waited for its commit");
+        assert_eq!(is_durable(node, file).await, value == 1, "only the host's waits for a commit");
     }
     (file, nodes)
 }

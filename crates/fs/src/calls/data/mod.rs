@@ -7,6 +7,7 @@
 //! clears them first. A tiny file's bytes lie *inline*, in its inode, in place of its first block.
 
 mod fill;
+mod holes;
 mod open;
 mod read;
 mod seek;
