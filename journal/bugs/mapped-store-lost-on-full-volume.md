@@ -26,4 +26,4 @@ A node with such faults reads the other slots' counts twice a second. While the 
 ## The test
 
 [`mapped-store-lost-on-full-volume`](../../tests/bugs/lost/mapped-store-lost-on-full-volume.py). It took a failed `fsync` for enough, and now demands that every store is kept, also when the volume fills midway.
-Six tests of refused stores now bring their pages in before they fill the volume: `full-volume-store`, `close-that-fails-keeps-lock`, `outsiders-syncfs-hears-of-loss`, `fsync-hides-other-nodes-refused-store`, and two in `mishaps.rs`.
+Seven tests of refused stores now bring their pages in before they fill the volume: `full-volume-store`, `unreadable-header-stalls-full-volume`, `close-that-fails-keeps-lock`, `outsiders-syncfs-hears-of-loss`, `fsync-hides-other-nodes-refused-store`, and two in `mishaps.rs`.

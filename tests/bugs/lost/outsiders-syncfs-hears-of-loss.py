@@ -13,7 +13,7 @@ def insider(channel):
     until(lambda: os.path.exists(APART + "/other"))
     frame, filler, other = (os.open(f"{APART}/{name}", os.O_CREAT | os.O_RDWR) for name in ("frame", "filler", "other"))
     socket.send_fds(channel, [b"."], [other]), channel.recv(1), os.ftruncate(frame, 64 << 20)
-    with mmap.mmap(frame, 64 << 20) as view, contextlib.suppress(OSError):
+    with mmap.mmap(frame, 4 << 20) as view, contextlib.suppress(OSError):
         bring_in(view)
         assert libc.fallocate(filler, 0, ctypes.c_long(0), ctypes.c_long(4 << 30)) != 0
         view[:] = b"x" * len(view)

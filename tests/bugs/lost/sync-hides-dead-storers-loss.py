@@ -18,6 +18,7 @@ def main():
     store(prepare("stored, and synced by another", host=1)), os.fsync(collectors["stored, and synced by another"][0])
     store(prepare("stored by the host", host=0)), store(prepare("stored by a guest", host=1)), store(calm["stored"])
     log = prepare("appended by the host", host=0)
+    for _ in range(3): os.write(log, b"...")
     os.write(calm["synced"], b"new"), os.fsync(calm["synced"])
     os.write(calm["written"], b"..."), os.write(calm["cut"], b"...")
     os.write(log, b"new"), os.write(calm["written"], b"new"), os.ftruncate(calm["cut"], SIZE + 1)

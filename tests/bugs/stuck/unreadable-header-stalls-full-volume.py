@@ -11,11 +11,12 @@ def main():
     home = int(f"{slot_of('node-0'):032b}"[::-1], 2) * groups >> 32
     start_store_with_bad_block(journal(slots) + (map_blocks + (home + 8) * group_blocks) * 4096)
     save(M[0] + "/old", bytes(1 << 20)), save(M[0] + "/mapped", b"synced"), os.truncate(M[0] + "/mapped", SIZE)
+    view = mmap.mmap(os.open(M[0] + "/mapped", os.O_RDWR), SIZE); bring_in(view)
     fill, size = os.open(M[0] + "/fill", os.O_CREAT | os.O_RDWR), 0
     for step in (8 << 20, 1 << 20, 4096):
         while not attempt(os.posix_fallocate, fill, size, step): size += step
     os.truncate(M[0] + "/old", 0); rewritten = timed("a write into freed room", lambda: save(M[0] + "/old", bytes(1 << 19)))
-    view = mmap.mmap(os.open(M[0] + "/mapped", os.O_RDWR), SIZE); view[4096:] = b"x" * (SIZE - 4096)
+    view[4096:] = b"x" * (SIZE - 4096)
     found = timed("a read on the other node", lambda: open(M[1] + "/mapped", "rb").read(6)); timed("msync", view.flush)
     print(len(logged("a sector cannot be read")), "log lines;", len(logged("joined", "node-0")), "joins")
     return bool(rewritten) or found != b"synced"
