@@ -6,7 +6,7 @@ use super::contention::{Hold, holds};
 use super::durability::UNSYNCED_LIFE;
 use super::{Promise, Verdict};
 use crate::load::layout;
-use crate::record::{Call, Chore, Fault, Node, Object, Reach, Record, Reply, Request};
+use crate::record::{Call, Chore, Fault, Node, Object, Reach, Record, Reply, Request, Via};
 use crate::time::{Nanos, SECOND, Span, seconds};
 
 const LONGEST_CALL: Nanos = 30 * SECOND;
@@ -209,9 +209,12 @@ fn reports_anothers_loss(record: &Record, sync: &Call) -> bool {
     record.faults.iter().filter(|fault| fault.active.from < sync.span.to).any(|fault| {
         let had_mapped = |node| {
             let mut calls = record.calls.iter().filter(|it| it.span.from < fault.recovered);
-            calls.any(|it| {
-                matches!(it.request, Request::Read(read, _) | Request::Write(read, _) | Request::Increment(read)
-                    if it.node == node && read.is_stored_through_a_mapping() && is_in_file(read))
+            calls.any(|it| match it.request {
+                _ if it.node != node => false,
+                Request::Read(read, Via::Mapping | Via::Sendfile) => is_in_file(read),
+                request => request
+                    .changed()
+                    .is_some_and(|it| it.is_stored_through_a_mapping() && is_in_file(it)),
             })
         };
         let has_lost = |&(node, at): &(Node, Nanos)| {
@@ -220,8 +223,13 @@ fn reports_anothers_loss(record: &Record, sync: &Call) -> bool {
                 && (had_changes_to_lose(record, node, fault, is_in_file) || had_mapped(node))
         };
         let was_told = || {
-            let mut alike = record.calls.iter().filter(|it| it.client == sync.client && it.request == sync.request);
-            alike.any(|it| !it.syncs_whole_mount && (fault.recovered..sync.span.from).contains(&it.span.from))
+            let mut alike = record
+                .calls
+                .iter()
+                .filter(|it| it.client == sync.client && it.request == sync.request);
+            alike.any(|it| {
+                !it.syncs_whole_mount && (fault.recovered..sync.span.from).contains(&it.span.from)
+            })
         };
         record.fences.iter().any(has_lost) && !was_told()
     })

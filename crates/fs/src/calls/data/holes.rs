@@ -6,9 +6,11 @@
 
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 use glockworks_cluster::Mode;
 use glockworks_net::LEVEL_OF_0_6;
+use glockworks_runtime::timeout;
 
 use super::Data;
 use super::fill::request_to_fill;
@@ -24,6 +26,9 @@ use crate::volume::{Stop, Transaction, View, Want};
 const MARGIN_FOR_EACH_NODE: u64 = 1 << 30;
 /// A small volume would otherwise always be short.
 const LARGEST_SHARE: u64 = 8;
+/// By then the counts have caught up. A search that cannot reach the masters must fail no fault, since
+/// the writeback will wait for them.
+const SEARCH_PATIENCE: Duration = Duration::from_secs(3);
 
 impl Data {
     pub(crate) async fn set_room_aside(
@@ -56,9 +61,7 @@ impl Data {
             true => Err(Stop::Wants(Want::Room(Room::Blocks, Search::UnlessJustFailed))),
             false => Ok(()),
         };
-        match self.inspect(View::Current, has_a_group).await {
-            Err(Setback::Failed(Error::NoSpace)) => Ok(true),
-            found => found.map(|()| false),
-        }
+        let found = timeout(SEARCH_PATIENCE, self.inspect(View::Current, has_a_group)).await;
+        Ok(matches!(found, Ok(Err(Setback::Failed(Error::NoSpace)))))
     }
 }
