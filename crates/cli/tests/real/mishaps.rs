@@ -72,7 +72,7 @@ fn a_store_that_a_hot_file_has_no_room_for_fails_the_sync_of_every_handle() {
         file.write_all_at(&[2], 0).unwrap();
     }
 
-    let mapping = memmap2::MmapRaw::map_raw(&storer).unwrap();
+    let mapping = memmap2::MmapOptions::new().len(MIB as usize).map_raw(&storer).unwrap();
     let memory = File::options().read(true).write(true).open("/proc/self/mem").unwrap();
     // Once the volume is full, a fault on a hole would fail.
     mapping.lock().unwrap();
@@ -87,7 +87,10 @@ fn a_store_that_a_hot_file_has_no_room_for_fails_the_sync_of_every_handle() {
     }
     let [there, here] = [1, 0].map(|node| fs::read(farm.on(node, "frame")).unwrap());
     let mut mapped = vec![0; MIB as usize];
-    memory.read_exact_at(&mut mapped, mapping.as_ptr().addr() as u64).unwrap();
+    filler.set_len(0).unwrap();
+    eventually("the holes find room", seconds(10), || {
+        memory.read_exact_at(&mut mapped, mapping.as_ptr().addr() as u64).is_ok()
+    });
     assert!(here == there && mapped == there[..MIB as usize], "the nodes disagree");
     drop((mapping, storer, neighbour, other_node, filler));
     farm.stop_and_check();
@@ -110,11 +113,11 @@ fn a_store_that_a_full_volume_refused_is_gone_on_its_own_node_too() {
 
     memory.write_all_at(b"hello", address).unwrap();
     assert_eq!(mapping.flush().unwrap_err().kind(), ErrorKind::StorageFull);
+    filler.set_len(0).unwrap();
     // This node first, since another's read would take the page away in any case.
     eventually("the refused store is gone", seconds(5), || {
         let mut mapped = [1; 5];
-        memory.read_exact_at(&mut mapped, address).unwrap();
-        mapped == [0; 5]
+        memory.read_exact_at(&mut mapped, address).is_ok() && mapped == [0; 5]
     });
     assert_eq!(fs::read(farm.on(1, "frame")).unwrap()[..5], [0; 5]);
     drop((mapping, frame, filler));
