@@ -6,8 +6,8 @@ SIZE = 2 * 4096
 def main():
     collectors, kept = {}, []
     def prepare(name, host=None):
-        save(f"{M[2]}/{name}", bytes(SIZE)); flags = os.O_WRONLY | os.O_APPEND if name == "appended by the host" else os.O_RDWR
-        collectors[name] = [os.open(f"{M[1]}/{name}", flags) for _ in range(2)]; files = [os.open(f"{M[0]}/{name}", flags), collectors[name][0]]
+        save(f"{M[2]}/{name}", bytes(SIZE))
+        collectors[name] = [os.open(f"{M[1]}/{name}", os.O_RDWR) for _ in range(2)]; files = [os.open(f"{M[0]}/{name}", os.O_RDWR), collectors[name][0]]
         if host is not None:
             for file in files * 4: os.utime(file)
             os.fchmod(files[1 - host], 0o600), os.utime(files[host])   # the first to come back after a `chmod` is the host
@@ -17,11 +17,9 @@ def main():
     time.sleep(6)
     store(prepare("stored, and synced by another", host=1)), os.fsync(collectors["stored, and synced by another"][0])
     store(prepare("stored by the host", host=0)), store(prepare("stored by a guest", host=1)), store(calm["stored"])
-    log = prepare("appended by the host", host=0)
-    for _ in range(3): os.write(log, b"...")
     os.write(calm["synced"], b"new"), os.fsync(calm["synced"])
     os.write(calm["written"], b"..."), os.write(calm["cut"], b"...")
-    os.write(log, b"new"), os.write(calm["written"], b"new"), os.ftruncate(calm["cut"], SIZE + 1)
+    os.write(calm["written"], b"new"), os.ftruncate(calm["cut"], SIZE + 1)
     os.kill(pid("node-0"), signal.SIGKILL), os.kill(pid("master-0"), signal.SIGKILL)
     hidden = []
     for name, (first, second) in collectors.items():

@@ -40,8 +40,12 @@ impl Refusals {
 
     pub(super) fn note_recorded(&self, inode: InodeId, recorded: Option<Unrecorded>) {
         if self.unrecorded(inode) == recorded {
-            self.unrecorded.borrow_mut().remove(&inode);
+            self.forget_unrecorded(inode);
         }
+    }
+
+    pub(super) fn forget_unrecorded(&self, inode: InodeId) {
+        self.unrecorded.borrow_mut().remove(&inode);
     }
 }
 

@@ -25,7 +25,7 @@ use crate::coherence::InodeState;
 use crate::interface::{Error, InodeId, Loss, LossCounts, Result};
 use crate::node::lock_of;
 use crate::peers::messages::Message;
-use crate::setback::Attempt;
+use crate::setback::{Attempt, Setback};
 use crate::volume::losses::{Statement, Unsaved, enter, record_of, settle};
 use crate::volume::{Owner, Step, Transaction, View};
 
@@ -152,7 +152,11 @@ impl Hosts {
             exposure.entered.set(Unsaved::Nothing);
         }
         if !stays && exposure.may_be_entered.get() || self.refusals.unrecorded(state.id).is_some() {
-            Box::pin(self.declare(state, exposure, exposure.entered.get())).await?;
+            match Box::pin(self.declare(state, exposure, exposure.entered.get())).await {
+                // The record has gone with its file.
+                Err(Setback::Failed(Error::Stale)) => self.refusals.forget_unrecorded(state.id),
+                declared => declared?,
+            }
             exposure.may_be_entered.set(stays);
         }
         Ok(())
@@ -198,7 +202,7 @@ impl Hosts {
             self.tasks.spawn(async move {
                 if let Err(error) = node.insist(async || node.enter_losses(inode).await).await {
                     tracing::warn!(inode = inode.0, %error, "cannot tell other nodes of a loss");
-                    node.refusals.note_recorded(inode, node.refusals.unrecorded(inode));
+                    node.refusals.forget_unrecorded(inode);
                 }
             });
         }

@@ -1,11 +1,12 @@
 //! Reading and changing a file's record of losses, within one transaction.
 
 use glockworks_cluster::Incarnation;
+use glockworks_format::Inode;
 use glockworks_format::losses::{self, Exposed, LossRecord};
 use serde::{Deserialize, Serialize};
 
 use super::{Step, Transaction};
-use crate::interface::{InodeId, Loss, LossCounts};
+use crate::interface::{Error, InodeId, Loss, LossCounts};
 
 /// What a node may have that is not durable. The greater includes the lesser.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -44,6 +45,9 @@ pub(crate) fn enter(
     (Incarnation(incarnation), Statement { unsaved, loss }): (Incarnation, Statement),
     lives: impl Fn(Incarnation) -> bool,
 ) -> Step<LossCounts> {
+    if change.inode(inode)?.has_flag(Inode::DYING) {
+        return Err(Error::Stale.into());
+    }
     // A full volume is where losses are likeliest.
     change.may_use_reserve = true;
     let mut record = record_of(change, inode)?;

@@ -47,11 +47,11 @@ impl<F: Operations> Session<F> {
     /// not failed for those, or one crash would end the job of every other tile of a frame.
     async fn read_record_of_losses(&self, call: &Call) -> Outcome {
         let counts = self.filesystem.count_losses(call.inode).await?;
-        let mut kinds = vec![Loss::DeadWriter, Loss::Dropped, Loss::NoSpace];
-        if self.handles.borrow().is_news(call.inode, counts, Loss::DeadStorer) {
+        let (deaths, mut kinds) = ([Loss::DeadWriter, Loss::DeadStorer], vec![Loss::Dropped, Loss::NoSpace]);
+        if deaths.iter().any(|&death| self.handles.borrow().is_news(call.inode, counts, death)) {
             let pages = self.cache.size_bounds(call.inode).floor.div_ceil(PAGE_BYTES);
             if call.length_of_msync().await.is_none_or(|it| it.div_ceil(PAGE_BYTES) >= pages) {
-                kinds.push(Loss::DeadStorer);
+                kinds.extend(deaths);
             }
         }
         self.handles.borrow_mut().note_recorded_losses(call.inode, counts, &kinds);
