@@ -1,0 +1,19 @@
++++
+status = "open"
+class = "users"
+issue = "**A revoked machine can still write a SAN or Ceph.**"
+no_test_yet = "It needs a Ceph with a user for each node."
++++
+
+# A revoked machine can still write a SAN or Ceph
+
+## How it shows
+
+`revoke` succeeds, and the machine can still write a SAN or Ceph.
+
+An independent reader of the journal and the documents found that it had no entry. It is told in [docs/security.md](../../docs/security.md).
+It takes a hostile user. The promises: P173.
+
+## What is left to try
+
+A Ceph user for each node. On a SAN, fail until the operator confirms.
