@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "wrong-data"
-issue = "**A node that was fenced keeps an old owner and list**, for the mount point and behind `O_PATH`, until a `stat`."
-scripts = ["fenced-node-keeps-old-list"]
+status = "fixed"
 +++
 
 # A node that was fenced keeps an old owner and list
@@ -17,12 +14,16 @@ Right: once a change of a list or an owner has returned, every node shows it and
 
 ## The cause
 
-By reading: `reopen_files` in crates/mount/src/handles/reopening.rs catches up only on open files, open folders and FIFOs. The kernel also keeps what O_PATH or a mount holds, and asks nothing before these calls.
+`reopen_files` in crates/mount/src/handles/reopening.rs catches up only on open files, open folders and FIFOs. The kernel also keeps what O_PATH or a mount holds, and asks nothing before these calls.
 
-## What was tried
+## The fix
 
-Nothing yet.
+After a rejoin the node prunes the kernel's inodes, 256 at a time, and catches up on each that is left.
+
+## The cost
+
+The kernel's unused inodes go at each fencing. Before Linux 6.18 nothing can be pruned, so the node takes the lock of each inode that its kernel has. As for open files, it serves meanwhile, so by reading the old owner lasts until that inode's turn.
 
 ## The test
 
-[`fenced-node-keeps-old-list`](../../tests/bugs/wrong/fenced-node-keeps-old-list.py) is expected to fail.
+[`fenced-node-keeps-old-list`](../../tests/bugs/wrong/fenced-node-keeps-old-list.py) showed it on release 0.5.0, and passes now.

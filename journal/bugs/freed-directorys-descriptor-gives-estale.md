@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**An open directory that was removed while its node was fenced gives `ESTALE`**."
-scripts = ["freed-directorys-descriptor-gives-estale"]
+status = "fixed"
 +++
 
 # An open directory that was removed while its node was fenced gives `ESTALE`
@@ -18,15 +15,19 @@ and `fchmod` give ESTALE and ENOENT. Right: EIO, as for a file. P27 allows only 
 
 ## The cause
 
-By reading: `explain_freed` in crates/mount/src/names/retries.rs gives EIO only for an inode that is in the table of open files, which has no directories.
+`explain_freed` in crates/mount/src/names/retries.rs gives EIO only for an inode that is in the table of open files, which has no directories.
 So it takes the call for a path's lost race, which the kernel is meant to start over.
 
 With CONTROL=1 the node is not paused.
 
-## What was tried
+## The fix
 
-Nothing yet.
+A call on the attributes of a freed directory gives `EIO` while that is open on the node. Calls on names in it still give `ENOENT`, as in any removed directory.
+
+## The cost
+
+None.
 
 ## The test
 
-[`freed-directorys-descriptor-gives-estale`](../../tests/bugs/answers/freed-directorys-descriptor-gives-estale.py) is expected to fail.
+[`freed-directorys-descriptor-gives-estale`](../../tests/bugs/answers/freed-directorys-descriptor-gives-estale.py) showed it on release 0.5.0, and passes now.

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**In an outage of over 25 s, a file handle gives `ESTALE` though its file has a name**."
-scripts = ["outage-makes-handle-stale"]
+status = "fixed"
 +++
 
 # In an outage of over 25 s, a file handle gives `ESTALE` though its file has a name
@@ -20,15 +17,19 @@ Right: any error but ESTALE. P162 says that a handle works for as long as its fi
 
 ## The cause
 
-By reading: `look_up_by_handle` in crates/mount/src/names/file_handles.rs lets the lookup of `.` fail with EIO, like any other request.
+`look_up_by_handle` in crates/mount/src/names/file_handles.rs lets the lookup of `.` fail with EIO, like any other request.
 The kernel (`exportfs_decode_fh`, `do_handle_to_path`) turns every error of that lookup into ESTALE, except ENOMEM.
 
 With CONTROL=1 the cut lasts for 2 s.
 
-## What was tried
+## The fix
 
-Nothing yet.
+The daemon and the supervisor fail such a lookup with `ENOMEM` (`Request::passing_error`), which the kernel passes on.
+
+## The cost
+
+The error names the wrong cause. A [dead mount](dead-mount-makes-handle-stale.md) has nobody left to answer.
 
 ## The test
 
-[`outage-makes-handle-stale`](../../tests/bugs/answers/outage-makes-handle-stale.py) is expected to fail.
+[`outage-makes-handle-stale`](../../tests/bugs/answers/outage-makes-handle-stale.py) showed it on release 0.5.0, and passes now.

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "wrong-data"
-issue = "**A repair after a crash can put removed empty folders in `lost+found`**."
-scripts = ["repair-revives-deleted-file"]
+status = "fixed"
 +++
 
 # A repair after a crash can put removed empty folders in `lost+found`
@@ -17,12 +14,16 @@ Right (P2, P118): nothing that was deleted comes back.
 
 ## The cause
 
-By reading: `place_every_inode` (crates/format/src/repair/names.rs) rescues every nameless inode that is `unsure` or still counts a link, even if no directory has been lost.
+`place_every_inode` (crates/format/src/repair/names.rs) rescues every nameless inode that is `unsure` or still counts a link, even if no directory has been lost.
 
-## What was tried
+## The fix
 
-Nothing yet.
+If the repair has lost nothing and found no fault in any inode, an unsure link that no directory has was false, and its inode is freed.
+
+## The cost
+
+None. Beside other damage such an inode is still rescued, which is the safe side.
 
 ## The test
 
-[`repair-revives-deleted-file`](../../tests/bugs/wrong/repair-revives-deleted-file.py) is expected to fail.
+[`repair-revives-deleted-file`](../../tests/bugs/wrong/repair-revives-deleted-file.py) showed it on release 0.5.0, and passes now.

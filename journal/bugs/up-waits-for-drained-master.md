@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**`glockworks up` fails after 90 s while a master is drained**."
-scripts = ["up-waits-for-drained-master"]
+status = "fixed"
 +++
 
 # `glockworks up` fails after 90 s while a master is drained
@@ -17,13 +14,17 @@ Right: `up` returns when every mount works (P109), and draining a master causes 
 
 ## The cause
 
-By reading: `Up::wait_for_masters` (crates/cli/src/local/up.rs) waits until every running master has a share, and a drained one never takes any.
+`Up::wait_for_masters` (crates/cli/src/local/up.rs) waits until every running master has a share, and a drained one never takes any.
 With CONTROL=1 no master is drained.
 
-## What was tried
+## The fix
 
-Nothing yet.
+In a local cluster `drain` leaves a mark with the master's id, and `up` does not wait for that master. A field in the master's report would have been a change of protocol, for a command that only tries things out.
+
+## The cost
+
+None.
 
 ## The test
 
-[`up-waits-for-drained-master`](../../tests/bugs/answers/up-waits-for-drained-master.py) is expected to fail.
+[`up-waits-for-drained-master`](../../tests/bugs/answers/up-waits-for-drained-master.py) showed it on release 0.5.0, and passes now.

@@ -37,7 +37,11 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let config = config.load()?;
     check_name(name)?;
     ensure!(config.tls, "this cluster has no certificates; copy {}", config.path().display());
-    let theirs = Config { folder: folder.clone(), ..config.clone() };
+    let theirs = Config {
+        file_name: crate::config::FILE_NAME.into(),
+        folder: folder.clone(),
+        ..config.clone()
+    };
     let is_new = !theirs.path().exists() && !theirs.tls_folder().exists();
     ensure!(is_new, "{} holds a configuration already; name a new folder", folder.display());
 

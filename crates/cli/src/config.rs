@@ -50,6 +50,8 @@ pub struct Config {
     /// Where the file is. The certificates are beside it.
     #[serde(skip)]
     pub folder: PathBuf,
+    #[serde(skip)]
+    pub file_name: PathBuf,
     /// How the operator wrote each address that is not written in full.
     #[serde(skip)]
     pub spellings: BTreeMap<SocketAddr, String>,
@@ -268,6 +270,7 @@ impl Config {
     pub fn new(folder: &Path, etcd: Vec<SocketAddr>, masters: Vec<SocketAddr>) -> Self {
         Self {
             folder: folder.to_owned(),
+            file_name: FILE_NAME.into(),
             spellings: BTreeMap::new(),
             cluster_id: rand::random(),
             tls: true,
@@ -332,6 +335,7 @@ impl Config {
             file[table].get("addresses").and_then(toml::Value::as_array).into_iter().flatten()
         };
         let store = file.get("store").and_then(|store| store.get("address"));
+        config.file_name = real_path.strip_prefix(folder)?.to_owned();
         config.spell(
             listed("etcd").chain(listed("masters")).chain(store).filter_map(toml::Value::as_str),
         );
@@ -512,7 +516,7 @@ impl Config {
     }
 
     pub fn path(&self) -> PathBuf {
-        self.folder.join(FILE_NAME)
+        self.folder.join(&self.file_name)
     }
 
     pub fn tls_folder(&self) -> PathBuf {

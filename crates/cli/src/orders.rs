@@ -76,7 +76,8 @@ fn find_member(view: &View, node: &str) -> Result<Incarnation> {
 }
 
 pub fn drain(arguments: &DrainArguments) -> Result<()> {
-    let wiring = Wiring::new(&arguments.config.load()?, None)?;
+    let config = arguments.config.load()?;
+    let wiring = Wiring::new(&config, None)?;
     let (name, undo) = (&arguments.master, arguments.undo);
     block_on(async {
         let view = current_view(&wiring).await?;
@@ -90,6 +91,7 @@ pub fn drain(arguments: &DrainArguments) -> Result<()> {
         tell(&wiring, entry.address, order)
             .await
             .with_context(|| format!("cannot reach {name}"))?;
+        crate::local::note_drained(&config, id, !undo)?;
         await_view(&wiring, |view| view.is_serving(id) == undo).await.with_context(|| {
             format!("{name} has the order, but cannot obey yet; `glockworks status` shows why")
         })?;

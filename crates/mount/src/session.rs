@@ -171,7 +171,7 @@ impl<F: Operations> Session<F> {
         match code {
             opcode::GETATTR | opcode::SETATTR if is_ours => start!(refresh),
             opcode::LOOKUP if is_by_handle => start!(look_up_by_handle),
-            opcode::LOOKUP => start!(look_up_with_care),
+            opcode::LOOKUP => start!(look_up_name),
             opcode::MKNOD | opcode::MKDIR | opcode::SYMLINK => start!(make_node),
             opcode::LINK => start!(link),
             opcode::UNLINK => start!(unlink, trail),

@@ -28,6 +28,7 @@ use std::str::FromStr;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use glockworks_cluster::MasterId;
 use nix::sys::signal::Signal;
 
 use crate::config::{Config, Local};
@@ -201,4 +202,21 @@ pub fn client_address(config: &Config, index: u16, name: &str) -> Result<IpAddr>
     let address = Block(local(config)?.addresses).of_client(index);
     write_whole(&config.folder.join(format!("run/{name}.ip")), &address.to_string())?;
     Ok(address)
+}
+
+/// No report tells a drained master from one that is about to serve, and `up` waits only for the second.
+pub fn note_drained(config: &Config, master: MasterId, is_drained: bool) -> Result<()> {
+    if config.local.is_some() {
+        crate::ownership::replace_secret(&drain_mark(config, master), &is_drained.to_string())?;
+    }
+    Ok(())
+}
+
+fn is_drained(config: &Config, master: MasterId) -> bool {
+    std::fs::read_to_string(drain_mark(config, master)).is_ok_and(|text| text == "true")
+}
+
+/// A master that is started again has another id.
+fn drain_mark(config: &Config, master: MasterId) -> PathBuf {
+    config.folder.join(format!("run/drained-{}", master.0))
 }

@@ -298,7 +298,8 @@ impl Up {
         self.wait(async || {
             let ClusterStatus { view, masters, .. } = wiring.survey(0).await?;
             let has_its_share = |report: &MasterReport, view: &View| {
-                view.is_serving(report.id) && view.shards_of(report.id).len() == report.shards.len()
+                (view.is_serving(report.id) || super::is_drained(&self.config, report.id))
+                    && view.shards_of(report.id).len() == report.shards.len()
             };
             let late = self.masters().zip(masters).filter(|(_, (_, report))| {
                 !matches!((report, &view), (Ok(report), Some(view)) if has_its_share(report, view))

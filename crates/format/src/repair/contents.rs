@@ -32,7 +32,7 @@ pub(crate) struct Contents {
     /// Whether the tree on the disk differs from all this.
     pub(super) needs_new_tree: bool,
     /// What was wrong, once for each kind of fault, and whether something is lost by it.
-    faults: BTreeSet<(String, bool)>,
+    pub(super) faults: BTreeSet<(String, bool)>,
 }
 
 impl Contents {

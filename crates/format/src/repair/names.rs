@@ -106,11 +106,18 @@ impl Mender<'_> {
         let nameless = self.census.live().filter(|(_, inode)| inode.names == 0 && inode.id != root);
         let nameless: Vec<_> = nameless.map(|(_, &inode)| inode).collect();
         let (mut lost_and_found, mut deleted) = (None, 0);
+        let has_every_name = !self.actions.iter().any(|action| action.loses)
+            && self.changed.values().all(|contents| contents.faults.is_empty());
         for inode in nameless {
             let has_entries =
                 self.census.directories.get(&inode.id).is_some_and(|it| it.has_entries);
             // An unsure link may have been true, in a directory that has been lost.
-            if inode.links == 0 && !inode.unsure && !has_entries {
+            let own_link = u32::from(inode.file_type == Some(FileType::Directory));
+            let is_deleted = match inode.unsure {
+                true => has_every_name && inode.links <= own_link,
+                false => inode.links == 0,
+            };
+            if is_deleted && !has_entries {
                 self.free(inode.id).await?;
                 deleted += 1;
                 continue;

@@ -27,6 +27,7 @@ pub struct Call {
     pub listing: Option<Box<Listing>>,
     /// It is a change, from [an NFS server](super::nfs_servers).
     pub never_syncs: bool,
+    passing_error: Option<Errno>,
     is_owed: bool,
 }
 
@@ -53,6 +54,7 @@ impl From<Errno> for Failure {
 impl Call {
     pub fn new(request: Request, inode: InodeId, machine: Rc<dyn Machine>) -> Self {
         Self {
+            passing_error: request.passing_error(),
             request,
             inode,
             pass: None,
@@ -82,6 +84,14 @@ impl Call {
     pub fn is_part_of_a_walk(&self) -> bool {
         use opcode::{GETATTR, GETXATTR, LOOKUP, READLINK};
         matches!(self.request.header.opcode, LOOKUP | GETATTR | READLINK | GETXATTR)
+    }
+
+    pub fn is_about_attributes(&self) -> bool {
+        use opcode::{GETXATTR, LISTXATTR, REMOVEXATTR, SETATTR, SETXATTR};
+        matches!(
+            self.request.header.opcode,
+            GETXATTR | LISTXATTR | REMOVEXATTR | SETATTR | SETXATTR
+        )
     }
 
     /// Call before anything has been taken from the request.
@@ -120,6 +130,8 @@ impl Call {
 
     pub fn fail(&mut self, error: Errno) {
         if std::mem::take(&mut self.is_owed) {
+            let may_pass = matches!(error, Errno::EIO | Errno::ENOTCONN);
+            let error = self.passing_error.filter(|_| may_pass).unwrap_or(error);
             self.machine.fail(self.request.header.unique, error);
         }
     }

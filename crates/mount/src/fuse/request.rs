@@ -91,6 +91,11 @@ impl Request {
         self.header.opcode == opcode::LOOKUP && matches!(&*self.body, b".\0" | b"..\0")
     }
 
+    /// The kernel calls a file handle stale, for good, after any error of its lookup but `ENOMEM`.
+    pub fn passing_error(&self) -> Option<Errno> {
+        self.is_for_a_file_handle().then_some(Errno::ENOMEM)
+    }
+
     /// For a `GETXATTR` from which nothing has been taken.
     pub fn asks_for_a_list(&self) -> bool {
         let name = self.body.get(size_of::<abi::GetExtendedAttributeIn>()..);

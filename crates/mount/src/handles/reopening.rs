@@ -20,6 +20,9 @@ const REOPENED_AT_ONCE: usize = 256;
 /// A lock that has been waited for in vain times out at once, until it moves.
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
+/// For the kernel to say what it has dropped. One that it says later only costs a lock.
+const FORGETTING: Duration = Duration::from_millis(2);
+
 /// A handle and its file.
 type Survivor = (u64, InodeId);
 
@@ -39,7 +42,10 @@ impl<F: Operations> OpenFiles<F> {
         let mut open = Vec::from_iter(survivors.into_iter().map(|(_, inode)| inode));
         open.extend(self.cache.protections.borrow().open_without_a_handle());
         let session = Rc::clone(self);
-        self.parked.spawn(async move { session.catch_up_on_owners(&open).await });
+        self.parked.spawn(async move {
+            session.catch_up_on_owners(&open).await;
+            session.catch_up_on_the_rest().await;
+        });
         if !left.is_empty() {
             tracing::warn!(handles = left.len(), "some open files are out of reach; still trying");
             self.parked.spawn(Rc::clone(self).keep_reopening(left));
@@ -124,6 +130,19 @@ impl<F: Operations> OpenFiles<F> {
             self.claim_for(handle).await
         };
         claimed.await.inspect_err(|_| self.filesystem.close(inode))
+    }
+
+    /// Nothing says which inodes a mount or an `O_PATH` descriptor holds, but those outlast a pruning.
+    async fn catch_up_on_the_rest(&self) {
+        let all = Vec::from_iter(self.cache.protections.borrow().inodes());
+        for some in all.chunks(REOPENED_AT_ONCE) {
+            for &inode in some {
+                let _old_kernels_keep_it = self.cache.machine.prune(self.cache.node_of(inode));
+            }
+            sleep(FORGETTING).await;
+            let is_kept = |inode: &InodeId| self.cache.protections.borrow().get(*inode).is_some();
+            self.catch_up_on_owners(&Vec::from_iter(some.iter().copied().filter(is_kept))).await;
+        }
     }
 
     /// A node hears of no new owners while it is out. A path is looked up afresh after that, but

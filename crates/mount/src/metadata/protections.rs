@@ -139,6 +139,14 @@ impl Protections {
         }
     }
 
+    pub fn is_an_open_directory(&self, inode: InodeId) -> bool {
+        self.records.get(&inode).is_some_and(|record| record.opens > 0)
+    }
+
+    pub fn inodes(&self) -> impl Iterator<Item = InodeId> {
+        self.records.keys().copied()
+    }
+
     /// The directories that are open, and every FIFO, since we do not hear when one is opened.
     pub fn open_without_a_handle(&self) -> impl Iterator<Item = InodeId> {
         let may_be_open =

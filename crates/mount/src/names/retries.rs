@@ -243,8 +243,11 @@ impl<F: Operations> Paths<F> {
     }
 
     pub(super) fn explain_freed(&self, call: &Call, inode: InodeId) -> Errno {
-        // An open file is freed only while its node is fenced, and its handles then give this.
-        if self.handles.borrow().is_open(inode) {
+        // An open inode is freed only while its node is fenced, and its handles then give this.
+        if self.handles.borrow().is_open(inode)
+            || self.cache.protections.borrow().is_an_open_directory(inode)
+                && call.is_about_attributes()
+        {
             return Errno::EIO;
         }
         let earlier =

@@ -7,6 +7,7 @@ use glockworks_fs::interface::InodeId;
 
 use super::counts::Recounts;
 use super::entries::Departures;
+use super::file_handles::Seekers;
 use super::moves::Attempts;
 use super::pairs::Trails;
 use super::placing::Plans;
@@ -26,6 +27,7 @@ pub struct Walks {
     pub(super) departures: Departures,
     pub(super) recounts: Recounts,
     pub(super) stand_ins: StandIns,
+    pub(super) seekers: Seekers,
 }
 
 impl Walks {

@@ -87,7 +87,7 @@ impl Cover {
                 self.held.push(request);
             }
             (_, Some(error)) => {
-                self.machine.fail(unique, error);
+                self.machine.fail(unique, request.passing_error().unwrap_or(error));
                 // Nobody retries a close, and few an unlock, so they must still take effect.
                 if request.drops_locks() && self.unlocks.insert((node, request.body.clone())) {
                     // Its thread moves on, so the daemon must not wait to see what that asks for.
