@@ -218,9 +218,10 @@ fn reports_anothers_loss(record: &Record, sync: &Call) -> bool {
             })
         };
         let has_lost = |&(node, at): &(Node, Nanos)| {
-            node != sync.node
-                && fault.aftermath().overlaps(Span::new(at, at))
-                && (had_changes_to_lose(record, node, fault, is_in_file) || had_mapped(node))
+            // A node that has rejoined finds its own pages in the file's record too.
+            fault.aftermath().overlaps(Span::new(at, at))
+                && (node != sync.node && had_changes_to_lose(record, node, fault, is_in_file)
+                    || had_mapped(node))
         };
         let was_told = || {
             let mut alike = record

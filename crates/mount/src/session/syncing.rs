@@ -47,7 +47,8 @@ impl<F: Operations> Session<F> {
     /// not failed for those, or one crash would end the job of every other tile of a frame.
     async fn read_record_of_losses(&self, call: &Call) -> Outcome {
         let counts = self.filesystem.count_losses(call.inode).await?;
-        let (deaths, mut kinds) = ([Loss::DeadWriter, Loss::DeadStorer], vec![Loss::Dropped, Loss::NoSpace]);
+        let (deaths, mut kinds) =
+            ([Loss::DeadWriter, Loss::DeadStorer], vec![Loss::Dropped, Loss::NoSpace]);
         if deaths.iter().any(|&death| self.handles.borrow().is_news(call.inode, counts, death)) {
             let pages = self.cache.size_bounds(call.inode).floor.div_ceil(PAGE_BYTES);
             if call.length_of_msync().await.is_none_or(|it| it.div_ceil(PAGE_BYTES) >= pages) {
