@@ -37,7 +37,11 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let config = config.load()?;
     check_name(name)?;
     ensure!(config.tls, "this cluster has no certificates; copy {}", config.path().display());
-    let theirs = Config { folder: folder.clone(), ..config.clone() };
+    let theirs = Config {
+        file_name: crate::config::FILE_NAME.into(),
+        folder: folder.clone(),
+        ..config.clone()
+    };
     let is_new = !theirs.path().exists() && !theirs.tls_folder().exists();
     ensure!(is_new, "{} holds a configuration already; name a new folder", folder.display());
 
@@ -99,7 +103,10 @@ fn issue(
 }
 
 fn save(credentials: &Credentials, config: &Config) -> Result<()> {
-    ownership::create_folder(&config.tls_folder(), 0o755)?;
+    ownership::create_folder(
+        &config.tls_folder(),
+        if config.local.is_some() { 0o700 } else { 0o755 },
+    )?;
     Ok(credentials.save(&config.tls_folder())?)
 }
 

@@ -50,6 +50,8 @@ pub struct Config {
     /// Where the file is. The certificates are beside it.
     #[serde(skip)]
     pub folder: PathBuf,
+    #[serde(skip)]
+    pub file_name: PathBuf,
     /// How the operator wrote each address that is not written in full.
     #[serde(skip)]
     pub spellings: BTreeMap<SocketAddr, String>,
@@ -268,6 +270,7 @@ impl Config {
     pub fn new(folder: &Path, etcd: Vec<SocketAddr>, masters: Vec<SocketAddr>) -> Self {
         Self {
             folder: folder.to_owned(),
+            file_name: FILE_NAME.into(),
             spellings: BTreeMap::new(),
             cluster_id: rand::random(),
             tls: true,
@@ -332,6 +335,7 @@ impl Config {
             file[table].get("addresses").and_then(toml::Value::as_array).into_iter().flatten()
         };
         let store = file.get("store").and_then(|store| store.get("address"));
+        config.file_name = real_path.strip_prefix(folder)?.to_owned();
         config.spell(
             listed("etcd").chain(listed("masters")).chain(store).filter_map(toml::Value::as_str),
         );
@@ -379,7 +383,7 @@ impl Config {
 
     fn validate_addresses(&self) -> Result<()> {
         let mut seen = BTreeSet::new();
-        for address in self.servers() {
+        for address in self.servers().filter(address::is_known) {
             let ip = address.ip();
             let is_nowhere = ip.is_unspecified() || ip.is_multicast() || ip == Ipv4Addr::BROADCAST;
             ensure!(
@@ -474,7 +478,12 @@ impl Config {
 
     /// One that every node must be able to reach: the store if there is one, or else a master.
     pub fn a_server(&self) -> SocketAddr {
-        self.store.as_ref().map_or(self.masters.addresses[0], |store| store.address)
+        let master = self.masters.addresses.iter().copied().find(address::is_known);
+        self.store
+            .as_ref()
+            .map(|store| store.address)
+            .or(master)
+            .unwrap_or(self.masters.addresses[0])
     }
 
     pub fn store(&self) -> Result<&Store> {
@@ -496,11 +505,18 @@ impl Config {
     pub fn ceph_client(&self) -> Option<CephClient> {
         let Ceph { pool, image, configuration, user, .. } = self.ceph.clone()?;
         let configuration = self.folder.join(configuration);
-        Some(CephClient::new(CephSettings { configuration, user, pool, image, encrypts: self.tls }))
+        Some(CephClient::new(CephSettings {
+            configuration,
+            user,
+            pool,
+            image,
+            encrypts: self.tls,
+            vital_bytes: glockworks_format::CLUSTER_AREA.end,
+        }))
     }
 
     pub fn path(&self) -> PathBuf {
-        self.folder.join(FILE_NAME)
+        self.folder.join(&self.file_name)
     }
 
     pub fn tls_folder(&self) -> PathBuf {

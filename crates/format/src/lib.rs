@@ -36,12 +36,12 @@ pub use fsck::{Problem, ProblemClass, Progress, Report, fsck};
 pub use geometry::{BLOCK_BYTES, CLUSTER_AREA, Geometry, Layout, LayoutError};
 pub use group::{GroupHeader, Run};
 pub use group_map::GroupMap;
-pub use grow::{Growth, grow};
+pub use grow::{Growth, OldGroups, grow};
 pub use inode::{FileType, Inode, Time};
 pub use items::inode_lists::{InodeList, ORPHANS, PENDING_INODES};
 pub use items::{
     ItemKind, NAME_BYTES_MAX, access_lists, claimants, directory, extended_attributes, extents,
-    inline, intents, offcuts, pending_frees, receipts, unsure_links,
+    inline, intents, losses, offcuts, pending_frees, receipts, unsure_links,
 };
 pub use journal::{Replayed, replay};
 pub use mkfs::{MkfsError, MkfsOptions, check_blank, mkfs};

@@ -140,13 +140,19 @@ impl Service {
     }
 
     /// Call once mounted, before any request is served.
-    pub(crate) fn take_over(&self, mount_point: &Path, connection: u64, legacy: Legacy) {
+    pub(crate) fn take_over(
+        &self,
+        mount_point: &Path,
+        connection: u64,
+        legacy: Legacy,
+    ) -> std::io::Result<()> {
         let mut handles = self.handles.borrow_mut();
-        handles.exposure.keep_mark(mount_point, connection, &self.cache.at_risk);
-        handles.inherit(legacy);
+        handles.exposure.keep_mark(mount_point, connection, &self.cache.at_risk)?;
+        handles.inherit(&legacy);
         handles.review_exposure(|_| true);
-        handles.exposure.replace_the_last(mount_point);
+        handles.exposure.replace_the_last(mount_point, &legacy)?;
         handles.locked.keep_for(mount_point, connection);
+        Ok(())
     }
 
     pub(crate) fn bar(&self, barred: Barred) {
@@ -200,6 +206,7 @@ impl Service {
                 never = when_woken(ringing::answer(&session, rings.as_deref())) => match never {},
                 never = when_woken(session.follow_moves()) => match never {},
                 never = when_woken(session.tend_retained_pages()) => match never {},
+                never = when_woken(session.watch_over_mappers(&session.cache.closes)) => match never {},
             }
         };
         let outcome = tokio::select! {

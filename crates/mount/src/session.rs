@@ -126,8 +126,23 @@ impl<F: Operations> Session<F> {
         }
 
         let changed = call.request.nodes_to_change();
+        call.never_syncs =
+            changed != [None; 2] && !is_ours && self.cache.callers.is_nfs_server(call.thread());
+        // Root can take the mount's own flag away.
+        if self.filesystem.is_snapshot()
+            && !is_ours
+            && (changed != [None; 2] || call.request.opens_to_write())
+        {
+            return call.fail(Errno::EROFS);
+        }
         // It may have been asked for under a lock that has since gone to another node.
         if (opens || changed != [None; 2]) && self.handles.borrow().barred.has(call.thread()) {
+            return call.fail(Errno::EIO);
+        }
+        if changed != [None; 2]
+            && !is_ours
+            && self.handles.borrow_mut().exposure.admit_change().is_err()
+        {
             return call.fail(Errno::EIO);
         }
         for inode in changed.into_iter().flatten().map(|node| self.cache.inode_of(node)) {
@@ -162,7 +177,7 @@ impl<F: Operations> Session<F> {
         match code {
             opcode::GETATTR | opcode::SETATTR if is_ours => start!(refresh),
             opcode::LOOKUP if is_by_handle => start!(look_up_by_handle),
-            opcode::LOOKUP => start!(look_up_with_care),
+            opcode::LOOKUP => start!(look_up_name),
             opcode::MKNOD | opcode::MKDIR | opcode::SYMLINK => start!(make_node),
             opcode::LINK => start!(link),
             opcode::UNLINK => start!(unlink, trail),

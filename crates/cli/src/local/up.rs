@@ -248,7 +248,10 @@ impl Up {
         if !marker.exists() {
             let own = wiring.reach_disk().await?;
             crate::volume::format_if_blank(&*own, wiring.transport.cluster_id).await?;
-            fs::write(&marker, "While this file exists, `glockworks up` formats nothing.\n")?;
+            ownership::write_secret(
+                &marker,
+                "While this file exists, `glockworks up` formats nothing.\n",
+            )?;
         }
         match read_geometry(&*disk).await {
             Err(VolumeError::Superblock(SuperblockError::Older(format))) => bail!(
@@ -295,7 +298,8 @@ impl Up {
         self.wait(async || {
             let ClusterStatus { view, masters, .. } = wiring.survey(0).await?;
             let has_its_share = |report: &MasterReport, view: &View| {
-                view.is_serving(report.id) && view.shards_of(report.id).len() == report.shards.len()
+                (view.is_serving(report.id) || super::is_drained(&self.config, report.id))
+                    && view.shards_of(report.id).len() == report.shards.len()
             };
             let late = self.masters().zip(masters).filter(|(_, (_, report))| {
                 !matches!((report, &view), (Ok(report), Some(view)) if has_its_share(report, view))

@@ -21,10 +21,13 @@ pub struct Call {
     /// What `names` keeps for a call that has started over.
     pub pass: Option<Rc<dyn Any>>,
     pub machine: Rc<dyn Machine>,
-    /// Runs just before a reply that is no error.
-    pub before_reply: Option<Box<dyn FnOnce()>>,
+    /// Runs just before a reply that is no error, and can make it one.
+    pub before_reply: Option<Box<dyn FnOnce() -> Result<(), Errno>>>,
     /// Where the supervisor has no other way to fail it.
     pub listing: Option<Box<Listing>>,
+    /// It is a change, from [an NFS server](super::nfs_servers).
+    pub never_syncs: bool,
+    passing_error: Option<Errno>,
     is_owed: bool,
 }
 
@@ -51,12 +54,14 @@ impl From<Errno> for Failure {
 impl Call {
     pub fn new(request: Request, inode: InodeId, machine: Rc<dyn Machine>) -> Self {
         Self {
+            passing_error: request.passing_error(),
             request,
             inode,
             pass: None,
             machine,
             before_reply: None,
             listing: None,
+            never_syncs: false,
             is_owed: true,
         }
     }
@@ -79,6 +84,14 @@ impl Call {
     pub fn is_part_of_a_walk(&self) -> bool {
         use opcode::{GETATTR, GETXATTR, LOOKUP, READLINK};
         matches!(self.request.header.opcode, LOOKUP | GETATTR | READLINK | GETXATTR)
+    }
+
+    pub fn is_about_attributes(&self) -> bool {
+        use opcode::{GETXATTR, LISTXATTR, REMOVEXATTR, SETATTR, SETXATTR};
+        matches!(
+            self.request.header.opcode,
+            GETXATTR | LISTXATTR | REMOVEXATTR | SETATTR | SETXATTR
+        )
     }
 
     /// Call before anything has been taken from the request.
@@ -108,8 +121,8 @@ impl Call {
 
     /// Returns false if the caller has gone, or the supervisor has answered in our place.
     pub fn deliver(&mut self, first: &[u8], second: &[u8]) -> bool {
-        if let Some(before_reply) = self.before_reply.take() {
-            before_reply();
+        if let Some(Err(error)) = self.before_reply.take().map(|before_reply| before_reply()) {
+            self.fail(error);
         }
         let unique = self.request.header.unique;
         std::mem::take(&mut self.is_owed) && self.machine.reply(unique, first, second).is_ok()
@@ -117,6 +130,8 @@ impl Call {
 
     pub fn fail(&mut self, error: Errno) {
         if std::mem::take(&mut self.is_owed) {
+            let may_pass = matches!(error, Errno::EIO | Errno::ENOTCONN);
+            let error = self.passing_error.filter(|_| may_pass).unwrap_or(error);
             self.machine.fail(self.request.header.unique, error);
         }
     }

@@ -49,7 +49,12 @@ impl<F: Operations> FileData<F> {
                 self.admit_allocation(inode, bytes.end, thread).await
             }
         };
+        let commit = async || match call.never_syncs {
+            true => self.filesystem.sync_all().await,
+            false => Ok(()),
+        };
         let Some(hold) = self.filesystem.change_space(inode, bytes.clone(), change).await? else {
+            commit().await?;
             admit_size().await?;
             return call.reply(&());
         };
@@ -75,6 +80,7 @@ impl<F: Operations> FileData<F> {
         }
         in_time(self.filesystem.clear(&hold, bytes.clone(), change)).await??;
         punch.enter(Phase::Held);
+        commit().await?;
         admit_size().await?;
         let wipe = self.cache.send_size(inode, thread, 0, Effect::Wipe);
         let cache = Rc::clone(&self.cache);
@@ -90,6 +96,7 @@ impl<F: Operations> FileData<F> {
         });
         // This outlives a fencing, as the wipe can.
         let (cache, handles) = (Rc::clone(&self.cache), Rc::clone(&self.handles));
+        let session = Rc::downgrade(self);
         spawn(async move {
             cache.see_landed(inode, |it| it.number == wipe).await;
             if punch.may_drop_stores.get()
@@ -97,6 +104,7 @@ impl<F: Operations> FileData<F> {
             {
                 tracing::warn!(inode = inode.0, "a punch has wiped stores that raced with it");
                 handles.borrow_mut().note_loss(inode, Errno::EIO);
+                session.upgrade().inspect(|it| it.filesystem.record_loss(inode));
             }
         });
         call.reply(&())

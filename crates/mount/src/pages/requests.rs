@@ -46,6 +46,9 @@ impl<F: Operations> FileData<F> {
                 self.retained().note_user(inode, call.thread());
                 self.settle_claim_of_mappers(inode).await?;
             }
+            if !is_ours && self.handles.borrow().can_map(handle) {
+                Box::pin(self.filesystem.set_room_aside(inode, pages.clone())).await?;
+            }
             in_time(self.cache.backlog.has_room()).await?;
             in_time(self.cache.backlog.landed(inode, &pages)).await?;
             if self.cache.kernel.get().writes_from_copies && !is_ours {
@@ -60,6 +63,10 @@ impl<F: Operations> FileData<F> {
             let punch =
                 self.cache.punch_over(inode, &pages).filter(|it| it.has_reached(Phase::Held));
             let (parts, writable) = self.fetch_pages(inode, &pages).await?;
+            if writable && !is_ours && !self.may_mappers_go_on(inode) {
+                Box::pin(self.judge_mappers(inode)).await?;
+                continue;
+            }
             if writable && checks < MOST_CHECKS && self.check_absences(inode, &pages).await? {
                 checks += 1;
                 continue;
@@ -117,7 +124,7 @@ impl<F: Operations> FileData<F> {
         };
         if writable {
             if self.fills_writable(inode) {
-                self.cache.at_risk.expect_stores(inode, || self.begin_change(inode));
+                self.expect_stores(inode)?;
             }
             self.merge_into_fill(inode, &pages, &mut parts).await?;
         }
@@ -217,7 +224,7 @@ impl<F: Operations> FileData<F> {
             self.handles.borrow_mut().set_astray(handle, placed != offset);
         }
         let end = offset + u64::from(length);
-        let syncs = flags & libc::O_DSYNC as u32 != 0;
+        let syncs = flags & libc::O_DSYNC as u32 != 0 || call.never_syncs;
         // The kernel counts an append on from the size that it had when the call began.
         let falls_short = placed > offset && !self.filesystem.is_in_a_race(call.inode);
         let raise =
