@@ -94,7 +94,8 @@ impl Mount {
         tuning::join_the_writeback_path();
         let device = Device::open().map_err(MountError::Device)?;
         procfs::mount().map_err(failed)?;
-        let lost = LockedFiles::left_at(&mount_point).await.map_err(failed)?;
+        let lost =
+            LockedFiles::left_at(&mount_point, predecessor.is_some()).await.map_err(failed)?;
         let barred = blocking::start(move || killer::kill_losers(lost, std::process::id())).await;
         let are_holders_dead = barred.is_everybody_judged();
         let leftovers = Leftovers::inherit(

@@ -13,6 +13,7 @@ use std::time::Duration;
 use glockworks_fs::interface::InodeId;
 use glockworks_runtime::{now, sleep};
 use nix::errno::Errno;
+use rustix::fs::{FlockOperation, fcntl_lock};
 use slab::Slab;
 use zerocopy::IntoBytes;
 
@@ -51,10 +52,10 @@ fn second_name(connection: u64) -> PathBuf {
 
 impl LockedFiles {
     /// The locks whose holders the last node here has not killed. It is given time to, since only its
-    /// own processes have the tags.
-    pub async fn left_at(mount_point: &Path) -> io::Result<Vec<Stake>> {
+    /// own processes have the tags. One that was only detached may still be serving, and has lost none.
+    pub async fn left_at(mount_point: &Path, has_dead_mount: bool) -> io::Result<Vec<Stake>> {
         let (path, began) = (path_of(mount_point, "locked"), now());
-        let list = match File::open(&path) {
+        let list = match File::options().read(true).write(true).open(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
             opened => opened.map_err(|error| explain(&path, &error))?,
         };
@@ -63,6 +64,9 @@ impl LockedFiles {
             let stakes = Stake::listed_in(&list).map_err(|error| explain(&path, &error))?;
             if stakes.is_empty() || is_abandoned {
                 return Ok(stakes.into_iter().map(|stake| Stake { tag: 0, ..stake }).collect());
+            }
+            if !has_dead_mount && lock_as_daemon(&list) == Err(rustix::io::Errno::AGAIN) {
+                return Ok(Vec::new());
             }
             sleep(PREDECESSOR_PATIENCE / 500).await;
         }
@@ -77,6 +81,7 @@ impl LockedFiles {
         let _only_spares_others = fs::hard_link(&path, &by_number);
         let _or_locks_fail =
             file.as_ref().map(|it| it.write_all_at(&vec![0; RESERVED_SLOTS * SLOT_BYTES], 0));
+        let _or_it_counts_as_dead = file.as_ref().map(lock_as_daemon);
         self.list = Some(List { file, path, device: connection, has_failed: false });
     }
 
@@ -139,6 +144,11 @@ impl LockedFiles {
     }
 }
 
+/// The supervisor and the undertaker take the other kind of lock.
+fn lock_as_daemon(list: &File) -> rustix::io::Result<()> {
+    fcntl_lock(list, FlockOperation::NonBlockingLockExclusive)
+}
+
 fn explain(list: &Path, error: &io::Error) -> io::Error {
     let list = list.display();
     io::Error::other(format!("cannot read the last node's list of locks, {list}: {error}"))
@@ -154,7 +164,7 @@ mod tests {
         let number = u64::MAX - u64::from(std::process::id());
         let [first, second] = ["/first", "/second"].map(Path::new);
         let mut locked = LockedFiles::default();
-        let left = || glockworks_runtime::block_on(LockedFiles::left_at(first)).unwrap();
+        let left = || glockworks_runtime::block_on(LockedFiles::left_at(first, true)).unwrap();
         let locker = Locker { family: glockworks_cluster::records::Family::Fcntl, owner: 1 };
         locked.keep_for(first, number);
         locked.add(locker, Stake::new(Kind::RecordLock, 1, 0)).unwrap();
