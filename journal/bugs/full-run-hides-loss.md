@@ -1,13 +1,10 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**With `/run` full, a crash's losses are not reported, and a lock's holder lives on**. Keep room there."
-scripts = ["full-run-hides-loss"]
+status = "fixed"
 +++
 
 # With `/run` full, a crash's losses are not reported, and a lock's holder lives on
 
-## How it shows
+## How it showed
 
 An independent tester of suspected losses found it, on release 0.5.0.
 
@@ -17,12 +14,16 @@ Right (P258, P48, P30, P2): the `fsync` fails and the holder is killed, or else 
 
 ## The cause
 
-By reading: `List::write` (crates/mount/src/durability/at_risk.rs) and `LockedFiles::write` (crates/mount/src/handles/locked_files.rs) only log ENOSPC, and set no room aside.
+In release 0.5.0: `List::write` (crates/mount/src/durability/at_risk.rs) and `LockedFiles::write` (crates/mount/src/handles/locked_files.rs) only log ENOSPC, and set no room aside.
 
-## What was tried
+## The fix
 
-Nothing yet.
+Room is set aside at the mount. Beyond that, [a change](unlisted-change-is-accepted.md) or [a lock](unlisted-holder-goes-on.md) that cannot be listed fails.
+
+## The cost
+
+Those two files have it.
 
 ## The test
 
-[`full-run-hides-loss`](../../tests/bugs/lost/full-run-hides-loss.py) is expected to fail.
+[`full-run-hides-loss`](../../tests/bugs/lost/full-run-hides-loss.py) fails without the fix.
