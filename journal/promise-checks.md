@@ -115,7 +115,7 @@ On Ceph, nodes were killed and fenced, OSDs killed and paused, and a monitor kil
 
 ### What was changed in the recorder
 
-It was adapted afresh from the original, [as at 3be1b59d](#what-was-changed-in-the-recorder), except that a pinned store excuses nothing. So it lacks the workloads and faults that were added for acc94ff6. Its old workloads and limits are as they were. [recorder.patch](recorder.patch) has the changes.
+It was adapted afresh from the original, [as at 3be1b59d](#what-was-changed-in-the-recorder), except that a pinned store excuses nothing. So it lacks the workloads and faults that were added for acc94ff6. Its old workloads and limits are as they were. The changes are now part of [the recorder](../tests/promise-check/README.md).
 Its self-test passed before the last three workloads were added.
 
 - **Workloads:** outputs published in one hot directory, while other nodes use the very names that a publisher holds as spares; names that every node looks up; tiles at the edges of spans and zones; appends with hardly a reader;
