@@ -1,5 +1,5 @@
 """One run: start a cluster, load it, break it, read everything back twice, run fsck, and judge the record."""
-import argparse, contextlib, datetime, itertools, json, os, random, re, shlex, shutil, signal, subprocess as sp, sys, threading, time
+import argparse, contextlib, datetime, itertools, json, math, os, random, re, shlex, shutil, signal, subprocess as sp, sys, threading, time
 import clients
 
 now, sleep = time.monotonic, time.sleep
@@ -7,7 +7,8 @@ MIXES = [["file"], ["names"], ["names", "names", "tree"], ["file", "file", "log"
          ["file", "log", "names", "tree", "locks", "crowd"], ["locks", "log"], ["names", "names", "crowd"], ["names", "file", "crowd"],
          ["log"], ["frames"], ["frames", "file", "names"], ["punch", "file", "log"], ["rights", "names"], ["file", "log", "rights", "punch", "locks"],
          ["publish", "publish", "popular"], ["publish", "tiles", "quiet"], ["quiet", "quiet", "log"], ["tiles", "file"], ["lists", "sweep", "names"],
-         ["handles"], ["handles", "handles", "publish"], ["handles", "tree", "lists"], ["texture", "log"], ["heirs"], ["heirs", "publish"]]
+         ["handles"], ["handles", "handles", "publish"], ["handles", "tree", "lists"], ["texture", "log"], ["heirs"], ["heirs", "publish"],
+         ["holders", "file"], ["holders", "log", "names"]]
 
 
 def make_plan(a):
@@ -30,6 +31,7 @@ def make_plan(a):
         g["user"] = r.random() < .3 and g["kind"] not in ("rights", "lists", "sweep", "handles", "heirs")
     size = "1T" if "fill_store" in (a.faults or "") else r.choice(["1G", "1G", "1G" if "fill" in (a.faults or "") else "1T"])
     size = "2G" if a.ceph else "16G" if {"streams", "sweep"} & {*mix} else size
+    [g.update(period=1000) for g in groups if g["kind"] == "holders"]
     [g.update(period=8) for g in groups if g["kind"] == "streams"]
     return dict(size=size, small_store=size == "1T" and ("fill_store" in (a.faults or "") or r.random() < .5) and not a.disk, trace=r.random() < .6, etcds=r.choice([1, 1, 1, 3]),
                 seed=a.seed, nodes=nodes, groups=groups, think=r.choice([0, 0, .001]), real=int(a.binary != "local"), without=a.without.split(","),
@@ -57,7 +59,7 @@ class Run:
         args = [s.a.binary, *args] + (["--config", s.config] if args[0] not in ("up", "down") else [])
         try:
             p = sp.run(args, capture_output=True, text=True, timeout=limit)
-            return p.returncode, p.stdout + p.stderr * (p.returncode != 0 and "--json" not in args)
+            return p.returncode, p.stdout + p.stderr * (p.returncode != 0 and not ("--json" in args and p.stdout))
         except sp.TimeoutExpired:
             return -1, "timed out"
 
@@ -497,7 +499,9 @@ class Run:
         menu = {"single": s.SINGLE, "any": s.SINGLE + s.HARSH}.get(mode) or re.split("[,+]", mode)
         kinds = menu if "+" in mode else r.choices(menu, k=r.choice([1, 2, 2, 3]) if mode == "any" else 1)
         if not s.a.faults and not s.facts["episodes"]:  # so that consecutive seeds go through every kind of fault
-            every = sorted({*s.SINGLE, *s.HARSH}) + ["kill_node"]  # 51, which has no factor in common with the 10 of `check`
+            every = sorted({*s.SINGLE, *s.HARSH})
+            while math.gcd(len(every), 10) > 1:  # `check` chooses the kind of run by a seed's last digit
+                every.append("kill_node")
             kinds = [every[s.a.seed % len(every)]]
         try:
             hosts = [p["host"] for p in json.loads(s.gw("top", "--json", "--interval", "0.15")[1])["paths"] if p["host"]]
@@ -719,7 +723,7 @@ if __name__ == "__main__":
         ap.add_argument("--work", help="a list of " + ", ".join(sorted({*clients.KINDS} - {"slot"})))
         ap.add_argument("--without", default="", help="calls to leave out, such as dotdot,punch")
         ap.add_argument("--nodes", type=int), ap.add_argument("--policy"), ap.add_argument("--folder")
-        ap.add_argument("--disk", help="keep the cluster here, and wait for a real power cut; see `power`")
+        ap.add_argument("--disk", help="keep the cluster here, and wait for a real power cut; after it, run again with the same $WORK")
         ap.add_argument("--ceph", action="store_true")
         ap.add_argument("--far", action="store_true", help="the store is 8 ms away, so that the shared cache is used")
         ap.add_argument("--agent", action="store_true", help="nodes are mounted by the helper, on machines whose power a mock fence agent cuts")

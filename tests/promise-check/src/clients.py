@@ -21,7 +21,7 @@ libc.posix_fadvise.argtypes = [C.c_int, C.c_long, C.c_long, C.c_int]
 libc.pread.argtypes = [C.c_int, C.c_long, C.c_long, C.c_long]
 
 if os.environ.get("AUDIT_FAKE_FSYNC"):  # for `selftest`: the record then says that data was synced which was not
-    os.fsync = libc.syncfs = lambda fd: None
+    os.fsync = os.fdatasync = libc.syncfs = lambda fd: None
 
 BROKEN = {"EIO", "ENOTCONN", "ECONNABORTED", "ENOLCK", "errno 512"}  # the call may or may not have taken effect
 PAGE, SHARED, FIXED = 4096, 3, 40  # All groups use the SHARED directories w/h0.., each of which has FIXED lasting names.
@@ -180,12 +180,16 @@ class Client:
         if broken:
             raise Broken
 
+    def must_stop(s) -> bool:
+        """At the end of the run, or because its node is about to be unmounted."""
+        return now() >= s.plan["end"] or os.path.exists(s.plan["stop"]) or os.path.exists(f"{s.plan['stop']}.{s.node}")
+
     def run(s):
         g, work = s.group, None
         signal.signal(signal.SIGALRM, lambda *_: None)
         if g["signals"]:  # like a profiler's ticks: a local file system never gives EINTR for these
             signal.setitimer(signal.ITIMER_REAL, .003, .003)
-        while now() < s.plan["end"] and not os.path.exists(s.plan["stop"]) and not os.path.exists(f"{s.plan['stop']}.{s.node}"):
+        while not s.must_stop():
             try:
                 s.connect()
                 if s.root is None:
@@ -418,8 +422,8 @@ class File(Work):
         c.call("msync", [off, h], lambda: ck(libc.msync(a & -PAGE, PAGE, 4)))
 
     def fsync(w, c, r):
-        fd, h = w.fd(r.choice(list(w.h) or ["rw"]))
-        c.call("fsync", [h], os.fsync, fd)
+        fd, h = w.fd(how := r.choice(list(w.h) or ["rw"]))
+        c.call("fsync", [h], os.fsync, fd) if r.random() < .7 else c.call("fsync", ["data", how, h], os.fdatasync, fd)
 
     def part(w, c, r):
         if w.h and "fsync" in w.writes and r.random() < .5:
@@ -1042,6 +1046,22 @@ class Locks(Work):
             c.call("get", [i], lambda: int.from_bytes(os.pread(w.fd, 8, i * 8), "little"))
 
 
+class Holders(Locks):
+    """Jobs that keep a shared lock through whole faults and make no call meanwhile, and one rival that keeps trying for it."""
+
+    def step(w, may_write: bool) -> None:
+        c, kind = w.c, w.c.r.choice(w.kinds)
+        if w.fd is None:
+            w.fd = c.open(w.path, os.O_RDWR | os.O_CREAT)
+        mode = "ex" if c.rank == 1 else "sh"
+        if not c.call("lock", [kind, mode, 0, 4, False], w.lock, kind, mode, 0, 4, False)[0]:
+            until = now() + (c.r.uniform(5, 40) if mode == "sh" else .01)
+            while now() < until and not c.must_stop():
+                time.sleep(.02)
+            c.call("unlock", [kind], w.lock, kind, "un", 0, 4, False)
+        time.sleep(.02)
+
+
 class Frames(Work):
     """Files of up to 6 MB, written in several ways, perhaps synced, and renamed over one of three names. Blocks are soon used again."""
     WRITES, READS = dict(render=1), dict(view=1)
@@ -1517,4 +1537,4 @@ class Streams(Frames):
         return struct.pack("q", label * 0x10001 + (0x5a << 56)) * [6, 9, 15][label % 3] * 10**6
 
 
-KINDS = dict(heirs=Heirs, handles=Handles, streams=Streams, texture=Texture, sweep=Sweep, tiles=Tiles, quiet=Quiet, slot=Slot, publish=Publish, popular=Popular, lists=Lists, crowd=Crowd, file=File, log=Log, names=Names, tree=Tree, locks=Locks, punch=Punch, frames=Frames, rights=Rights)
+KINDS = dict(holders=Holders, heirs=Heirs, handles=Handles, streams=Streams, texture=Texture, sweep=Sweep, tiles=Tiles, quiet=Quiet, slot=Slot, publish=Publish, popular=Popular, lists=Lists, crowd=Crowd, file=File, log=Log, names=Names, tree=Tree, locks=Locks, punch=Punch, frames=Frames, rights=Rights)

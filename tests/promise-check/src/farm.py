@@ -20,7 +20,8 @@ from audit import Run, now, sleep
 from machine import Machine
 
 Episode = dict[str, Any]
-NEED_THE_STORE = set("kill_store cut_disk slow_node store_away store_gone kill_node_and_store resets slow_disk bad_store_link hiccups lost_on_bridge".split())
+# These act on the store, and a machine can mount a device only once.
+NOT_ON_A_DEVICE = set("second_mount kill_store cut_disk slow_node store_away store_gone kill_node_and_store resets slow_disk bad_store_link hiccups lost_on_bridge".split())
 SPARING = [["fence"], ["kill_node"]]  # alone, these leave a machine that can bring proof
 VARIABLES = {f"GLOCKWORKS_{name}" for name in ("NODE", "ADDRESS", "INCARNATION", "CAUSE")}
 
@@ -31,7 +32,7 @@ def output(*words: str) -> str:
 
 class Farm(Run):
     SINGLE = Run.SINGLE + ("umount " * 8 + "power_off " * 4 + "force_umount remount second_mount").split()
-    HARSH = Run.HARSH + "umount_all umount_all umount_fencer umount_fencer failing_agent power_off_all".split()
+    HARSH = Run.HARSH + "umount_all umount_all umount_fencer umount_fencer umount_without_etcd failing_agent power_off_all".split()
 
     def __init__(self, arguments: argparse.Namespace) -> None:
         super().__init__(arguments)
@@ -43,8 +44,8 @@ class Farm(Run):
         self.plan["farm"] = ["agent"] + ["device"] * bool(arguments.device)
         if arguments.device:
             self.plan.update(size="1G", small_store=False)
-            self.gigabytes = 1
-            self.SINGLE, self.HARSH = ([x for x in some if x not in NEED_THE_STORE] for some in (self.SINGLE, self.HARSH))
+            self.gigabytes = 4
+            self.SINGLE, self.HARSH = ([x for x in some if x not in NOT_ON_A_DEVICE] for some in (self.SINGLE, self.HARSH))
 
     # ---- Setting up
     def create(self, flags: list[str]) -> tuple[int, str]:
@@ -71,6 +72,7 @@ class Farm(Run):
     def configure(self, name: str) -> str:
         text = Path(f"{self.c}/cluster.toml").read_text()
         text = text.replace('fence_agent = "none"', f'fence_agent = "{Path(__file__).with_name("agent")}"')
+        text = text.replace('folder = "store"', f'folder = "{self.c}/store"')
         listed = ", ".join(f'"{x}" = {{}}' for x in self.nodes)
         text = re.sub(r"(?m)^# machines =.*", f"machines = {{ {listed} }}", text)
         if self.a.device:
@@ -79,12 +81,15 @@ class Farm(Run):
             text += f'[device]\npath = "{self.attach()}"\nfencing = "agent"\n'
             if name == "server":  # `grow` joins under this machine's own name
                 text = text.replace("\nmachines = {", f'\nmachines = {{ "{os.uname().nodename}" = {{}},')
-        Path(path := f"{self.c}/{name}.toml").write_text(text)
-        return path
+        (folder := Path(self.c, name)).mkdir()
+        (folder / "cluster.toml").write_text(text)
+        for shared in "tls", "trace":
+            (folder / shared).symlink_to(f"../{shared}")
+        return str(folder)
 
     def attach(self) -> str:
         """One more loop device over the one file. It goes when this process does."""
-        output("truncate", "-s", "1G", self.disk)
+        output("truncate", "-s", f"{self.gigabytes}G", self.disk)
         self.devices.append(path := output("losetup", "--find", "--show", "--sector-size", str(self.a.device), self.disk))
         os.open(path, os.O_RDONLY)
         output("losetup", "--detach", path)
@@ -103,6 +108,8 @@ class Farm(Run):
                 self.machine(name).start()
             servers = ",".join({*names} - {*self.nodes})
             return super().gw(*words[:-1], servers) if servers else (0, "")
+        for machine in self.machines:  # first, since `up` waits for masters, which may wait for a fencing
+            machine.start()
         outcome, deadline = super().gw(*words), now() + 60
         while waiting := [m for m in self.machines if not (m.daemon() and m.is_mounted())]:
             if now() > deadline:
@@ -198,7 +205,8 @@ class Farm(Run):
         has_lost = any(node == machine.number for node, *_ in self.facts["losses"]) or \
             any(x.get("full") or x["chaos"] or machine.number in x["victims"] for x in self.facts["episodes"])
         if complaint and e["single"] and "is busy" not in complaint and not (has_lost and "not synced may be lost" in complaint):
-            self.trouble(f"{what} fails", f"{complaint} in {e['what']}")
+            is_inherited = "not synced may be lost" in complaint and any(x.get("twice") == machine.number for x in self.facts["episodes"])
+            self.trouble("a new mount reports a loss of the detached one's changes" if is_inherited else f"{what} fails", f"{complaint} in {e['what']}")
         return complaint
 
     def unmount(self, e: Episode, machine: Machine) -> None:
@@ -215,7 +223,8 @@ class Farm(Run):
             return
         self.facts["unmounts"].append([machine.number, began, now()])
         if e["single"]:
-            members = [node["name"] for node in json.loads(self.gw("status", "--json")[1])["nodes"]]
+            has_view = any(map(self.pids, self.etcds))
+            members = [node["name"] for node in json.loads(self.gw("status", "--json")[1])["nodes"]] if has_view else []
             if machine.name in members or {*daemon} & {*machine.processes()}:
                 self.trouble("umount returns before the node has left", f"{machine.name} in {e['what']}")
 
@@ -247,6 +256,15 @@ class Farm(Run):
                     return self.trouble("a crashed node is not started again", str(e["what"]))
                 sleep(.1)
 
+    def f_grow(self, e: Episode, r: Random) -> None:
+        if not self.devices:
+            return super().f_grow(e, r)
+        self.gigabytes += 1
+        os.truncate(self.disk, self.gigabytes << 30)
+        for device in self.devices:
+            output("losetup", "--set-capacity", device)
+        self.order(e, "grow")
+
     def f_umount(self, e: Episode, r: Random) -> None:
         self.cycle(e, self.bystander(e, r), r)
 
@@ -268,6 +286,14 @@ class Farm(Run):
             others = [m for m in self.machines if m is not dead]
             list(pool.map(self.cycle, [e] * len(others), others, [Random(r.random()) for _ in others]))
 
+    def f_umount_without_etcd(self, e: Episode, r: Random) -> None:
+        machine = self.bystander(e, r)
+        self.kill(e, self.etcds)
+        with self.vacated(machine, r):
+            self.unmount(e, machine)
+            self.revive(e, self.etcds, 14)
+            self.gw("up", self.c)
+
     def f_force_umount(self, e: Episode, r: Random) -> None:
         machine = self.machine(self.victim(e, r))
         self.killed.add(machine.name)
@@ -287,7 +313,7 @@ class Farm(Run):
     def f_second_mount(self, e: Episode, r: Random) -> None:
         """After `umount -l`, the old jobs go on with the old node, beside a new one on the same folder."""
         machine = self.bystander(e, r)
-        old = machine.daemon()[:1]
+        e["twice"], old = machine.number, machine.daemon()[:1]
         self.complete(e, machine, "umount -l", machine.helper("umount", "-l", machine.mount_point))
         self.complete(e, machine, "mount", machine.mount())
         sleep(r.choice([0, 3]))

@@ -134,7 +134,9 @@ class Judge:
                 j.flag("a client died, and no node logged it", f"c{cid} on node-{node} at {t - j.zero:.2f}: {code}")
         for node, t, pid, why in j.f["kills"]:
             calls, text = by_cid.get(j.f["pids"].get(str(pid))), f"c{j.f['pids'].get(str(pid))} by node-{node} at {t - j.zero:.3f}: {why}"
-            if not calls or calls[0].node != node or not any(began < t < max([at] + [e["end"] for e in j.episodes if e["start"] == began]) + 3 for at, began, _ in j.losses[node]):
+            if any(e.get("twice") == node and e["start"] < t < e["end"] and not any(e["start"] <= at <= e["end"] for at, *_ in j.losses[node]) for e in j.episodes):
+                j.flag("a new mount kills a holder on the detached one", text)
+            elif not calls or calls[0].node != node or not any(began < t < max([at] + [e["end"] for e in j.episodes if e["start"] == began]) + 3 for at, began, _ in j.losses[node]):
                 j.flag("a kill of a stranger, or outside a fault", text)
             elif "lock" in why:
                 held = 0
@@ -300,6 +302,8 @@ class Judge:
                         pass
                     elif o.op in SYNCS and lost and told[(once := (o.cid, o.op == "syncfs" or o.key, lost[-1]))] < 2:
                         told[once] += 1  # a loss is reported once through a handle and once to a thread, however late
+                    elif o.err == "EIO" and (o.op in SYNCS or "sync" in o.args) and any(e.get("twice") == o.node and e["start"] < o.since for e in j.episodes):
+                        j.flag("a new mount reports a loss of the detached one's changes", where)
                     elif o.err == "EIO" and (o.op in ("fsync", "msync", "close") or "sync" in o.args) and j.raced(o, "fallocate"):
                         j.flag("a sync fails after a punch beside its node's mapping", where)
                     elif o.err == "EIO" and (o.op in ("fsync", "msync", "close") or "sync" in o.args) and j.raced(o, "pinned"):
@@ -336,7 +340,7 @@ class Judge:
     def fencings(j) -> None:
         """Each must take its steps in order. With an agent, its machine must have lost its power, or joined again, before the replay."""
         log = sorted(j.f["members"], key=lambda x: x["t"])
-        for done in [x for x in log if x["event"] == "fencing done" and "slot" in x]:
+        for done in [x for x in log if x["event"] == "fencing done" and "slot" in x and not x.get("cause", "").startswith("it left")]:
             j.ops.add("fencing")
             own = [x for x in log if x["member"] == done["member"] and x["t"] <= done["t"]]
             steps = [x.get("step", x["event"]) for x in own]
@@ -349,7 +353,7 @@ class Judge:
                 node = int(done["node"][5:])
                 cleared = [t for n, t in j.f["agent"] if n == node] + [t for n, t, _ in j.f["unmounts"] if n == node] + \
                     [x["t"] for x in log if x["event"] == "joined" and x["node"] == done["node"]]
-                if "left" not in done["cause"] and not any(joined < t < done["t"] + .5 for t in cleared):
+                if not any(joined < t < done["t"] + .5 for t in cleared):
                     j.flag("locks leave a machine that has power and no proof", f"at {done['t'] - j.zero:.2f}: {done}")
 
     # ---- The trace of lock modes, read as docs/trace.md says
@@ -384,9 +388,9 @@ class Judge:
         refused = [o for o in calls if o.op in ("fsync", "msync") and o.err == "ENOSPC"]  # a loss is reported only once
         reports = j.reports(calls)
         j.expose(changes, lambda o: [o] if o.op == "write" and o.args[3] == "sync" and not o.err else
-                 (s for s in syncs if s.op == "fsync" or o.op == "mswap" and s.args[0] == o.args[0]),
+                 (s for s in syncs if s.op == "fsync" and (o.op != "set" or s.args[0] != "data") or o.op == "mswap" and s.args[0] == o.args[0]),
                  lambda o, s: reports(o, s) or o.args[-1] == s.args[-1] and not any(x.node == o.node and o.t0 < x.t1 and x.t0 < s.t1 for x in refused),
-                 lambda o, s: s.op == "fsync" and o.op in ("mswap", "set"))
+                 lambda o, s: s.op == "fsync" and (o.op in ("mswap", "set") if s.args[0] != "data" else o.op == "mswap" and s.args[1] not in ("rw", "ro")))  # those get mapped
         sound = {o.args[2 if o.op == "write" else 1] for o in changes if o.op in ("write", "mswap", "set") and not o.loss and not o.err}
         regs, ghosts = collections.defaultdict(list), {}  # ghosts: (tag, node) of stores that may live only in that node's kernel
         sizes = sorted({o.res[0] for o in calls if o.op == "stat" and not o.err} | {o.res for o in calls if o.op in ("seekend", "lockend", "fionread") and not o.err})
@@ -788,6 +792,16 @@ class Judge:
                     [(o, None, lambda s, v=o.args[1]: (v,), False) if o.op == "put" else (o, lambda s, v=o.res: s == v, None, False)
                      for o in calls if (o.op == "put" or o.op == "get" and not o.err) and o.args[0] == i])
 
+    def holders(j, key: str, calls: list[Call]) -> None:
+        """As locks; and whoever had one before its node was lost must be dead by the time that node works again."""
+        j.locks(key, calls)
+        held: dict[int, Call] = {}
+        for o in calls:
+            if (lock := held.pop(o.cid, None)) and any(lock.t1 < e["start"] < t < e["end"] < o.t0 for e in j.episodes for node, t, *_ in j.f["losses"] if node == o.node):
+                j.flag("a holder outlives its lock", f"{key}\n{lock.show(j.zero)}\n{o.show(j.zero)}")
+            if o.op == "lock" and not o.err:
+                held[o.cid] = o
+
     # ---- Frames
     def frames(j, key, calls):
         renders, whole = {o.args[0]: o for o in calls if o.op == "render"}, {}
@@ -910,7 +924,7 @@ class Judge:
         for promise, text in j.f["trouble"]:
             j.flag(promise, text)
         j.calls()
-        j.ops |= {k.split(".")[0] for k in j.keys} & {"lists", "slot"} | {"killed" for _ in j.f["kills"]} | {"peers" for n in j.f["notes"] if n.endswith("from peers") and n[0] != "0"}
+        j.ops |= {k.split(".")[0] for k in j.keys} & {"lists", "slot", "holders"} | {"killed" for _ in j.f["kills"]} | {"peers" for n in j.f["notes"] if n.endswith("from peers") and n[0] != "0"}
         os.path.exists(f"{j.record}/trace") and j.trace()
         for key, calls in j.keys.items():
             key == "-" or getattr(j, key.split(".")[0])(key, calls)

@@ -75,7 +75,7 @@ class Machine:
     def mount(self, more: str = "rw") -> sp.Popen[str]:
         cluster = f"{self.folder}/cluster"
         options = f"_netdev,timeout=0,name={self.name},address={self.address},log={cluster}/log/{self.name}.log,{more}"
-        return self.helper("mount", f"{cluster}/{self.name}.toml", self.mount_point, "-o", options)
+        return self.helper("mount", f"{cluster}/{self.name}", self.mount_point, "-o", options)
 
     def start(self) -> None:
         """Begins to mount, unless a node is running, or is about to be started again."""

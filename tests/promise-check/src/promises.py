@@ -40,7 +40,7 @@ PROMISES = {
     280: ("a lock from SEEK_END", "lockend", ""), 286: ("lists are inherited", "inherited got", ""),
     69: ("the steps of a fencing", "fencing", ""), 71: ("locks wait for the agent", "agent", NODE), 111: ("mount and remount", "agent", ""),
     132: ("only an agent fences", "device", NODE), 138: ("a crashed node is restarted", "agent", "kill_node"), 139: ("umount's flags", "agent", "force_umount second_mount"),
-    140: ("a read-only mount", "agent", "remount"), 264: ("proof spares a machine", "agent", "fence kill_node"), 267: ("what the agent is told", "agent", "power_off freeze kill_three"),
+    140: ("a read-only mount", "agent", "remount"), 260: ("holders of lost locks die", "holders", NODE), 264: ("proof spares a machine", "agent", "fence kill_node"), 267: ("what the agent is told", "agent", "power_off freeze kill_three"),
     269: ("a failed agent is tried again", "agent", "failing_agent"), 352: ("each fencing is logged", "fencing", "")}
 PROMISES |= {number: (check.__name__.replace("_", " "), f"spot{number}", "") for number, check in SPOTS.items()}
 
@@ -72,12 +72,15 @@ BREAKS = [
     ("^impossible error: inherited E(NOENT|STALE) .its node was fenced", [19, 27], "freed-directorys-descriptor-gives-estale"),
     ("^healthy node fenced, as faults overlapped", [73], "overlapping-faults-fence-nodes"),
     ("^a handle is stale where any other call would give EIO", [45, 162], "outage-makes-handle-stale"),
+    ("^(10 s|error on a healthy).*[(]umount_without_etcd", [84, 112], "unmount-without-etcd-fails-rmdir"),
+    ("^a new mount kills", [139, 262], "new-mount-kills-live-holders"),
+    ("^a new mount reports", [37, 139], "new-mount-raises-false-alarm"),
     ("^a handle is stale on a dead mount", [49, 162], "dead-mount-makes-handle-stale"),
 ] + [(pattern, numbers, None) for pattern, numbers in [
     *((f"^the spot check of P{number} ", [number]) for number in SPOTS),
     ("^a fencing skips", [69]), ("^a fencing is not logged", [352]), ("^locks leave a machine", [5, 71, 132]), ("^a healthy machine loses", [73]),
     ("could bring proof", [264]), ("^the agent is told", [267]), ("^(re)?mount fails", [111]), ("^umount (fails|returns)", [112]), ("^umount -|^a detached node", [139]),
-    ("^a read-only mount", [140]), ("is not started again", [138]),
+    ("^a read-only mount", [140]), ("is not started again", [138]), ("^a holder outlives", [30, 260]),
     ("snapshot cannot", [231]), ("of a snapshot|^a snapshot has|in a snapshot", [170]), ("^sudden.*hides a loss", [48, 258]), ("^sudden.*node saw", [42]),
     ("^sudden.*rmdir made", [203]), ("rename that survived|rename outlived", [21, 201]), ("^sudden.*syncdir", [2, 39]), ("^sudden.*syncfs", [2, 40]),
     ("^sudden.*store that another node's", [2, 255]), ("^sudden.*(idle|survivor did)", [41]), ("^sudden.*covered", [2, 38]), ("^sudden.*hole", [200]),
