@@ -296,6 +296,8 @@ class Judge:
                     dead_handle = any(connected < t + 1 and (what not in MAPPED or o.err != "EIO") for t, what in lost)
                     if o.op == "connect" and o.err == "ENOENT" and es and all(e["kinds"] == ["kill_node"] and "forced" not in str(e["what"]) for e in es):
                         j.flag("the bare mount point shows while a crashed node starts again", where)
+                    elif o.op == "connect" and o.err == "ENOENT" and any(e.get("twice") == o.node for e in es):
+                        pass  # the folder is bare between the two mounts
                     elif o.op == "lockend" and o.err == "ENOLCK" and not j.may_fail(o):
                         j.flag("a lock counted from SEEK_END gives ENOLCK", where)
                     elif dead_handle or o.err == "NOREPLY" or excused and j.may_fail(o):
