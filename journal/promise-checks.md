@@ -5,8 +5,8 @@ about = "by an outside recorder"
 
 # Checks of the numbered promises
 
-An outside recorder checks [the numbered promises](../docs/numbered-promises.md). It was written without sight of the code, and is not part of this project.
-Each run starts a cluster of 3 to 9 nodes, loads it for 25 s while parts of it fail, and judges what every client sent and got back. It can judge 67 of the promises.
+[An outside recorder](../tests/promise-check/README.md) checks [the numbered promises](../docs/numbered-promises.md). It was first written without sight of the code, and kept outside the project until after 0.5.0.
+Each run starts a cluster of 3 to 9 nodes, loads it for 25 s while parts of it fail, and judges what every client sent and got back. It can judge 112 of the 286 promises.
 Known bugs are not excused. *Kept* means only that these runs did not show otherwise, and the [known issues](../docs/known-issues.md) break several promises that are kept here.
 
 | Commit | Runs | Clean | Faults | Calls | Broken | Kept | Not checked |
@@ -30,9 +30,52 @@ Known bugs are not excused. *Kept* means only that these runs did not show other
 | 8f928375 to acc94ff6 | 104 | 92 | 462 | 8.5 million | 5 | 58 | 85 |
 | a63ab11f to 4775ebaf | 99 | 86 | 484 | 10.7 million | 13 | 54 | 90 |
 | f5e8b610 | 55 | 46 | 254 | 5.6 million | 8 | 59 | 111 |
+| 1b0ceb9c | 256 | 204 | 3,971 | 18.9 million | 14 | 77 | 195 |
+| 0.5.0, with an agent | 82 | 69 | 329 | 5.2 million | 12 | 97 | 177 |
 
 The rows do not compare directly, since they have different shares of runs that were aimed at one kind of call or fault. They give the recorder's own counts, and nothing else.
 Since 4bf0b25, 30 *extra checks* from outside have tried most of the promises that it cannot judge, each on a cluster of its own. Promises are judged by their first wording, and no later note excuses anything.
+
+## Release 0.5.0, with a fence agent
+
+This was the first check with the mount helpers, clean unmounts and a mock fence agent, which 62 of the 82 runs had. Of those, 32 were on loop devices. Up to four ran at once, on three cores of an overloaded machine.
+Most left out the calls that show the commonest known bugs. **Of the 112 promises that the recorder judges, 12 were broken.** No run exercised P53, P190 or P220.
+
+No run showed conflicting modes, a stale read, synced or unmounted data lost, a healthy node fenced or switched off, a panic or an unclean `fsck`.
+The longest call took 3.1 s with no fault, 14.8 s on a bystander of one fault, and 25.4 s in all. Two of the 136,701 histories were too tangled to decide.
+
+| Bug | Promises that it broke | Runs | To see it |
+|---|---|---|---|
+| `new-mount-kills-live-holders`, new | P139, P262 | 1 | `--agent --faults second_mount --work holders,file,log` |
+| `new-mount-raises-false-alarm`, new | P37, P139 | 1 | The same |
+| `spared-node-returns-late-on-device`, new | P79, P81 | 3 | `--device 4096 --faults lossy` |
+| In one of those, a bystander waited 10.8 s. P17 lets a SAN and an agent add their time, but the judge does not | P17, P79 | 1 | The same |
+| `unmount-without-etcd-fails-rmdir` | P84, P112 | 1 | `--agent --faults umount_without_etcd --work names,rights,holders` |
+| [A ring's write gives `EAGAIN`](bugs/racing-ring-write-is-in-doubt.md) | P19, P37 | 5 | |
+| [A punch gives `EBUSY`, or fails a sync](bugs/punch-beside-faults-gives-ebusy.md) | P19, P25, P37, P275 | 3 | |
+| [A zeroing gives `EBUSY`](bugs/zeroing-beside-truncate-gives-ebusy.md) | P19, P37, P275 | 1 | |
+| [A lock on a directory](bugs/directory-lock-two-holders.md) | P30 | 2 | |
+
+Four more new bugs came from reading the code for these faults, and only their scripts show them: `holder-outlives-detached-node` (P30, P260), `one-reboot-is-taken-for-power-cut` (P17, P72),
+`unmounted-machine-loses-power` (P73, P112) and `snapshot-mount-ignores-config-name` (P231). A discarded run gave the lead to the last.
+
+### What was changed, and what went wrong
+
+The recorder gained the farm, ten faults, `fdatasync`, jobs that keep their locks, nine spot checks, and a judge of each fencing's steps. That made 21 more promises.
+Its self-test passes, with three new kinds of lie. Nothing in it doctors the spot checks, or the farm's own checks of `umount` and the agent.
+
+It grew during the runs, and eleven early ones are left out. Two were trials, and one was run again once its bugs had names. Eight met mistakes of the new harness:
+it mounted a device twice, gave `grow` a size for a device, hid the store's folder from `fsck`, or waited for masters before starting the nodes that those needed.
+Two more records were judged again, after false alarms about a member that had left and a folder that was bare between two mounts.
+
+- On a device no trace has the `fence` events that [the trace's rules](../docs/trace.md) need. The judge takes them from the fencer's log.
+- The check of P71 and P132 takes any later join of a machine for its proof. A false proof would show only as a stale read, or a holder that lives.
+- Not tried: reservations, a device that stalls or fails, an agent together with Ceph, and `sudden` on such a farm.
+
+## At 1b0ceb9c
+
+This check of 0.5.0 judged 91 promises, in 178 runs under load, 73 of `sudden` and 5 of `twin`. No run lost synced data, or data that another node had seen.
+It found eight new bugs. Three come from the end that a lapsed lease hides, four give `ESTALE` for the handle of a file that has a name, and one gives it for a freed directory's descriptor.
 
 ## At f5e8b610
 
