@@ -18,7 +18,7 @@ By reading, these escape too:
 - A worker that is older than the lock, and is only told what to do.
 - A process of another user than the one who locked, unless that was root or a holder has started it. Otherwise any job could end its launcher, by locking the log that it was handed.
 - Any holder on a node that was detached by `umount -l`, if its folder has been mounted again and all three of its processes are then killed.
-- Process 1, and one that has the description only in flight on a socket, or registered with an `io_uring`.
+- Process 1, and one of root's that did not take the lock and has the description only in flight on a socket, or registered with an `io_uring`.
 
 ## The cause
 

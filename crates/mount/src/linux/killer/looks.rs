@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 
 use crate::linux::procfs::{self, Unseen, field_of};
 use crate::linux::regions::Region;
-use crate::linux::stakes::{Stake, Suspect, Use, Verdict};
+use crate::linux::stakes::{Kind, Stake, Suspect, Use, Verdict};
 use crate::linux::subordinates::Subordinates;
 use crate::linux::tags;
 
@@ -70,8 +70,13 @@ impl Losses {
         };
         let first = threads[0];
         for &thread in threads {
-            if thread == first || !tags::share_descriptors([first, thread]) {
-                unless_ended(self.examine_descriptors(thread, judge))?;
+            if (thread == first || !tags::share_descriptors([first, thread]))
+                && unless_ended(self.examine_descriptors(thread, judge))? == Some(true)
+            {
+                let locks = self.concerning(suspect).filter(|it| it.kind == Kind::DescriptionLock);
+                locks
+                    .filter(|it| it.points_to(suspect))
+                    .for_each(|it| report(it, Verdict::LostUnlessClosed));
             }
         }
         unless_ended(examine_mappings(first, judge))?;
@@ -79,11 +84,12 @@ impl Losses {
         users_if_running(first)?.map(drop).ok_or(Unseen::Unreadable)
     }
 
+    /// Returns whether it has others that cannot be seen: registered with a ring, or queued on a socket.
     fn examine_descriptors(
         &self,
         thread: u32,
         judge: impl Fn(u64, u64, Use),
-    ) -> Result<(), Unseen> {
+    ) -> Result<bool, Unseen> {
         let examine = |descriptor| {
             let about = procfs::read_about_thread(thread, &format!("fdinfo/{descriptor}"))?;
             let number = |name, base| u64::from_str_radix(field_of(&about, name)?, base).ok();
@@ -96,10 +102,11 @@ impl Losses {
                 let device = procfs::device_behind(thread, descriptor)?;
                 judge(device, inode, Use::Descriptor { access, may_have_tag });
             }
-            Ok(())
+            Ok(["UserFiles:", "scm_fds:"].into_iter().any(|name| number(name, 10) > Some(0)))
         };
         let descriptors = procfs::numbers_in(&format!("{thread}/task/{thread}/fdinfo"))?;
-        descriptors.into_iter().try_for_each(|it| unless_ended(examine(it)).map(drop))
+        let mut answers = descriptors.into_iter().map(|it| unless_ended(examine(it)));
+        answers.try_fold(false, |hides_some, answer| Ok(answer? == Some(true) || hides_some))
     }
 }
 
