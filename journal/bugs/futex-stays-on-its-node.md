@@ -1,32 +1,38 @@
 +++
-status = "open"
-class = "hangs"
-grave = true
-issue = "**A program that waits on a semaphore, mutex or condition variable in a mapped file is never woken from another node.** Use file locks between nodes."
-scripts = ["futex-stays-on-its-node"]
+status = "fixed"
 +++
 
 # A semaphore or mutex in a mapped file wakes no waiter on another node
 
-## How it shows
+## How it showed
 
-A program that waits on a process-shared semaphore, mutex or condition variable in a mapped file is never woken from another node. Use file locks between nodes.
-
-An independent tester of the clients found it. A `sem_wait` was still asleep 34 s after another node's `sem_post`. On one node it woke.
+An independent tester of the clients found it. A `sem_wait` on a semaphore in a mapped file was still asleep 34 s after another node's `sem_post`. On one node it woke.
+Another found that LMDB hung with writers on two nodes, and no fault.
 
 ## The cause
 
 These wait in `futex`. Linux names a shared futex by its own inode and the place in the file (`get_futex_key`), and a wake-up searches only that kernel's table of waiters. Neither call reaches the file system, and a waiter is not woken when its page is dropped.
 
-## What was tried
+## The fix
 
-Nothing was built. A node hears of neither call, and cannot refuse them, since a futex is just a word in an ordinary mapping.
-One partial fix is left to try: after another node has written a page, the daemon could map it and wake the waiters on each word that has changed. It would have to fetch every such page at once, and would miss a word that had changed back.
+Another node can change the word only by taking its page. So after a recall of a writable page, the daemon looks in `/proc` for threads that wait on a shared futex in one of its files (`supervisor::waker`).
+A short-lived process maps each such page, and wakes the word's waiters if it no longer has the value that they expected.
 
-## The verdict
+| Option | Verdict |
+|---|---|
+| Fetch every recalled page again, and wake on each word that has changed | It would bounce every shared page for good. Not built |
+| Wake from a thread of the daemon | `futex` faults the page in, and can hold the process's memory lock while it waits for that same daemon. Not built |
+| Interrupt the waiter by `ptrace`, so that its call starts over | It fails under a debugger. Not built |
+| **A process of its own, only when a waiter has been seen** | Four LMDB writers on two nodes made 400 commits in 3.6 s, where they had hung |
 
-A futex's key is one kernel's inode, and no file system hears of a wait. The same holds for GFS2.
+A word that has changed and changed back wakes nobody. For a mutex that means a new holder, whose unlock changes it again.
+
+## The cost
+
+A wake-up from another node takes from 10 ms to about 2 s. A process's first takes longer where a search of the machine takes over 10 ms, since searches get a hundredth of a processor, and where more than eight nodes share a machine.
+Searches run only while writable pages are being recalled, and three more times. Idle waiters on two nodes pass their page to and fro once a second. `inotify` sees the waker open and close the file.
+[Some kinds of wait](priority-mutex-stays-on-its-node.md) are not covered.
 
 ## The test
 
-[`futex-stays-on-its-node`](../../tests/bugs/stuck/futex-stays-on-its-node.py) is expected to fail.
+[`futex-stays-on-its-node`](../../tests/bugs/stuck/futex-stays-on-its-node.py) fails without the fix. So does [`lmdb-writers-hang`](../../tests/bugs/stuck/lmdb-writers-hang.py).

@@ -12,7 +12,7 @@ use futures::StreamExt;
 use glockworks_cluster::Origin;
 use glockworks_cluster::observer::Observer;
 use glockworks_fs::interface::{Operations, UpperCache};
-use glockworks_runtime::{now, sleep, timeout};
+use glockworks_runtime::{Tasks, now, sleep, timeout};
 use nix::errno::Errno;
 use scopeguard::ScopeGuard;
 
@@ -72,6 +72,7 @@ pub struct Mount {
     writes_from_copies: bool,
     shortfalls: Vec<&'static str>,
     served: Option<mount_table::Served>,
+    chores: Tasks,
 }
 
 impl Mount {
@@ -153,6 +154,7 @@ impl Mount {
             writes_from_copies,
             shortfalls,
             served: None,
+            chores: Tasks::default(),
         })
     }
 
@@ -275,6 +277,7 @@ impl Mount {
         self.service.connect(membership, &self.mount_point, connection).await;
         self.service.cache.background.attach(connection);
         tuning::limit_dirty_bytes(connection, self.dirty_bytes);
+        self.chores.spawn(self.service.cache.link.clone().wake_waiters(connection));
         (self.on_mounted)();
         Ok(served)
     }

@@ -115,7 +115,8 @@ impl Budget {
     }
 }
 
-fn time_used() -> Duration {
+/// By this thread.
+pub fn time_used() -> Duration {
     ClockId::CLOCK_THREAD_CPUTIME_ID.now().expect("Linux always has this clock").into()
 }
 

@@ -69,7 +69,7 @@ pub fn open_to_write(path: &str) -> io::Result<File> {
     open_with(path, OFlags::WRONLY)
 }
 
-fn open_with(path: &str, flags: OFlags) -> io::Result<File> {
+pub(super) fn open_with(path: &str, flags: OFlags) -> io::Result<File> {
     Ok(openat(mount()?, path, flags | OFlags::CLOEXEC, Mode::empty())?.into())
 }
 

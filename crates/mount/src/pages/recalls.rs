@@ -432,6 +432,7 @@ impl PageCache {
 
     /// The supervisor has emptied the kernel's cache.
     pub fn all_pages_gone(&self) {
+        self.link.note_writable_page_left();
         self.streams.borrow_mut().drop_all();
         self.retained.borrow_mut().note_fencing();
         let inodes = self.inodes.all();
@@ -453,6 +454,9 @@ impl PageCache {
             let pages = cached.pages.as_mut().filter(|_| !range.is_empty())?;
             let recall = self.number();
             if let Some(span) = pages.take(recall, &range, which) {
+                if span.may_be_dirty {
+                    self.link.note_writable_page_left();
+                }
                 self.plan(inode, pages, &span);
             }
             pages.pieces.iter().any(|piece| overlap(&piece.pages, &range)).then(|| {

@@ -21,7 +21,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 
 use super::board::{Board, Row};
 use super::channel::{self, Charge, Order, Passed, Report};
-use super::{Proof, Starting, ends, last_purge, reap, start_as};
+use super::{Proof, Starting, ends, last_purge, reap, start_as, waker};
 use crate::fuse::device::Device;
 use crate::fuse::request::Request;
 use crate::linux::bell::Bell;
@@ -55,6 +55,7 @@ struct State {
     refused: Cell<bool>,
     gone: Cell<bool>,
     changed: Notify,
+    writable_page_left: Notify,
 }
 
 type Channel = (UnboundedSender<Order>, UnboundedReceiver<Report>);
@@ -132,6 +133,7 @@ impl Link {
             refused: Cell::new(false),
             gone: Cell::new(false),
             changed: Notify::new(),
+            writable_page_left: Notify::new(),
         }));
         let own = link.clone();
         spawn(async move {
@@ -201,6 +203,18 @@ impl Link {
     /// Call while there is no lease, with the masters' silence.
     pub fn publish_silence(&self, silence: Duration) {
         self.0.board.publish_silence(silence);
+    }
+
+    /// Another node may now change a word on which one of this machine's threads is waiting.
+    pub fn note_writable_page_left(&self) {
+        self.0.writable_page_left.notify_one();
+    }
+
+    /// Goes on for good, where there are real processes.
+    pub async fn wake_waiters(self, device: u64) {
+        if let Some(starter) = &self.0.starter {
+            waker::tend(&starter.arguments, device, &self.0.writable_page_left).await;
+        }
     }
 
     pub fn sentry(&self) -> Option<Sentry> {

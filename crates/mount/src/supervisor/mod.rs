@@ -20,6 +20,7 @@ mod proof;
 mod purge;
 mod sentry;
 mod undertaker;
+mod waker;
 
 use std::ffi::{CString, OsStr, OsString};
 use std::future::pending;
@@ -96,8 +97,10 @@ fn reap(process: Starting) -> impl Future<Output = ()> {
 pub fn supervise() -> Result<(), MountError> {
     let input = io::stdin().as_fd().try_clone_to_owned().map_err(MountError::Supervisor)?;
     let socket = UnixStream::from(input);
-    if std::env::args_os().next().is_some_and(|name| name == undertaker::NAME) {
-        return undertaker::run(socket).map_err(MountError::Supervisor);
+    match std::env::args_os().next().as_deref().and_then(OsStr::to_str) {
+        Some(undertaker::NAME) => return undertaker::run(socket).map_err(MountError::Supervisor),
+        Some(waker::NAME) => return waker::run(socket).map_err(MountError::Supervisor),
+        _ => {}
     }
     let run = async {
         let _namespace = mount_table::hold_namespace()?;
