@@ -3,14 +3,15 @@
 use std::any::Any;
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 
-use glockworks_fs::interface::InodeId;
+use glockworks_fs::interface::{InodeId, Loss, LossCounts};
 use glockworks_runtime::Instant;
 use nix::errno::Errno;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
-use super::locked_files::{Entry, LockedFiles};
+use super::locked_files::LockedFiles;
 use super::lockers::{Locker, Lockers};
 use super::long_appends::{Refused, Unfinished};
 use super::programs::Claim;
@@ -18,6 +19,7 @@ use crate::durability::exposure::{Exposure, Legacy};
 use crate::durability::losses::Losses;
 use crate::linux::killer::Barred;
 use crate::linux::stakes::{Kind, Stake};
+use crate::linux::tags::Tag;
 
 /// For each user but root. An open file keeps about 2 KiB of the daemon's memory in use.
 const MOST_HANDLES: usize = 1 << 17;
@@ -76,8 +78,6 @@ pub struct Opener {
     pub is_nfs_server: bool,
     pub account: u32,
     pub thread: u32,
-    /// As [`Stake::opened`].
-    pub at: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -100,8 +100,8 @@ struct Handle {
     broken: bool,
     /// Its last append landed elsewhere than the kernel believes, which has moved the position wrongly.
     is_astray: bool,
-    /// A lock is being waited for through it, or was when the node failed.
-    is_waiting: bool,
+    /// From when its description is first to be locked.
+    tag: Option<Arc<Tag>>,
     /// Spans the pages that the kernel has asked for through it, if it can be mapped writable.
     faulted: Option<Range<u64>>,
     /// The count of write-backs when it was opened, and when each thread last read through it.
@@ -116,25 +116,21 @@ struct OpenFile {
     broken_readers: usize,
     writable: usize,
     mappable: usize,
-    /// How many handles have each [`Claim`].
+    /// How many handles have each [`Claim`] that comes with an open.
     claims: [usize; 2],
+    /// The handles behind [`Claim::Wal`], whether they can write or not.
+    wal_users: BTreeSet<u64>,
     /// The handles whose claims were not waited for, and may have been refused.
     doubted: BTreeSet<u64>,
     lockers: Lockers,
-    /// A description has been locked, so all of the handles are among the `locked` from now on.
-    is_listed: bool,
     last_write_back: u64,
     append: Option<Unfinished>,
     refused: Refused,
-}
-
-impl Handle {
-    fn stake(&self, number: u64) -> Stake {
-        let (inode, access) = (self.inode.0, self.access as u16);
-        let Opener { thread: opener, at: opened, .. } = self.opener;
-        let kind = if self.is_waiting { Kind::Waiting } else { Kind::Open };
-        Stake { inode, handle: number, opened, opener, access, kind, ..Stake::default() }
-    }
+    /// Those in its record that came before it was opened here, or that `losses` has been given.
+    known_losses: LossCounts,
+    /// How many of its storers had died before its present mappers came.
+    storers_outlived: u32,
+    mappers_killed_at: Option<Instant>,
 }
 
 impl Handles {
@@ -161,14 +157,11 @@ impl Handles {
             _watch: watch,
             broken: false,
             is_astray: false,
-            is_waiting: false,
+            tag: None,
             faulted: None,
             opened_at,
             last_reads,
         };
-        if file.is_listed {
-            self.locked.add(Entry::Handle(number), handle.stake(number));
-        }
         self.handles.insert(number, handle);
         number
     }
@@ -179,12 +172,9 @@ impl Handles {
         self.last_handle
     }
 
-    /// Returns the inode to close. Unless the handle `is_released`, it stays among the `locked`.
-    pub fn remove(&mut self, handle: u64, is_released: bool) -> Option<InodeId> {
+    /// Returns the inode to close.
+    pub fn remove(&mut self, handle: u64) -> Option<InodeId> {
         let Handle { inode, access, claim, opener, broken, .. } = self.handles.remove(&handle)?;
-        if is_released {
-            self.locked.remove_handle(inode, handle);
-        }
         let user = opener.account;
         let count = self.count_by_user.get_mut(&user).expect("every handle is counted");
         *count -= 1;
@@ -194,6 +184,7 @@ impl Handles {
         let file = self.files.get_mut(&inode).expect("every handle is counted");
         file.handles.remove(&handle);
         file.doubted.remove(&handle);
+        file.wal_users.remove(&handle);
         file.broken_readers -= usize::from(broken && access != Access::Write);
         file.writable -= usize::from(access != Access::Read);
         file.mappable -= usize::from(access == Access::Both);
@@ -206,10 +197,9 @@ impl Handles {
         was_open.then_some(inode)
     }
 
-    /// They stay among the `locked`, since their programs still have them.
     pub fn close_all(&mut self) -> Vec<InodeId> {
         let handles: Vec<_> = self.handles.keys().copied().collect();
-        handles.into_iter().filter_map(|handle| self.remove(handle, false)).collect()
+        handles.into_iter().filter_map(|handle| self.remove(handle)).collect()
     }
 
     pub fn mappable_by(&self, accounts: &FxHashSet<u32>) -> FxHashSet<InodeId> {
@@ -233,27 +223,35 @@ impl Handles {
         self.handles.get(&handle).is_some_and(|handle| handle.is_astray)
     }
 
-    pub fn add_locker(&mut self, number: u64, locker: Locker, taker: Taker) {
-        let Some(handle) = self.handles.get(&number) else { return };
-        let file = self.files.get_mut(&handle.inode).expect("every handle is counted");
-        file.lockers.add(number, locker);
-        let Taker { process, account, is_a_description } = taker;
-        if is_a_description && !std::mem::replace(&mut file.is_listed, true) {
-            for &other in &file.handles {
-                self.locked.add(Entry::Handle(other), self.handles[&other].stake(other));
-            }
-        }
-        let kind = if is_a_description { Kind::DescriptionLock } else { Kind::RecordLock };
-        let stake = Stake { kind, taker: process, account, ..handle.stake(number) };
-        self.locked.add(Entry::Lock(locker, account), stake);
+    /// `None` if the handle's description has its tag already.
+    pub fn tag_to_attach(&mut self, handle: u64) -> Option<Arc<Tag>> {
+        let tag = self.handles.get_mut(&handle)?.tag.get_or_insert_with(|| Tag::reserve().into());
+        tag.number().is_none().then(|| Arc::clone(tag))
     }
 
-    pub fn set_waiting(&mut self, number: u64, is_waiting: bool) {
-        let Some(handle) = self.handles.get_mut(&number) else { return };
-        handle.is_waiting = is_waiting;
-        if self.files[&handle.inode].is_listed {
-            self.locked.add(Entry::Handle(number), handle.stake(number));
+    pub fn add_locker(&mut self, number: u64, locker: Locker) {
+        if let Some(handle) = self.handles.get(&number) {
+            self.files.entry(handle.inode).and_modify(|file| file.lockers.add(number, locker));
         }
+    }
+
+    /// Call before the taker hears that it has the lock, which it must not if this fails.
+    pub fn list_lock(
+        &mut self,
+        handle: u64,
+        locker: Locker,
+        taker: Taker,
+        now: u64,
+    ) -> Result<(), Errno> {
+        self.add_locker(handle, locker);
+        let Handle { inode, access, tag, .. } = self.handles.get(&handle).ok_or(Errno::EBADF)?;
+        let (kind, tag) = match taker.is_a_description {
+            true => (Kind::DescriptionLock, tag.as_ref().and_then(|it| it.number()).unwrap_or(0)),
+            false => (Kind::RecordLock, 0),
+        };
+        let (bare, access) = (Stake::new(kind, inode.0, taker.account), *access as u16);
+        self.locked
+            .add(locker, Stake { handle, since: now, tag, taker: taker.process, access, ..bare })
     }
 
     pub fn note_fill(&mut self, handle: u64, pages: &Range<u64>) {
@@ -279,10 +277,6 @@ impl Handles {
     pub fn has_faulted(&self, inode: InodeId) -> bool {
         let mut handles = self.files.get(&inode).into_iter().flat_map(|file| &file.handles);
         handles.any(|handle| self.handles[handle].faulted.is_some())
-    }
-
-    pub fn is_mapped(&self, handle: u64) -> bool {
-        self.handles.get(&handle).is_some_and(|it| it.faulted.is_some())
     }
 
     pub fn has_broken_reader(&self, inode: InodeId) -> bool {
@@ -316,8 +310,15 @@ impl Handles {
 
     pub fn condemned_on(&self, device: u64) -> Vec<Stake> {
         let locks = self.are_locks_lost.then(|| self.locked.stakes()).into_iter().flatten();
-        let files = self.condemned.iter();
-        let files = files.map(|&(inode, kind)| Stake { inode: inode.0, kind, ..Stake::default() });
+        let files = self.condemned.iter().flat_map(|&(inode, kind)| {
+            let handles = self.files.get(&inode).into_iter().flat_map(|file| &file.handles);
+            let losers = handles.map(|it| &self.handles[it]).filter(|it| match kind {
+                Kind::Program => it.claim == Some(Claim::Run),
+                _ => it.access == Access::Both,
+            });
+            let accounts = BTreeSet::from_iter(losers.map(|it| it.opener.account).chain([0]));
+            accounts.into_iter().map(move |account| Stake::new(kind, inode.0, account))
+        });
         locks.chain(files).map(|stake| Stake { device, ..stake }).collect()
     }
 
@@ -399,7 +400,16 @@ impl Handles {
     }
 
     pub fn has_claim(&self, inode: InodeId, claim: Claim) -> bool {
-        self.files.get(&inode).is_some_and(|file| file.claims[claim as usize] > 0)
+        self.files.get(&inode).is_some_and(|file| match claim {
+            Claim::Run | Claim::Write => file.claims[claim as usize] > 0,
+            Claim::Wal => !file.wal_users.is_empty(),
+        })
+    }
+
+    pub fn note_use_of_wal(&mut self, number: u64) {
+        if let Some(handle) = self.handles.get(&number) {
+            self.files.entry(handle.inode).and_modify(|file| _ = file.wal_users.insert(number));
+        }
     }
 
     pub fn end_claim(&mut self, handle: u64) {
@@ -470,15 +480,68 @@ impl Handles {
         self.exposure.note_loss(inode, forgotten);
     }
 
-    pub fn inherit(&mut self, legacy: Legacy) {
+    /// Call for a handle that has just been added.
+    pub fn note_earlier_losses(&mut self, handle: u64, counts: LossCounts) {
+        let is_first_mapper = self.file_mapped_only_by(handle).is_some();
+        let file =
+            self.files.get_mut(&self.handles[&handle].inode).expect("every handle is counted");
+        if file.handles.len() == 1 {
+            file.known_losses = counts;
+        }
+        if is_first_mapper {
+            file.storers_outlived = counts.of(Loss::DeadStorer);
+        }
+    }
+
+    /// Has each of the file's handles told of those of these `kinds` that are news.
+    pub fn note_recorded_losses(&mut self, inode: InodeId, counts: LossCounts, kinds: &[Loss]) {
+        let Some(file) = self.files.get_mut(&inode) else { return };
+        for &loss in kinds.iter().filter(|&&loss| file.known_losses.catch_up(counts, loss)) {
+            let error = if loss == Loss::NoSpace { Errno::ENOSPC } else { Errno::EIO };
+            let forgotten = self.losses.note_from_record(inode, error, self.last_handle);
+            self.exposure.note_loss(inode, forgotten);
+        }
+    }
+
+    pub fn is_news(&self, inode: InodeId, counts: LossCounts, loss: Loss) -> bool {
+        self.files.get(&inode).is_some_and(|file| file.known_losses.of(loss) < counts.of(loss))
+    }
+
+    pub fn open_files(&self) -> Vec<InodeId> {
+        self.files.keys().copied().collect()
+    }
+
+    /// `None` unless the file is both locked and mapped here. See [`super::mappers`].
+    pub fn storers_outlived(&self, inode: InodeId) -> Option<u32> {
+        Some(self.locked_and_mapped(inode)?.storers_outlived)
+    }
+
+    pub fn locked_mappers_killed_at(&self, inode: InodeId) -> Option<Instant> {
+        self.locked_and_mapped(inode)?.mappers_killed_at
+    }
+
+    fn locked_and_mapped(&self, inode: InodeId) -> Option<&OpenFile> {
+        let is_locked = |file: &&OpenFile| file.lockers.handles().next().is_some();
+        self.files.get(&inode).filter(is_locked).filter(|_| self.has_faulted(inode))
+    }
+
+    pub fn note_mappers_killed(&mut self, inode: InodeId, dead_storers: u32, at: Instant) {
+        if let Some(file) = self.files.get_mut(&inode) {
+            file.storers_outlived = file.storers_outlived.max(dead_storers);
+            file.mappers_killed_at = Some(at);
+        }
+    }
+
+    pub fn inherit(&mut self, legacy: &Legacy) {
         if legacy.may_have_lost_changes {
             tracing::warn!("the last node here may have lost changes; the next `syncfs` will fail");
             self.losses.note_crash();
         }
-        for inode in legacy.inodes {
+        for &inode in &legacy.inodes {
             let forgotten = self.losses.note_for_inode(inode, Errno::EIO, self.last_handle);
             self.exposure.note_loss(inode, forgotten);
         }
+        legacy.authors.iter().for_each(|&(inode, thread)| self.losses.owe(inode, thread));
     }
 
     pub fn review_exposure(&mut self, is_durable: impl Fn(InodeId) -> bool) {
@@ -496,7 +559,7 @@ impl Handles {
 
     /// Call for each sync, with its thread.
     pub fn report_loss(&mut self, inode: InodeId, handle: u64, thread: u32) -> Result<(), Errno> {
-        self.exposure.note_told(inode);
+        self.exposure.note_told(inode, thread);
         self.losses.tell(Some(inode), (handle, thread), self.last_handle)
     }
 
@@ -550,7 +613,7 @@ impl Handles {
     }
 
     /// A broken handle does not stop a store to a page that somebody else has brought in.
-    fn condemn_mappers(&mut self, inode: InodeId) {
+    pub fn condemn_mappers(&mut self, inode: InodeId) {
         if self.is_mappable(inode) {
             self.condemned.insert((inode, Kind::Stores));
         }

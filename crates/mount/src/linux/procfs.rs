@@ -69,7 +69,7 @@ pub fn open_to_write(path: &str) -> io::Result<File> {
     open_with(path, OFlags::WRONLY)
 }
 
-fn open_with(path: &str, flags: OFlags) -> io::Result<File> {
+pub(super) fn open_with(path: &str, flags: OFlags) -> io::Result<File> {
     Ok(openat(mount()?, path, flags | OFlags::CLOEXEC, Mode::empty())?.into())
 }
 
@@ -191,7 +191,7 @@ pub fn device_behind(thread: u32, descriptor: u32) -> io::Result<u64> {
     Ok(device_number(found.stx_dev_major.into(), found.stx_dev_minor.into()))
 }
 
-fn numbers_in(directory: &str) -> io::Result<Vec<u32>> {
+pub(super) fn numbers_in(directory: &str) -> io::Result<Vec<u32>> {
     let mut numbers = Vec::new();
     for entry in Dir::new(open_with(directory, OFlags::DIRECTORY)?)? {
         numbers.extend(entry?.file_name().to_str().ok().and_then(|it| it.parse::<u32>().ok()));
