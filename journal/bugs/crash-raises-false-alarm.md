@@ -1,8 +1,8 @@
 +++
 status = "open"
 class = "false-errors"
-issue = "**After a node's crash, `syncfs` or `umount` fails once though nothing was lost**, if a file had just been changed, or was mapped through a handle for reading and writing. So can such a file's `fsync`, and the first sync of another volume that is mounted there next. Check the files, and sync again."
-scripts = ["synced-mapping-raises-false-alarm", "new-volume-inherits-false-alarm"]
+issue = "**After a node's crash, `syncfs` or `umount` fails once though nothing was lost**, if a file had just been changed, or was mapped through a handle for reading and writing. So can such a file's `fsync`. Check the files, and sync again."
+scripts = ["synced-mapping-raises-false-alarm"]
 +++
 
 # After a crash, a sync gives `EIO` though nothing was lost
@@ -16,9 +16,6 @@ Another tester counted [about eight false alarms of `fsync`](fsync-hides-crash.m
 
 A store to a mapping sends no request, and `msync` leaves the pages writable. So a file counts as at risk while the kernel has a writable page of it, [for `fsync` too](fsync-hides-lost-store.md).
 And a daemon notices only once a second that a commit has made a change safe.
-
-The mark is named after the mount point, and does not say whose volume it was. So a new volume on that folder inherits it, which 0.1.0's did not, unless `umount` has reported the loss.
-A second reader found that, with [`new-volume-inherits-false-alarm`](../../tests/bugs/wrong/new-volume-inherits-false-alarm.py). The cure is to put the volume's identity in the name.
 
 ## What was tried
 

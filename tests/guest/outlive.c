@@ -30,15 +30,10 @@ int main(int count, char **words) {
         MUST(chdir("farm/mnt/0")), MUST(umount2(".", MNT_DETACH));
         for (int job = 1; job <= 2 * JOBS; job++) IN_A_CHILD(
             while (!turn[0]) usleep(10000);
-            /* The node may end its mount in order to tell them. */
-            int top = open(".", O_RDONLY);
-            CHECK(top != -1 || errno == ENOTCONN || errno == ECONNABORTED);
-            if (top != -1 && ++turn[2] && syncfs(top) == 0) turn[1] = 1);
-        /* It does not for a lone caller. */
+            if (sync_through_a_new_handle() == 0) turn[1] = 1);
         CHECK(sync_through_a_new_handle() == -1);
-        sleep(2), MUST(mkdir("alive", 0777));
         turn[0] = 1, await_children();
-        CHECK(turn[2] >= JOBS);
+        sleep(2), MUST(mkdir("alive", 0777));
         return turn[1] && puts("BUG SHOWN");
     }
     if (!strcmp(words[1], "frozen")) {

@@ -261,6 +261,10 @@ impl Operations for Filesystem {
         self.node().settings.is_snapshot
     }
 
+    fn volume_id(&self) -> u64 {
+        self.node().geometry.volume_id()
+    }
+
     fn takes_lists(&self) -> bool {
         self.node().geometry.features().has_access_lists()
     }

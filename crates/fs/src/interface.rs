@@ -498,6 +498,11 @@ pub trait Operations: 'static {
         false
     }
 
+    /// Differs between volumes.
+    fn volume_id(&self) -> u64 {
+        0
+    }
+
     /// Whether the volume can have access control lists.
     fn takes_lists(&self) -> bool {
         false

@@ -191,7 +191,7 @@ impl Mount {
         }
         if self.served.is_none() {
             self.heeds_lists = filesystem.takes_lists();
-            let served = self.mount(membership).await;
+            let served = self.mount(membership, filesystem.volume_id()).await;
             if served.is_err() {
                 // To vanish would cost the machine its power.
                 let _has_served_nothing = membership.leave().await;
@@ -247,8 +247,13 @@ impl Mount {
         let _stuck_or_reaped = timeout(PREDECESSOR_PATIENCE, self.service.cache.link.reap()).await;
     }
 
-    async fn mount(&mut self, membership: &impl Membership) -> io::Result<mount_table::Served> {
-        let legacy = Legacy::of(&self.mount_point, self.predecessor.is_some()).map_err(explain)?;
+    async fn mount(
+        &mut self,
+        membership: &impl Membership,
+        volume: u64,
+    ) -> io::Result<mount_table::Served> {
+        let legacy =
+            Legacy::of(&self.mount_point, volume, self.predecessor.is_some()).map_err(explain)?;
         let loop_device = self.loop_device.take().expect("a mount that fails ends the node");
         let unattached = match &self.service.rings {
             Some(rings) => Some(self.make_with_a_bell(rings, &loop_device).await?),

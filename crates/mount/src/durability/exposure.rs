@@ -13,7 +13,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File};
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -28,6 +28,8 @@ use crate::linux::procfs::{self, Unseen};
 pub const FOLDER: &str = "/run/glockworks";
 const EXPOSED: u64 = 0;
 const SAFE: u64 = 1;
+/// A mount point's files, in the order in which they are replaced.
+const KINDS: [&str; 3] = ["authors", "inodes", "mark"];
 
 /// An inode may be changed for as long as this lives.
 pub type Change = Rc<()>;
@@ -107,13 +109,33 @@ pub fn may_have_lost_changes(connection: u64) -> bool {
 
 /// Call once an unmount has reported them, and only if that has ended the node.
 pub fn forget_losses(mount_point: &Path) {
-    for kind in ["authors", "inodes", "mark"] {
+    for kind in KINDS {
         let _is_absent = fs::remove_file(path_of(mount_point, kind));
     }
 }
 
+/// Puts another volume's files aside until that is mounted here again. Returns whether the last
+/// mount was of this one, as it is taken to be if it did not say.
+fn turn_to_volume(mount_point: &Path, volume: u64) -> io::Result<bool> {
+    let path = |kind: &str| path_of(mount_point, kind);
+    let rename = |from: &str, to: &str| match fs::rename(path(from), path(to)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        renamed => renamed,
+    };
+    let this = format!("{volume:x}");
+    let other = fs::read_to_string(path("volume")).ok().filter(|last| *last != this);
+    if let Some(other) = &other {
+        KINDS.iter().try_for_each(|kind| rename(kind, &format!("{kind}.{other}")))?;
+    }
+    create_afresh(&path("volume.new"))?.write_all(this.as_bytes())?;
+    rename("volume.new", "volume")?;
+    KINDS.iter().try_for_each(|kind| rename(&format!("{kind}.{this}"), kind))?;
+    Ok(other.is_none())
+}
+
 impl Legacy {
-    pub fn of(mount_point: &Path, has_dead_mount: bool) -> io::Result<Self> {
+    pub fn of(mount_point: &Path, volume: u64, has_dead_mount: bool) -> io::Result<Self> {
+        let has_dead_mount = turn_to_volume(mount_point, volume)? && has_dead_mount;
         let mark = path_of(mount_point, "mark");
         let may_have_lost_changes = (has_dead_mount || mark.try_exists()?) && is_exposed(&mark);
         let inodes = InodeSlots::read(&path_of(mount_point, "inodes"))?;
@@ -145,7 +167,7 @@ impl Exposure {
     pub fn replace_the_last(&self, mount_point: &Path, legacy: &Legacy) -> io::Result<()> {
         legacy.inodes.iter().try_for_each(|&inode| self.at_risk.add(inode).map(drop))?;
         legacy.authors.iter().try_for_each(|&(inode, thread)| self.at_risk.owe(inode, thread))?;
-        ["authors", "inodes", "mark"].into_iter().try_for_each(|kind| {
+        KINDS.into_iter().try_for_each(|kind| {
             fs::rename(path_of(mount_point, &format!("{kind}.new")), path_of(mount_point, kind))
         })
     }

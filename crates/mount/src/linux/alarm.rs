@@ -22,10 +22,11 @@ use nix::sys::signal::{Signal, kill};
 use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
 use nix::unistd::{ForkResult, fork};
 use rustix::fs::{Mode, OFlags, openat};
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 use zerocopy::IntoBytes;
 
 use super::own_mount::Root;
-use super::{blocking, mount_table};
+use super::{blocking, mount_table, procfs};
 use crate::fuse::abi::{
     self, AttributesOut, EntryOut, InHeader, LengthOut, OpenOut, Stat, TransferIn, opcode, opened,
 };
@@ -78,9 +79,14 @@ pub async fn lay_tripwire(device: &Device, root: OwnedFd) -> io::Result<bool> {
 }
 
 fn open(root: OwnedFd) -> io::Result<File> {
+    open_beside(|| Ok(openat(root, ".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?))
+}
+
+/// Any open file of the mount will do.
+fn open_beside(get_a_file: impl FnOnce() -> io::Result<OwnedFd>) -> io::Result<File> {
     let before = nix::unistd::setfsgid(GROUP.into());
     scopeguard::defer!(nix::unistd::setfsgid(before););
-    let root = Root(openat(root, ".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?.into());
+    let root = Root(get_a_file()?.into());
     // A lookup waits for whoever is changing the top directory, so it is the second choice.
     let by_name = |_| openat(&root.0, NAME, OFlags::RDWR | OFlags::CLOEXEC, Mode::empty());
     let file = File::from(root.open(NUMBER, libc::O_RDWR).or_else(by_name)?);
@@ -122,14 +128,31 @@ fn make_dirty(file: &File, page: u64) -> io::Result<impl Drop + use<>> {
     Ok(scopeguard::guard(child, end))
 }
 
-/// Blocks until the error has been recorded. Fails if the mount has left its mount point.
+/// For a mount that has left its mount point. Whoever calls `syncfs` has a file there.
+fn open_through_a_program(connection: u64) -> io::Result<File> {
+    let borrow = |process: u32, descriptor: u32| {
+        let process = Pid::from_raw(process as i32).ok_or(Errno::ESRCH)?;
+        let process = pidfd_open(process, PidfdFlags::empty())?;
+        let file = pidfd_getfd(process, descriptor as i32, PidfdGetfdFlags::empty())?;
+        (mount_table::number_of(&file)? == connection).then_some(file).ok_or(Errno::EXDEV.into())
+    };
+    let through = |process| {
+        (procfs::descriptors_of(process).into_iter())
+            .filter(|&it| procfs::device_behind(process, it).is_ok_and(|it| it == connection))
+            .find_map(|descriptor| open_beside(|| borrow(process, descriptor)).ok())
+    };
+    let file = procfs::processes()?.into_iter().find_map(through);
+    file.ok_or_else(|| io::Error::other("the mount cannot be reached"))
+}
+
+/// Blocks until the error has been recorded.
 pub fn sound(device: &Device, mount_point: &Path, connection: u64) -> io::Result<()> {
     let how = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-    let root = rustix::fs::open(mount_point, how, Mode::empty())?;
-    if mount_table::number_of(&root)? != connection {
-        return Err(io::Error::other("the mount point leads elsewhere"));
-    }
-    let (file, page) = (open(root)?, nix::unistd::gettid().as_raw() as u64);
+    let root = rustix::fs::open(mount_point, how, Mode::empty()).ok();
+    let root = root.filter(|root| mount_table::number_of(root).is_ok_and(|it| it == connection));
+    let file = root.and_then(|root| open(root).ok());
+    let file = file.map_or_else(|| open_through_a_program(connection), Ok)?;
+    let page = nix::unistd::gettid().as_raw() as u64;
     let storer = make_dirty(&file, page)?;
     device.invalidate_pages(NUMBER, page..page + 1)?;
     first_byte(&file, page).map(|_| drop(storer))
