@@ -1,28 +1,25 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**After `umount -l` and a new mount, `fsync`, `syncfs` and `umount` report a loss** though nothing has failed. Wait for the old node to leave before you mount again."
-scripts = ["new-mount-raises-false-alarm"]
+status = "fixed"
 +++
 
-# A new mount reports the loss of a healthy node's changes
+# A new mount reported the loss of a healthy node's changes
 
-## How it shows
+## How it showed
 
-An independent tester, with the recorder, found it with the seed 500 (`--agent --nodes 3 --faults second_mount --work locks,file,log`). Six calls of `syncfs` gave `EIO`, and an `umount` failed, with no fault.
-
-In the script a job is writing while the folder is detached and mounted again. The old node later writes everything back and leaves. On the new mount, `fsync` of that file gives `EIO`, and `umount` exits with 32.
-It showed in 3 runs of 3, and in 0 of 3 when the new mount came after the old node had left.
-
-## The promise
-
-P37: with no fault, no call gives an error that a local file system could not. P139 and P258 let these fail only for a loss, or for a dead daemon.
+An independent tester with the recorder found it, with the seed 500. A job was writing while its folder was detached and mounted again. The old node wrote everything back and left. On the new mount, that file's `fsync` gave `EIO`, and `umount` failed.
 
 ## The cause
 
-`Legacy::of` (`crates/mount/src/durability/exposure.rs`) reads the mark and the list of files at risk under the mount point's name, and never asks whether their daemon still runs.
-By reading, the opposite goes wrong too. The new daemon replaces both, so a later crash of the old one is reported to nobody.
+The new daemon took the mark and the lists under its mount point's name for a dead daemon's.
 
-## A cure to try
+## The fix
 
-As for [`new-mount-kills-live-holders`](new-mount-kills-live-holders.md): keep each daemon's files apart and locked, and inherit them only when the lock is free, which may be long after the mount.
+It still inherits them, since the old one may be hung, but keeps them open. Once they show that all is saved, it drops the alarm. [A sync before then](detached-node-fails-new-sync.md) still fails.
+
+## The cost
+
+One `fstat` a second, and one for each sync and close, after a mount that has inherited an alarm from no dead mount.
+
+## The test
+
+[`new-mount-raises-false-alarm`](../../tests/bugs/wrong/new-mount-raises-false-alarm.py).

@@ -21,7 +21,7 @@ A frozen daemon's supervisor makes no search. It ends such a mount at the first 
 
 ## What else was tried
 
-- ab14e078 opened the alarm through a copy of some program's descriptor, and every caller was told. It was taken out, since we add no new way of reaching into other processes.
+- ab14e078 opened the alarm through a copy of some program's descriptor, and every caller was told. It was taken out, and [has since come back](old-kernels-end-detached-mount.md).
 - A spare tripwire, only reasoned about, can be failed with no handle, and would keep the mount alive. But the next can be laid only while no `syncfs` is under way, so ending the mount would have stayed as its fallback.
 
 ## The tests

@@ -1,19 +1,25 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**Before Linux 6.18, a detached mount is ended in order to fail overlapping calls of `syncfs`.**"
-no_test_yet = "It needs `guest/detached`, with no dead mount allowed."
+status = "fixed"
 +++
 
-# Before Linux 6.18, a detached mount is ended in order to fail overlapping calls of `syncfs`
+# Before Linux 6.18, a detached mount was ended in order to fail overlapping calls of `syncfs`
 
-## How it shows
+## How it showed
 
-The node ends its mount to fail overlapping calls of `syncfs`.
+It was the price of [an earlier fix](old-kernels-detached-syncfs.md), and an independent reader of the journal found that it had no entry. After a loss, several jobs synced a mount that had left its mount point, and all their later calls failed.
 
-An independent reader of the journal and the documents found that it had no entry. It is told in [`old-kernels-detached-syncfs`](old-kernels-detached-syncfs.md).
-It takes one fault and rare calls. The promises: P40, P46.
+## The cause
 
-## What is left to try
+The alarm could be opened only through the mount point.
 
-Restore ab14e078. It worked, and only the ban removed it.
+## The fix
+
+It is opened through a copy of some program's descriptor, as in ab14e078. Whoever calls `syncfs` has one. The mount is still ended if that fails, as when every descriptor is on a read-only mount.
+
+## The cost
+
+A search of `/proc` for each alarm on such a mount.
+
+## The test
+
+[`detached.sh`](../../tests/guest/detached.sh), which again allows no dead mount.

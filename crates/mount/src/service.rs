@@ -149,7 +149,7 @@ impl Service {
         handles.exposure.keep_mark(mount_point, connection, &self.cache.at_risk)?;
         handles.inherit(&legacy);
         handles.review_exposure(|_| true);
-        handles.exposure.replace_the_last(mount_point, &legacy)?;
+        handles.exposure.replace_the_last(mount_point, legacy)?;
         handles.locked.keep_for(mount_point, connection);
         Ok(())
     }

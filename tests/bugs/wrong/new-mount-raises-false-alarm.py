@@ -2,7 +2,6 @@
 """A job is writing. The operator detaches the mount with `umount -l`, and mounts the folder again. The job ends, and the old node writes everything back and leaves.
 An `fsync` of the job's file on the new mount then gives EIO, and `umount` says that changes may be lost. Nothing has failed, and nothing is lost.
 Right: with no fault, no sync fails (P37, P139).
-Cause: `Legacy::of` (crates/mount/src/durability/exposure.rs) takes the mark and the list of a daemon that still runs for a dead one's.
 With CONTROL=1 the new mount comes after the old node has left."""
 from watch import *
 use_nodes(1)

@@ -13,7 +13,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File};
-use std::io::{self, Write};
+use std::io::{self, Read, Seek, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -39,6 +39,8 @@ pub struct Exposure {
     mark: Option<File>,
     is_safe: bool,
     is_refusing: bool,
+    /// While every loss that is known here has been inherited from it.
+    predecessor: Option<Predecessor>,
     changed: FxHashMap<InodeId, Change>,
     at_risk: Rc<AtRisk>,
 }
@@ -50,6 +52,28 @@ pub struct Legacy {
     pub inodes: Vec<InodeId>,
     /// The threads that are still running, and whose changes to an inode may have been lost.
     pub authors: BTreeSet<(InodeId, u32)>,
+    predecessor: Option<Predecessor>,
+}
+
+/// The files of a daemon that may only have been detached, and may yet save all that they list.
+struct Predecessor {
+    lists: [File; 2],
+    mark: File,
+}
+
+impl Predecessor {
+    fn at(mount_point: &Path) -> Option<Self> {
+        let [authors, inodes, mark] = KINDS.map(|kind| File::open(path_of(mount_point, kind)).ok());
+        Some(Self { lists: [authors?, inodes?], mark: mark? })
+    }
+
+    fn has_lost_nothing(&self) -> bool {
+        let is_empty = |mut list: &File| {
+            let mut bytes = Vec::new();
+            list.rewind().and_then(|()| list.read_to_end(&mut bytes)).is_ok() && bytes.iter().all(|&it| it == 0)
+        };
+        self.mark.metadata().is_ok_and(|it| it.len() == SAFE) && self.lists.iter().all(is_empty)
+    }
 }
 
 /// Containers may share the folder. A namespace's number is used again, but not with the same start.
@@ -143,7 +167,8 @@ impl Legacy {
         let authors = (AuthorSlots::read(&path_of(mount_point, "authors"))?.into_iter())
             .map(|[inode, thread]| (InodeId(inode), thread as u32))
             .filter(|&(_, thread)| procfs::read_about_thread(thread, "comm") != Err(Unseen::Ended));
-        Ok(Self { may_have_lost_changes, inodes, authors: authors.collect() })
+        let predecessor = Predecessor::at(mount_point).filter(|_| may_have_lost_changes && !has_dead_mount);
+        Ok(Self { may_have_lost_changes, inodes, authors: authors.collect(), predecessor })
     }
 }
 
@@ -164,12 +189,18 @@ impl Exposure {
     }
 
     /// Call once the mark shows the `legacy`, which must outlast this daemon too.
-    pub fn replace_the_last(&self, mount_point: &Path, legacy: &Legacy) -> io::Result<()> {
+    pub fn replace_the_last(&mut self, mount_point: &Path, legacy: Legacy) -> io::Result<()> {
+        self.predecessor = legacy.predecessor;
         legacy.inodes.iter().try_for_each(|&inode| self.at_risk.add(inode).map(drop))?;
         legacy.authors.iter().try_for_each(|&(inode, thread)| self.at_risk.owe(inode, thread))?;
         KINDS.into_iter().try_for_each(|kind| {
             fs::rename(path_of(mount_point, &format!("{kind}.new")), path_of(mount_point, kind))
         })
+    }
+
+    /// True once, if all the losses so far were inherited, and have turned out to be none.
+    pub fn take_acquittal(&mut self) -> bool {
+        self.predecessor.take_if(|it| it.has_lost_nothing()).is_some()
     }
 
     /// Call just before [`Self::begin_change`]. It fails if a crash could hide the change's loss.
@@ -191,6 +222,7 @@ impl Exposure {
 
     /// No sync will report the loss of the `forgotten` inode any more.
     pub fn note_loss(&mut self, inode: InodeId, forgotten: Option<InodeId>) {
+        self.predecessor = None;
         // Both were written when the lost change was admitted, so this seldom writes anything.
         if let Err(error) = self.set_safe(false).and(self.at_risk.note_loss(inode)) {
             tracing::error!(%error, "cannot list a loss in {FOLDER}; make room there");
@@ -198,8 +230,8 @@ impl Exposure {
         forgotten.into_iter().for_each(|inode| self.at_risk.note_told(inode, None));
     }
 
-    pub fn note_told(&self, inode: InodeId, thread: u32) {
-        self.at_risk.note_told(inode, Some(thread));
+    pub fn note_told(&self, inode: InodeId, thread: Option<u32>) {
+        self.at_risk.note_told(inode, thread);
     }
 
     /// A loss that nobody has heard of would be forgotten in a crash, and so counts too.

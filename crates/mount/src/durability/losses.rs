@@ -140,6 +140,12 @@ impl Losses {
         self.of_the_mount = Some(Loss::new(Errno::EIO, 0, self.of_the_mount.take(), &[]));
     }
 
+    /// Returns the inodes that had any.
+    pub fn forget_all(&mut self) -> VecDeque<InodeId> {
+        (self.of_inodes, self.of_the_mount) = Default::default();
+        std::mem::take(&mut self.oldest_first)
+    }
+
     /// The error that a sync of `inode` must end with, or without one a sync of the whole mount.
     pub fn tell(
         &mut self,

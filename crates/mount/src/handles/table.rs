@@ -550,7 +550,7 @@ impl Handles {
 
     /// Call for each sync, with its thread.
     pub fn report_loss(&mut self, inode: InodeId, handle: u64, thread: u32) -> Result<(), Errno> {
-        self.exposure.note_told(inode, thread);
+        self.exposure.note_told(inode, Some(thread));
         self.losses.tell(Some(inode), (handle, thread), self.last_handle)
     }
 

@@ -38,6 +38,7 @@ impl<F: Operations> Session<F> {
             Box::pin(self.read_record_of_losses(call)).await?;
         }
         // Afterwards, since it may be another call that learns of a loss meanwhile.
+        self.collect_losses();
         self.handles.borrow_mut().report_loss(call.inode, handle, call.thread())?;
         synced?;
         call.reply(&())
@@ -127,8 +128,12 @@ impl<F: Operations> Session<F> {
     }
 
     /// Takes over what the file system knows to be lost, which must outlive this incarnation.
+    /// It also drops what a detached predecessor has saved after all.
     pub fn collect_losses(&self) {
         let mut handles = self.handles.borrow_mut();
+        if handles.exposure.take_acquittal() {
+            handles.losses.forget_all().into_iter().for_each(|it| handles.exposure.note_told(it, None));
+        }
         for (inode, error) in self.filesystem.take_losses() {
             handles.note_loss(inode, Errno::from_raw(error.errno()));
             if error == Error::Fenced {
