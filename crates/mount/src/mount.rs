@@ -12,7 +12,7 @@ use futures::StreamExt;
 use glockworks_cluster::Origin;
 use glockworks_cluster::observer::Observer;
 use glockworks_fs::interface::{Operations, UpperCache};
-use glockworks_runtime::{now, sleep, timeout};
+use glockworks_runtime::{Tasks, now, sleep, timeout};
 use nix::errno::Errno;
 use scopeguard::ScopeGuard;
 
@@ -72,6 +72,7 @@ pub struct Mount {
     writes_from_copies: bool,
     shortfalls: Vec<&'static str>,
     served: Option<mount_table::Served>,
+    chores: Tasks,
 }
 
 impl Mount {
@@ -94,8 +95,9 @@ impl Mount {
         tuning::join_the_writeback_path();
         let device = Device::open().map_err(MountError::Device)?;
         procfs::mount().map_err(failed)?;
-        let lost = LockedFiles::left_at(&mount_point);
-        let barred = blocking::start(move || killer::kill_losers(lost)).await;
+        let lost =
+            LockedFiles::left_at(&mount_point, predecessor.is_some()).await.map_err(failed)?;
+        let barred = blocking::start(move || killer::kill_losers(lost, std::process::id())).await;
         let are_holders_dead = barred.is_everybody_judged();
         let leftovers = Leftovers::inherit(
             &mount_point,
@@ -152,6 +154,7 @@ impl Mount {
             writes_from_copies,
             shortfalls,
             served: None,
+            chores: Tasks::default(),
         })
     }
 
@@ -279,6 +282,7 @@ impl Mount {
         self.service.connect(membership, &self.mount_point, connection).await;
         self.service.cache.background.attach(connection);
         tuning::limit_dirty_bytes(connection, self.dirty_bytes);
+        self.chores.spawn(self.service.cache.link.clone().wake_waiters(connection));
         (self.on_mounted)();
         Ok(served)
     }

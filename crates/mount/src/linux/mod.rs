@@ -6,7 +6,8 @@ mod anchors;
 pub(crate) mod background;
 pub(crate) mod bell;
 pub mod blocking;
-mod crowding;
+pub(crate) mod crowding;
+pub(crate) mod futexes;
 pub mod killer;
 pub mod loan_book;
 pub(crate) mod loop_device;
@@ -19,6 +20,7 @@ mod shelves;
 pub mod stakes;
 pub mod starvation;
 mod subordinates;
+pub mod tags;
 pub(crate) mod tuning;
 
 pub use self::machine::Linux;

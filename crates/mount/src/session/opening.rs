@@ -14,8 +14,8 @@ use crate::callers::call::{Call, Outcome};
 use crate::fuse::abi::{self, CreateIn, EntryOut, FlushIn, OpenIn, OpenOut, opened};
 use crate::fuse::inodes::has_type;
 use crate::handles::lockers::Locker;
+use crate::handles::programs::Claim;
 use crate::handles::table::{Access, Opener};
-use crate::linux::stakes::ticks;
 use crate::names::file_handles::stale_if_by_handle;
 use crate::names::retries::Race;
 use crate::pages::sizes::SizeWatch;
@@ -195,10 +195,9 @@ impl<F: Operations> Session<F> {
         watch: SizeWatch,
     ) -> Outcome<OpenOut> {
         let access = Access::of(flags);
-        let at = ticks(self.cache.machine.uptime());
         let is_nfs_server =
             access != Access::Read && self.cache.callers.is_nfs_server(call.thread());
-        let opener = Opener { is_nfs_server, account: call.account(), thread: call.thread(), at };
+        let opener = Opener { is_nfs_server, account: call.account(), thread: call.thread() };
         let handle =
             self.handles.borrow_mut().add(inode, flags, opener, Box::new(watch.hand_over()));
         self.handles.borrow_mut().note_earlier_losses(handle, file.losses);
@@ -279,6 +278,7 @@ impl<F: Operations> Session<F> {
         self.settle_for_release(call.inode, handle).await;
         let faulted = self.handles.borrow().faulted_pages(handle);
         self.drop_handle(handle);
+        self.drop_unused_claim(call.inode, Claim::Wal);
         if !self.handles.borrow().is_open(call.inode) {
             self.cache.ends().forget(call.inode);
         } else if let Some((done, in_use)) = faulted {
@@ -292,7 +292,7 @@ impl<F: Operations> Session<F> {
     fn drop_handle(&self, handle: u64) {
         self.forget_pages_of(handle);
         let claim = self.handles.borrow().claim_of(handle);
-        let inode = self.handles.borrow_mut().remove(handle, true);
+        let inode = self.handles.borrow_mut().remove(handle);
         if let Some((inode, claim, _)) = claim {
             self.unsent_claims.borrow_mut().remove(&(inode, handle));
             self.drop_unused_claim(inode, claim);
