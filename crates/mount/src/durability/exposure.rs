@@ -70,7 +70,8 @@ impl Predecessor {
     fn has_lost_nothing(&self) -> bool {
         let is_empty = |mut list: &File| {
             let mut bytes = Vec::new();
-            list.rewind().and_then(|()| list.read_to_end(&mut bytes)).is_ok() && bytes.iter().all(|&it| it == 0)
+            list.rewind().and_then(|()| list.read_to_end(&mut bytes)).is_ok()
+                && bytes.iter().all(|&it| it == 0)
         };
         self.mark.metadata().is_ok_and(|it| it.len() == SAFE) && self.lists.iter().all(is_empty)
     }
@@ -167,7 +168,8 @@ impl Legacy {
         let authors = (AuthorSlots::read(&path_of(mount_point, "authors"))?.into_iter())
             .map(|[inode, thread]| (InodeId(inode), thread as u32))
             .filter(|&(_, thread)| procfs::read_about_thread(thread, "comm") != Err(Unseen::Ended));
-        let predecessor = Predecessor::at(mount_point).filter(|_| may_have_lost_changes && !has_dead_mount);
+        let predecessor =
+            Predecessor::at(mount_point).filter(|_| may_have_lost_changes && !has_dead_mount);
         Ok(Self { may_have_lost_changes, inodes, authors: authors.collect(), predecessor })
     }
 }

@@ -132,7 +132,11 @@ impl<F: Operations> Session<F> {
     pub fn collect_losses(&self) {
         let mut handles = self.handles.borrow_mut();
         if handles.exposure.take_acquittal() {
-            handles.losses.forget_all().into_iter().for_each(|it| handles.exposure.note_told(it, None));
+            handles
+                .losses
+                .forget_all()
+                .into_iter()
+                .for_each(|it| handles.exposure.note_told(it, None));
         }
         for (inode, error) in self.filesystem.take_losses() {
             handles.note_loss(inode, Errno::from_raw(error.errno()));

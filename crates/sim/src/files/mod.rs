@@ -18,6 +18,7 @@ pub mod scale;
 pub mod snapshots;
 mod tenant;
 mod translator;
+mod ventures;
 mod volume;
 
 use std::cell::{Cell, RefCell};
@@ -39,6 +40,7 @@ use daemon::Daemon;
 use mount::Mount;
 use tenant::Tenant;
 use translator::Places;
+use ventures::Ventures;
 pub use volume::Volume;
 
 const LONGEST_FIRST_RUSH: Duration = Duration::from_secs(3);
@@ -85,6 +87,7 @@ pub struct Simulation {
     upper: Upper,
     places: Rc<Places>,
     custody: Rc<Custody>,
+    ventures: Rc<Ventures>,
     /// Those of nodes that have been fenced, until their next incarnations.
     daemons: RefCell<BTreeMap<ProcessId, Daemon>>,
     pub shape: Shape,
@@ -163,6 +166,7 @@ impl Simulation {
         Rc::new(Self {
             upper,
             places: Rc::default(),
+            ventures: Rc::default(),
             custody: Custody::new(plan.medium.open()),
             daemons: RefCell::default(),
             shape,

@@ -13,6 +13,7 @@ use super::call::{Answer, Call, Name};
 use super::daemon::Daemon;
 use super::kernel::{Kernel, cut_short};
 use super::translator::{Translator, error_of};
+use super::ventures::Ventures;
 use super::{Simulation, Upper};
 use crate::farm::{Farm, Life};
 use crate::world::{detail, note, world};
@@ -38,6 +39,7 @@ enum Above {
 pub struct Mount {
     pub life: Rc<Life>,
     farm: Rc<Farm>,
+    ventures: Rc<Ventures>,
     above: Above,
     calls_under_way: Cell<usize>,
     is_up: Cell<bool>,
@@ -160,6 +162,7 @@ impl Mount {
         let mount = Rc::new(Self {
             life,
             farm,
+            ventures: Rc::clone(&simulation.ventures),
             above,
             calls_under_way,
             is_up,
@@ -221,6 +224,7 @@ impl Mount {
         }
         let (mount, start) = (Rc::clone(self), world.now());
         self.calls_under_way.update(|calls| calls + 1);
+        self.ventures.note(&self.life, &call);
         world.count("calls", 1);
         detail(format_args!("{} -> {call:x?}", self.life.host));
         let conclude = move |call: &Call, result: Result<Answer, Error>| {
@@ -279,7 +283,9 @@ impl Mount {
                 Failure::Interrupted
             }
             Error::Unavailable(_) | Error::Fenced => {
-                let is_excused = self.farm.alibis.may_fail(self.life.host, start);
+                let is_excused = self.farm.alibis.may_fail(self.life.host, start)
+                    || matches!(self.above, Above::Linux(_))
+                        && self.ventures.excuses(self.who(), call, start);
                 assert!(is_excused, "{call:x?} failed with no fault to excuse it: {error}");
                 note(format_args!("{call:x?}: {error}"));
                 world().count("calls that failed because of a fault", 1);
