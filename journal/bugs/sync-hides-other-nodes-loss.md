@@ -25,4 +25,4 @@ A commit before the first unsynced change to a file that another node has open. 
 [`sync-hides-other-nodes-loss`](../../tests/bugs/lost/sync-hides-other-nodes-loss.py), and [`sync-hides-dead-storers-loss`](../../tests/bugs/lost/sync-hides-dead-storers-loss.py) for mappings, hot files, a master that dies too, and files that must give no error.
 
 Some older tests changed. The judges of the audit and the simulator let a healthy node's sync fail once, if a fenced node had an unsynced change or a mapped page of that file.
-The stories of `tails` expect the host's own append to be durable. In `no_call_waits_for_as_long_as_an_outage_holds_up_a_punch` the far node opens the file during the outage, since the store's fault would otherwise wait for a commit.
+The stories of `tails` expect the host's own append to be durable, and `early-append-dies-with-its-host` ends with the other nodes' appends. In `no_call_waits_for_as_long_as_an_outage_holds_up_a_punch` the far node opens the file during the outage, since the store's fault would otherwise wait for a commit.

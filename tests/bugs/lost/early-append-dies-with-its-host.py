@@ -11,6 +11,7 @@ def main():
     for attempt in range(12):
         victim, name = attempt % 3, f"log{attempt}"
         placed = [append(turn % 3, name, b"%8d" % turn) for turn in range(15)]
+        placed += [append(node, name, b"%8d" % (15 + node)) for node in range(3) if node != victim]   # the host's own append commits all
         os.kill(pid(f"node-{victim}"), signal.SIGKILL)
         log = open(f"{M[victim - 1]}/{name}", "rb").read()
         wrong += sum(node != victim and log[end - 8:end] != line for node, end, line in placed)
