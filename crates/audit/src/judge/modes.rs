@@ -1,4 +1,5 @@
-//! Replays the traces of lock modes (`docs/trace.md`) in time order, looking for two holders.
+//! Replays the traces of lock modes (`docs/trace.md`) in time order, looking for two holders,
+//! and for a host that does not have its inode's lock deferred.
 //!
 //! A hold ends when its holder lowers it, leaves cleanly, or is fenced by the store, and at no
 //! other time. So a lock that moves before the fence shows as a conflict. A long run's traces are
@@ -83,7 +84,10 @@ impl Table<'_> {
             }
             // What a fenced node still believes is judged by what its applications get.
             Happening::Mode if self.ended.contains(&line.incarnation) => {}
-            Happening::Mode => self.change_mode(line, verdict),
+            Happening::Mode => {
+                self.change_mode(&line, verdict);
+                self.judge_hosting(&line, verdict);
+            }
         }
     }
 
@@ -105,9 +109,23 @@ impl Table<'_> {
         }
     }
 
-    fn change_mode(&mut self, line: Line, verdict: &mut Verdict) {
-        let Line { ns, incarnation, lock, mode, .. } = line;
-        let mut holders = self.locks.remove(&lock).unwrap_or_default();
+    fn judge_hosting(&self, line: &Line, verdict: &mut Verdict) {
+        let Some(("Inode" | "Host", inode)) = line.lock.split_once('/') else { return };
+        let mode_of = |kind| {
+            let mut holders = self.locks.get(&format!("{kind}/{inode}"))?.iter();
+            holders.find(|it| it.incarnation == line.incarnation).map(|it| it.mode)
+        };
+        if mode_of("Host").is_some() && mode_of("Inode") != Some(Mode::Df) {
+            let name = &self.names[&line.incarnation];
+            let text = format!("{name} held Host/{inode} without Inode/{inode} in Df");
+            verdict.blame_at(Promise::Exclusion, line.ns, text);
+        }
+    }
+
+    fn change_mode(&mut self, line: &Line, verdict: &mut Verdict) {
+        let Line { ns, incarnation, ref lock, mode, .. } = *line;
+        let (lock, mut holders) =
+            self.locks.remove_entry(lock).unwrap_or_else(|| (lock.clone(), Vec::new()));
         holders.retain(|it| it.incarnation != incarnation && !self.ended.contains(&it.incarnation));
         if mode != Mode::Un {
             for other in holders.iter().filter(|it| it.mode != mode || mode == Mode::Ex) {
@@ -158,6 +176,14 @@ mod tests {
     #[test]
     fn a_lock_moves_after_its_release() {
         Story::new().mode(0, 1.0, "EX").mode(0, 2.0, "UN").mode(1, 3.0, "EX").passes();
+    }
+
+    #[test]
+    fn a_host_lock_is_held_only_under_a_deferred_one() {
+        let hosting = |mode| Story::new().mode(0, 1.0, mode).mode_of("Host", 0, 2.0, "EX");
+        hosting("DF").mode_of("Host", 0, 3.0, "UN").mode(0, 4.0, "UN").passes();
+        hosting("DF").mode(0, 4.0, "UN").breaks(Promise::Exclusion);
+        hosting("SH").breaks(Promise::Exclusion);
     }
 
     #[test]

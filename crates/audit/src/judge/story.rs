@@ -138,7 +138,11 @@ impl Story {
     }
 
     pub fn mode(self, node: Node, at: f64, mode: &str) -> Self {
-        let rest = format!(r#""event":"mode","lock":"Inode/5/0","mode":"{mode}""#);
+        self.mode_of("Inode", node, at, mode)
+    }
+
+    pub fn mode_of(self, kind: &str, node: Node, at: f64, mode: &str) -> Self {
+        let rest = format!(r#""event":"mode","lock":"{kind}/5/0","mode":"{mode}""#);
         self.trace(&format!("node-{node}"), node, at, &rest)
     }
 

@@ -99,6 +99,12 @@ impl Locks {
         let lock = lock_of(Kind::Inode, inode);
         let holder = self.member.acquire(lock, request).await?;
         let state = self.inodes.get_or_insert(inode);
+        // Its grant names the watchers and the keepers of tails, so it must not outlast a deferral.
+        assert!(
+            state.mode() != Mode::Unlocked
+                || self.member.cached_mode(lock_of(Kind::Host, inode)) == Mode::Unlocked,
+            "the host lock has stayed without {lock}"
+        );
         state.note_grant(self.member.cached_mode(lock), || self.next_number());
         Ok(Held { state, deferral: request.deferral, _holder: holder })
     }

@@ -178,6 +178,7 @@ impl Hosts {
             self.tell_if_durable(state.id);
         }
         is_keeping.set(false);
+        changed.raise();
     }
 
     pub(crate) fn report_tail(&self, inode: InodeId) -> Tail {
@@ -385,6 +386,11 @@ impl Hosts {
         self.member.note_progress(lock_of(Kind::Inode, inode), !self.next_number());
     }
 
+    fn is_present(&self, inode: InodeId, deferred: &Deferred) -> bool {
+        let present = self.inodes.get(inode).and_then(|state| state.deferred());
+        present.is_some_and(|present| std::ptr::eq(&*present, deferred))
+    }
+
     async fn acquire_host_lock(
         &self,
         inode: InodeId,
@@ -394,6 +400,7 @@ impl Hosts {
         let lock = lock_of(Kind::Host, inode);
         let _holder = self.member.acquire(lock, request).await?;
         let tenure = self.member.tenure(lock).ok_or(LockError::Fenced)?;
+        assert!(self.is_present(inode, deferred), "{lock} was taken outside its deferral");
         self.note_handoff(inode);
         deferred.tenure.set(Some(tenure));
         deferred.host.set(None);

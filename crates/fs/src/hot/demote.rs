@@ -202,18 +202,26 @@ impl Demoting {
         let metadata = self.upper.recall_metadata(inode);
         join(pages, self.recalls.watch((inode, self.next_number()), metadata)).await;
         self.let_pages_go(&state, ALL_PAGES).await;
-        if let Some(deferred) = state.deferred() {
-            // In this order, because sending the last pages may make this node the host.
-            deferred.outbox.drain().await;
-            deferred.tails.flush().await;
-            deferred.pages.release(&*self.member, inode);
-            self.member.release(lock_of(Kind::Host, inode)).await;
-        }
-        self.tell_own_kernel(&state).await;
-        self.finish_telling(&state).await;
-        self.forget_name(&state);
-        let (settled, protected) =
-            join(self.hand_over(owner), self.protect_if_in_use(&state)).await;
+        let release_host_lock = || self.member.release(lock_of(Kind::Host, inode));
+        let (settled, protected) = loop {
+            if let Some(deferred) = state.deferred() {
+                // In this order, because sending the last pages may make this node the host.
+                deferred.outbox.drain().await;
+                deferred.tails.stop_keeping().await;
+                deferred.pages.release(&*self.member, inode);
+                release_host_lock().await;
+            }
+            self.tell_own_kernel(&state).await;
+            self.finish_telling(&state).await;
+            self.forget_name(&state);
+            let outcomes = join(self.hand_over(owner), self.protect_if_in_use(&state)).await;
+            // A page's own demote may have sent a late store meanwhile.
+            if state.deferred().is_none_or(|deferred| {
+                deferred.outbox.is_empty() && release_host_lock().now_or_never().is_some()
+            }) {
+                break outcomes;
+            }
+        };
         if settled.is_ok() {
             self.tell_if_durable(inode);
         }

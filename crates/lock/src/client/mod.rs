@@ -205,8 +205,9 @@ impl Client {
         self.update(lock, now, Glock::demoted).expect("no demote was asked for");
     }
 
-    /// Gives up a cached lock as if it had been called back. Returns true if there was nothing to
-    /// give up. Otherwise one [`ClientAction::Released`] answers all the calls made until then.
+    /// Gives up a cached lock as if it had been called back, and also what an unanswered request
+    /// brings. Returns true if there was neither. Otherwise one [`ClientAction::Released`] answers all
+    /// the calls made until then.
     pub fn release(&mut self, lock: LockId, now: Instant) -> bool {
         self.update(lock, now, Glock::release).unwrap_or(true)
     }

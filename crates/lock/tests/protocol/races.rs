@@ -113,6 +113,25 @@ fn cancel_vs_grant() {
 }
 
 #[test]
+fn a_release_outwaits_a_request_and_gives_its_grant_back() {
+    for is_free in [true, false] {
+        let mut rig = Rig::new(2);
+        if !is_free {
+            rig.hold(B, EX);
+        }
+        rig.ask(A, EX);
+        rig.master_hears(A);
+        rig.give_up(A);
+        rig.on_node(A, |node| {
+            node.release(LOCK);
+            assert_eq!(node.releases, [LOCK], "it was answered before the request");
+        });
+        rig.finish();
+        assert_eq!(rig.mode(A), UN);
+    }
+}
+
+#[test]
 fn cancel_hits_successor() {
     let mut rig = Rig::new(2);
     rig.hold(B, SH);

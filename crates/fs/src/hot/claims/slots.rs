@@ -44,8 +44,10 @@ impl VacantSlots {
             return Ok(borrowed);
         }
         let lock = LockId::new(Kind::Slot, slot.into(), 0);
-        let holder = member.acquire(lock, Request::new(Mode::Exclusive, Wait::Try)).await?;
-        let borrowed = Rc::new(Borrowed(Rc::clone(member), lock, Some(holder)));
+        // Made first, so that a grant goes back even if it comes after its caller has been dropped.
+        let mut borrowed = Borrowed(Rc::clone(member), lock, None);
+        borrowed.2 = Some(member.acquire(lock, Request::new(Mode::Exclusive, Wait::Try)).await?);
+        let borrowed = Rc::new(borrowed);
         self.0.borrow_mut().insert(slot, Rc::downgrade(&borrowed));
         Ok(borrowed)
     }

@@ -56,6 +56,12 @@ impl Tails {
         self.changed.raise();
         self.changed.until(|| !self.kept.borrow().has_any_below(end)).await;
     }
+
+    /// As [`Self::flush`], and outwaits the task that asks for the commit, and so for the host lock.
+    pub(super) async fn stop_keeping(&self) {
+        self.flush().await;
+        self.changed.until(|| !self.is_keeping.get()).await;
+    }
 }
 
 /// One append, with what its receipt needs.

@@ -45,6 +45,8 @@ pub(super) struct Glock {
     keepers: u32,
     waiters: VecDeque<Waiter>,
     claim: Claim,
+    /// It was released while unlocked and asking, so whatever the answer brings goes back.
+    is_disowned: bool,
     recall: Option<Recall>,
     demote: Option<Demote>,
     forecast: Forecast,
@@ -137,6 +139,7 @@ impl Glock {
             keepers: 0,
             waiters: VecDeque::new(),
             claim: Claim::None,
+            is_disowned: false,
             recall: None,
             demote: None,
             forecast: Forecast::default(),
@@ -228,7 +231,8 @@ impl Glock {
 
     pub fn release(&mut self, context: &mut Context) -> bool {
         if self.mode == Mode::Unlocked {
-            return true;
+            self.is_disowned = self.claim != Claim::None;
+            return !self.is_disowned;
         }
         self.recall_to(Mode::Unlocked, Duration::ZERO).awaited = true;
         self.settle(context);

@@ -1,6 +1,7 @@
 //! The one routine that decides what a glock does next.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use glockworks_runtime::Instant;
 
@@ -12,6 +13,7 @@ use crate::{Deferral, LockError, Mode, Request, RequestId};
 
 impl Glock {
     pub(super) fn settle(&mut self, context: &mut Context) {
+        self.resume_release(context);
         self.admit(context);
         while self.blocks_tries() && self.waiters.front().is_some_and(|first| first.is_try()) {
             self.refuse_first(LockError::WouldBlock { holder: None }, context);
@@ -30,6 +32,15 @@ impl Glock {
             self.waiters = VecDeque::new();
             if self.recall.is_none() {
                 self.clear_alarm(context);
+            }
+        }
+    }
+
+    fn resume_release(&mut self, context: &mut Context) {
+        if self.claim == Claim::None && std::mem::take(&mut self.is_disowned) {
+            match self.mode {
+                Mode::Unlocked => context.emit(ClientAction::Released { lock: self.lock }),
+                _ => self.recall_to(Mode::Unlocked, Duration::ZERO).awaited = true,
             }
         }
     }
