@@ -35,8 +35,8 @@ pub(crate) struct Site<'a> {
     stay: RefCell<Option<Pass>>,
     /// The size at which hosted work last saw a file, and those who must know of it first.
     pub(super) size_shown: Cell<Option<(Rc<Watchers>, u64)>>,
-    /// The answer must wait until all that the host has done is durable.
-    pub(super) needs_a_commit: Cell<bool>,
+    /// The latest commit that hosted work has read from, or written to.
+    pub(super) rests_on: Cell<u64>,
     /// The appends that this one is to write too, and afterwards those that it has written.
     pub(crate) followers: Cell<Vec<Follower>>,
 }
@@ -69,7 +69,7 @@ impl Serial {
 impl<'a> Site<'a> {
     pub(super) fn local(node: &'a Rc<Hosts>, state: &'a InodeState) -> Self {
         let caller = node.member.incarnation();
-        let (stay, size_shown, needs_a_commit, followers) = Default::default();
+        let (stay, size_shown, rests_on, followers) = Default::default();
         Self {
             node,
             state,
@@ -78,7 +78,7 @@ impl<'a> Site<'a> {
             until: None,
             stay,
             size_shown,
-            needs_a_commit,
+            rests_on,
             followers,
         }
     }
@@ -126,7 +126,6 @@ impl<'a> Site<'a> {
             };
         let is_current = self.hosting.is_none() || shows_tail;
         let view = if is_current { View::Current } else { View::Durable };
-        self.needs_a_commit.set(shows_tail || work.is_answered_after_a_commit());
         match work {
             Work::Claim(claim) => self.grant(claim).await,
             Work::Reserve(reservation) => self.reserve(reservation).await,
@@ -145,7 +144,10 @@ impl<'a> Site<'a> {
             }
             Work::Move(work) => Box::pin(self.move_name(work)).await,
             Work::Attract(directory) => Box::pin(self.attract(*directory)).await,
-            Work::Commit => Ok(Answer::Done),
+            Work::Commit => {
+                self.rest_on_all_changes();
+                Ok(Answer::Done)
+            }
             Work::Gather => {
                 let watchers = self.enter().map(|_pass| self.node.watchers(self.state))?;
                 self.stay.take();
@@ -290,8 +292,11 @@ impl<'a> Site<'a> {
         mut body: impl FnMut(&mut Transaction) -> Step<T>,
     ) -> Attempt<T> {
         let _pass = self.enter()?;
-        let done = self.node.inspect(view, |at| Ok((body(at)?, self.hosted_size(at)?))).await?;
-        Ok(self.note_size(done))
+        let done = self.node.inspect(view, |at| Ok((body(at)?, self.hosted_size(at)?))).await;
+        if view == View::Current {
+            self.rest_on_all_changes();
+        }
+        Ok(self.note_size(done?))
     }
 
     pub(crate) async fn transact<T>(
@@ -314,7 +319,15 @@ impl<'a> Site<'a> {
             change.author = view.members.get(&self.caller).and_then(|it| it.slot);
             Ok((body(change)?, self.hosted_size(change)?))
         };
-        Ok(self.note_size(self.node.transact(checked).await?))
+        let done = self.node.transact(checked).await;
+        self.rest_on_all_changes();
+        Ok(self.note_size(done?))
+    }
+
+    fn rest_on_all_changes(&self) {
+        if self.hosting.is_some() {
+            self.rests_on.set(self.node.storage.last_commit(Owner::Inode(self.inode())));
+        }
     }
 
     /// `None` unless the inode is a regular file, and hosted.

@@ -46,12 +46,12 @@ impl Site<'_> {
             return Ok(Answer::Declined);
         };
         let rename = |at: &mut Transaction| rename_once(at, from, to, *child, *replaced);
-        let answer = self.transact(rename).await?;
+        let outcome = self.transact(rename).await;
         drop(pass);
         self.node.storage.commit(Owner::Inode(other)).await?;
-        if matches!(answer, Answer::Done) {
+        if matches!(outcome, Ok(Answer::Done)) {
             deferred.activity.note_shared_use();
         }
-        Ok(answer)
+        outcome
     }
 }

@@ -89,9 +89,12 @@ impl Hosts {
             self.end_deferral(state, &deferred.activity);
         }
         let site = Site::hosted(self, state, &deferred, tenure, (caller, until), stay);
-        site.collect_tails(&deferred, tenure).await?;
-        site.followers.set(followers);
-        let outcome = site.execute(work).await;
+        let outcome = async {
+            site.collect_tails(&deferred, tenure).await?;
+            site.followers.set(followers);
+            site.execute(work).await
+        };
+        let outcome = outcome.await;
         let (shown, followers) = (site.size_shown.take(), site.followers.take());
         site.leave();
         let grown = shown.as_ref().filter(|_| work.may_grow_file());
@@ -113,11 +116,10 @@ impl Hosts {
                 deferred.gathering.awaited_commit.set(self.storage.last_commit(owner));
             }
         }
-        // A layout is of the present size, but is otherwise committed only as far as its pages go.
-        if site.needs_a_commit.get() && !is_early
-            || matches!(work, Work::Locate(_) | Work::MayStore(_)) && untold().is_some()
-        {
-            self.storage.commit(owner).await?;
+        // Every other answer waits, an error too. So does a layout whose size the watchers are to be told.
+        let is_borne = outcome.as_ref().is_ok_and(Answer::is_borne_by_the_disk);
+        if !(is_early || is_borne && untold().is_none()) {
+            self.storage.commit_through(site.rests_on.get()).await?;
         }
         if let Some((watchers, size)) = untold() {
             self.tell_watchers(state.id, watchers, *size, Whom::Readers).await;

@@ -128,13 +128,6 @@ impl Work {
         )
     }
 
-    /// Other work sees to it by itself that its answer is durable, and seldom waits for a commit.
-    /// Data has no durable view, because it is changed in place.
-    pub(super) fn is_answered_after_a_commit(&self) -> bool {
-        self.changes_inode() && !matches!(self, Self::Claim(_))
-            || matches!(self, Self::Read { .. } | Self::Commit)
-    }
-
     pub(super) fn kind_of_use(&self) -> Use {
         match self {
             Self::Write(segments) if segments.iter().any(|it| !it.may_grow) => Use::ChangeOfNames,
@@ -189,6 +182,15 @@ pub(crate) enum Answer {
 }
 
 impl Answer {
+    /// These have been compared with the durable view, and have waited for a commit if it differed.
+    /// A hot inode nearly always has one under way, which is mostly of other names or pages.
+    pub(super) fn is_borne_by_the_disk(&self) -> bool {
+        matches!(
+            self,
+            Self::Found(_) | Self::FoundWithTips(..) | Self::Layout(_) | Self::Granted(_)
+        )
+    }
+
     pub(crate) fn unexpected(self, wanted: &str) -> Error {
         tracing::error!(wanted, "a host gave the wrong kind of answer");
         Error::Unavailable("a host gave the wrong kind of answer".into())

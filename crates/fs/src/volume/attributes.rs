@@ -74,7 +74,7 @@ pub(crate) fn require_sure(reading: &mut Transaction, inode: InodeId) -> Step<In
     if stored.has_flag(Inode::DYING) {
         return Err(Error::Stale.into());
     }
-    reading.space.rolls.require_known(&stored)?;
+    reading.require_known_claims(&stored)?;
     if stored.has_flag(Inode::UNSURE) { Err(Setback::Unsure(inode).into()) } else { Ok(stored) }
 }
 

@@ -13,7 +13,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::{Deserialize, Serialize};
 
 use super::entries::Child;
-use super::{Step, Stop, Want};
+use super::{Step, Stop, Transaction, Want};
 use crate::interface::InodeId;
 
 /// The directory's half of a create, which has only `to`, of an unlink, or of a rename.
@@ -52,8 +52,9 @@ pub(crate) fn key_of(name: &[u8]) -> NameKey {
 }
 
 /// The directories whose every claim this node has granted, in its present tenure as their host.
+/// Each has the commit that lists its first claimant.
 #[derive(Default)]
-pub(crate) struct Rolls(RefCell<FxHashMap<InodeId, Roll<NameChange>>>);
+pub(crate) struct Rolls(RefCell<FxHashMap<InodeId, (Roll<NameChange>, u64)>>);
 
 impl Rolls {
     pub(crate) fn with<T>(
@@ -61,7 +62,7 @@ impl Rolls {
         directory: InodeId,
         visit: impl FnOnce(&mut Roll<NameChange>) -> T,
     ) -> Option<T> {
-        self.0.borrow_mut().get_mut(&directory).map(visit)
+        self.0.borrow_mut().get_mut(&directory).map(|(roll, _)| visit(roll))
     }
 
     pub(crate) fn has(&self, directory: InodeId) -> bool {
@@ -69,27 +70,34 @@ impl Rolls {
     }
 
     /// Call in the same step as the transaction that lists a directory's first claimant.
-    pub(crate) fn begin(&self, directory: InodeId) {
-        self.0.borrow_mut().entry(directory).or_default();
+    pub(crate) fn begin(&self, directory: InodeId, commit: u64) {
+        self.0.borrow_mut().entry(directory).or_insert_with(|| (Roll::default(), commit));
     }
 
     pub(crate) fn end(&self, directory: InodeId) -> Option<Roll<NameChange>> {
-        self.0.borrow_mut().remove(&directory)
-    }
-
-    /// Stops if an earlier host has left claims on `inode`, which could be on any of its names.
-    pub(crate) fn require_known(&self, inode: &Inode) -> Step<()> {
-        let directory = InodeId(inode.id());
-        match inode.has_flag(Inode::CLAIMED) && !self.has(directory) {
-            true => Err(Stop::Wants(Want::Claims { directory, slot: None })),
-            false => Ok(()),
-        }
+        self.0.borrow_mut().remove(&directory).map(|(roll, _)| roll)
     }
 
     pub(super) fn require_unclaimed(&self, directory: InodeId, name: &[u8]) -> Step<()> {
         match self.with(directory, |roll| roll.holder(key_of(name))).flatten() {
             None => Ok(()),
             slot => Err(Stop::Wants(Want::Claims { directory, slot })),
+        }
+    }
+}
+
+impl Transaction<'_> {
+    /// Stops if an earlier host has left claims on a directory, which could be on any of its names.
+    pub(crate) fn require_known_claims(&self, stored: &Inode) -> Step<()> {
+        if !stored.has_flag(Inode::CLAIMED) {
+            return Ok(());
+        }
+        let inode = InodeId(stored.id());
+        match self.space.rolls.0.borrow().get(&inode) {
+            None => Err(Stop::Wants(Want::Claims { directory: inode, slot: None })),
+            // The roll says nothing of the claimants in a view from before it began.
+            Some(&(_, commit)) if !self.sees(commit) => Err(Stop::Wants(Want::Commit(inode))),
+            Some(_) => Ok(()),
         }
     }
 }

@@ -45,7 +45,7 @@ impl From<Target> for Child {
 
 fn require_directory(reading: &mut Transaction, inode: InodeId) -> Step<Inode> {
     let stored = Some(reading.inode(inode)?).filter(is_directory).ok_or(Error::NotDirectory)?;
-    reading.space.rolls.require_known(&stored).map(|()| stored)
+    reading.require_known_claims(&stored).map(|()| stored)
 }
 
 pub(crate) fn find(at: &mut Transaction, parent: InodeId, name: &[u8]) -> Step<Option<Child>> {

@@ -167,6 +167,10 @@ impl<'a> Transaction<'a> {
         if found.is(inode.0) { Ok(found) } else { Err(Error::Stale.into()) }
     }
 
+    pub(super) fn sees(&self, commit: u64) -> bool {
+        self.view == View::Current || commit <= self.cache.durable()
+    }
+
     /// Call when bytes that the file had are replaced or cut off.
     pub(crate) fn note_writer(&mut self, inode: InodeId) -> Step<()> {
         // No node has the last slot.

@@ -18,6 +18,9 @@ use crate::metadata::protections::History;
 
 /// Each write through a direct handle is a request, so programs should make them large.
 const PREFERRED_TRANSFER_BYTES: u32 = 64 << 10;
+/// A hot directory's tree grows when its names are delivered, which is after their calls have returned.
+/// `tar` would take that for a change, so every directory shows one size.
+const DIRECTORY_BYTES: u64 = 4096;
 
 pub struct Serving<F> {
     pub filesystem: F,
@@ -91,7 +94,7 @@ impl<F: Operations> Serving<F> {
         let Attributes { accessed, modified, changed, .. } = attributes;
         Stat {
             inode: attributes.inode.0,
-            size: attributes.size,
+            size: if attributes.parent.is_some() { DIRECTORY_BYTES } else { attributes.size },
             sectors: attributes.allocated_bytes.div_ceil(512),
             accessed: accessed.seconds,
             modified: modified.seconds,

@@ -138,7 +138,9 @@ impl Names {
         let mut locks = LockSet::default();
         self.lock_more(&mut locks, [(inode, Deferral::Refuse)]).await?;
         // A reader could not take in the intents that a directory's last host has left out.
-        self.inspect(View::Current, |at| at.space.rolls.require_known(&at.inode(inode)?)).await?;
+        let known =
+            |at: &mut Transaction| at.inode(inode).and_then(|it| at.require_known_claims(&it));
+        self.inspect(View::Current, known).await?;
         let Some(link) = self.inspect(View::Current, unsure_link).await? else { return Ok(()) };
         let parent = InodeId(link.directory);
         self.lock_more(&mut locks, [(parent, Deferral::Accept)]).await?;

@@ -53,7 +53,7 @@ impl Site<'_> {
             }),
             false => Purpose::Change,
         };
-        rolls.begin(directory);
+        rolls.begin(directory, self.node.storage.last_commit(Owner::Inode(directory)));
         let grant = Grant { count, ..self.note_claim(claimant, claim.number, names, purpose) };
         if !self.inspect(View::Durable, |at| self.bears(at, claim, &footing)).await? {
             self.node.storage.commit(Owner::Inode(directory)).await?;
@@ -252,7 +252,9 @@ impl Site<'_> {
     }
 
     async fn require_known_claims(&self) -> Attempt<()> {
-        self.inspect(View::Current, |at| at.space.rolls.require_known(&at.inode(self.inode())?))
-            .await
+        let known = |at: &mut Transaction| {
+            at.inode(self.inode()).and_then(|it| at.require_known_claims(&it))
+        };
+        self.inspect(View::Current, known).await
     }
 }

@@ -50,6 +50,8 @@ impl Site<'_> {
         let reports = Vec::from_iter(others.chain([deferred.tails.kept.borrow_mut().report()]));
         let missing = Tail::missing(&reports, stored.size.get());
         if missing.is_empty() {
+            // An earlier try may have been dropped between its transaction and its commit.
+            node.storage.commit(Owner::Inode(inode)).await?;
             return self.enter().map(drop);
         }
         // These pages need no locks, whose holders may be waiting for this very host. They were
