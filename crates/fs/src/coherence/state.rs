@@ -104,6 +104,8 @@ pub(crate) struct InodeState {
     pub(crate) entries: Cell<u64>,
     /// The latest [`crate::interface::Attributes::writers_turn`] that was seen to be this node's.
     pub(crate) own_turn: Cell<Option<u64>>,
+    /// The commit of its latest rename through a host, if it was synced before that.
+    pub(crate) renamed_in: Cell<u64>,
     pub(crate) opens: Cell<u32>,
     pins: Cell<u32>,
     /// Tells a node that deletes the inode that it is in use here. See [`super::in_use`].
@@ -133,6 +135,7 @@ impl InodeState {
             modified_seconds: Cell::new(i64::MAX),
             entries: Cell::default(),
             own_turn: Cell::default(),
+            renamed_in: Cell::default(),
             opens: Cell::default(),
             pins: Cell::default(),
             open_holder: RefCell::default(),

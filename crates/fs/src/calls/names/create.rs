@@ -218,7 +218,7 @@ impl Names {
             Ok(attributes_of(made))
         };
         let change = NameChange::new(child, None, Some(name));
-        let wanted = Wanted { change, replaced: None, is_confirmed: false };
+        let wanted = Wanted { change, replaced: None, is_confirmed: false, must_last: false };
         match self.claims.senders.change(&self.hosts, parent, wanted, make).await? {
             Claimed::Done(attributes) => {
                 self.remember_name(parent, name, child);

@@ -96,7 +96,7 @@ impl Names {
             let is_confirmed = self.known_child(directory, name) == Some(child);
             let _changing = self.changing_names(&locks, [child.inode]);
             let change = NameChange::new(child, Some(name), None);
-            let wanted = Wanted { change, replaced: None, is_confirmed };
+            let wanted = Wanted { change, replaced: None, is_confirmed, must_last: false };
             let unlink = |at: &mut Transaction| links::drop_link(at, child.inode);
             let claimed = self.claims.senders.change(&self.hosts, directory, wanted, unlink);
             if let Claimed::Done(()) = Box::pin(claimed).await? {

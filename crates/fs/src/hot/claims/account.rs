@@ -168,7 +168,7 @@ impl Turn<'_> {
         wanted: &Wanted,
         storage: &Storage,
     ) -> Either<Claim, Term> {
-        let (account, &Wanted { ref change, replaced, is_confirmed }) = (self.account, wanted);
+        let (account, &Wanted { ref change, replaced, is_confirmed, .. }) = (self.account, wanted);
         let [from, to] = change.names();
         let is_as_expected = [
             from.is_some_and(|it| is_confirmed || account.find(it) == Some(Some(change.child))),

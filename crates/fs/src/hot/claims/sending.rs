@@ -37,6 +37,8 @@ pub(crate) struct Wanted {
     pub(crate) replaced: Option<Child>,
     /// The old name is known to stand for the child, since the child's lock was taken.
     pub(crate) is_confirmed: bool,
+    /// It must outlive this node: as a bequest, or else by a commit.
+    pub(crate) must_last: bool,
 }
 
 pub(crate) enum Claimed<T> {
@@ -76,7 +78,7 @@ impl Senders {
         wanted: Wanted,
         mut inodes_half: impl FnMut(&mut Transaction) -> Step<T>,
     ) -> Attempt<Claimed<T>> {
-        let Wanted { ref change, replaced, .. } = wanted;
+        let Wanted { ref change, replaced, must_last, .. } = wanted;
         let (storage, target) = (node.storage(), change.child.target()?);
         if !directory.is_deferred()
             || change.child.is_directory()
@@ -100,6 +102,7 @@ impl Senders {
             Some(reserved) => Either::Right(reserved.term),
             None => turn.claim(number, &wanted, storage),
         };
+        let is_bequest = matches!(&right, Either::Left(claim) if claim.stands_alone);
         let (term, stamp) = match right {
             Either::Right(term) => (term, Stamp::Due(wall_clock().as_nanos() as u64)),
             Either::Left(claim) => match node.ask(directory, Work::Claim(claim.into())).await {
@@ -128,6 +131,10 @@ impl Senders {
         turn.record(Intent { number, term, change }, reserved, commit);
         if account.kept() >= FULL_DELIVERY {
             account.is_due.raise();
+        }
+        drop(turn);
+        if must_last && !is_bequest {
+            storage.commit_through(commit).await?;
         }
         Ok(Claimed::Done(output))
     }

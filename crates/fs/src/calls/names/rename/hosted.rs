@@ -94,7 +94,24 @@ impl Names {
     pub(super) async fn rename_through_host(
         self: &Rc<Self>,
         directory: &InodeState,
+        file: &InodeState,
         rename: &Rename<'_>,
+    ) -> Attempt<Answer> {
+        let last_commit = || self.storage.last_commit(Owner::Inode(file.id));
+        let is_synced =
+            self.storage.is_durable(last_commit()) || file.renamed_in.get() == last_commit();
+        let outcome = self.claim_or_send_rename(directory, rename, is_synced).await;
+        if is_synced {
+            file.renamed_in.set(last_commit());
+        }
+        outcome
+    }
+
+    async fn claim_or_send_rename(
+        self: &Rc<Self>,
+        directory: &InodeState,
+        rename: &Rename<'_>,
+        is_synced: bool,
     ) -> Attempt<Answer> {
         let Rename { from, to, child, other: replaced, .. } = *rename;
         let is_a_move = from.0 != to.0;
@@ -104,7 +121,8 @@ impl Names {
                 note_moved(change, child, to.0)
             };
             let change = NameChange::new(child, Some(from.1), Some(to.1));
-            let wanted = Wanted { change, replaced, is_confirmed: true };
+            let must_last = is_synced && replaced.is_none();
+            let wanted = Wanted { change, replaced, is_confirmed: true, must_last };
             match self.claims.senders.change(&self.hosts, directory, wanted, inodes_half).await? {
                 Claimed::Done(()) => return Ok(Answer::Done),
                 Claimed::Occupied(found) => return Ok(Answer::Occupied(found)),

@@ -211,7 +211,8 @@ impl Names {
             self.announce_moves(&locks, &rename).await;
             let _changing = self.changing_names(&locks, rename.inodes());
             let mut sent = SentRename { node: self, rename, directory, locks, in_doubt: true };
-            let outcome = self.rename_through_host(sent.locks.get(directory), &rename).await;
+            let [hosted, file] = [directory, child.inode].map(|inode| sent.locks.get(inode));
+            let outcome = self.rename_through_host(hosted, file, &rename).await;
             sent.in_doubt = matches!(outcome, Err(Setback::Failed(Error::Unavailable(_))));
             match outcome {
                 // As the host, this node has no doubt to find room for.
