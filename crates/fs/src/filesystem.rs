@@ -21,7 +21,7 @@ use crate::calls::attributes::Audience;
 use crate::calls::data::Data;
 use crate::calls::names::Names;
 use crate::calls::reaper::Reaper;
-use crate::coherence::Locks;
+use crate::coherence::{InodeState, Locks};
 use crate::hot::sizes::Sizes;
 use crate::hot::{Demotions, Hosts};
 use crate::interface::{
@@ -150,10 +150,7 @@ impl Filesystem {
         node.end_all_uses();
         _ = timeout(LAST_REAPING, reaper.reap_everything()).await;
         housekeeping.stop();
-        let release = |state: &Rc<crate::coherence::InodeState>| {
-            node.member.release(lock_of(Kind::Inode, state.id))
-        };
-        join_all(node.inodes.all().iter().map(release)).await;
+        release_inodes(node).await?;
         node.storage.empty_journal().await?;
         drop(slot_holder.take());
         node.member.leave().await;
@@ -189,6 +186,20 @@ impl Filesystem {
     fn node(&self) -> &Rc<Calls> {
         &self.0.node
     }
+}
+
+async fn release_inodes(node: &Locks) -> Result<()> {
+    let release = |state: &Rc<InodeState>| node.member.release(lock_of(Kind::Inode, state.id));
+    let mut released = join_all(node.inodes.all().iter().map(release));
+    while timeout(Deadline::LIMIT, &mut released).await.is_err() {
+        // A release outwaits its lock's request, which a lost master never answers.
+        if node.member.silences().master >= Deadline::LIMIT {
+            node.storage.commit_all().await?;
+            node.member.give_up("a lost master kept it from leaving");
+            return Err(Error::Unavailable("a master does not answer".into()));
+        }
+    }
+    Ok(())
 }
 
 /// A slot is given out only with an empty journal, so a damaged header loses nothing.
