@@ -87,6 +87,8 @@ pub enum ToMember {
     /// Grants the plea of that time.
     Vouched(u64),
     RevokedCertificates(Vec<glockworks_net::Serial>),
+    /// That member has left cleanly, though the view may not say so yet. From level 15.
+    Left(Incarnation),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use glockworks_lock::{Incarnation, MasterId};
 use glockworks_runtime::Instant;
 
 use crate::gauge::{Gauge, Grade};
-use crate::protocol::Pulse;
+use crate::protocol::{Pulse, Wish};
 use crate::timing::{
     ABANDONED, COMPARISON, CONVALESCENCE, CROWD_PATIENCE, DISK_SILENCE, JUDGEMENT,
     LASTING_SLIGHT_LAG, LASTING_TROUBLE, LATE, NOTICE, PROBATION,
@@ -273,6 +273,10 @@ impl Evidence {
         self.witnesses.get(&member).is_some_and(|witness| {
             witness.is_heard(now) && witness.disk_silence + lease < self.timing.disk_silence
         })
+    }
+
+    pub fn has_left(&self, member: Incarnation) -> bool {
+        self.witnesses.get(&member).is_some_and(|it| matches!(it.pulse.wish, Wish::Leave { .. }))
     }
 
     pub fn condemn(&mut self, member: Incarnation) {

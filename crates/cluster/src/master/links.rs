@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use glockworks_lock::Incarnation;
-use glockworks_net::{Connection, Revoked, Sender, Serial, full_size_padding};
+use glockworks_net::{Connection, LEVEL_OF_0_6, Revoked, Sender, Serial, full_size_padding};
 use glockworks_runtime::{now, random, sleep, timeout, yield_now};
 
 use super::{Evidence, Server, State};
@@ -189,7 +189,9 @@ fn handle(server: &Server, state: &mut State, member: Incarnation, message: ToMa
                     link.relay_peers.insert(to);
                 }
             }
-            _ => state.links[&member].send(&ToMember::RelayBroken(to)),
+            _ => {
+                state.links[&member].send(&leave_of(state, to).unwrap_or(ToMember::RelayBroken(to)))
+            }
         },
         // The answer carries TCP's acknowledgement, which would otherwise be held back.
         ToMaster::Probe(padding) if padding.is_empty() => {
@@ -235,9 +237,19 @@ pub async fn watch(server: Rc<Server>) {
     }
 }
 
+/// Only the view store can take a member out of the view, and nobody must wait for that.
+fn leave_of(state: &State, member: Incarnation) -> Option<ToMember> {
+    let State { view, evidence, .. } = state;
+    (view.level >= LEVEL_OF_0_6 && view.is_live(member) && evidence.has_left(member))
+        .then_some(ToMember::Left(member))
+}
+
 fn unlink(state: &mut State, member: Incarnation) {
     let Some(link) = state.links.remove(&member) else { return };
     link.sender.close();
+    if let Some(leave) = leave_of(state, member) {
+        state.links.values().for_each(|link| link.send(&leave));
+    }
     for peer in link.relay_peers {
         if let Some(peer) = state.links.get_mut(&peer) {
             peer.relay_peers.remove(&member);

@@ -9,14 +9,20 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use glockworks_lock::Incarnation;
-use glockworks_runtime::{Instant, now, stands_on, timeout_at};
-use rustc_hash::FxHashMap;
+use glockworks_runtime::{Instant, now, sleep, stands_on, timeout, timeout_at};
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Mutex, oneshot};
 
 use super::Life;
 use super::peers::{Path, Peer};
 use crate::observer::{Actor, Awaited};
 use crate::protocol::{CallFrame, MAX_BODY_BYTES};
+
+const FIRST_RETRY_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// A master can drop an answer without its caller's route breaking. This doubles each time that it
+/// runs out, so that a slow handler is heard in the end.
+const FIRST_ANSWER_PATIENCE: Duration = Duration::from_secs(4);
 
 pub type CallHandler = Rc<dyn Fn(Incarnation, Bytes) -> LocalBoxFuture<'static, Bytes>>;
 
@@ -42,6 +48,8 @@ pub struct Calls {
     pub handler: RefCell<Option<CallHandler>>,
     /// Those that this member has a connection with, or wants one.
     pub peers: RefCell<FxHashMap<Incarnation, Peer>>,
+    /// Those that a master has heard leave, and that the view still lists.
+    pub left: RefCell<FxHashSet<Incarnation>>,
     /// Queues the frames that came through masters.
     pub relay_order: Mutex<()>,
     last_number: Cell<u64>,
@@ -129,6 +137,38 @@ pub(super) struct Calling {
 stands_on!(Calling.life: Life);
 
 impl Calling {
+    pub(super) fn is_member(&self, who: Incarnation) -> bool {
+        self.view.borrow().is_live(who) && !self.calls.left.borrow().contains(&who)
+    }
+
+    /// Nothing is left of it: no lock, no lease and no cache.
+    pub(super) fn is_gone(&self, who: Incarnation) -> bool {
+        !self.view.borrow().members.contains_key(&who) || self.calls.left.borrow().contains(&who)
+    }
+
+    pub(super) fn call_until_gone(
+        self: &Rc<Self>,
+        to: Incarnation,
+        subject: Subject,
+        body: Bytes,
+    ) -> impl Future<Output = Result<Bytes, CallError>> + use<> {
+        let (core, mut call) = (Rc::clone(self), self.call(to, subject, body.clone()));
+        async move {
+            let (mut pause, mut patience) = (FIRST_RETRY_PAUSE, FIRST_ANSWER_PATIENCE);
+            loop {
+                match timeout(patience, call).await {
+                    Ok(Err(CallError::Broken | CallError::Rerouted)) => {
+                        sleep(pause).await;
+                        pause = LONGEST_RETRY_PAUSE.min(pause * 2);
+                    }
+                    Ok(outcome) => return outcome,
+                    Err(_) => patience *= 2,
+                }
+                call = core.call(to, subject, body.clone());
+            }
+        }
+    }
+
     pub(super) fn call(
         self: &Rc<Self>,
         to: Incarnation,
@@ -141,7 +181,7 @@ impl Calling {
 
     pub(super) fn notify(self: &Rc<Self>, to: Incarnation, body: Bytes) {
         let (number, roster_epoch) = (NOT_TO_BE_ANSWERED, self.view.borrow().roster_epoch);
-        if !self.is_over() && self.view.borrow().is_live(to) {
+        if !self.is_over() && self.is_member(to) {
             let mut peers = self.calls.peers.borrow_mut();
             let peer = peers.entry(to).or_insert_with(|| self.meet(to, None));
             peer.send(self, to, CallFrame::Request { number, roster_epoch, body });
@@ -157,7 +197,7 @@ impl Calling {
         let view = self.view.borrow();
         if self.is_over() {
             return Err(CallError::Fenced);
-        } else if !view.is_live(to) {
+        } else if !self.is_member(to) {
             return Err(CallError::PeerGone);
         } else if body.len() > MAX_BODY_BYTES {
             return Err(CallError::TooLarge);
@@ -193,7 +233,7 @@ impl Calling {
 
     /// Answers go back along `path`.
     pub(super) fn take_frame(self: &Rc<Self>, from: Incarnation, frame: CallFrame, path: &Path) {
-        if self.is_over() || !self.view.borrow().is_live(from) {
+        if self.is_over() || !self.is_member(from) {
             return;
         }
         match frame {

@@ -335,6 +335,7 @@ impl Core {
                 ToMember::Stranger => return self.note_refusal(master),
                 ToMember::Relayed { from, frame } => self.take_relayed(master, from, frame),
                 ToMember::RelayBroken(peer) => self.relay_broken(master, Some(peer)),
+                ToMember::Left(peer) => self.note_leave(peer),
             }
         }
     }

@@ -188,9 +188,9 @@ impl Member {
         self.core.until(has_one_left).await;
     }
 
-    /// Resolves when `member` has left the view. Until then it may answer from its caches.
+    /// Resolves when `member` has left, or its fencing is over. Until then it may answer from its caches.
     pub async fn outwait_removal(&self, member: Incarnation) {
-        self.core.outwait_removals(&[member]).await;
+        self.core.until(|| self.core.is_gone(member)).await;
     }
 
     /// Resolves when [`Environment::has_unreachable_cache`] is false.
@@ -223,10 +223,10 @@ impl Member {
         self.core.view()
     }
 
-    /// False once `who` is marked dead. It is true for anyone that a master or a caller has named
-    /// and that is still alive, since views travel ahead of such messages.
+    /// False once `who` has left or is marked dead. It is true for anyone that a master or a caller has
+    /// named and that is still alive, since views travel ahead of such messages.
     pub fn is_member(&self, who: Incarnation) -> bool {
-        self.core.view.borrow().is_live(who)
+        self.core.is_member(who)
     }
 
     /// By live members, or by dead ones that are not yet replayed.
@@ -330,6 +330,17 @@ impl Member {
         request: Bytes,
     ) -> impl Future<Output = Result<Bytes, CallError>> + use<> {
         self.core.call(peer, Some(inode), request)
+    }
+
+    /// Repeats a call, about an inode or none, until it is answered or either member is out. So `peer`
+    /// may run it several times, and no error of a route is returned.
+    pub fn call_until_gone(
+        &self,
+        inode: Option<u64>,
+        peer: Incarnation,
+        request: Bytes,
+    ) -> impl Future<Output = Result<Bytes, CallError>> + use<> {
+        self.core.call_until_gone(peer, inode, request)
     }
 
     /// For a caller who has had no answer from [`Self::call_about`], and must still wait for that host.

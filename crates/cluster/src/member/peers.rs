@@ -271,7 +271,7 @@ impl Calling {
         by_age.sort();
         let older = by_age.iter().rev().map(|&(_, id)| id).skip_while(|&id| id != self.incarnation);
         for id in older.skip(1).take_while(|_| self.is_farm_small()) {
-            if self.view.borrow().is_live(id) {
+            if self.is_member(id) {
                 self.calls.peers.borrow_mut().entry(id).or_insert_with(|| self.meet(id, None));
             }
             sleep(GREETING_GAP).await;
@@ -385,12 +385,19 @@ impl Calling {
         }
     }
 
+    pub(super) fn note_leave(&self, peer: Incarnation) {
+        self.calls.left.borrow_mut().insert(peer);
+        self.drop_departed_peers(&self.view());
+        self.announce();
+    }
+
     pub(super) fn drop_departed_peers(&self, view: &View) {
+        self.calls.left.borrow_mut().retain(|id| view.members.contains_key(id));
         self.calls.peers.borrow_mut().retain(|&id, peer| {
-            if !view.is_live(id) {
+            if !self.is_member(id) {
                 peer.unanswered.fail(CallError::PeerGone);
             }
-            view.is_live(id)
+            self.is_member(id)
         });
     }
 }
@@ -418,7 +425,7 @@ impl Core {
             _ => return,
         };
         let caught_up = timeout(ABANDONED, self.until(|| self.view.borrow().epoch >= roster_epoch));
-        if caught_up.await.is_err() || !self.view.borrow().is_live(from) {
+        if caught_up.await.is_err() || !self.is_member(from) {
             return;
         }
         connection.sender.send(&CallFrame::Pong);

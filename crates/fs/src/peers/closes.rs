@@ -3,18 +3,13 @@
 //! The kernel tells the mount of a file's last close only after `close` has returned. Its program
 //! may by then have told another node to go ahead, which would find the lock still held.
 
-use std::time::Duration;
-
 use futures::future::join_all;
+use glockworks_cluster::Incarnation;
 use glockworks_cluster::records::{Owner, Range, RecordMode, Target};
-use glockworks_cluster::{CallError, Incarnation};
-use glockworks_runtime::sleep;
 
 use super::Peers;
 use super::messages::Message;
 use crate::interface::InodeId;
-
-const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 impl Peers {
     pub(crate) async fn await_closes(&self, holder: Incarnation, target: Target) {
@@ -22,11 +17,7 @@ impl Peers {
             return self.report_closes(target).await;
         }
         let message = Message::<()>::ReportCloses(target).encode();
-        while let Err(CallError::Rerouted | CallError::Broken) =
-            self.member.call_about(target.file, holder, message.clone()).await
-        {
-            sleep(RETRY_PAUSE).await;
-        }
+        let _heard_or_out = self.member.call_until_gone(Some(target.file), holder, message).await;
     }
 
     pub(crate) async fn await_everyones_closes(&self, target: Target) {

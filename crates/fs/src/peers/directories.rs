@@ -21,7 +21,7 @@ use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::future::{join, join_all};
 use glockworks_cluster::{CallError, Incarnation};
-use glockworks_runtime::{sleep, timeout};
+use glockworks_runtime::timeout;
 
 use super::Peers;
 use super::messages::Message;
@@ -36,7 +36,6 @@ use crate::volume::entries::Child;
 const PATIENCE: Duration = Duration::from_secs(1);
 /// Any program can keep its kernel's locks for as long as it likes, and the mover holds its own meanwhile.
 const LONGEST_FOLLOWING: Duration = Duration::from_millis(100);
-const FIRST_RETRY_PAUSE: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub(crate) struct Listeners {
@@ -192,12 +191,11 @@ impl Peers {
         let (node, (answered, answer)) = (Rc::clone(self), oneshot::channel());
         let debt = subject.map(|directory| (directory, self.next_number()));
         self.listeners.owed.borrow_mut().extend(debt);
-        let mut call = self.member.call(peer, message.clone());
+        let mut call = self.member.call_until_gone(None, peer, message.clone());
         self.tasks.spawn(async move {
-            let (mut hearer, mut pause) = (peer, FIRST_RETRY_PAUSE);
+            let mut hearer = peer;
             loop {
                 match call.await {
-                    Err(CallError::Broken | CallError::Rerouted) => sleep(pause).await,
                     // Its machine loses its power, or else another node there answers for it.
                     Err(CallError::PeerGone) if debt.is_some() && node.is_to_lose_power(hearer) => {
                         node.member.outwait_removal(hearer).await;
@@ -208,8 +206,7 @@ impl Peers {
                     Err(CallError::Fenced) => return,
                     outcome => break drop(outcome.map(|bytes| answered.send(bytes))),
                 }
-                pause = (pause * 2).min(PATIENCE / 4);
-                call = node.member.call(hearer, message.clone());
+                call = node.member.call_until_gone(None, hearer, message.clone());
             }
             node.listeners.slow.borrow_mut().remove(&peer);
             debt.inspect(|debt| _ = node.listeners.owed.borrow_mut().remove(debt));

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use glockworks_cluster::records::Target;
-use glockworks_cluster::{Incarnation, Tenure};
+use glockworks_cluster::{CallError, Incarnation, Tenure};
 use glockworks_lock::claims::Claimant;
-use glockworks_runtime::{sleep, timeout};
+use glockworks_runtime::sleep;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -15,9 +15,6 @@ use super::Peers;
 use super::watchers::Word;
 use crate::interface::{InodeId, MovedDirectory};
 use crate::volume::file::SIZE_MAX;
-
-/// Longer than a watcher takes, unless its answer has been lost.
-const ANSWER_PATIENCE: Duration = Duration::from_secs(4);
 
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
@@ -114,14 +111,17 @@ impl Peers {
         inode: InodeId,
         message: Message<()>,
     ) -> Option<T> {
-        while self.member.view().members.contains_key(&to) {
-            let answer =
-                timeout(ANSWER_PATIENCE, self.member.call_about(inode.0, to, message.encode()));
-            match answer.await.ok().and_then(|it| postcard::from_bytes(&it.ok()?).ok()) {
-                Some(answer) => return Some(answer),
-                None => sleep(RETRY_PAUSE).await,
+        loop {
+            match self.member.call_until_gone(Some(inode.0), to, message.encode()).await {
+                Err(CallError::PeerGone) => break,
+                answer => match answer.ok().and_then(|it| postcard::from_bytes(&it).ok()) {
+                    Some(answer) => return Some(answer),
+                    // One of the two file systems has ended, and its member soon will.
+                    None => sleep(RETRY_PAUSE).await,
+                },
             }
         }
+        self.member.outwait_removal(to).await;
         None
     }
 }

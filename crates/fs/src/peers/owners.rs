@@ -8,11 +8,8 @@
 //!
 //! The same goes for access control lists, of which `getxattr` shows the kernel's copy however old it is.
 
-use std::time::Duration;
-
 use futures::future::join_all;
 use glockworks_cluster::CallError;
-use glockworks_runtime::sleep;
 
 use super::Peers;
 use super::messages::Message;
@@ -20,7 +17,6 @@ use crate::access::{ListKind, Protection};
 use crate::interface::{Error, InodeId};
 use crate::setback::Attempt;
 
-const RETRY_PAUSE: Duration = Duration::from_millis(10);
 /// These decide who may link a file or set a directory's extended attributes, and what a write clears.
 const SPECIAL_BITS: u32 = libc::S_ISUID | libc::S_ISGID | libc::S_ISVTX;
 
@@ -38,17 +34,8 @@ impl Peers {
     /// Call with no lock held, since the other nodes will take the inode's.
     pub(crate) async fn announce_protection(&self, inode: InodeId) -> Attempt<()> {
         let message = Message::<()>::ProtectionChanged(inode).encode();
-        let view = self.member.view();
-        let others = view
-            .live()
-            .filter(|&(id, entry)| id != self.member.incarnation() && entry.slot.is_some());
-        let tell = async |node| loop {
-            match self.member.call_about(inode.0, node, message.clone()).await {
-                Err(CallError::Broken | CallError::Rerouted) => sleep(RETRY_PAUSE).await,
-                Err(CallError::Fenced) => return Err(Error::Fenced.into()),
-                Ok(_) | Err(CallError::PeerGone | CallError::TooLarge) => return Ok(()),
-            }
-        };
-        join_all(others.map(|(node, _)| tell(node))).await.into_iter().collect()
+        let tell = |node| self.member.call_until_gone(Some(inode.0), node, message.clone());
+        let answers = join_all(self.listeners().into_iter().map(tell)).await;
+        if answers.contains(&Err(CallError::Fenced)) { Err(Error::Fenced.into()) } else { Ok(()) }
     }
 }
