@@ -3,16 +3,22 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::join;
+use futures::{StreamExt, stream};
 use glockworks_cluster::{Kind, LockId, Mode, Request, Wait};
 use glockworks_format::Inode;
-use glockworks_runtime::{Tasks, beat};
+use glockworks_runtime::{beat, sleep};
 
-use super::{CARETAKER_TURN, Reaper};
+use super::Reaper;
+use super::orphans::OrphanTasks;
 use crate::interface::InodeId;
 
 pub(super) const CARETAKER_PAUSE: Duration = Duration::from_secs(2);
 /// Whoever has this lock looks after the slots that no node has.
 pub(super) const CARETAKER: LockId = LockId::new(Kind::Slot, u64::MAX, 0);
+/// Several, so that one which waits for a lock does not hold up the others.
+const SLOTS_AT_ONCE: usize = 4;
+const CALLBACK_POLL: Duration = Duration::from_millis(100);
 
 impl Reaper {
     /// Takes over the lists of nodes that have left or died, if no other node does.
@@ -38,13 +44,32 @@ impl Reaper {
             });
             let all_clear = survey.await.is_ok() && littered.is_empty();
             all_clear_with = all_clear.then_some(in_use);
-            for slot in littered {
-                if let Ok(_borrowed) = self.claims.vacant_slots.borrow(&self.member, slot).await {
-                    let (slot, orphans) = (self.geometry.slot_inode(slot), Tasks::default());
-                    self.reap(InodeId(slot), &orphans, Some(CARETAKER_TURN)).await;
-                    orphans.stop();
-                }
-            }
+            let reap = |slot| self.reap_vacant_slot(slot);
+            stream::iter(littered).for_each_concurrent(SLOTS_AT_ONCE, reap).await;
         }
+    }
+
+    /// No clock ends the work, or on a slow disk each turn could repeat the last. It is dropped only
+    /// for a new node that wants the slot, which then goes on with it.
+    async fn reap_vacant_slot(self: &Rc<Self>, slot: u32) {
+        let Ok(borrowed) = self.claims.vacant_slots.borrow(&self.member, slot).await else {
+            return;
+        };
+        let (slot, orphans) = (InodeId(self.geometry.slot_inode(slot)), OrphanTasks::default());
+        let work = async {
+            join(self.reap(slot, &orphans), self.tidy(slot)).await;
+            orphans.running.emptied().await;
+        };
+        let is_wanted = async {
+            while !borrowed.is_called_back() {
+                sleep(CALLBACK_POLL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = Box::pin(work) => {}
+            () = is_wanted => {}
+        }
+        orphans.tasks.stop();
     }
 }

@@ -20,12 +20,12 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::TryFutureExt;
-use futures::future::join;
+use futures::future::join3;
 use glockworks_format::BLOCK_BYTES;
-use glockworks_runtime::{Tasks, now, timeout};
+use glockworks_runtime::{now, sleep, timeout};
 
 use self::census::Census;
+use self::orphans::OrphanTasks;
 use crate::hot::Hosts;
 use crate::interface::{Error, InodeId};
 use crate::node::stands_on;
@@ -49,8 +49,6 @@ const TRICKLE_PARTS: u64 = 4096;
 /// been dealt with for this long, the round goes on, and leaves the rest to end in their own time.
 const ORPHAN_PATIENCE: Duration = Duration::from_millis(100);
 const BATCH: usize = 256;
-/// For each list of a vacant slot. A new node may be waiting for the slot meanwhile.
-const CARETAKER_TURN: Duration = Duration::from_secs(1);
 
 /// Frees what was deleted, and says how much is free.
 pub(crate) struct Reaper {
@@ -74,12 +72,19 @@ impl Reaper {
     }
 
     pub(crate) async fn reap_own_slot(self: Rc<Self>) {
-        join(self.reap_now_and_then(), self.claims.senders.deliver_now_and_then(&self.hosts)).await;
+        // Apart from the rounds, which a directory that is out of reach must not hold up.
+        let tidy = async {
+            while !self.tidy(self.space.slot_inode).await {
+                sleep(PAUSE).await;
+            }
+        };
+        let deliver = self.claims.senders.deliver_now_and_then(&self.hosts);
+        join3(self.reap_now_and_then(), deliver, tidy).await;
     }
 
     async fn reap_now_and_then(self: &Rc<Self>) {
         let reaper = &self.space.reaper;
-        let orphans = Tasks::default();
+        let orphans = OrphanTasks::default();
         self.space.note_litter();
         let mut small_rounds = 0;
         loop {
@@ -93,7 +98,7 @@ impl Reaper {
             _ = timeout(pause, reaper.changed.until(|| reaper.hurried.take())).await;
             reaper.littered.set(false);
             reaper.rounds_started.update(|rounds| rounds + 1);
-            let round = Box::pin(self.reap(self.space.slot_inode, &orphans, None));
+            let round = Box::pin(self.reap(self.space.slot_inode, &orphans));
             let awaited = reaper.changed.until(|| reaper.is_awaited());
             let is_done = match is_a_trickle {
                 true => self.storage.ride_along(LONGEST_RIDE, awaited, round).await,
@@ -127,17 +132,17 @@ impl Reaper {
         }
     }
 
-    /// Makes one round, spending at most `turn` on each list. True if there is nothing to try again.
-    async fn reap(self: &Rc<Self>, slot: InodeId, orphans: &Tasks, turn: Option<Duration>) -> bool {
+    /// Has the intents that earlier users left in `slot` taken in. True if there is nothing to try again.
+    async fn tidy(&self, slot: InodeId) -> bool {
+        is_done(Box::pin(self.claims.vacant_slots.tidy(&self.hosts, slot)).await.map(|()| true))
+    }
+
+    /// Makes one round. True if there is nothing to try again.
+    async fn reap(self: &Rc<Self>, slot: InodeId, orphans: &OrphanTasks) -> bool {
         let mut groups = BTreeSet::new();
-        // Work on a vacant slot cannot be left to go on after its turn.
-        let patience = turn.unwrap_or(ORPHAN_PATIENCE);
-        let mut done = take_turn(turn, self.reap_orphans(slot, orphans, patience)).await;
-        done &= take_turn(turn, self.clear_pending_inodes(slot, &mut groups)).await;
-        done &= take_turn(turn, self.free_blocks(slot, &mut groups)).await;
-        // A directory that is out of reach must not hold up the next round for long.
-        let leftovers = self.claims.vacant_slots.tidy(&self.hosts, slot).map_ok(|()| true);
-        done &= take_turn(Some(CARETAKER_TURN), Box::pin(leftovers)).await;
+        let mut done = is_done(self.reap_orphans(slot, orphans).await);
+        done &= is_done(self.clear_pending_inodes(slot, &mut groups).await);
+        done &= is_done(self.free_blocks(slot, &mut groups).await);
         // Nodes in search of room read the headers and the counters in place.
         let counters = (!groups.is_empty()).then_some(Owner::Inode(slot));
         for owner in groups.into_iter().map(Owner::Group).chain(counters) {
@@ -149,12 +154,8 @@ impl Reaper {
     }
 }
 
-/// Works through one list, for at most `turn`. True if there is nothing to try again.
-async fn take_turn(turn: Option<Duration>, work: impl Future<Output = Attempt<bool>>) -> bool {
-    let outcome = match turn {
-        Some(turn) => timeout(turn, work).await.unwrap_or(Ok(false)),
-        None => work.await,
-    };
+/// For the work on one list. True if there is nothing to try again.
+fn is_done(outcome: Attempt<bool>) -> bool {
     match outcome {
         Ok(done) => done,
         // It has been logged, and will be no better in half a second.

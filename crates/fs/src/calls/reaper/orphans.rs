@@ -8,10 +8,11 @@ use glockworks_format::extents::LOGICAL_END;
 use glockworks_format::{Inode, ORPHANS, PENDING_INODES, Tree};
 use glockworks_runtime::{Tasks, timeout};
 
-use super::{BATCH, Reaper};
+use super::{BATCH, ORPHAN_PATIENCE, Reaper};
 use crate::interface::{Error, InodeId, Result};
 use crate::node::lock_of;
 use crate::setback::{Attempt, Setback};
+use crate::signal::Turnstile;
 use crate::volume::attributes::require_sure;
 use crate::volume::reaping::Reaping;
 use crate::volume::shape::cut_out;
@@ -19,6 +20,13 @@ use crate::volume::{Step, Transaction, View};
 
 const UNDER_WAY_MAX: usize = 4 * BATCH;
 const ITEMS_PER_TRANSACTION: usize = 16;
+
+/// The work on one slot's orphans, which may outlast a round.
+#[derive(Default)]
+pub(super) struct OrphanTasks {
+    pub(super) tasks: Tasks,
+    pub(super) running: Turnstile,
+}
 
 /// Stands for the work on one orphan, until that ends or is dropped.
 struct UnderWay(Rc<Reaper>, InodeId);
@@ -36,8 +44,7 @@ impl Reaper {
     pub(super) async fn reap_orphans(
         self: &Rc<Self>,
         slot: InodeId,
-        tasks: &Tasks,
-        patience: Duration,
+        OrphanTasks { tasks, running }: &OrphanTasks,
     ) -> Attempt<bool> {
         let Reaping { under_way, orphan_ended, .. } = &self.space.reaper;
         let (tree, mut from) = (self.geometry.tree(slot.0), 0);
@@ -54,6 +61,7 @@ impl Reaper {
                     && under_way.borrow_mut().insert(inode)
                 {
                     let (work, share) = (UnderWay(Rc::clone(self), inode), Rc::clone(&batch));
+                    let pass = running.enter();
                     tasks.spawn(async move {
                         let reap = async || work.0.reap_orphan(tree, inode).await;
                         match work.0.call_patiently(reap).await {
@@ -64,13 +72,13 @@ impl Reaper {
                             }
                             Ok(false) | Err(_) => work.0.space.note_litter(),
                         }
-                        drop((share, work));
+                        drop((share, work, pass));
                     });
                 }
             }
             while let left @ 2.. = Rc::strong_count(&batch) {
                 let progress = orphan_ended.until(|| Rc::strong_count(&batch) < left);
-                if timeout(patience, progress).await.is_err() {
+                if timeout(ORPHAN_PATIENCE, progress).await.is_err() {
                     break;
                 }
             }

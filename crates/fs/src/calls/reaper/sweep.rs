@@ -46,7 +46,7 @@ impl Drop for Sweeping {
 impl Reaper {
     /// Once for each shortage is enough, since all that is freed during one is discarded anyway.
     pub(crate) async fn sweep_when_room_is_low(self: Rc<Self>) {
-        let mut has_swept = false;
+        let (mut has_swept, mut next) = (false, 0);
         loop {
             beat(CARETAKER_PAUSE).await;
             if self.member.cached_mode(CARETAKER) != Mode::Exclusive {
@@ -54,20 +54,23 @@ impl Reaper {
             }
             let Ok(Some(headroom)) = self.headroom().await else { continue };
             let is_low = headroom.is_low_for(self.storage.latest_geometry().volume_bytes());
-            has_swept = is_low && (has_swept || self.sweep().await.is_ok());
+            next = if is_low { next } else { 0 };
+            has_swept = is_low && (has_swept || self.sweep(&mut next).await.is_ok());
         }
     }
 
-    async fn sweep(self: &Rc<Self>) -> Attempt<()> {
+    /// Goes on from the group `next`, where an earlier try may have failed.
+    async fn sweep(self: &Rc<Self>, next: &mut u32) -> Attempt<()> {
         let (groups, per_sector) =
             (self.storage.latest_geometry().groups(), self.geometry.groups_per_map_sector());
-        for first in (0..groups).step_by(per_sector as usize) {
+        for first in (*next - *next % per_sector..groups).step_by(per_sector as usize) {
             let map = match self.read_verified(self.geometry.map_place(first)).await {
                 Err(Error::Damaged(_)) => continue,
                 map => map?,
             };
-            let covered = first..groups.min(first.saturating_add(per_sector));
+            let covered = first.max(*next)..groups.min(first.saturating_add(per_sector));
             for group in covered.filter(|&group| GroupMap::contains(&map, group)) {
+                *next = group;
                 match self.sweep_group(group).await {
                     Ok(()) | Err(Setback::Failed(Error::Damaged(_))) => {}
                     Err(setback) => return Err(setback),

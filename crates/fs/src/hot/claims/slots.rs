@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::{Rc, Weak};
 
+use futures::{StreamExt, stream};
 use glockworks_cluster::{
     Holder, Incarnation, Kind, LockError, LockId, Member, Mode, Request, Wait,
 };
@@ -18,6 +19,8 @@ use crate::volume::Transaction;
 use crate::volume::claimed::NameChange;
 
 const LISTED_AT_ONCE: usize = 64;
+/// Several, so that a directory which is out of reach does not hold up the others.
+const VISITS_AT_ONCE: usize = 16;
 
 /// The slots of no node's whose locks this one holds. Its tasks share each, since one that is
 /// tidying a slot may be waiting for another to deliver from it.
@@ -26,6 +29,12 @@ pub(crate) struct VacantSlots(RefCell<BTreeMap<u32, Weak<Borrowed>>>);
 
 /// The lock is given up at once, for the sake of the slot's next node.
 pub(crate) struct Borrowed(Rc<Member>, LockId, Option<Holder>);
+
+impl Borrowed {
+    pub(crate) fn is_called_back(&self) -> bool {
+        self.0.is_called_back(self.1)
+    }
+}
 
 impl Drop for Borrowed {
     fn drop(&mut self) {
@@ -78,15 +87,16 @@ impl VacantSlots {
 
     /// Has their directories take in what earlier users have left in `slot`, which the caller holds.
     pub(crate) async fn tidy(&self, node: &impl Seat, slot: InodeId) -> Attempt<()> {
-        let (left, mut outcome) = (left_in(node, slot).await?, Ok(()));
-        for directory in BTreeSet::from_iter(left.iter().map(|intent| intent.directory)) {
+        let left = left_in(node, slot).await?;
+        let collect = async |directory| {
+            node.visit(InodeId(directory), || Work::Collect).await?;
             let numbers = left.iter().filter(|it| it.directory == directory).map(|it| it.number);
-            match node.visit(InodeId(directory), || Work::Collect).await {
-                Ok(()) => strike(node, slot, &Vec::from_iter(numbers)).await?,
-                Err(error) => outcome = Err(error.into()),
-            }
-        }
-        outcome
+            strike(node, slot, &Vec::from_iter(numbers)).await
+        };
+        let directories = stream::iter(BTreeSet::from_iter(left.iter().map(|it| it.directory)));
+        let outcomes: Vec<_> =
+            directories.map(collect).buffer_unordered(VISITS_AT_ONCE).collect().await;
+        outcomes.into_iter().collect()
     }
 }
 
