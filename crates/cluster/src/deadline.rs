@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::poll_fn;
 use glockworks_lock::DEFAULT_WAIT;
-use glockworks_runtime::{Instant, TimedOut, now, timeout_at};
+use glockworks_runtime::{Instant, TimedOut, now, sleep_until};
 use tokio::sync::Notify;
 
 /// Calls that are younger than this take their turn as they come. Ages are too rough to rank them.
@@ -22,6 +22,7 @@ pub struct Deadline(Rc<State>);
 #[derive(Default)]
 struct State {
     end: Cell<Instant>,
+    renewed_at: Cell<Instant>,
     head_start: Duration,
     skips_lost_masters: Cell<bool>,
     expired: Notify,
@@ -60,6 +61,19 @@ impl Deadline {
 
     pub fn has_passed(&self) -> bool {
         now() >= self.end()
+    }
+
+    /// For a call whose work has no bound, when it has finished a large piece. The next has all the time again.
+    pub fn renew(&self) {
+        if !self.has_passed() {
+            self.0.renewed_at.set(now());
+            self.0.end.set(now() + Self::LIMIT);
+        }
+    }
+
+    /// [`Instant::ORIGIN`] if it never was.
+    pub fn renewed_at(&self) -> Instant {
+        self.0.renewed_at.get()
     }
 
     /// Ends the call's waits now.
@@ -106,9 +120,15 @@ impl Deadline {
 
     /// Drops `work` when the deadline passes. Work that need not wait is done however late it is.
     pub async fn limit<T>(&self, work: impl Future<Output = T>) -> Result<T, TimedOut> {
+        let passed = async {
+            while !self.has_passed() {
+                sleep_until(self.end()).await;
+            }
+        };
         tokio::select! {
             biased;
-            outcome = timeout_at(self.end(), work) => outcome,
+            output = work => Ok(output),
+            () = passed => Err(TimedOut),
             () = self.0.expired.notified() => Err(TimedOut),
         }
     }

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use glockworks_cluster::{Holder, Kind, LockError, LockId, Mode, Request, Wait};
 use glockworks_disk::bad_sectors::has_bad_sector;
 use glockworks_format::{BLOCK_BYTES, GroupHeader, GroupMap, Place, seal};
@@ -19,6 +20,8 @@ use crate::volume::shortage::Search;
 use crate::volume::space::{Room, Space, rooms};
 
 const GROUPS_KEPT: usize = 12;
+/// A new group takes ten round trips, so a long allocation takes this many side by side.
+const GROUPS_AT_ONCE: u64 = 64;
 /// How often one search may meet a header that the disk cannot read.
 const MOST_UNREADABLE: usize = 16;
 /// For this long, a search starts again whenever the reaper has freed something or is about to.
@@ -102,6 +105,26 @@ impl Node {
                 return Err(Error::NoSpace.into());
             }
         }
+    }
+
+    /// For a long allocation that still needs so many blocks. Takes those of the next groups that no
+    /// other node has, and returns their room. It is only a guess, so [`Self::find_room`] reports any failure.
+    pub(crate) async fn take_groups_ahead(self: &Rc<Self>, blocks: u64) -> u64 {
+        let _searching = self.space.searching.lock().await;
+        let (groups, neighbour) =
+            (self.storage.latest_geometry().groups(), &self.space.bearings.neighbour);
+        let count = (blocks / self.geometry.data_blocks_per_group()).min(GROUPS_AT_ONCE) as u32;
+        let next = neighbour.get()..neighbour.get() + count.min(groups);
+        let take = async |group| {
+            self.try_group(group % groups, Room::Blocks, Wait::Try, &mut 0)
+                .await
+                .ok()
+                .flatten()
+                .map_or(0, |(_, free)| u64::from(free))
+        };
+        let room = join_all(next.clone().map(take)).await.into_iter().sum();
+        neighbour.set(next.end % groups);
+        room
     }
 
     async fn pass_over_groups(
@@ -257,13 +280,14 @@ impl Node {
         };
         let mut groups = self.space.groups.borrow_mut();
         if !groups.contains(&group) {
-            let fullest = groups.iter().copied().min_by_key(|&held| read_room(held));
-            groups.push(group);
-            if let Some(fullest) = fullest.filter(|_| groups.len() > GROUPS_KEPT) {
+            let is_long = Rc::strong_count(&self.space.long_allocations) > 1;
+            while groups.len() >= GROUPS_KEPT + if is_long { GROUPS_AT_ONCE as usize } else { 0 }
+                && let Some(fullest) = groups.iter().copied().min_by_key(|&held| read_room(held))
+            {
                 groups.retain(|&held| held != fullest);
-                drop(groups);
                 drop(self.member.release(group_lock(fullest)));
             }
+            groups.push(group);
         }
         Ok(free)
     }
@@ -297,11 +321,20 @@ impl Node {
             return Ok(());
         }
 
+        let unmapped = &self.space.unmapped_groups;
+        unmapped.borrow_mut().insert(group);
         let map_lock = LockId::new(Kind::GroupMap, map_place.owner, 0);
         let _holder = self.member.acquire(map_lock, patient(Mode::Exclusive)).await?;
-        let mut map = self.read_verified(map_place).await?.to_vec();
-        GroupMap::insert(&mut map, group);
-        self.write_sealed(map_place, map).await
+        // One write serves all the groups that are waiting for this sector.
+        if unmapped.borrow().contains(&group) {
+            let mut map = self.read_verified(map_place).await?.to_vec();
+            let mut new = unmapped.borrow().clone();
+            new.retain(|&group| self.geometry.map_place(group) == map_place);
+            new.iter().for_each(|&group| GroupMap::insert(&mut map, group));
+            self.write_sealed(map_place, map).await?;
+            unmapped.borrow_mut().retain(|group| !new.contains(group));
+        }
+        Ok(())
     }
 
     pub(crate) async fn read_verified(&self, place: Place) -> Result<Bytes> {

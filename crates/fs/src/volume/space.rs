@@ -7,6 +7,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use glockworks_format::{BlockKind, Blocks, BlocksMut, Geometry, GroupHeader, Place, Run};
 
@@ -51,6 +52,10 @@ pub(crate) struct Space {
     pub(crate) groups: RefCell<Vec<u32>>,
     /// Groups that are left alone, for fsck to mend.
     pub(crate) damaged_groups: RefCell<BTreeSet<u32>>,
+    /// New groups whose headers are written, and that the map is yet to have.
+    pub(crate) unmapped_groups: RefCell<BTreeSet<u32>>,
+    /// Each long allocation has a share in it. While there is one, the node keeps more groups.
+    pub(crate) long_allocations: Rc<()>,
     /// The end of the last allocation, where the next new file goes.
     next_block: Cell<u64>,
     pub(crate) bearings: Bearings,
@@ -73,6 +78,8 @@ impl Space {
             slot_inode: InodeId(geometry.slot_inode(slot)),
             groups: RefCell::default(),
             damaged_groups: RefCell::default(),
+            unmapped_groups: RefCell::default(),
+            long_allocations: Rc::default(),
             next_block: Cell::default(),
             bearings: Bearings::new(home as u32),
             searching: tokio::sync::Mutex::default(),

@@ -157,6 +157,7 @@ impl Deadlines {
         loop {
             self.until_needed().await;
             sleep(TICK).await;
+            self.follow_renewals();
             let earliest = self.parked.borrow().iter().map(|(_, it)| it.came).min();
             let busy = self.jams.borrow().busy_since(now()).filter(|it| it.elapsed() >= CALM);
             if let Some(came) = earliest.filter(|came| came.elapsed() >= SLOW).or(busy) {
@@ -168,6 +169,17 @@ impl Deadlines {
             self.observe(silences());
             self.expire_for_the_kernels_queues();
             link.publish_oldest_call(self.oldest_call().map(Instant::elapsed));
+        }
+    }
+
+    /// Each piece of a call that renews its deadline counts as a call of its own.
+    fn follow_renewals(&self) {
+        for (_, parked) in self.parked.borrow_mut().iter_mut() {
+            let renewed_at = parked.deadline.renewed_at();
+            if renewed_at > parked.came {
+                (parked.came, parked.began) = (renewed_at, renewed_at);
+                self.follow(|ages| ages.begin_piece(parked.step.thread, renewed_at));
+            }
         }
     }
 

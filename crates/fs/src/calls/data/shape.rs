@@ -4,22 +4,25 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use glockworks_cluster::{Kind, Mode};
+use glockworks_cluster::{Deadline, Kind, Mode};
 use glockworks_runtime::sleep;
 
 use super::Data;
+use crate::coherence::Held;
 use crate::interface::{Error, InodeId, PAGE_BYTES, Result, SizeHold, SpaceChange};
 use crate::node::lock_of;
 use crate::setback::Attempt;
-use crate::volume::Transaction;
 use crate::volume::attributes::now;
 use crate::volume::clearing::{Method, clear_some};
 use crate::volume::file::SIZE_MAX;
 use crate::volume::shape::{allocate_ahead, extend};
+use crate::volume::{Step, Transaction};
 
 /// After this long, the volume's usage shows what other nodes had freed before a call began.
 const USAGE_LAG: Duration = Duration::from_secs(7);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// A call's deadline is renewed whenever it has got through this many pages, which is 256 MiB.
+const PIECE_PAGES: u64 = 1 << 16;
 
 impl Data {
     /// An allocation lets go of the lock between steps, since there may be very many. A punch keeps
@@ -33,49 +36,77 @@ impl Data {
         if bytes.is_empty() || bytes.end > SIZE_MAX {
             return Err(if bytes.is_empty() { Error::Invalid } else { Error::FileTooLarge }.into());
         }
-        let mut pages = bytes.start / PAGE_BYTES..bytes.end.div_ceil(PAGE_BYTES);
-        let note_progress =
-            || self.member.note_progress(lock_of(Kind::Inode, inode), self.next_number());
-        let (mut kept, began) = (None, glockworks_runtime::now());
-        if !matches!(kind, SpaceChange::Allocate { .. }) {
-            let held = kept.insert(self.lock_exactly(inode, Mode::Exclusive).await?);
-            self.prepare_to_change(held, pages.clone()).await?;
-            self.rehearse_clearing(inode, &bytes, kind).await?;
+        let pages = bytes.start / PAGE_BYTES..bytes.end.div_ceil(PAGE_BYTES);
+        if let SpaceChange::Allocate { keep_size } = kind {
+            let stamp = |change: &mut Transaction, is_last| {
+                change.inode_mut(inode)?.changed = now();
+                if is_last && !keep_size { extend(change, inode, bytes.end) } else { Ok(()) }
+            };
+            return self.allocate(inode, pages, None, stamp).await.map(|()| None);
         }
         // A zeroing may yet be refused, so it sets the size and the times in its second half.
-        let extends = matches!(kind, SpaceChange::Allocate { keep_size: false });
-        while !matches!(kind, SpaceChange::PunchHole) && !pages.is_empty() {
-            let taken;
-            let held = match &kept {
+        let (is_zeroing, stamp) =
+            (!matches!(kind, SpaceChange::PunchHole), |_: &mut Transaction, _| Ok(()));
+        // Then the pass under the lock, which holds other nodes up, finds little or nothing to do.
+        if is_zeroing && pages.end - pages.start > PIECE_PAGES {
+            self.allocate(inode, pages.clone(), None, stamp).await?;
+        }
+        let held = self.lock_exactly(inode, Mode::Exclusive).await?;
+        self.prepare_to_change(&held, pages.clone()).await?;
+        self.rehearse_clearing(inode, &bytes, kind).await?;
+        if is_zeroing {
+            self.allocate(inode, pages, Some(&held), stamp).await?;
+        }
+        let attributes = self.describe(&held).await?;
+        Ok(Some(self.lend(Rc::new(held), Mode::Exclusive, attributes)))
+    }
+
+    /// Fills the holes of `pages`. Each step takes the lock, unless that is `kept`, and ends with
+    /// `stamp`, which is told whether it is the last.
+    async fn allocate(
+        self: &Rc<Self>,
+        inode: InodeId,
+        mut pages: Range<u64>,
+        kept: Option<&Held>,
+        stamp: impl Fn(&mut Transaction, bool) -> Step<()>,
+    ) -> Attempt<()> {
+        let (began, mut piece) = (glockworks_runtime::now(), pages.start);
+        let (mut has_room_up_to, mut _is_long) = (0, None);
+        while !pages.is_empty() {
+            let mut taken = None;
+            let held = match kept {
                 Some(held) => held,
-                None => {
-                    taken = self.lock_exactly(inode, Mode::Exclusive).await?;
-                    &taken
-                }
+                None => taken.insert(self.lock_exactly(inode, Mode::Exclusive).await?),
             };
             let step = self.transact_resizing(held, |change| {
                 let left = allocate_ahead(change, inode, pages.clone())?;
-                if kept.is_none() {
-                    change.inode_mut(inode)?.changed = now();
-                }
-                if left.start >= pages.end && extends {
-                    extend(change, inode, bytes.end)?;
-                }
-                Ok(left)
+                stamp(change, left.start >= pages.end).map(|()| left)
             });
             let left = step.await?;
+            drop(taken);
             pages.start = left.start;
+            let needed = left.end.saturating_sub(left.start);
             // While others delete, each search finds a scrap, and the call would run out of time.
-            if began.elapsed() > USAGE_LAG
-                && self.reaper.blocks_in_prospect().await? < left.end.saturating_sub(left.start)
-            {
+            if began.elapsed() > USAGE_LAG && self.reaper.blocks_in_prospect().await? < needed {
                 return Err(Error::NoSpace.into());
             }
-            note_progress();
+            self.note_step(inode, &mut piece, pages.start);
+            if needed > PIECE_PAGES && pages.start >= has_room_up_to {
+                _is_long = Some(Rc::clone(&self.space.long_allocations));
+                let room = Box::pin(self.take_groups_ahead(needed)).await;
+                has_room_up_to = pages.start + room.max(PIECE_PAGES);
+            }
         }
-        let Some(held) = kept else { return Ok(None) };
-        let attributes = self.describe(&held).await?;
-        Ok(Some(self.lend(Rc::new(held), Mode::Exclusive, attributes)))
+        Ok(())
+    }
+
+    /// For long work that has come as far as `page`, in the piece that starts at `piece`.
+    fn note_step(&self, inode: InodeId, piece: &mut u64, page: u64) {
+        self.member.note_progress(lock_of(Kind::Inode, inode), self.next_number());
+        if page >= *piece + PIECE_PAGES {
+            *piece = page;
+            Deadline::current().renew();
+        }
     }
 
     /// Changes nothing, but fails as [`Self::clear`] would now, and fetches what that will need.
@@ -100,14 +131,14 @@ impl Data {
         kind: SpaceChange,
     ) -> Result<()> {
         self.upper.bytes_will_change(inode, bytes.clone());
-        let (mut method, end) = (Method::of(kind), bytes.end);
+        let (mut method, mut piece, end) = (Method::of(kind), bytes.start / PAGE_BYTES, bytes.end);
         while !bytes.is_empty() {
             let step = |change: &mut Transaction| clear_some(change, inode, &bytes, method);
             let attempt = async || self.transact(step).await;
             match self.call_patiently(attempt).await {
                 Ok(rest) => {
                     (bytes, method) = (rest, Method::of(kind));
-                    self.member.note_progress(lock_of(Kind::Inode, inode), self.next_number());
+                    self.note_step(inode, &mut piece, bytes.start / PAGE_BYTES);
                 }
                 Err(Error::NoSpace) if !matches!(method, Method::Overwrite) => {
                     method = Method::Overwrite;

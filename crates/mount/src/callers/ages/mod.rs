@@ -203,6 +203,11 @@ impl Ages {
         self.threads.entry(thread).and_modify(|thread| thread.goes_on = true);
     }
 
+    /// For a request that has been given all the time again.
+    pub fn begin_piece(&mut self, thread: u32, began: Instant) {
+        self.threads.entry(thread).and_modify(|thread| thread.begin_no_sooner_than(began));
+    }
+
     pub fn answered(&mut self, step: Step, now: Instant, ran_out: bool) {
         let Some(thread) = self.threads.get_mut(&step.thread) else { return };
         let came = std::mem::replace(&mut thread.last_heard, now);
