@@ -1,12 +1,13 @@
 //! Starting and stopping a node's file system, and its [`Operations`].
 
 use std::ops::Range;
+use std::pin::pin;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
-use futures::future::{LocalBoxFuture, join_all, try_join_all};
+use futures::future::{LocalBoxFuture, try_join_all};
+use futures::{FutureExt, StreamExt, stream};
 use glockworks_cluster::records::Target;
 use glockworks_cluster::{Deadline, Holder, Incarnation, Kind, LockId, Member, Mode, Recovery};
 use glockworks_disk::Disk;
@@ -41,6 +42,8 @@ const COMMIT_INTERVAL: Duration = Duration::from_secs(2);
 const PLACE_AFTER_INTERVALS: usize = 15;
 /// What is not freed by then is left to the other nodes.
 const LAST_REAPING: Duration = Duration::from_secs(5);
+/// A node may have millions of locks, and its pulses and renewals wait behind the demotes that have begun.
+const RELEASES_AT_ONCE: usize = 1024;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
@@ -189,8 +192,9 @@ impl Filesystem {
 }
 
 async fn release_inodes(node: &Locks) -> Result<()> {
-    let release = |state: &Rc<InodeState>| node.member.release(lock_of(Kind::Inode, state.id));
-    let mut released = join_all(node.inodes.all().iter().map(release));
+    let release = |state: Rc<InodeState>| node.member.release(lock_of(Kind::Inode, state.id));
+    let mut released =
+        pin!(stream::iter(node.inodes.all()).for_each_concurrent(RELEASES_AT_ONCE, release));
     while timeout(Deadline::LIMIT, &mut released).await.is_err() {
         // A release outwaits its lock's request, which a lost master never answers.
         if node.member.silences().master >= Deadline::LIMIT {

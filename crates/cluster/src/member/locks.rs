@@ -11,7 +11,7 @@ use glockworks_lock::{
     Acquired, Blocked, Client, ClientAction, DEFAULT_WAIT, LockError, LockId, MasterId, Mode,
     Request, Ticket, ToClient, Wait,
 };
-use glockworks_runtime::{Instant, now, stands_on, timeout_at};
+use glockworks_runtime::{Instant, next_turn, now, stands_on, timeout_at};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot};
 
@@ -30,6 +30,8 @@ const LONG_WAIT: Duration = Duration::from_secs(1);
 const SLOW_REQUEST: Duration = Duration::from_millis(100);
 /// Longer than it takes to outlast a name that the kernel cannot expire.
 const HUNG: Duration = Duration::from_secs(3);
+/// Then the thread goes to other work, such as pulses and renewals.
+const DEMOTES_PER_TURN: usize = 256;
 
 pub struct Locks {
     pub client: RefCell<Client>,
@@ -385,7 +387,7 @@ impl Standing {
         let next = || self.locks.demotes.borrow_mut().pop_front().filter(|_| !self.is_over());
         loop {
             self.locks.demotes_waiting.notified().await;
-            while let Some((lock, from, to)) = next() {
+            for (lock, from, to) in std::iter::from_fn(next).take(DEMOTES_PER_TURN) {
                 let demoter = self.locks.demoter.borrow().clone();
                 let Some(work) = demoter.and_then(|demoter| demoter.demote(lock, from, to)) else {
                     self.outwait_unreachable_cache().await;
@@ -401,6 +403,10 @@ impl Standing {
                         Err(error) => core.give_up(&format!("it could not demote {lock}: {error}")),
                     }
                 });
+            }
+            if !self.locks.demotes.borrow().is_empty() {
+                next_turn().await;
+                self.locks.demotes_waiting.notify_one();
             }
         }
     }

@@ -69,8 +69,8 @@ impl Client {
 /// Covers all that decides future behaviour, so that a model checker can tell states apart.
 impl Hash for Client {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        let Self { glocks, records, context, excuses, leaving } = self;
-        (glocks, records, excuses, leaving).hash(state);
+        let Self { glocks, records, context, excuses, to_shed, leaving } = self;
+        (glocks, records, excuses, to_shed, leaving).hash(state);
         (&context.links, &context.actions, &context.called_back).hash(state);
         (&context.handoffs, context.last_number).hash(state);
     }

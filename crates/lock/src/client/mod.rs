@@ -9,6 +9,7 @@ mod inspect;
 mod links;
 mod records;
 
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use glockworks_runtime::Instant;
@@ -29,6 +30,8 @@ use crate::{
 
 /// How many busy glocks one event may step over while it looks for one to evict.
 const EVICTION_SKIPS: usize = 8;
+/// Shedding keeps only so many demotes going. Pulses, renewals and callbacks wait behind them.
+const MOST_DEPARTING: usize = 256;
 
 #[derive(Clone, Copy, Debug)]
 pub struct ClientSettings {
@@ -150,6 +153,8 @@ pub struct Client {
     records: Records,
     context: Context,
     excuses: Excuses,
+    /// The locks that are yet to be shed: for each master that has asked, or for none.
+    to_shed: BTreeMap<Option<MasterId>, VecDeque<LockId>>,
     leaving: bool,
 }
 
@@ -160,6 +165,7 @@ impl Client {
             records: Records::default(),
             context: Context::new(settings),
             excuses: Excuses::default(),
+            to_shed: BTreeMap::new(),
             leaving: false,
         }
     }
@@ -203,6 +209,7 @@ impl Client {
     /// The work that [`ClientAction::Demote`] asked for is done.
     pub fn demoted(&mut self, lock: LockId, now: Instant) {
         self.update(lock, now, Glock::demoted).expect("no demote was asked for");
+        self.go_on_shedding(now);
     }
 
     /// Gives up a cached lock as if it had been called back, and also what an unanswered request
@@ -373,14 +380,27 @@ impl Client {
 
     fn shed_where(&mut self, count: usize, master: Option<MasterId>, now: Instant) {
         let links = &self.context.links;
-        let victims: Vec<LockId> = (self.glocks.iter())
+        let victims = (self.glocks.iter())
             .filter(|(lock, glock)| glock.is_idle() && (self.leaving || lock.kind.is_evictable()))
             .map(|(&lock, _)| lock)
             .filter(|lock| master.is_none() || links.master(lock.shard()) == master)
             .take(count)
             .collect();
-        for lock in victims {
-            self.update(lock, now, Glock::evict);
+        self.to_shed.insert(master, victims);
+        self.go_on_shedding(now);
+    }
+
+    fn go_on_shedding(&mut self, now: Instant) {
+        while self.context.departing < MOST_DEPARTING
+            && let Some(mut victims) = self.to_shed.first_entry()
+        {
+            match victims.get_mut().pop_front() {
+                Some(lock) if self.glocks.get(&lock).is_some_and(Glock::is_idle) => {
+                    self.update(lock, now, Glock::evict);
+                }
+                Some(_) => {}
+                None => drop(victims.remove()),
+            }
         }
     }
 

@@ -120,6 +120,26 @@ fn the_host_completes_a_dead_senders_rename_of_a_synced_file_and_of_no_other() {
 }
 
 #[test]
+fn a_synced_files_rename_outlives_its_node_after_an_unlink_or_another_rename() {
+    for is_renamed_twice in [false, true] {
+        tell_once(ROOMY, async move |simulation, [a, b, c]| {
+            let (directory, young) = start_a_run(&a, &b, "hot").await;
+            let name = |name| Name::new(directory, name);
+            let (from, to) = if is_renamed_twice {
+                a.rename(name("young"), name("checked")).await.unwrap();
+                ("checked", "published")
+            } else {
+                a.does(Call::Unlink(name("0"))).await;
+                ("young", "0")
+            };
+            a.rename(name(from), name(to)).await.unwrap();
+            crash(simulation, &a);
+            assert_eq!(c.does(Call::Lookup(name(to))).await.status().inode, young);
+        });
+    }
+}
+
+#[test]
 fn a_frozen_sender_holds_up_only_its_own_names() {
     tell_once(ROOMY, async |simulation, [a, b, c]| {
         let (directory, _) = start_a_run(&a, &b, "hot").await;
