@@ -140,6 +140,16 @@ fn a_node_that_leaves_gives_back_even_the_locks_that_its_demotes_take() {
 }
 
 #[test]
+fn a_node_gives_very_many_locks_back_a_few_at_a_time() {
+    let mut rig = Rig::new(1);
+    (0..600).for_each(|index| rig.cache(A, page(index), SH));
+    rig.on_node(A, |node| node.client.release_all(node.now));
+    assert!((1..=256).contains(&rig.nodes[A].demotes.len()));
+    rig.finish();
+    assert!(rig.nodes[A].client.is_empty());
+}
+
+#[test]
 fn a_slow_demote_does_not_make_an_occasional_caller_look_busy() {
     let mut rig = Rig::new(2);
     rig.cache(A, LOCK, EX);

@@ -140,6 +140,22 @@ fn a_synced_files_rename_outlives_its_node_after_an_unlink_or_another_rename() {
 }
 
 #[test]
+fn a_sender_that_has_left_without_the_view_store_holds_up_no_listing_or_removal() {
+    tell_once(ROOMY, async |simulation, [a, b, c]| {
+        let (directory, _) = start_a_run(&a, &b, "hot").await;
+        b.make_directory("empty").await;
+        simulation.farm.view_store.lose_quorum();
+        a.mount.life.ask_to_leave();
+        seconds(8).await;
+        let started = world().now();
+        c.does(Call::List(directory)).await;
+        c.does(Call::RemoveDirectory(c.name("empty"))).await;
+        assert!(world().now() - started < Duration::from_secs(1));
+        simulation.farm.view_store.regain_quorum();
+    });
+}
+
+#[test]
 fn a_frozen_sender_holds_up_only_its_own_names() {
     tell_once(ROOMY, async |simulation, [a, b, c]| {
         let (directory, _) = start_a_run(&a, &b, "hot").await;

@@ -1,7 +1,6 @@
 //! Taking apart the orphans that have no name and are open nowhere, each in a task of its own.
 
 use std::rc::Rc;
-use std::time::Duration;
 
 use glockworks_cluster::{Holder, Kind, LockError, Mode, Request, Wait};
 use glockworks_format::extents::LOGICAL_END;
