@@ -175,6 +175,15 @@ fn handle(server: &Server, state: &mut State, member: Incarnation, message: ToMa
                 state.links[&member].send(&ToMember::Vouched(asked));
             }
         }
+        ToMaster::HandBack(back) => {
+            if state.view.level >= LEVEL_OF_0_6
+                && back.is_well_formed()
+                && state.view.holder_of(back.duty) == Some(member)
+            {
+                state.evidence.handed_back(member, back);
+                server.news.notify_one();
+            }
+        }
         ToMaster::Confirm(number) => {
             state.links.entry(member).and_modify(|link| link.confirm = Some(number));
             server.news.notify_one();

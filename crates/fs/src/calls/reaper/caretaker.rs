@@ -1,4 +1,4 @@
-//! Reaping for the slots that no node has. One node at a time does that.
+//! Reaping for the slots that no node has. One node at a time does that, for as long as it gets on.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -19,15 +19,25 @@ pub(super) const CARETAKER: LockId = LockId::new(Kind::Slot, u64::MAX, 0);
 /// Several, so that one which waits for a lock does not hold up the others.
 const SLOTS_AT_ONCE: usize = 4;
 const CALLBACK_POLL: Duration = Duration::from_millis(100);
+/// A caretaker steps down after so many rounds in a row that met a failure, and freed nothing.
+const FRUITLESS_ROUNDS: u32 = 4;
 
 impl Reaper {
+    /// What stops this node may not stop another.
+    pub(super) async fn step_down(&self) {
+        self.has_stepped_down.set(true);
+        self.member.release(CARETAKER).await;
+    }
+
     /// Takes over the lists of nodes that have left or died, if no other node does.
     pub(crate) async fn reap_vacant_slots(self: Rc<Self>) {
         let attempt = Request::new(Mode::Exclusive, Wait::Try);
-        let (mut all_clear_with, mut rounds) = (None, 0_u32);
+        let (mut all_clear_with, mut rounds, mut fruitless) = (None, 0_u32, 0);
         loop {
             beat(CARETAKER_PAUSE).await;
-            if self.member.acquire(CARETAKER, attempt).await.is_err() {
+            if self.has_stepped_down.take()
+                || self.member.acquire(CARETAKER, attempt).await.is_err()
+            {
                 continue;
             }
             // A node may have come and gone between two looks, so now and then look anyway.
@@ -42,10 +52,18 @@ impl Reaper {
                     littered.push(slot);
                 }
             });
-            let all_clear = survey.await.is_ok() && littered.is_empty();
+            self.has_failed.set(survey.await.is_err());
+            let all_clear = !self.has_failed.get() && littered.is_empty();
             all_clear_with = all_clear.then_some(in_use);
+            let freed = self.space.reaper.freed();
             let reap = |slot| self.reap_vacant_slot(slot);
             stream::iter(littered).for_each_concurrent(SLOTS_AT_ONCE, reap).await;
+            let gets_on = !self.has_failed.get() || self.space.reaper.freed() != freed;
+            fruitless = if gets_on { 0 } else { fruitless + 1 };
+            if fruitless == FRUITLESS_ROUNDS {
+                fruitless = 0;
+                self.step_down().await;
+            }
         }
     }
 
@@ -57,7 +75,9 @@ impl Reaper {
         };
         let (slot, orphans) = (InodeId(self.geometry.slot_inode(slot)), OrphanTasks::default());
         let work = async {
-            join(self.reap(slot, &orphans), self.tidy(slot)).await;
+            if join(self.reap(slot, &orphans), self.tidy(slot)).await != (true, true) {
+                self.has_failed.set(true);
+            }
             orphans.running.emptied().await;
         };
         let is_wanted = async {

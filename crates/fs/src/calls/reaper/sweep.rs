@@ -56,6 +56,9 @@ impl Reaper {
             let is_low = headroom.is_low_for(self.storage.latest_geometry().volume_bytes());
             next = if is_low { next } else { 0 };
             has_swept = is_low && (has_swept || self.sweep(&mut next).await.is_ok());
+            if is_low && !has_swept {
+                self.step_down().await;
+            }
         }
     }
 
