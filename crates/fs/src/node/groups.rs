@@ -12,6 +12,7 @@ use glockworks_format::{BLOCK_BYTES, GroupHeader, GroupMap, Place, seal};
 use glockworks_runtime::now;
 
 use super::survey::Survey;
+use super::usage::Counts;
 use super::{Node, patient};
 use crate::interface::{Error, Result};
 use crate::setback::Attempt;
@@ -108,8 +109,13 @@ impl Node {
     }
 
     /// For a long allocation that still needs so many blocks. Takes those of the next groups that no
-    /// other node has, and returns their room. It is only a guess, so [`Self::find_room`] reports any failure.
-    pub(crate) async fn take_groups_ahead(self: &Rc<Self>, blocks: u64) -> u64 {
+    /// other node has, and returns their room. One that fails is left to [`Self::find_room`].
+    pub(crate) async fn take_groups_ahead(self: &Rc<Self>, blocks: u64) -> Attempt<u64> {
+        // Haste would only fill the volume, before the reapers have freed what may be missing.
+        if self.usage_given(&Counts::new(), |_| Ok((0, 0))).await?.free_bytes / BLOCK_BYTES < blocks
+        {
+            return Ok(0);
+        }
         let _searching = self.space.searching.lock().await;
         let (groups, neighbour) =
             (self.storage.latest_geometry().groups(), &self.space.bearings.neighbour);
@@ -124,7 +130,7 @@ impl Node {
         };
         let room = join_all(next.clone().map(take)).await.into_iter().sum();
         neighbour.set(next.end % groups);
-        room
+        Ok(room)
     }
 
     async fn pass_over_groups(

@@ -93,7 +93,7 @@ impl Data {
             self.note_step(inode, &mut piece, pages.start);
             if needed > PIECE_PAGES && pages.start >= has_room_up_to {
                 _is_long = Some(Rc::clone(&self.space.long_allocations));
-                let room = Box::pin(self.take_groups_ahead(needed)).await;
+                let room = Box::pin(self.take_groups_ahead(needed)).await?;
                 has_room_up_to = pages.start + room.max(PIECE_PAGES);
             }
         }
