@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "wrong-data"
-issue = "**A create in a hot directory can give `EEXIST` for a name that its host's failure undoes**."
-scripts = ["eexist-for-a-name-that-is-undone"]
+status = "fixed"
 +++
 
 # A create in a hot directory can give `EEXIST` for a name that its host's failure undoes
@@ -20,13 +17,12 @@ Two pauses of a fifth of a second put the move between the lookup and the create
 
 ## The cause
 
-By reading: `Site::grant` in crates/fs/src/hot/claims/granting.rs returns `judge`'s refusal, which is read from the current view, with no
-commit. Only a grant is checked against the durable view. CONTROL=1 lets the lookup come after the move.
+A list named the kinds of work whose answers wait for a commit, and claims were not on it. A grant checked itself against the durable view, but a refusal did not.
 
-## What was tried
+## The fix
 
-Nothing yet.
+[Every answer waits for the commit that it read from](../what-a-hosts-answer-waits-for.md), unless it opts out by name. A refused claim, and any error that was read from uncommitted changes, now costs a commit.
 
 ## The test
 
-[`eexist-for-a-name-that-is-undone`](../../tests/bugs/wrong/eexist-for-a-name-that-is-undone.py) is expected to fail.
+[`eexist-for-a-name-that-is-undone`](../../tests/bugs/wrong/eexist-for-a-name-that-is-undone.py) shows it on release 0.5.0.

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "wrong-data"
-issue = "**A listing of a hot directory can be old just after its host changes**."
-races = ["listing-misses-names-at-a-new-host"]
+status = "fixed"
 +++
 
 # A listing of a hot directory can be old just after its host changes
@@ -18,16 +15,15 @@ subdirectory from one to the next, which makes the mover their host. Right: a li
 
 ## The cause
 
-By reading: `Site::catch_up_for` in crates/fs/src/hot/claims/granting.rs commits before a listing only if the host has a roll already, and the
-listing then reads the durable view. Without a roll it waits in `Recaller::inherit` for the task that is taking in the old host's
-intents. But `is_needed` there turns false as soon as a new claim begins a roll, which can be before those intents are committed.
-The end of any other recall then wakes the listing, and `Rolls::require_known` lets it read the old entries.
-The disk answers in 10 ms, which makes it likelier. QUICK_DISK=1 leaves that out. CONTROL=1 moves no subdirectory.
+A listing reads the host's durable view. A new host takes in the intents that the last one left, and any view that still lists their claimants must stop until it has.
+But the check let every view pass once the host had a roll of its own, and a new claim can begin one before those intents are committed. `stat` could show old times in the same way.
 
-## What was tried
+## The fix
 
-Nothing yet.
+A roll records the commit that began it. `Transaction::require_known_claims` stops any view from before that commit, and waits for it. So the rule has one home, whatever the work.
+
+A listing or a `stat` can wait for one more commit just after a change of host.
 
 ## The test
 
-[`listing-misses-names-at-a-new-host`](../../tests/bugs/wrong/listing-misses-names-at-a-new-host.py) shows it only in some runs.
+[`listing-misses-names-at-a-new-host`](../../tests/bugs/wrong/listing-misses-names-at-a-new-host.py) shows it on release 0.5.0, in 4 to 22 s. It is a race.
