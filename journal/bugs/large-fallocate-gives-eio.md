@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**A `fallocate` of hundreds of gigabytes gives `EIO` after 25 s**. Allocate in pieces."
-scripts = ["large-fallocate-gives-eio"]
+status = "fixed"
 +++
 
 # A `fallocate` of hundreds of gigabytes gives `EIO` after 25 s
@@ -18,15 +15,18 @@ Right: it succeeds, as on a local disk. This breaks P19 and P37.
 
 ## The cause
 
-By reading: `Data::change_space` (fs/src/calls/data/shape.rs) allocates one group's worth in each step, and takes each group's lock and
-header from the master and the disk only when it needs them, one after another. All steps share the call's one deadline of 25 s.
+An allocation took one group after another, and a new group costs about ten round trips. All steps shared the call's one deadline.
 
-With CONTROL=1 it asks for 20 GiB.
+## The fix
 
-## What was tried
+- Each 256 MiB that it gets through renews the call's deadline, and the mount counts each piece as a call of its own. So `EIO` means again that something has not answered for 25 s.
+- At the old rate the script's 8 TiB would then need over 20 minutes. So a long allocation takes 64 groups side by side, and one write of the map serves them all. It takes 45 s on the `quick` build.
+- It ends when its caller is killed.
 
-Nothing yet.
+Taking groups ahead always, as was tried first, failed `a_long_allocation_counts_on_what_another_node_is_still_freeing`: the call filled the volume before the other node's reaper was done. So it hurries only if the volume has the room.
+
+The cost: no limit on the whole call can hold for every size and disk, so a large `fallocate` can take over 30 s, as a large transfer can. P13 now says so. Calls that its own kernel queues behind it, such as writes to that file, wait as long.
 
 ## The test
 
-[`large-fallocate-gives-eio`](../../tests/bugs/stuck/large-fallocate-gives-eio.py) is expected to fail.
+[`large-fallocate-gives-eio`](../../tests/bugs/stuck/large-fallocate-gives-eio.py) shows it on release 0.5.0, and [`killed-fallocate-goes-on`](../../tests/bugs/stuck/killed-fallocate-goes-on.py) that such a call outlived a `SIGKILL`.

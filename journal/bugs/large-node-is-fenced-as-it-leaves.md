@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**A node with 500,000 locks is fenced as it unmounts**."
-races = ["large-node-is-fenced-as-it-leaves"]
+status = "fixed"
 +++
 
 # A node with 500,000 locks is fenced as it unmounts
@@ -16,13 +13,12 @@ is marked dead, and the fence agent cuts its machine's power. Right: it leaves, 
 
 ## The cause
 
-By reading: `Client::release_all` (crates/lock/src/client/mod.rs) evicts every lock in one go, and all the demotes are started without a pause,
-so that the node's one thread sends no pulse and renews no lease. With CONTROL=1 the node has read only 20,000 of the files.
+`Filesystem::stop` released every inode's lock in one go, and `Client::release_all` all the rest. All those demotes were started without a pause, so the node's one thread sent no pulse and renewed no lease.
 
-## What was tried
+## The fix
 
-Nothing yet.
+A node that stops keeps 1,024 releases going. The lock client [sheds in steps](shedding-after-a-masters-death-fences-node.md#the-fix), and the member starts at most 256 demotes in one turn of its event loop.
 
 ## The test
 
-[`large-node-is-fenced-as-it-leaves`](../../tests/bugs/stuck/large-node-is-fenced-as-it-leaves.py) shows it only in some runs.
+[`large-node-is-fenced-as-it-leaves`](../../tests/bugs/stuck/large-node-is-fenced-as-it-leaves.py) shows it on release 0.5.0, on a machine that is slow enough.

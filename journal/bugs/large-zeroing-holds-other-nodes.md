@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**A very large zeroing holds other nodes up for 25 s, and gives `EIO`**."
-scripts = ["large-zeroing-holds-other-nodes"]
+status = "fixed"
 +++
 
 # A very large zeroing holds other nodes up for 25 s, and gives `EIO`
@@ -17,14 +14,13 @@ Right: it succeeds, as on a local disk (P19, P37).
 
 ## The cause
 
-By reading: `Data::change_space` (crates/fs/src/calls/data/shape.rs) allocates group by group under the call's one deadline. Unlike a plain allocation,
-a zeroing keeps the inode's exclusive lock throughout, so a cure that only lifts the deadline would make the other nodes fail.
-With CONTROL=1 it asks for 10 GiB.
+A zeroing allocated group by group under the call's one deadline, and kept the inode's exclusive lock throughout.
 
-## What was tried
+## The fix
 
-Nothing yet.
+A zeroing of over 256 MiB first [allocates as `fallocate` does](large-fallocate-gives-eio.md#the-fix), letting the lock go between steps. Its pass under the lock then finds nothing to do, unless another node has cut the range meanwhile.
+Other nodes can see the file's count of blocks grow before its size and times change. In the script, the other node's `stat` no longer waits.
 
 ## The test
 
-[`large-zeroing-holds-other-nodes`](../../tests/bugs/stuck/large-zeroing-holds-other-nodes.py) is expected to fail.
+[`large-zeroing-holds-other-nodes`](../../tests/bugs/stuck/large-zeroing-holds-other-nodes.py) shows it on release 0.5.0.

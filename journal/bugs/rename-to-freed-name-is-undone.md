@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**In a hot directory, a synced file's rename to a name that was just freed dies with its node**. Sync the directory."
-scripts = ["rename-to-freed-name-is-undone"]
+status = "fixed"
 +++
 
 # In a hot directory, a synced file's rename to a name that was just freed dies with its node
@@ -19,14 +16,15 @@ Right: the new frame is there, as it is if the name was free all along. This bre
 
 ## The cause
 
-By reading: `Turn::claim` in crates/fs/src/hot/claims/account.rs sets `stands_alone` only if the node has no undelivered change to the new name.
-It is refused even if that change is durable, or is itself a bequest, which the host would make first.
-CONTROL=1 lets two seconds pass between the freeing of the name and the rename.
+Such a rename outlived its node only as a *bequest*, which the host completes for a dead sender. `Turn::claim` makes one only if the node has no undelivered change to the new name, and none to the file that is uncommitted.
+Otherwise nothing protected it. An earlier rename of the same file counts as such a change.
 
-## What was tried
+## The fix
 
-Nothing yet.
+A synced file's rename to a free name is committed before it is answered, unless it leaves a bequest. A file still counts as synced if its last change was such a rename.
+
+Those renames cost one commit. A rename to a name that was free all along still costs none. Chains of bequests would spare the commit, but the host cannot complete an unlink, whose inode's half is in the sender's journal.
 
 ## The test
 
-[`rename-to-freed-name-is-undone`](../../tests/bugs/lost/rename-to-freed-name-is-undone.py) is expected to fail.
+[`rename-to-freed-name-is-undone`](../../tests/bugs/lost/rename-to-freed-name-is-undone.py) shows it on release 0.5.0. The story `a_synced_files_rename_outlives_its_node_after_an_unlink_or_another_rename` adds the second rename.

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**A node that must shed very many locks after a master's death is fenced**."
-races = ["shedding-after-a-masters-death-fences-node"]
+status = "fixed"
 +++
 
 # A node that must shed very many locks after a master's death is fenced
@@ -17,13 +14,12 @@ Right: the master's death goes unnoticed (P10), and nobody is fenced for another
 
 ## The cause
 
-By reading: `Master::ask_to_shed` asks for the whole excess at once, and `Client::shed_where` (crates/lock/src/client/mod.rs) evicts that many in one go,
-so that the node's one thread sends no pulse and renews no lease. With CONTROL=1 the masters have their default memory, and one is killed all the same.
+`Master::ask_to_shed` asks for the whole excess at once, and the client evicted that many in one go. Pulses, renewals and the demotes that other nodes wanted all waited behind them.
 
-## What was tried
+## The fix
 
-Nothing yet.
+The client lists the locks that are to go, and evicts the next only while fewer than 256 are departing. So a callback waits behind no more than that. The master stays over its budget until the node has caught up.
 
 ## The test
 
-[`shedding-after-a-masters-death-fences-node`](../../tests/bugs/stuck/shedding-after-a-masters-death-fences-node.py) shows it only in some runs.
+[`shedding-after-a-masters-death-fences-node`](../../tests/bugs/stuck/shedding-after-a-masters-death-fences-node.py) shows it on release 0.5.0, on a machine that is slow enough. `a_node_gives_very_many_locks_back_a_few_at_a_time` tests the bound.

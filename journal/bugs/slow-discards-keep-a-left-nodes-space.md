@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**On a slow disk, what a dead node deleted is not freed**, until a node mounts in its slot."
-scripts = ["slow-discards-keep-a-left-nodes-space"]
+status = "fixed"
 +++
 
 # On a slow disk, what a dead node deleted is not freed
@@ -18,14 +15,16 @@ blocks every few seconds, for good, and free none. Right: the space comes back s
 
 ## The cause
 
-By reading: `take_turn` in crates/fs/src/calls/reaper/mod.rs drops the work on a vacant slot after `CARETAKER_TURN`, which is 1 s.
-`clear_pending_frees` (reaper/pending.rs) discards a whole batch, 256 runs and four at a time, before it frees any. So a batch that
-takes over 1 s starts again at every turn. CONTROL=1 does not kill the node.
+The caretaker dropped its work on each list of a vacant slot after 1 s, in case a new node wanted the slot. A batch of 256 runs is discarded before any is freed, so a batch that took longer began again at every turn.
+Orphans, pending inodes and leftover intents also began from their first entries, so a few slow ones could starve the rest.
 
-## What was tried
+## The fix
 
-Nothing yet.
+The turn is gone. The work on a slot runs to its end, and is dropped only when another node really asks for the slot's lock. That node then goes on with it.
+Four slots, and sixteen directories of one, are worked on side by side, so that one which waits holds up no other. A sweep of free space that fails goes on from the group that it had reached.
+
+The script's space now comes back in 5 s.
 
 ## The test
 
-[`slow-discards-keep-a-left-nodes-space`](../../tests/bugs/stuck/slow-discards-keep-a-left-nodes-space.py) is expected to fail.
+[`slow-discards-keep-a-left-nodes-space`](../../tests/bugs/stuck/slow-discards-keep-a-left-nodes-space.py) shows it on release 0.5.0.

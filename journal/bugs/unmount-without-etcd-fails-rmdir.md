@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**After an unmount while etcd is away, `rmdir` and `chown` give `EIO` on other nodes**."
-scripts = ["unmount-without-etcd-fails-rmdir"]
+status = "fixed"
 +++
 
 # After an unmount while etcd is away, `rmdir` and `chown` give `EIO` on other nodes
@@ -17,13 +14,17 @@ Right: without etcd's quorum, calls and unmounts go on (P84), and nobody waits f
 
 ## The cause
 
-By reading: only a write to etcd takes a member out of the view (`Hearing::take_reports`, crates/cluster/src/master/judge.rs), so the one that has
-left is still live there. crates/fs/src/peers/owners.rs and directories.rs call every live member, and try again for ever on `CallError::Broken`.
+Only a write to etcd takes a member out of the view, so the one that had left was still live there. Four loops, each written by hand, called a peer until it answered or left the view. `Recaller::fetch` did the same for a directory's claimant.
 
-## What was tried
+## The fix
 
-Nothing yet.
+A master that has heard a member's wish to leave tells the others when that hangs up, and again in answer to any call that it is asked to relay there (`ToMember::Left`).
+They treat it as gone at once. It has by then given up its caches, its locks and its key. No view changes, so none can fork.
+
+The four loops are now one, `Member::call_until_gone`. By reading, three of them had no way out if a master dropped the answer while the route stayed up. It asks again after 4 s, and doubles that each time.
+
+The message needs protocol level 15. Until an upgraded farm has raised its level, the bug stays.
 
 ## The test
 
-[`unmount-without-etcd-fails-rmdir`](../../tests/bugs/stuck/unmount-without-etcd-fails-rmdir.py) is expected to fail.
+[`unmount-without-etcd-fails-rmdir`](../../tests/bugs/stuck/unmount-without-etcd-fails-rmdir.py) shows it on release 0.5.0. The story `a_sender_that_has_left_without_the_view_store_holds_up_no_listing_or_removal` adds the claimant.

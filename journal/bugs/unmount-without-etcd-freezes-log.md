@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**A reader's unmount while etcd is away freezes a shared log**."
-scripts = ["unmount-without-etcd-freezes-log"]
+status = "fixed"
 +++
 
 # A reader's unmount while etcd is away freezes a shared log
@@ -17,14 +14,12 @@ Right: without etcd's quorum, calls and unmounts go on (P84), and nobody waits f
 
 ## The cause
 
-By reading: the node that left is still in the view, and on the host's list of watchers. `Peers::tell` (crates/fs/src/peers/messages.rs) calls it for as long
-as it is in the view, and `Hosts::host` (hot/server.rs) holds back every answer that shows the new size. This loop is not one of those in
-peers/owners.rs and directories.rs, so a cure there would miss it. With CONTROL=1 the third node closes the log and stays.
+The node that left was still in the view, and on the host's list of watchers. `Peers::tell` called it for as long as it was in the view, and the host held back every answer that showed the new size.
 
-## What was tried
+## The fix
 
-Nothing yet.
+[Masters pass a clean leave on without etcd](unmount-without-etcd-fails-rmdir.md#the-fix).
 
 ## The test
 
-[`unmount-without-etcd-freezes-log`](../../tests/bugs/stuck/unmount-without-etcd-freezes-log.py) is expected to fail.
+[`unmount-without-etcd-freezes-log`](../../tests/bugs/stuck/unmount-without-etcd-freezes-log.py) shows it on release 0.5.0.
