@@ -29,6 +29,7 @@ pub const TICK: Duration = Duration::from_millis(10);
 
 /// Readahead leaves no thread asleep, so the wait for a [`Sleeper`] can be in vain.
 const LONGEST_WAKING: Duration = Duration::from_millis(100);
+const KILL_POLL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub struct Caller {
@@ -104,6 +105,20 @@ impl Callers {
             crate::linux::procfs::field_of(&counts, name)?.parse().ok()
         };
         self.machine.start(look).await
+    }
+
+    /// Ends when the thread, which waits for an answer, has been killed.
+    pub async fn await_kill(&self, thread: u32) {
+        let look = async move |worker: &dyn Worker| {
+            let status = worker.read_about_thread(thread, "status").await.ok()?;
+            u64::from_str_radix(crate::linux::procfs::field_of(&status, "SigPnd:")?, 16).ok()
+        };
+        loop {
+            sleep(KILL_POLL).await;
+            if self.machine.start(look).await.is_some_and(|it| it & 1 << (libc::SIGKILL - 1) != 0) {
+                return;
+            }
+        }
     }
 
     /// Ends when the thread has run, or `gives_up` holds. True in the first case.

@@ -53,7 +53,13 @@ impl<F: Operations> FileData<F> {
             true => self.filesystem.sync_all().await,
             false => Ok(()),
         };
-        let Some(hold) = self.filesystem.change_space(inode, bytes.clone(), change).await? else {
+        // A large allocation may take minutes, and the kernel lets no caller go before its answer.
+        let hold = tokio::select! {
+            biased;
+            hold = self.filesystem.change_space(inode, bytes.clone(), change) => hold?,
+            () = self.cache.callers.await_kill(thread) => return Err(Errno::EINTR.into()),
+        };
+        let Some(hold) = hold else {
             commit().await?;
             admit_size().await?;
             return call.reply(&());
