@@ -135,17 +135,24 @@ impl Service {
         self.cache.link.publish_lease(|| membership.lease_left());
         self.reader = Some(self.cache.machine.requests());
         self.cache.device.set(connection);
-        self.cache.link.watch(mount_point, connection).await;
+        let locks = self.handles.borrow().locked.path();
+        self.cache.link.watch(mount_point, connection, locks).await;
     }
 
     /// Call once mounted, before any request is served.
-    pub(crate) fn take_over(&self, mount_point: &Path, connection: u64, legacy: Legacy) {
+    pub(crate) fn take_over(
+        &self,
+        mount_point: &Path,
+        connection: u64,
+        legacy: Legacy,
+    ) -> std::io::Result<()> {
         let mut handles = self.handles.borrow_mut();
-        handles.exposure.keep_mark(mount_point, connection, &self.cache.at_risk);
-        handles.inherit(legacy);
+        handles.exposure.keep_mark(mount_point, connection, &self.cache.at_risk)?;
+        handles.inherit(&legacy);
         handles.review_exposure(|_| true);
-        handles.exposure.replace_the_last(mount_point);
+        handles.exposure.replace_the_last(mount_point, &legacy)?;
         handles.locked.keep_for(mount_point, connection);
+        Ok(())
     }
 
     pub(crate) fn bar(&self, barred: Barred) {
@@ -199,6 +206,7 @@ impl Service {
                 never = when_woken(ringing::answer(&session, rings.as_deref())) => match never {},
                 never = when_woken(session.follow_moves()) => match never {},
                 never = when_woken(session.tend_retained_pages()) => match never {},
+                never = when_woken(session.watch_over_mappers(&session.cache.closes)) => match never {},
             }
         };
         let outcome = tokio::select! {
@@ -329,6 +337,7 @@ async fn serve_requests<F: Operations>(
 async fn take_back<F: Operations>(session: &Session<F>, link: &Link, membership: &impl Membership) {
     while membership.lease_left() < 2 * LEASE_MARGIN {
         session.drop_refused_calls();
+        link.publish_silence(membership.silences().master);
         sleep(ANXIOUS_INTERVAL).await;
     }
     link.publish_lease(|| membership.lease_left());

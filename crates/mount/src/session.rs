@@ -139,6 +139,12 @@ impl<F: Operations> Session<F> {
         if (opens || changed != [None; 2]) && self.handles.borrow().barred.has(call.thread()) {
             return call.fail(Errno::EIO);
         }
+        if changed != [None; 2]
+            && !is_ours
+            && self.handles.borrow_mut().exposure.admit_change().is_err()
+        {
+            return call.fail(Errno::EIO);
+        }
         for inode in changed.into_iter().flatten().map(|node| self.cache.inode_of(node)) {
             self.handles.borrow_mut().review_stores(inode, || self.filesystem.is_durable(inode));
         }
@@ -171,7 +177,7 @@ impl<F: Operations> Session<F> {
         match code {
             opcode::GETATTR | opcode::SETATTR if is_ours => start!(refresh),
             opcode::LOOKUP if is_by_handle => start!(look_up_by_handle),
-            opcode::LOOKUP => start!(look_up_with_care),
+            opcode::LOOKUP => start!(look_up_name),
             opcode::MKNOD | opcode::MKDIR | opcode::SYMLINK => start!(make_node),
             opcode::LINK => start!(link),
             opcode::UNLINK => start!(unlink, trail),
@@ -230,7 +236,7 @@ impl<F: Operations> Session<F> {
     }
 
     /// Refuses new calls, lets the others end, takes back all pages, hides the ends of the open files
-    /// and closes them. Requests must still be dispatched meanwhile.
+    /// and closes them, and kills the holders of locks. Requests must still be dispatched meanwhile.
     pub async fn wind_down(&self) {
         self.closing.set(true);
         self.end_waits_for_locks();
@@ -239,6 +245,8 @@ impl<F: Operations> Session<F> {
         self.cache.recall_all_pages().await;
         self.cache.link.hide_ends(&self.cache.machine).await;
         self.cache.sizes.has_lost_count.set(true);
+        self.handles.borrow_mut().lose_locks();
+        self.kill_the_condemned().await;
         let open = self.handles.borrow_mut().close_all();
         let pinned = self.walks.take_pinned();
         open.into_iter().chain(pinned).for_each(|inode| self.filesystem.close(inode));

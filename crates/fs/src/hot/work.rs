@@ -9,12 +9,15 @@ use serde::{Deserialize, Serialize};
 use super::claims::{Claim, Delivery, Grant, Reservation};
 use super::tails::Tail;
 use super::tips::Tips;
-use crate::interface::{AttributeChanges, Attributes, Error, InodeId, Interest, Listed};
+use crate::interface::{
+    AttributeChanges, Attributes, Error, InodeId, Interest, Listed, LossCounts,
+};
 use crate::peers::watchers::Word;
 use crate::setback::Attempt;
 use crate::volume::contents::Segment;
 use crate::volume::entries::Child;
 use crate::volume::file::Layout;
+use crate::volume::losses::Statement;
 
 /// It is followed by the host's time, in nanoseconds.
 pub(crate) type Reply = Attempt<Answer>;
@@ -111,6 +114,12 @@ pub(crate) enum Work {
     Reserve(Box<Reservation>),
     /// As `Describe`, but a directory's times may be behind, so it waits for nothing.
     Outline,
+    /// Changes the sender's entry in the file's record of [losses](super::losses). From level 15.
+    Declare(Statement),
+    /// From level 15.
+    CountLosses,
+    /// Gives blocks to the holes among these pages. From level 15.
+    SetAside(Range<u64>),
 }
 
 impl Work {
@@ -179,6 +188,7 @@ pub(crate) enum Answer {
     /// One outcome for each segment, and the writer's turn after the last that was written.
     Written(Vec<Attempt<()>>, Option<u64>),
     Granted(Grant),
+    Losses(LossCounts),
 }
 
 impl Answer {

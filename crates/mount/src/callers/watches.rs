@@ -12,6 +12,7 @@ use glockworks_runtime::{Instant, now, sleep};
 use super::Callers;
 use super::call::Call;
 pub use super::system_calls::SystemCall;
+use crate::linux::killer::has_been_killed;
 use crate::linux::procfs::{Unseen, field_of};
 use crate::machine::{Machine, Worker, is_a_wait_for_a_page};
 
@@ -109,13 +110,12 @@ impl Callers {
 
     /// Ends when the thread, which waits for an answer, has been killed.
     pub async fn await_kill(&self, thread: u32) {
-        let look = async move |worker: &dyn Worker| {
-            let status = worker.read_about_thread(thread, "status").await.ok()?;
-            u64::from_str_radix(crate::linux::procfs::field_of(&status, "SigPnd:")?, 16).ok()
+        let is_killed = async move |worker: &dyn Worker| {
+            worker.read_about_thread(thread, "status").await.is_ok_and(|it| has_been_killed(&it))
         };
         loop {
             sleep(KILL_POLL).await;
-            if self.machine.start(look).await.is_some_and(|it| it & 1 << (libc::SIGKILL - 1) != 0) {
+            if self.machine.start(is_killed).await {
                 return;
             }
         }
