@@ -1,12 +1,13 @@
 //! Starting and stopping a node's file system, and its [`Operations`].
 
 use std::ops::Range;
+use std::pin::pin;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
-use futures::future::{LocalBoxFuture, join_all, try_join_all};
+use futures::future::{LocalBoxFuture, try_join_all};
+use futures::{FutureExt, StreamExt, stream};
 use glockworks_cluster::records::Target;
 use glockworks_cluster::{Deadline, Holder, Incarnation, Kind, LockId, Member, Mode, Recovery};
 use glockworks_disk::Disk;
@@ -21,7 +22,7 @@ use crate::calls::attributes::Audience;
 use crate::calls::data::Data;
 use crate::calls::names::Names;
 use crate::calls::reaper::Reaper;
-use crate::coherence::Locks;
+use crate::coherence::{InodeState, Locks};
 use crate::hot::sizes::Sizes;
 use crate::hot::{Demotions, Hosts};
 use crate::interface::{
@@ -41,6 +42,8 @@ const COMMIT_INTERVAL: Duration = Duration::from_secs(2);
 const PLACE_AFTER_INTERVALS: usize = 15;
 /// What is not freed by then is left to the other nodes.
 const LAST_REAPING: Duration = Duration::from_secs(5);
+/// A node may have millions of locks, and its pulses and renewals wait behind the demotes that have begun.
+const RELEASES_AT_ONCE: usize = 1024;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
@@ -150,10 +153,7 @@ impl Filesystem {
         node.end_all_uses();
         _ = timeout(LAST_REAPING, reaper.reap_everything()).await;
         housekeeping.stop();
-        let release = |state: &Rc<crate::coherence::InodeState>| {
-            node.member.release(lock_of(Kind::Inode, state.id))
-        };
-        join_all(node.inodes.all().iter().map(release)).await;
+        release_inodes(node).await?;
         node.storage.empty_journal().await?;
         drop(slot_holder.take());
         node.member.leave().await;
@@ -189,6 +189,21 @@ impl Filesystem {
     fn node(&self) -> &Rc<Calls> {
         &self.0.node
     }
+}
+
+async fn release_inodes(node: &Locks) -> Result<()> {
+    let release = |state: Rc<InodeState>| node.member.release(lock_of(Kind::Inode, state.id));
+    let mut released =
+        pin!(stream::iter(node.inodes.all()).for_each_concurrent(RELEASES_AT_ONCE, release));
+    while timeout(Deadline::LIMIT, &mut released).await.is_err() {
+        // A release outwaits its lock's request, which a lost master never answers.
+        if node.member.silences().master >= Deadline::LIMIT {
+            node.storage.commit_all().await?;
+            node.member.give_up("a lost master kept it from leaving");
+            return Err(Error::Unavailable("a master does not answer".into()));
+        }
+    }
+    Ok(())
 }
 
 /// A slot is given out only with an empty journal, so a damaged header loses nothing.

@@ -10,6 +10,7 @@ mod links;
 mod provisional;
 mod records;
 
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use glockworks_runtime::Instant;
@@ -30,6 +31,8 @@ use crate::{
 
 /// How many busy glocks one event may step over while it looks for one to evict.
 const EVICTION_SKIPS: usize = 8;
+/// Shedding keeps only so many demotes going. Pulses, renewals and callbacks wait behind them.
+const MOST_DEPARTING: usize = 256;
 
 #[derive(Clone, Copy, Debug)]
 pub struct ClientSettings {
@@ -151,6 +154,8 @@ pub struct Client {
     records: Records,
     context: Context,
     excuses: Excuses,
+    /// The locks that are yet to be shed: for each master that has asked, or for none.
+    to_shed: BTreeMap<Option<MasterId>, VecDeque<LockId>>,
     leaving: bool,
 }
 
@@ -161,6 +166,7 @@ impl Client {
             records: Records::default(),
             context: Context::new(settings),
             excuses: Excuses::default(),
+            to_shed: BTreeMap::new(),
             leaving: false,
         }
     }
@@ -204,10 +210,12 @@ impl Client {
     /// The work that [`ClientAction::Demote`] asked for is done.
     pub fn demoted(&mut self, lock: LockId, now: Instant) {
         self.update(lock, now, Glock::demoted).expect("no demote was asked for");
+        self.go_on_shedding(now);
     }
 
-    /// Gives up a cached lock as if it had been called back. Returns true if there was nothing to
-    /// give up. Otherwise one [`ClientAction::Released`] answers all the calls made until then.
+    /// Gives up a cached lock as if it had been called back, and also what an unanswered request
+    /// brings. Returns true if there was neither. Otherwise one [`ClientAction::Released`] answers all
+    /// the calls made until then.
     pub fn release(&mut self, lock: LockId, now: Instant) -> bool {
         self.update(lock, now, Glock::release).unwrap_or(true)
     }
@@ -373,14 +381,27 @@ impl Client {
 
     fn shed_where(&mut self, count: usize, master: Option<MasterId>, now: Instant) {
         let links = &self.context.links;
-        let victims: Vec<LockId> = (self.glocks.iter())
+        let victims = (self.glocks.iter())
             .filter(|(lock, glock)| glock.is_idle() && (self.leaving || lock.kind.is_evictable()))
             .map(|(&lock, _)| lock)
             .filter(|lock| master.is_none() || links.master(lock.shard()) == master)
             .take(count)
             .collect();
-        for lock in victims {
-            self.update(lock, now, Glock::evict);
+        self.to_shed.insert(master, victims);
+        self.go_on_shedding(now);
+    }
+
+    fn go_on_shedding(&mut self, now: Instant) {
+        while self.context.departing < MOST_DEPARTING
+            && let Some(mut victims) = self.to_shed.first_entry()
+        {
+            match victims.get_mut().pop_front() {
+                Some(lock) if self.glocks.get(&lock).is_some_and(Glock::is_idle) => {
+                    self.update(lock, now, Glock::evict);
+                }
+                Some(_) => {}
+                None => drop(victims.remove()),
+            }
         }
     }
 
