@@ -1,0 +1,42 @@
++++
+status = "open"
+class = "wrong-data"
+issue = "**A directory whose inode has rotted lists as empty, with no error**, if it is the root or a program is already in it. Its files give `ENOENT`. Watch `glockworks_store_rotten_sectors_total`, and run `fsck --snapshot` before a backup."
+scripts = ["rotten-inode-looks-deleted"]
++++
+
+# A rotten inode is taken for a deleted one
+
+## How it shows
+
+One sector rots in the store's own files, and it holds a directory's inode. If that is the root, a working directory or an open one, it lists as empty with no error, has no links, and its synced files give `ENOENT`.
+With a rotten root, `tar` and `find` exit with 0 and no files, on the live volume or a snapshot, and `status` says "All is well". The `rsync` of `docs/backup.md` does fail, but only because it asks for the root's access control list.
+An open file whose inode has rotted shows no links in `fstat`, and its `fsync` gives `ESTALE`. Only a lookup of the inode by its name gives `EIO`, and the node's log line.
+
+It showed in 4 runs of 4, and in none of 3 without the rot.
+
+It was found by an independent tester of the operator's tools.
+
+## The promise
+
+P54 and P296: a damaged block gives `EIO` for its object. P20: every node sees a file that was made.
+
+## The cause
+
+The store fills a rotten sector with `DAMAGE` (`0xEE`), so that it should not look like one that was never written. But `Damage::is_unwritten` (`crates/format/src/block.rs`) holds for any wrong magic number.
+So `Storage::load` (`crates/fs/src/volume/mod.rs`) turns every rotten inode into `Error::Stale`, and the mount shows it as removed. By reading, the same happens on a SAN if the damage reaches the magic number.
+
+By reading, three callers also destroy something on that answer, even if only the store's checksum has rotted and a repair would have kept the inode:
+
+- `settle_link_count` (`calls/names/links.rs`) takes an unsure link into that directory for false, so the file counts one name too few.
+- `VacantSlots::tidy` (`hot/claims/slots.rs`) strikes a dead node's intents for it, synced ones too.
+- `reap_orphan` drops the inode from its list.
+
+## A cure to try
+
+Give `Error::Damaged` for a sector that is all `DAMAGE`. Take only zeros, or a sound block of another volume, for unwritten.
+A used device can hold anything in an unused sector, so for other contents ask the group's bitmap: a marked inode with a wrong magic number is damaged. The root is never stale.
+
+## The test
+
+[`rotten-inode-looks-deleted`](../../tests/bugs/wrong/rotten-inode-looks-deleted.py) is expected to fail.
