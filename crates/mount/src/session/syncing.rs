@@ -2,11 +2,11 @@
 
 use std::rc::Rc;
 
-use glockworks_fs::interface::{Error, Operations};
+use glockworks_fs::interface::{Error, Loss, Operations, PAGE_BYTES};
 use nix::errno::Errno;
 
 use crate::admission::deadlines::in_time;
-use crate::callers::call::{Call, Outcome};
+use crate::callers::call::{Call, Failure, Outcome};
 use crate::callers::watches::SystemCall;
 use crate::fuse::abi::opcode;
 use crate::linux::procfs::{Unseen, field_of};
@@ -24,19 +24,39 @@ async fn process_of(worker: &dyn Worker, thread: u32) -> Option<u32> {
 
 impl<F: Operations> Session<F> {
     pub(crate) async fn sync(self: &Rc<Self>, call: &mut Call) -> Outcome {
-        let (handle, flags): (u64, u32) = (call.request.take()?, call.request.take().unwrap_or(0));
+        let handle = call.request.take()?;
         self.check_handle(handle).await?;
-        // An `msync` covers this node's stores. It comes as an `fdatasync` through the mapped handle.
-        let may_be_msync = flags & 1 != 0 && self.handles.borrow().is_mapped(handle);
-        if call.request.header.opcode == opcode::FSYNC && !may_be_msync {
+        let is_of_a_file = call.request.header.opcode == opcode::FSYNC;
+        if is_of_a_file {
             Box::pin(self.filesystem.gather_stores(call.inode)).await?;
         }
         self.merge_late_stores(call.inode, WHOLE_FILE).await?;
         let synced = self.make_durable(call.inode, F::sync).await;
+        if is_of_a_file
+            && !matches!(synced, Err(Failure::Filesystem(Error::Unavailable(_) | Error::Fenced)))
+        {
+            Box::pin(self.read_record_of_losses(call)).await?;
+        }
         // Afterwards, since it may be another call that learns of a loss meanwhile.
         self.handles.borrow_mut().report_loss(call.inode, handle, call.thread())?;
         synced?;
         call.reply(&())
+    }
+
+    /// The record does not say which pages a dead node had. So an `msync` of only part of the file is
+    /// not failed for those, or one crash would end the job of every other tile of a frame.
+    async fn read_record_of_losses(&self, call: &Call) -> Outcome {
+        let counts = self.filesystem.count_losses(call.inode).await?;
+        let (deaths, mut kinds) =
+            ([Loss::DeadWriter, Loss::DeadStorer], vec![Loss::Dropped, Loss::NoSpace]);
+        if deaths.iter().any(|&death| self.handles.borrow().is_news(call.inode, counts, death)) {
+            let pages = self.cache.size_bounds(call.inode).floor.div_ceil(PAGE_BYTES);
+            if call.length_of_msync().await.is_none_or(|it| it.div_ceil(PAGE_BYTES) >= pages) {
+                kinds.extend(deaths);
+            }
+        }
+        self.handles.borrow_mut().note_recorded_losses(call.inode, counts, &kinds);
+        Ok(())
     }
 
     pub(crate) async fn sync_all(&self, call: &mut Call) -> Outcome {
@@ -81,13 +101,14 @@ impl<F: Operations> Session<F> {
         if changed == [None; 2] {
             return;
         }
-        let session = Rc::clone(self);
+        let (session, thread) = (Rc::clone(self), call.thread());
         call.before_reply = Some(Box::new(move || {
             for inode in changed.into_iter().flatten().map(|node| session.cache.inode_of(node)) {
                 if !session.filesystem.is_durable(inode) {
-                    session.cache.at_risk.add(inode);
+                    session.cache.at_risk.add_author(inode, thread).or(Err(Errno::EIO))?;
                 }
             }
+            Ok(())
         }));
     }
 
