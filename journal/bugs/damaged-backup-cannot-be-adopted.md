@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**A backup of the disk with one damaged journal cannot be restored**, even if no node ever used that journal: `snapshot adopt` and `fsck --repair` both refuse it. Run `fsck --snapshot` before each backup."
-scripts = ["damaged-backup-cannot-be-adopted"]
+status = "fixed"
 +++
 
 # A backup with a damaged journal can be neither adopted nor repaired
@@ -26,10 +23,13 @@ P172, P333 and P334: a backup that is made and restored by the documented steps 
 `adopt` (`crates/format/src/adopt.rs`) replays every journal whose header it cannot read, and fails before it has changed the cluster's id. It reads through no `SalvagingDisk`, so it refuses headers that pass their own checksums.
 `fsck` (`crates/cli/src/volume.rs`) calls `check_cluster` before anything else.
 
-## A cure to try
+## The fix
 
-Have `adopt` and `snapshot mount` read through a `SalvagingDisk`. If a journal is still damaged, or a repair was under way, let `adopt` give the volume the new id with the mark of an unfinished repair, and say to run one.
+If a journal is damaged, or a repair was under way, `adopt` gives the volume its new id together with the mark of an unfinished repair. It then fails, and says to run `fsck --repair`.
+`snapshot mount` makes that repair in memory, unless it would lose something. That reads all the metadata, so such a mount is as slow to start as a repair.
+
+Replaying through a `SalvagingDisk` was rejected. A header that fails the store's checksum may be an old one, and nothing would check what its replay had done.
 
 ## The test
 
-[`damaged-backup-cannot-be-adopted`](../../tests/bugs/stuck/damaged-backup-cannot-be-adopted.py) is expected to fail.
+[`damaged-backup-cannot-be-adopted`](../../tests/bugs/stuck/damaged-backup-cannot-be-adopted.py).

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**If the store's own disk fails one long write, or one write to new space, the node that sent it is fenced at once.** It loses what it had not synced, and its programs that hold locks are killed. Keep the store on redundant disks."
-scripts = ["failed-store-write-fences-node"]
+status = "fixed"
 +++
 
 # One failed write on the store's own disk fences a node
@@ -25,10 +22,14 @@ P299, and `docs/block-store.md`: "If its disk only fails a write, the store keep
 Only a checkpoint is tried again. `try_write_unlogged` and `make_room` (`crates/store/src/volume/mod.rs`) touch the stripes before they answer, and pass the host's error to the client.
 `PatientDisk::persist` (`crates/fs/src/volume/patient.rs`) waits only on `NoSpace`, so `write_commits` (`crates/fs/src/filesystem.rs`) gives the incarnation up. By reading, every node that commits new data during the fault meets that.
 
-## A cure to try
+## The fix
 
-After a failed long write, log it instead. Try a failed allocation again each second, unless it is for lack of space. Or have `persist`, and the start of a journal, wait on `DiskError::Failed` as they do for room.
+Only a lack of space now reaches the client. A long write that the host fails goes to the log instead, and so does one whose allocation it fails. The checkpoint then tries again each second, as for a short write.
+
+Waiting in the node was rejected: on a SAN a failed write may be one node's own path, and that node should go. Waiting in the store's allocation would hold up preempts and short writes.
+
+The cost is that streams fill the log during the fault, and then every write and lease waits. A write whose allocation failed takes its space later, from the reserve if the host is full by then.
 
 ## The test
 
-[`failed-store-write-fences-node`](../../tests/bugs/stuck/failed-store-write-fences-node.py) is expected to fail.
+[`failed-store-write-fences-node`](../../tests/bugs/stuck/failed-store-write-fences-node.py).

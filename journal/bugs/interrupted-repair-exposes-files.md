@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "users"
-issue = "**An interrupted repair of a volume with no inode left can leave private files open to every user**, as `/lost+found-INODE`. Check the modes of those files before users mount."
-scripts = ["interrupted-repair-exposes-files"]
+status = "fixed"
 +++
 
 # An interrupted repair leaves rescued files open to everybody
@@ -24,10 +21,16 @@ P118: after an interruption, a second run ends with the same files. P144, and `d
 
 `Repair::write` (`crates/format/src/repair/mod.rs`) makes the root durable before the other inodes. `place_every_inode` narrows the mode only of an inode that has no name, and by the second run this one has.
 
-## A cure to try
+## The fix
 
-Write the inodes that were closed before the root. Only a new `lost+found` must come after it.
+Every inode that is rescued is durable before the directory that names it. Three more of the tester's leads were true:
+
+- The bitmaps were written before the inodes that the repair frees. After an interruption such a sector was unmarked and looked live, so a later repair could bring it back over another file's blocks. Freed inodes now go first.
+- Rotten sectors were given sound checksums before the flag that keeps nodes out was set, and under no key. After an interruption nodes could mount, and believe them. That is now a step of `Repair::write`.
+- Intents that went with a damaged slot could undo a synced rename, with no `loss` line. Each directory that lists such a slot now gets one.
+
+It costs three more flushes in a repair.
 
 ## The test
 
-[`interrupted-repair-exposes-files`](../../tests/bugs/users/interrupted-repair-exposes-files.py) is expected to fail.
+[`interrupted-repair-exposes-files`](../../tests/bugs/users/interrupted-repair-exposes-files.py).

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**Through a handle that can write, one rotten sector fails short reads of the sound pages around it too.** Read the file through a read-only handle."
-scripts = ["rot-fails-sound-neighbours"]
+status = "fixed"
 +++
 
 # One rotten sector fails reads of its sound neighbours
@@ -23,10 +20,10 @@ P296, and `docs/block-store.md`: "That part of that file gives `EIO`."
 
 `read_and_keep` (`crates/fs/src/calls/data/read.rs`) widens a short read with `fetch_around`, and gives the caller the error of the wider one.
 
-## A cure to try
+## The fix
 
-If the wider read fails at the disk, read only the pages that were asked for.
+If the wider read fails, only the bytes that were asked for are read. A read near a rotten sector so costs two.
 
 ## The test
 
-[`rot-fails-sound-neighbours`](../../tests/bugs/wrong/rot-fails-sound-neighbours.py) is expected to fail.
+[`rot-fails-sound-neighbours`](../../tests/bugs/wrong/rot-fails-sound-neighbours.py).

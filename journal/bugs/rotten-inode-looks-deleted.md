@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "wrong-data"
-issue = "**A directory whose inode has rotted lists as empty, with no error**, if it is the root or a program is already in it. Its files give `ENOENT`. Watch `glockworks_store_rotten_sectors_total`, and run `fsck --snapshot` before a backup."
-scripts = ["rotten-inode-looks-deleted"]
+status = "fixed"
 +++
 
 # A rotten inode is taken for a deleted one
@@ -32,11 +29,18 @@ By reading, three callers also destroy something on that answer, even if only th
 - `VacantSlots::tidy` (`hot/claims/slots.rs`) strikes a dead node's intents for it, synced ones too.
 - `reap_orphan` drops the inode from its list.
 
-## A cure to try
+## The fix
 
-Give `Error::Damaged` for a sector that is all `DAMAGE`. Take only zeros, or a sound block of another volume, for unwritten.
-A used device can hold anything in an unused sector, so for other contents ask the group's bitmap: a marked inode with a wrong magic number is damaged. The root is never stale.
+`Error::Stale` now needs evidence, and `volume::unmade` is the rule's one home. A sector that holds no inode counts as never made only if the disk has not called it rotten, and its group's bitmap has it free, or the map says that the group was never used.
+Anything else is damage. So the three callers get `EIO` and destroy nothing, and a damaged orphan stays on its list. `look_up_by_handle` had turned all damage into `ESTALE`, and no longer does.
+
+It costs one to five more reads, only for a sector that holds no inode.
+
+The bitmap is read without its lock, since the reader may hold another group's. Its copy in place can be 30 s old, and that leaves two cases, both known only from reading:
+
+- An inode that is zeroed within 30 s of its creation, unknown to the disk, can look deleted until its bitmap is in place.
+- The handle of a file that a crash undid can give `EIO` for `ESTALE`, while another node has a new inode in that sector that is marked in place but not yet written there.
 
 ## The test
 
-[`rotten-inode-looks-deleted`](../../tests/bugs/wrong/rotten-inode-looks-deleted.py) is expected to fail.
+[`rotten-inode-looks-deleted`](../../tests/bugs/wrong/rotten-inode-looks-deleted.py).

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**If a block of a slot's list of deleted files rots, whichever node takes that slot gives `EIO` for deletions, truncates, `df` and even new files.** Unmount everywhere and run `fsck --repair`."
-scripts = ["rotten-slot-tree-cripples-node"]
+status = "fixed"
 +++
 
 # A rotten block in a slot's tree cripples each node that takes the slot
@@ -25,10 +22,10 @@ P54: a damaged block gives `EIO` for its object. P116: a new node can mount at a
 A node [passes over a slot whose inode is damaged](bad-free-slot-blocks-mounts.md), but reads nothing below that inode first. Each deletion and truncate then adds an item to the tree, and fails with the block.
 The reaper only logs the damage (`take_turn` in `crates/fs/src/calls/reaper/mod.rs`).
 
-## A cure to try
+## The fix
 
-Walk a slot's tree before taking it, and pass over a damaged one. A node that finds damage in its own slot later should commit, leave, and join in another. Have `status` name such slots.
+A node walks its slot's whole tree before it takes the slot, with `fsck`'s own walker, and passes over a damaged one. That costs a mount one read for each block of the tree, which usually has none.
 
 ## The test
 
-[`rotten-slot-tree-cripples-node`](../../tests/bugs/wrong/rotten-slot-tree-cripples-node.py) is expected to fail.
+[`rotten-slot-tree-cripples-node`](../../tests/bugs/wrong/rotten-slot-tree-cripples-node.py).

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**`fsck` refuses a volume whose superblock the store's own disk has garbled**, and blames another program. Nodes still mount it. Zero the disk's first 60 KiB through NBD, and repair it then."
-scripts = ["rotten-superblock-blocks-repair"]
+status = "fixed"
 +++
 
 # `fsck` refuses a volume whose superblock has rotted
@@ -24,10 +21,10 @@ P346 and P118: a repair writes a damaged superblock again from its copy, rot on 
 
 `superblock::read_any` judges the first 60 KiB with `holds_other_data`. For a node, a rotten sector is one repeated byte, which says nothing. `SalvagingDisk` (`crates/disk/src/salvage.rs`) gives `fsck` the rotten bytes themselves.
 
-## A cure to try
+## The fix
 
-Give `holds_other_data` the marked sectors, and not the salvaged ones. Whatever another program writes through the store has sound checksums.
+`holds_other_data` no longer sees the sectors that the disk has salvaged. A repair zeroes those that lie between the two superblocks, since with sound checksums they would look like another program's the next time. It costs nothing.
 
 ## The test
 
-[`rotten-superblock-blocks-repair`](../../tests/bugs/stuck/rotten-superblock-blocks-repair.py) is expected to fail.
+[`rotten-superblock-blocks-repair`](../../tests/bugs/stuck/rotten-superblock-blocks-repair.py).

@@ -5,7 +5,7 @@ use std::io::{IsTerminal, Write};
 use anyhow::{Result, bail, ensure};
 use glockworks_cluster::timing::LEASE;
 use glockworks_disk::Disk;
-use glockworks_disk::salvage::{SalvagingDisk, renew};
+use glockworks_disk::salvage::SalvagingDisk;
 use glockworks_format::{
     Action, Repair, RepairError, Report, VolumeError, is_tool_key, read_cluster_area,
     read_tool_claim,
@@ -83,7 +83,7 @@ pub async fn run(
     let stages = Stages::new();
     let repair = Repair::plan(disk, |progress| stages.show(progress)).await;
     drop(stages);
-    let (planned, rotten) = (now(), disk.rotten());
+    let (planned, rotten) = (now(), disk.salvaged());
     // A node may have woken or joined just before the plan, and not have renewed its lease since.
     if !repair.as_ref().is_ok_and(|repair| repair.actions.is_empty() && rotten.is_empty()) {
         refuse_live_nodes(disk, &cluster_area).await?;
@@ -135,13 +135,6 @@ pub async fn run(
             for key in disk.keys().await? {
                 disk.preempt(key).await?;
             }
-        }
-        if !rotten.is_empty() {
-            // An earlier repair's key would keep these writes out, and this one would end it anyway.
-            for key in disk.keys().await?.into_iter().filter(|&key| is_tool_key(key)) {
-                disk.preempt(key).await?;
-            }
-            renew(disk, &rotten).await?;
         }
         let work = async { Ok(repair.apply(disk).await?) };
         claim::alone(config, disk, "fsck --repair", claimant.is_some(), work).await?;

@@ -295,7 +295,7 @@ async fn check(disk: &SalvagingDisk, in_use_by: usize, json: bool) -> Result<()>
     drop(stages);
     // No check needs it, but nodes do.
     read_cluster_area(disk).await?;
-    let rotten_sectors = disk.rotten();
+    let rotten_sectors = disk.salvaged();
     let clean = report.is_clean() && rotten_sectors.is_empty();
     if json {
         println!(

@@ -17,6 +17,11 @@ const MOST_DAMAGED_BYTES: usize = 4096;
 /// Not zero, which would look like a sector that was never written.
 pub const DAMAGE: u8 = 0xEE;
 
+/// Whether the first sector of `bytes` is the disk's word that it has lost what was there.
+pub fn starts_with_damage(bytes: &[u8]) -> bool {
+    bytes.starts_with(&[DAMAGE; crate::nbd::SECTOR_BYTES])
+}
+
 /// Reads the range, with what `instead` gives for the address of each bad sector.
 pub async fn read_around(
     disk: &dyn Disk,

@@ -92,6 +92,11 @@ pub trait Disk {
     fn read_sealed(&self, offset: u64, length: usize) -> DiskFuture<Bytes> {
         self.read_despite(offset, length, OnRot::Mark)
     }
+    /// The addresses of the rotten sectors whose bytes this handle has given out unasked, in order.
+    /// Only a [`SalvagingDisk`](crate::salvage::SalvagingDisk) does that.
+    fn salvaged(&self) -> Vec<u64> {
+        Vec::new()
+    }
     fn write(&self, offset: u64, data: Bytes) -> DiskFuture<()>;
     /// Durable on return. It says nothing about earlier writes to other sectors.
     fn write_forced(&self, offset: u64, data: Bytes) -> DiskFuture<()>;

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::bad_sectors::DAMAGE;
+use crate::bad_sectors::starts_with_damage;
 use crate::{Disk, DiskError, DiskFuture, Headroom, Key, OnRot};
 
 const RENEWALS_IN_FLIGHT: usize = 64;
@@ -24,11 +24,6 @@ pub struct SalvagingDisk {
 impl SalvagingDisk {
     pub fn new(disk: Rc<dyn Disk>) -> Self {
         Self { disk, rotten: Rc::default() }
-    }
-
-    /// The addresses of the rotten sectors that have been read, other than with [`OnRot::Salvage`].
-    pub fn rotten(&self) -> Vec<u64> {
-        self.rotten.borrow().iter().copied().collect()
     }
 }
 
@@ -54,7 +49,7 @@ impl Disk for SalvagingDisk {
             let (marked, sector_bytes) =
                 (disk.read_sealed(offset, length).await?, disk.sector_bytes());
             let sectors = (offset..).step_by(sector_bytes).zip(marked.chunks(sector_bytes));
-            let marked = sectors.filter(|(_, sector)| sector.iter().all(|byte| *byte == DAMAGE));
+            let marked = sectors.filter(|(_, sector)| starts_with_damage(sector));
             rotten.borrow_mut().extend(marked.map(|(address, _)| address));
             disk.read_despite(offset, length, OnRot::Salvage).await
         })
@@ -65,6 +60,10 @@ impl Disk for SalvagingDisk {
             OnRot::Fail | OnRot::Mark => self.read(offset, length),
             OnRot::Salvage => self.disk.read_despite(offset, length, on_rot),
         }
+    }
+
+    fn salvaged(&self) -> Vec<u64> {
+        self.rotten.borrow().iter().copied().collect()
     }
 
     fn size_bytes(&self) -> u64 {

@@ -5,23 +5,50 @@ use glockworks_disk::Disk;
 use glockworks_disk::extents::split;
 
 use crate::journal::journals_in_use;
+use crate::superblock::Condition;
 use crate::volume::write_durably;
-use crate::{CLUSTER_AREA, VolumeError, read_geometry, replay, superblock};
+use crate::{CLUSTER_AREA, SuperblockError, VolumeError, replay, superblock};
 
 const ZEROS_BYTES: u64 = 256 << 10;
+
+#[derive(Debug)]
+#[must_use]
+pub enum Adopted {
+    Usable,
+    /// Only its own cluster may repair a volume. No node can mount this one until then.
+    ForRepair(VolumeError),
+}
 
 /// Nothing else may be using the disk. It can be cut short, and run again.
 ///
 /// The ledger goes too. It names members that are still at work on the original, and the new
 /// cluster would have their machines' power cut.
-pub async fn adopt(disk: &dyn Disk, cluster_id: u128) -> Result<(), VolumeError> {
-    let mut geometry = read_geometry(disk).await?;
-    for slot in journals_in_use(disk).await? {
-        replay(disk, slot).await?;
-    }
+pub async fn adopt(disk: &dyn Disk, cluster_id: u128) -> Result<Adopted, VolumeError> {
+    let (mut geometry, found) = superblock::read(disk).await??;
+    let (condition, adopted) = match replay_all(disk).await {
+        Ok(()) => (found, Adopted::Usable),
+        Err(why @ VolumeError::Damaged(_)) => (Condition::UnderRepair, Adopted::ForRepair(why)),
+        Err(why @ VolumeError::Superblock(SuperblockError::UnderRepair)) => {
+            (found, Adopted::ForRepair(why))
+        }
+        Err(error) => return Err(error),
+    };
     let zeros = Bytes::from(vec![0; ZEROS_BYTES as usize]);
     let blank = |part: std::ops::Range<u64>| (part.start, zeros.slice(..part.count()));
     write_durably(disk, split(CLUSTER_AREA, ZEROS_BYTES).map(blank)).await?;
     geometry.cluster_id = cluster_id;
-    Ok(superblock::write(disk, geometry.to_superblock()).await?)
+    superblock::write(disk, geometry.superblock_in(condition)).await?;
+    Ok(adopted)
+}
+
+async fn replay_all(disk: &dyn Disk) -> Result<(), VolumeError> {
+    for slot in journals_in_use(disk).await? {
+        replay(disk, slot).await?;
+    }
+    Ok(())
+}
+
+/// Whose the volume is, even if it is under repair.
+pub async fn read_cluster_id(disk: &dyn Disk) -> Result<u128, VolumeError> {
+    Ok(superblock::read(disk).await??.0.cluster_id)
 }

@@ -29,10 +29,10 @@ mod upgrade;
 mod volume;
 mod witness;
 
-pub use adopt::adopt;
+pub use adopt::{Adopted, adopt, read_cluster_id};
 pub use block::{BlockKind, Damage, Header, Place, seal};
 pub use features::Features;
-pub use fsck::{Problem, ProblemClass, Progress, Report, fsck};
+pub use fsck::{Problem, ProblemClass, Progress, Report, find_damage_in_slot, fsck};
 pub use geometry::{BLOCK_BYTES, CLUSTER_AREA, Geometry, Layout, LayoutError};
 pub use group::{GroupHeader, Run};
 pub use group_map::GroupMap;

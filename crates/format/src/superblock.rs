@@ -129,7 +129,12 @@ pub(crate) async fn read_any(disk: &dyn Disk) -> Result<Found, DiskError> {
         unknown @ Err(SuperblockError::UnknownFeatures(_)) => return Ok(unknown),
         Err(_) => return Ok(Err(error)),
     };
-    if holds_other_data(&disk.read_sealed(0, COPY_ADDRESS as usize).await?, &copy.0) {
+    let mut start = Vec::from(disk.read_sealed(0, COPY_ADDRESS as usize).await?);
+    // What another program writes has sound checksums.
+    for address in disk.salvaged().into_iter().take_while(|&address| address < COPY_ADDRESS) {
+        start[address as usize..][..disk.sector_bytes()].fill(0);
+    }
+    if holds_other_data(&start, &copy.0) {
         return Ok(Err(SuperblockError::Overwritten));
     }
     tracing::error!("the superblock is damaged; using its copy until `glockworks fsck --repair`");

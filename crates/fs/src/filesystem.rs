@@ -11,7 +11,9 @@ use glockworks_cluster::records::Target;
 use glockworks_cluster::{Deadline, Holder, Incarnation, Kind, LockId, Member, Mode, Recovery};
 use glockworks_disk::Disk;
 use glockworks_format::journal::{JournalState, Ring, journals_in_use};
-use glockworks_format::{Geometry, VolumeError, fence_tools, read_geometry, replay};
+use glockworks_format::{
+    Geometry, VolumeError, fence_tools, find_damage_in_slot, read_geometry, replay,
+};
 use glockworks_runtime::{Tasks, beat, random, timeout};
 
 use crate::Settings;
@@ -120,9 +122,10 @@ impl Filesystem {
         let slot_lock = LockId::new(Kind::Slot, slot.into(), 0);
         let holder = node.member.acquire(slot_lock, patient(Mode::Exclusive)).await;
         let slot_holder = Some(holder.map_err(Error::from)?).into();
-        match node.read_verified(geometry.inode_place(geometry.slot_inode(slot))).await {
-            Err(Error::Damaged(damage)) => return Err(StartError::DamagedSlot { slot, damage }),
-            read => drop(read?),
+        if let Some(damage) =
+            find_damage_in_slot(&*disk, &node.geometry, slot).await.map_err(Error::from)?
+        {
+            return Err(StartError::DamagedSlot { slot, damage: damage.to_string() });
         }
         let ring = begin_journal(&*node.member.disk(), &geometry, slot).await?;
 

@@ -14,6 +14,9 @@ def main():
     with open(DIR + "/cluster.toml", "w") as file: file.write(text)
     start(); assert open(M[0] + "/frame").read() == "frame"
     tool(DIR, "snapshot", "create", "monday").check_returncode()
+    os.mkdir(SEEN := "/dev/shm/seen")
+    if "journal" in tool(DIR, "snapshot", "mount", "monday", SEEN).stderr: return True
+    assert open(SEEN + "/frame").read() == "frame"; subprocess.run(["umount", SEEN], check=True)
     subprocess.run(["tar", "--create", "--sparse", "--file", "/dev/shm/monday.tar", "--directory", DIR + "/snapshots/monday/disk", "."], check=True)
     gw("down", DIR).check_returncode()
 

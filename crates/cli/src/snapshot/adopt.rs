@@ -1,8 +1,8 @@
 //! `snapshot adopt`: the step that turns a restored copy of a disk into a new cluster's volume.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use glockworks_disk::Disk;
-use glockworks_format::{ToolKey, adopt, read_cluster_area, read_geometry};
+use glockworks_format::{Adopted, ToolKey, adopt, read_cluster_area, read_cluster_id};
 use glockworks_runtime::{random, sleep};
 
 use crate::config::Config;
@@ -10,7 +10,7 @@ use crate::volume::{open_offline, users};
 
 pub async fn run(config: &Config) -> Result<()> {
     let (disk, _own_store) = open_offline(config, None).await?;
-    let theirs = read_geometry(&*disk).await?.cluster_id();
+    let theirs = read_cluster_id(&*disk).await?;
     ensure!(
         theirs != config.cluster_id,
         "the volume is this cluster's already; to restore a copy, make a new cluster for it"
@@ -26,7 +26,13 @@ pub async fn run(config: &Config) -> Result<()> {
         "nodes of the cluster {theirs:032x} are using this disk, so it is no copy; check that it \
          is the right one"
     );
-    ToolKey::new(random()).hold(&*disk, adopt(&*disk, config.cluster_id)).await?;
+    let adopted = ToolKey::new(random()).hold(&*disk, adopt(&*disk, config.cluster_id)).await?;
+    if let Adopted::ForRepair(why) = adopted {
+        bail!(
+            "the volume now belongs to this cluster, but cannot be mounted before `glockworks fsck \
+             --repair` has mended it ({why})"
+        );
+    }
     println!("The volume now belongs to this cluster, and can be mounted.");
     Ok(())
 }

@@ -14,7 +14,8 @@ use anyhow::{Context, Result, bail};
 use futures::future::ready;
 use glockworks_cluster::{Environment, MasterSettings, MemberSettings, MemoryStore, run_master};
 use glockworks_disk::Scratch;
-use glockworks_format::{adopt, read_geometry};
+use glockworks_disk::salvage::SalvagingDisk;
+use glockworks_format::{Adopted, Repair, adopt, read_geometry};
 use glockworks_fs::JournalRecovery;
 use glockworks_mount::{MountSettings, NodeSettings, Restrictions};
 use glockworks_runtime::block_on;
@@ -69,11 +70,24 @@ fn start_server(config: &Config, name: &str, mount_point: &Path) -> Result<()> {
     bail!(crate::AlreadyReported)
 }
 
+/// A repair that loses something would have the mount show files that the volume never had.
+async fn make_usable(scratch: &Rc<Scratch>, cluster_id: u128) -> Result<()> {
+    if let Adopted::ForRepair(_) = adopt(&*scratch.open(), cluster_id).await? {
+        let disk = SalvagingDisk::new(scratch.open());
+        let repair = Repair::plan(&disk, |_| {}).await?;
+        if let Some(loss) = repair.actions.iter().find(|action| action.loses) {
+            bail!("it needs the repair `{loss}`; restore a copy of it, and repair that");
+        }
+        repair.apply(&disk).await?;
+    }
+    Ok(())
+}
+
 async fn serve(config: &Config, name: &str, mount_point: &Path) -> Result<()> {
     let snapshot = super::open(config, name).await?;
     let scratch = Scratch::over(Rc::clone(&snapshot.disk));
     let own = Config { cluster_id: rand::random(), ..config.clone() };
-    let adopted = adopt(&*scratch.open(), own.cluster_id).await;
+    let adopted = make_usable(&scratch, own.cluster_id).await;
     adopted.with_context(|| format!("cannot read the snapshot {name}"))?;
     let member =
         MemberSettings::new(name, LOOPBACK, read_geometry(&*scratch.open()).await?.slots());

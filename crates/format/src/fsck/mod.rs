@@ -20,7 +20,7 @@ use std::fmt::Display;
 use bytes::Bytes;
 use glockworks_disk::{Disk, DiskError};
 
-use crate::{Geometry, Place, VolumeError, read_geometry, superblock};
+use crate::{Damage, Geometry, Place, VolumeError, read_geometry, superblock};
 pub(crate) use intended::Intended;
 pub(crate) use names::is_legal_name;
 pub(crate) use overlay::Overlay;
@@ -39,6 +39,27 @@ pub async fn fsck(disk: &dyn Disk, on_progress: impl Fn(Progress)) -> Result<Rep
     check_superblocks(disk, &mut report).await?;
     let overlay = Overlay::of_journals(disk, &geometry, &meter, &mut report).await?;
     Ok(check(Reader { disk, geometry: &geometry, overlay: &overlay }, &meter, report).await?)
+}
+
+/// The first damage in a slot's inode or its tree. They must be in place, and not be changing.
+pub async fn find_damage_in_slot(
+    disk: &dyn Disk,
+    geometry: &Geometry,
+    slot: u32,
+) -> Result<Option<Damage>, DiskError> {
+    let volume = Reader { disk, geometry, overlay: &Overlay::default() };
+    let sector = match volume.block(geometry.inode_place(geometry.slot_inode(slot))).await? {
+        Ok(sector) => sector,
+        Err(damage) => return Ok(Some(damage)),
+    };
+    let mut first = None;
+    let mut meet = |met: Met<'_>| {
+        if let Met::BadNode(.., damage) | Met::OtherCopy(damage) | Met::Miscounted(damage) = met {
+            first.get_or_insert(damage);
+        }
+    };
+    volume.walk(&sector, &mut meet).await?;
+    Ok(first)
 }
 
 /// Either one is enough to use the volume, but its loss would then be that of the volume.

@@ -236,7 +236,7 @@ impl Mender<'_> {
         // The root is replaced, not freed.
         if sector_number(id) != sector_number(self.geometry.root_inode()) {
             seal(&mut sector);
-            self.writes.inodes.push((self.geometry.inode_address(id), sector.into()));
+            self.writes.freed.push((self.geometry.inode_address(id), sector.into()));
         }
     }
 

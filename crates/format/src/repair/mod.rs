@@ -17,10 +17,11 @@ mod names;
 mod rebuild;
 mod space;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display};
 
 use bytes::Bytes;
+use glockworks_disk::salvage::renew;
 use glockworks_disk::{Disk, DiskError, OnRot};
 use glockworks_runtime::random;
 use serde::Serialize;
@@ -32,8 +33,8 @@ use crate::superblock::{self, Condition};
 use crate::tool_claim::TOOL_AREA;
 use crate::volume::write_durably;
 use crate::{
-    BLOCK_BYTES, CLUSTER_AREA, Damage, Geometry, Progress, Report, SuperblockError, ToolKey,
-    VolumeError, is_tool_key,
+    BLOCK_BYTES, CLUSTER_AREA, Damage, Geometry, Progress, Report, SUPERBLOCK_BYTES,
+    SuperblockError, ToolKey, VolumeError, is_tool_key,
 };
 use census::Census;
 pub(crate) use contents::{Contents, Sifter};
@@ -110,6 +111,8 @@ pub struct Repair {
     condition: Condition,
     /// Any node that joins or lives writes here.
     cluster_area: Bytes,
+    /// The sectors that the plan has read although they fail the disk's own checksums.
+    rotten: Vec<u64>,
     journaled: Overlay,
     writes: Writes,
 }
@@ -118,6 +121,8 @@ pub struct Repair {
 struct Writes {
     /// Data blocks to copy, from and to.
     copies: Vec<(u64, u64)>,
+    /// The inodes that go.
+    freed: Vec<(u64, Bytes)>,
     /// What can be derived again: bitmaps and the group map.
     blocks: Vec<(u64, Bytes)>,
     slots: Option<(u64, Bytes)>,
@@ -125,6 +130,8 @@ struct Writes {
     journal: Vec<Write>,
     nodes: Vec<(u64, Bytes)>,
     inodes: Vec<(u64, Bytes)>,
+    /// The addresses of those `inodes` that had no name, and get one.
+    rescued: BTreeSet<u64>,
     /// They overwrite old trees, and are too large for the journals.
     are_unprotected: bool,
 }
@@ -213,7 +220,18 @@ impl Repair {
             let description = "bring back the groups that the superblock has forgotten".into();
             actions.push(Action { loses: false, description });
         }
-        Ok(Self { found, actions, geometry, stored, condition, cluster_area, journaled, writes })
+        let rotten = disk.salvaged();
+        Ok(Self {
+            found,
+            actions,
+            geometry,
+            stored,
+            condition,
+            cluster_area,
+            rotten,
+            journaled,
+            writes,
+        })
     }
 
     /// If not, an interruption damages the trees that it rebuilds.
@@ -235,7 +253,7 @@ impl Repair {
     /// Takes a handle without a key, and uses it up. Refuses a disk on which a node has a key, and
     /// fences any earlier repair.
     pub async fn apply(&self, disk: &dyn Disk) -> Result<(), RepairError> {
-        if self.actions.is_empty() {
+        if self.actions.is_empty() && self.rotten.is_empty() {
             return Ok(());
         }
         self.check_current(disk).await?;
@@ -272,6 +290,16 @@ impl Repair {
         if self.is_current(disk).await? { Ok(()) } else { Err(RepairError::InUse) }
     }
 
+    async fn renew_rotten(&self, disk: &dyn Disk) -> Result<(), DiskError> {
+        // With sound checksums, rot between the superblocks would look like another program's data.
+        let unused = SUPERBLOCK_BYTES as u64..superblock::COPY_ADDRESS;
+        let (blank, kept): (Vec<_>, Vec<_>) =
+            self.rotten.iter().partition(|it| unused.contains(it));
+        let zeros = Bytes::from(vec![0; disk.sector_bytes()]);
+        write_durably(disk, blank.into_iter().map(|address| (address, zeros.clone()))).await?;
+        renew(disk, &kept).await
+    }
+
     async fn write(&self, disk: &dyn Disk, repair_stamp: u32) -> Result<(), RepairError> {
         let geometry = Geometry { repair_stamp, ..self.geometry };
         let set = |condition| superblock::write(disk, geometry.superblock_in(condition));
@@ -283,6 +311,7 @@ impl Repair {
             return Err(RepairError::InUse);
         }
 
+        self.renew_rotten(disk).await?;
         write_durably(disk, self.journaled.sectors()).await?;
         empty_journals(disk, &self.geometry).await?;
 
@@ -291,7 +320,9 @@ impl Repair {
                 disk.read_despite(from * BLOCK_BYTES, BLOCK_BYTES as usize, OnRot::Salvage).await?;
             disk.write(to * BLOCK_BYTES, data).await?;
         }
-        // The bitmaps go first: an inode that only a name led to must be marked before it loses it.
+        // Or an unmarked sector would pass for a live inode, whose blocks others then get.
+        write_durably(disk, self.writes.freed.iter().cloned()).await?;
+        // Then the bitmaps: an inode that only a name led to must be marked before it loses it.
         write_durably(disk, self.writes.blocks.iter().cloned()).await?;
         if !self.writes.journal.is_empty() {
             set(Condition::Staging).await?;
@@ -300,12 +331,15 @@ impl Repair {
             set(Condition::UnderRepair).await?;
         }
         write_durably(disk, self.writes.nodes.iter().cloned()).await?;
-        // And the root before a new lost+found, which the next repair would otherwise find lost.
+        // The next repair does not rescue or close an inode that has a name, so those go first. And
+        // the root goes before a new lost+found, which that repair would otherwise find lost.
         let root = self.geometry.inode_address(self.geometry.root_inode());
-        let (root, others): (Vec<_>, _) =
-            self.writes.inodes.iter().cloned().partition(|(address, _)| *address == root);
-        write_durably(disk, root).await?;
-        write_durably(disk, others).await?;
+        let (rescued, others): (Vec<_>, Vec<_>) =
+            self.writes.inodes.iter().cloned().partition(|it| self.writes.rescued.contains(&it.0));
+        let (root, others) = others.into_iter().partition(|it| it.0 == root);
+        for inodes in [rescued, root, others] {
+            write_durably(disk, inodes).await?;
+        }
         // The slots go last, since they hold intents until the directories have them.
         write_durably(disk, self.writes.slots.clone()).await?;
         if !self.writes.journal.is_empty() {
@@ -336,7 +370,8 @@ async fn work_out(
     };
     let mut mended = volume.overlay.clone();
     let derived = writes.blocks.iter().chain(&writes.slots);
-    for (address, bytes) in derived.chain(&writes.nodes).chain(&writes.inodes) {
+    for (address, bytes) in derived.chain(&writes.freed).chain(&writes.nodes).chain(&writes.inodes)
+    {
         mended.add(volume.geometry, *address, bytes);
     }
     let verdict = check(Reader { overlay: &mended, ..volume }, meter, Report::default()).await?;

@@ -27,7 +27,7 @@ fn variants_of(name: &str) -> impl Iterator<Item = String> {
 
 impl Mender<'_> {
     pub(super) async fn read_directories(&mut self) -> Result<(), RepairError> {
-        let (volume, intents) = (self.volume, self.read_intents().await?);
+        let (volume, (intents, damaged_slots)) = (self.volume, self.read_intents().await?);
         // A name may lead to a directory that no bitmap marked, which takes another round.
         while !self.census.unread.is_empty() {
             self.meter.begin("planning: directories", self.census.unread.len() as u64);
@@ -41,6 +41,12 @@ impl Mender<'_> {
                         None => contents.entries.remove(name),
                     };
                 }
+                let slots = Vec::from_iter(contents.claimants.iter().map(|it| it.slot));
+                for slot in slots.into_iter().filter(|slot| damaged_slots.contains(slot)) {
+                    contents.lose(format_args!(
+                        "give up any last changes to its names that the damaged slot {slot} held"
+                    ));
+                }
                 self.count_names(&mut contents).await?;
                 self.claim_blocks(contents);
                 self.meter.advance(1);
@@ -49,8 +55,10 @@ impl Mender<'_> {
         Ok(())
     }
 
-    /// An intent in a damaged slot is lost, which leaves an inode without its name, or the reverse.
-    async fn read_intents(&mut self) -> Result<Intended, RepairError> {
+    /// Also returns the slots that are damaged. A lost intent undoes a rename, or leaves an inode
+    /// without its name, or the reverse.
+    async fn read_intents(&mut self) -> Result<(Intended, BTreeSet<u32>), RepairError> {
+        let mut damaged = BTreeSet::new();
         let (range, mut found) = (self.geometry.slot_table(), Intended::default());
         let table = self.volume.read(range.start, (range.end - range.start) as usize).await?;
         for (slot, sector) in (0..).zip(table.chunks(self.geometry.sector_bytes())) {
@@ -62,15 +70,18 @@ impl Mender<'_> {
                     has_intents = true;
                 }
                 Met::Node(run) => nodes.push(run),
-                _ => {}
+                Met::BadNode(..) | Met::OtherCopy(_) => _ = damaged.insert(slot),
+                Met::Item(..) | Met::Miscounted(_) => {}
             };
             if self.geometry.verify(sector, place).is_ok() {
                 self.volume.walk(sector, &mut meet).await?;
+            } else {
+                damaged.insert(slot);
             }
             // Should this repair be interrupted, the next must find them too.
             nodes.into_iter().filter(|_| has_intents).for_each(|it| self.space.note_dropped(it));
         }
-        Ok(found)
+        Ok((found, damaged))
     }
 
     async fn count_names(&mut self, contents: &mut Contents) -> Result<(), RepairError> {
@@ -129,6 +140,7 @@ impl Mender<'_> {
             let name =
                 self.add_name(*directory, &format!("{prefix}{}", inode.id), inode.id).await?;
             self.mend(format_args!("inode {}: has no name; make it {path}/{name}", inode.id));
+            self.writes.rescued.insert(self.geometry.inode_address(inode.id));
             if *directory == root {
                 self.change(inode.id).await?.inode_mut().mode &= !OTHERS_ACCESS;
                 self.mend(format_args!("inode {}: close it to all but its owner", inode.id));

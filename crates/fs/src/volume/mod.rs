@@ -26,6 +26,7 @@ pub(crate) mod shortage;
 pub(crate) mod space;
 mod stretch;
 mod transaction;
+mod unmade;
 pub(crate) mod unwritten;
 
 use std::cell::{Cell, OnceCell, RefCell};
@@ -374,6 +375,12 @@ impl Storage {
             if verdict.is_ok() && is_inode && is_from_disk && Inode::view(&block).is(place.owner) {
                 verdict = self.geometry.ask_inode_witness(&*self.disk, &block).await?;
             }
+            if let Err(damage) = verdict
+                && is_inode
+                && Box::pin(self.was_never_made(&block, damage)).await?
+            {
+                return Err(Error::Stale);
+            }
             Ok((verdict.and_then(|()| place.check_not_older(&block, version)), block))
         }
         .await;
@@ -381,12 +388,10 @@ impl Storage {
             return Ok(());
         }
         let (verdict, block) = outcome?;
-        // An inode's sector may be another's by now, which is not ours to cache. Or it may never
-        // have been written, if the id comes from a creation that a crash undid.
-        match verdict {
-            Ok(()) if is_inode && !Inode::view(&block).is(place.owner) => return Err(Error::Stale),
-            Err(damage) if is_inode && damage.is_unwritten() => return Err(Error::Stale),
-            verdict => verdict?,
+        verdict?;
+        // An inode's sector may be another's by now, which is not ours to cache.
+        if is_inode && !Inode::view(&block).is(place.owner) {
+            return Err(Error::Stale);
         }
         // A copy, because the original may be a slice of a much larger buffer.
         self.cache.borrow_mut().insert_clean(place, Bytes::copy_from_slice(&block));

@@ -34,11 +34,7 @@ pub(crate) async fn stale_if_by_handle(call: &Call, otherwise: Failure) -> Failu
 impl<F: Operations> Names<F> {
     pub(crate) async fn look_up_by_handle(&self, call: &mut Call) -> Outcome {
         let mut found = match &*call.request.take_name()? {
-            b"." => match self.filesystem.attributes_by_handle(call.inode).await {
-                // A handle may name a sector that has never held an inode.
-                Err(Error::Damaged(_)) => return Err(Error::Stale.into()),
-                found => found?,
-            },
+            b"." => self.filesystem.attributes_by_handle(call.inode).await?,
             _ => {
                 self.filesystem
                     .attributes(self.keep_in_place(call.inode, call.thread()).await?)

@@ -47,7 +47,11 @@ async fn take_snapshots(simulation: Rc<Simulation>) {
         let changed = first.differences(&last).into_iter().find(|it| !CLUSTER_AREA.contains(it));
         assert_eq!(changed, None, "a sector changed during a hold");
         let copy = Scratch::over(first.open()).open();
-        adopt(&*copy, 7).await.expect("cannot adopt the snapshot");
+        let adopted = adopt(&*copy, 7).await;
+        assert!(
+            matches!(adopted, Ok(glockworks_format::Adopted::Usable)),
+            "cannot adopt the snapshot: {adopted:?}"
+        );
         let report = fsck(&*copy, |_| {}).await.expect("cannot run fsck");
         assert!(report.is_clean() && report.unreplayed_slots.is_empty(), "{report}");
         world.count("sound snapshots", 1);

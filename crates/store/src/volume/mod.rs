@@ -56,7 +56,7 @@ use self::sums::Sums;
 use super::buffer::{ALIGNMENT, Buffer};
 use super::error::{AtPath, StoreError};
 use super::host::{Workers, blocking};
-use super::reserve::{Need, Reserve, Space};
+use super::reserve::{MayBeLackOfSpace, Need, Reserve, Space};
 use super::waits::Waits;
 
 const LOG_FILE: &str = "log";
@@ -313,7 +313,8 @@ impl Volume {
         &self.reserve
     }
 
-    /// Takes the host's space for writes that will be made later, when they must not fail.
+    /// Takes the host's space for writes that will be made later, when they must not fail. Fails
+    /// only for lack of space. After any other failure the log keeps the writes until the host takes them.
     pub async fn make_room(
         self: &Arc<Self>,
         ranges: impl IntoIterator<Item = Range<u64>>,
@@ -327,7 +328,8 @@ impl Volume {
         let volume = Arc::clone(self);
         let allocate =
             move || lacking.into_iter().try_for_each(|range| volume.sectors.make_room(range));
-        self.allocators.run(allocate).await
+        let allocated = self.allocators.run(allocate).await;
+        allocated.or_else(|error| if error.is_lack_of_space() { Err(error) } else { Ok(()) })
     }
 
     pub fn stop(&self) {
@@ -481,7 +483,11 @@ impl Volume {
             Ok(()) => {
                 Ok(Some(self.log.append(self.log.reserve(Lane::Urgent, &landed).await, &landed)))
             }
-            Err(error) => Err(error),
+            Err(error) if error.is_lack_of_space() => Err(error),
+            Err(error) => {
+                tracing::error!(%error, offset, "the store's own disk has failed a write; keeping it in the log");
+                Ok(None)
+            }
         };
         self.regions.end_unlogged(place, &range);
         outcome

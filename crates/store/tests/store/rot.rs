@@ -27,8 +27,8 @@ fn a_read_fails_unless_it_asks_for_the_sector_marked_or_salvaged() {
 
         let salvaging = SalvagingDisk::new(rig.open().await);
         assert_eq!(salvaging.read(0, 1536).await.unwrap(), around(2));
-        assert_eq!(salvaging.rotten(), [512]);
-        renew(&*disk, &salvaging.rotten()).await.unwrap();
+        assert_eq!(salvaging.salvaged(), [512]);
+        renew(&*disk, &salvaging.salvaged()).await.unwrap();
         assert_eq!(disk.read(0, 1536).await.unwrap(), around(2));
     });
 }

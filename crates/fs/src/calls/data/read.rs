@@ -11,8 +11,8 @@ use super::Data;
 use crate::coherence::{InodeState, RecentPages};
 use crate::hot::data::HOSTED_READ_BYTES_MAX;
 use crate::hot::{Deferred, Work, answer};
-use crate::interface::{InodeId, PAGE_BYTES};
-use crate::setback::Attempt;
+use crate::interface::{Error, InodeId, PAGE_BYTES};
+use crate::setback::{Attempt, Setback};
 use crate::volume::View;
 use crate::volume::file::{Layout, pages_of, regular_file};
 
@@ -95,7 +95,13 @@ impl Data {
         let pages = pages_of(offset, length as usize);
         let (first, data) = match self.recent_pages.get(inode, pages.clone()) {
             Some(data) => (pages.start, data),
-            None => Box::pin(self.fetch_around(&held, pages)).await?,
+            None => match Box::pin(self.fetch_around(&held, pages)).await {
+                // The fault may lie in a page that was not asked for.
+                Err(Setback::Failed(Error::Unavailable(_) | Error::Damaged(_))) => {
+                    return Box::pin(self.read_afresh(&held, offset, length)).await;
+                }
+                fetched => fetched?,
+            },
         };
         let start = ((offset - first * PAGE_BYTES) as usize).min(data.len());
         Ok(data.slice(start..data.len().min(start + length as usize)))

@@ -101,8 +101,7 @@ impl Reaper {
         });
         match is_nameless.await {
             Ok(true) => {}
-            // A damaged inode is fsck's to deal with.
-            Ok(false) | Err(Setback::Failed(Error::Stale | Error::Damaged(_))) => {
+            Ok(false) | Err(Setback::Failed(Error::Stale)) => {
                 self.transact(|change| ORPHANS.remove(change, slot, inode.0)).await?;
                 return Ok(true);
             }
