@@ -43,4 +43,4 @@ The bitmap is read without its lock, since the reader may hold another group's. 
 
 ## The test
 
-[`rotten-inode-looks-deleted`](../../tests/bugs/wrong/rotten-inode-looks-deleted.py).
+[`rotten-inode-looks-deleted`](../../tests/bugs/wrong/rotten-inode-looks-deleted.py). As first written it waited for `up`, which now fails on a root that gives `EIO`. It waits for the mount instead, and also zeroes an inode.

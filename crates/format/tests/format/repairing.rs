@@ -653,6 +653,32 @@ fn a_repair_takes_intents_in_wherever_it_is_cut_short() {
 }
 
 #[test]
+fn intents_that_go_with_a_damaged_slot_are_a_loss() {
+    let Outcome { before, after, loses, .. } = repaired(|it| {
+        leave_intents(it);
+        vec![it.slot.root()]
+    });
+    assert_eq!((after, loses), (before, true));
+}
+
+#[test]
+fn a_repair_that_is_cut_short_leaves_no_deleted_inode_for_a_later_one_to_revive() {
+    let mut deleted = None;
+    let (sample, before) = damaged(|it| {
+        let orphan = *deleted.insert(it.orphan(FileType::Regular));
+        it.volume.give_blocks(orphan, 0, 3);
+        vec![it.slot.root()]
+    });
+    let planned = plan(&*sample.volume.disk);
+    let apply = |disk: &Rationed| block_on(planned.apply(disk)).is_ok();
+    at_every_point(&sample.volume.disk.medium(), apply, |disk| {
+        repair(&disk);
+        assert_eq!(list(&disk), before);
+        assert_eq!(Volume::open(&disk).inode(deleted.unwrap()).file_type(), None);
+    });
+}
+
+#[test]
 fn a_repair_never_lets_in_somebody_whom_a_list_barred() {
     let entries = [Tag::Owner, Tag::OwningGroup, Tag::Mask, Tag::Others].map(|tag| (tag, None, 4));
     let (list, kind) = (AccessList::new(&entries).unwrap().encode(), ListKind::Access);
