@@ -6,7 +6,7 @@ pub(crate) mod lockers;
 mod locks;
 pub(crate) mod long_appends;
 mod mappers;
-mod programs;
+pub(crate) mod programs;
 mod reopening;
 pub(crate) mod table;
 

@@ -8,7 +8,7 @@ use std::io;
 use std::net::{IpAddr, UdpSocket};
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,10 +21,11 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 
 use super::board::{Board, Row};
 use super::channel::{self, Charge, Order, Passed, Report};
-use super::{Proof, Starting, ends, last_purge, reap, start_as};
+use super::{Proof, Starting, ends, last_purge, reap, start_as, waker};
 use crate::fuse::device::Device;
 use crate::fuse::request::Request;
 use crate::linux::bell::Bell;
+use crate::linux::tags;
 use crate::machine::Machine;
 
 /// The undertaker has no socket to the daemon.
@@ -54,6 +55,7 @@ struct State {
     refused: Cell<bool>,
     gone: Cell<bool>,
     changed: Notify,
+    writable_page_left: Notify,
 }
 
 type Channel = (UnboundedSender<Order>, UnboundedReceiver<Report>);
@@ -74,8 +76,13 @@ impl Starter {
         let name = std::env::args_os().next().unwrap_or_default();
         let (process, socket) = start_as(&name, &self.arguments)?;
         drop(self.latest.replace(Some(process)).map(reap));
-        let descriptors =
-            [self.device.as_fd(), self.board.as_fd(), self.sentry.1.as_fd(), self.proof.as_fd()];
+        let descriptors = [
+            self.device.as_fd(),
+            self.board.as_fd(),
+            self.sentry.1.as_fd(),
+            self.proof.as_fd(),
+            tags::set()?,
+        ];
         channel::send_descriptors(
             &socket,
             descriptors.map(|it| it.as_raw_fd()),
@@ -126,6 +133,7 @@ impl Link {
             refused: Cell::new(false),
             gone: Cell::new(false),
             changed: Notify::new(),
+            writable_page_left: Notify::new(),
         }));
         let own = link.clone();
         spawn(async move {
@@ -185,11 +193,28 @@ impl Link {
     }
 
     /// Serve nothing until this ends: a daemon that froze before the order had left would have no cover.
-    pub async fn watch(&self, mount_point: &Path, connection: u64) {
+    pub async fn watch(&self, mount_point: &Path, connection: u64, locks: Option<PathBuf>) {
         let (mount_point, processes) = (mount_point.into(), [std::process::id(), 0]);
         let sentry = self.sentry();
-        self.give_charge(Charge { mount_point, connection, sentry, processes, number: 0 });
+        self.give_charge(Charge { mount_point, connection, locks, sentry, processes, number: 0 });
         self.until(|| self.0.reports_awaited.get() == 0 || self.0.gone.get()).await;
+    }
+
+    /// Call while there is no lease, with the masters' silence.
+    pub fn publish_silence(&self, silence: Duration) {
+        self.0.board.publish_silence(silence);
+    }
+
+    /// Another node may now change a word on which one of this machine's threads is waiting.
+    pub fn note_writable_page_left(&self) {
+        self.0.writable_page_left.notify_one();
+    }
+
+    /// Goes on for good, where there are real processes.
+    pub async fn wake_waiters(self, device: u64) {
+        if let Some(starter) = &self.0.starter {
+            waker::tend(&starter.arguments, device, &self.0.writable_page_left).await;
+        }
     }
 
     pub fn sentry(&self) -> Option<Sentry> {
