@@ -671,7 +671,7 @@ fn a_repair_that_is_cut_short_leaves_no_deleted_inode_for_a_later_one_to_revive(
     });
     let planned = plan(&*sample.volume.disk);
     let apply = |disk: &Rationed| block_on(planned.apply(disk)).is_ok();
-    at_every_point(&sample.volume.disk.medium(), apply, |disk| {
+    at_every_point(sample.volume.disk.medium(), apply, |disk| {
         repair(&disk);
         assert_eq!(list(&disk), before);
         assert_eq!(Volume::open(&disk).inode(deleted.unwrap()).file_type(), None);
