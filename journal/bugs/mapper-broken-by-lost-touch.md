@@ -1,19 +1,25 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**A mapper whose stores were durable gets `SIGBUS` if another change to its file is lost.**"
-no_test_yet = "It needs a `touch` beside a synced mapping, and a fencing."
+status = "fixed"
 +++
 
-# A mapper whose stores were durable gets `SIGBUS` if another change to its file is lost
+# A mapper whose stores were durable got `SIGBUS` for a lost `touch`
 
-## How it shows
+## How it showed
 
-A mapper whose stores were all durable gets `SIGBUS`, since another change to its file was lost.
+It was left by [an earlier fix](synced-stores-kill-mapper.md), and an independent reader of the journal found that it had no entry.
 
-An independent reader of the journal and the documents found that it had no entry. It is told in [`synced-stores-kill-mapper`](synced-stores-kill-mapper.md).
-It takes one fault. The promises: P46; P47 allows it.
+## The cause
 
-## What is left to try
+A fencing broke every writable handle of a file that had lost any change.
 
-Break only the authors' handles.
+## The fix
+
+The mount notes which files have had only their times changed since they were durable, and breaks no handle of those. Their next sync still fails. To break only the authors' handles was not built, since any writer may have built on a lost write.
+
+## The cost
+
+One set of inodes.
+
+## The test
+
+[`mapper-broken-by-lost-touch`](../../tests/bugs/wrong/mapper-broken-by-lost-touch.py).

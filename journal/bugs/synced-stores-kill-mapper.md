@@ -20,7 +20,7 @@ Each `touch` of such a file could be made durable at once, but that leaves a `wr
 
 A file counts from the moment that a page has reached the file system, until it is next seen to be durable: before each later change, and once a second. A page that a fencing drops on its way counts too.
 
-The mapper's handle is still broken, as is every writable one of a file that has lost changes, so its next page fault gives `SIGBUS`.
+Its handle was still broken, [until a later fix](mapper-broken-by-lost-touch.md).
 
 ## The test
 

@@ -148,6 +148,10 @@ impl<F: Operations> Session<F> {
         for inode in changed.into_iter().flatten().map(|node| self.cache.inode_of(node)) {
             self.handles.borrow_mut().review_stores(inode, || self.filesystem.is_durable(inode));
         }
+        let only_sets_times = call.request.only_sets_times();
+        if only_sets_times && self.filesystem.is_durable(inode) {
+            self.handles.borrow_mut().only_touched.insert(inode);
+        }
         self.list_before_reply(&mut call, changed);
         let is_transfer = call.request.is_write_back() || call.request.pages_to_fill().is_some();
 
@@ -167,6 +171,9 @@ impl<F: Operations> Session<F> {
                     let outcome = session.$handler(&mut call $(, $argument)?).await;
                     session.end_step(&mut call);
                     session.cache.callers.note_answer(call.thread());
+                    if !only_sets_times {
+                        session.note_more_than_a_touch(changed);
+                    }
                     if let Err(failure) = outcome {
                         return session.fail(&mut call, failure);
                     }

@@ -5,6 +5,10 @@ from holders import *
 SIZE = 2 * 4096
 def main():
     collectors, kept = {}, []
+    # A node's entry in a file's record goes with that file.
+    save(M[0] + "/gone", b"old"); other, own = os.open(M[1] + "/gone", os.O_RDONLY), os.open(M[0] + "/gone", os.O_WRONLY)
+    os.write(own, b"new"), os.close(own), os.close(other), os.unlink(M[0] + "/gone"), time.sleep(1)
+    assert libc.syncfs(os.open(M[0], os.O_RDONLY)) == 0
     def prepare(name, host=None):
         save(f"{M[2]}/{name}", bytes(SIZE))
         collectors[name] = [os.open(f"{M[1]}/{name}", os.O_RDWR) for _ in range(2)]; files = [os.open(f"{M[0]}/{name}", os.O_RDWR), collectors[name][0]]

@@ -126,6 +126,12 @@ impl Request {
         }
     }
 
+    pub fn only_sets_times(&self) -> bool {
+        use abi::change::{GROUP, MODE, SIZE, USER};
+        let leaves_the_rest = |valid: u32| valid & (MODE | USER | GROUP | SIZE) == 0;
+        self.header.opcode == opcode::SETATTR && self.peek().is_ok_and(leaves_the_rest)
+    }
+
     pub fn opens_to_write(&self) -> bool {
         let writes = |open: OpenIn| open.flags as i32 & libc::O_ACCMODE != libc::O_RDONLY;
         self.header.opcode == opcode::OPEN && self.peek().is_ok_and(writes)

@@ -58,6 +58,8 @@ pub struct Handles {
     fenced_with_changes: FxHashSet<InodeId>,
     /// Open files with pages of mappings that have reached the file system, and may not be durable.
     stored: FxHashSet<InodeId>,
+    /// Files of which only the times have changed since they were last durable.
+    pub only_touched: FxHashSet<InodeId>,
     /// The lost stores and programs whose processes have yet to be killed.
     condemned: FxHashSet<(InodeId, Kind)>,
     /// The same for all of the `locked`.
@@ -345,6 +347,7 @@ impl Handles {
     }
 
     pub fn note_stored(&mut self, inode: InodeId) {
+        self.only_touched.remove(&inode);
         if self.is_open(inode) {
             self.stored.insert(inode);
         }
@@ -546,12 +549,15 @@ impl Handles {
 
     pub fn review_exposure(&mut self, is_durable: impl Fn(InodeId) -> bool) {
         self.stored.retain(|&inode| !is_durable(inode));
+        self.only_touched.retain(|&inode| !is_durable(inode));
         self.exposure.review(is_durable, self.losses.has_untold());
     }
 
     /// Its writers must not go on as if their earlier writes were there.
     pub fn note_fenced_with_changes(&mut self, inode: InodeId) {
-        self.fenced_with_changes.insert(inode);
+        if !self.only_touched.contains(&inode) {
+            self.fenced_with_changes.insert(inode);
+        }
         if self.stored.remove(&inode) {
             self.condemn_mappers(inode);
         }

@@ -127,6 +127,13 @@ impl<F: Operations> Session<F> {
         }
     }
 
+    /// Call when such a request has ended, since a touch may have come while it waited.
+    pub(crate) fn note_more_than_a_touch(&self, changed: [Option<u64>; 2]) {
+        for node in changed.into_iter().flatten() {
+            self.handles.borrow_mut().only_touched.remove(&self.cache.inode_of(node));
+        }
+    }
+
     /// Takes over what the file system knows to be lost, which must outlive this incarnation.
     /// It also drops what a detached predecessor has saved after all.
     pub fn collect_losses(&self) {
