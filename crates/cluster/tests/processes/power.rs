@@ -112,8 +112,12 @@ fn locks_wait_for(switch: Switch) {
 fn an_agent_that_cuts_no_power_leaves_the_locks_until_there_is_proof() {
     run(async |rig| {
         let switch = Switch::new();
-        let agent =
-            AgentSettings { is_alone: true, cuts_power: false, ..agent_in(switch.folder.path()) };
+        let agent = AgentSettings {
+            is_alone: true,
+            cuts_power: false,
+            machines: [("b".into(), AgentOptions::new())].into(),
+            ..agent_in(switch.folder.path())
+        };
         let fence_agent = Some(Rc::new(CommandAgent::new(agent)) as _);
         let environment = Environment { fence_agent, ..rig.environment() };
         let (sentry, _silent) = Sentry::bind(LOOPBACK).unwrap();

@@ -12,6 +12,7 @@ use glockworks_runtime::{Instant, now, sleep};
 use super::Callers;
 use super::call::Call;
 pub use super::system_calls::SystemCall;
+use crate::linux::killer::has_been_killed;
 use crate::linux::procfs::{Unseen, field_of};
 use crate::machine::{Machine, Worker, is_a_wait_for_a_page};
 
@@ -29,6 +30,7 @@ pub const TICK: Duration = Duration::from_millis(10);
 
 /// Readahead leaves no thread asleep, so the wait for a [`Sleeper`] can be in vain.
 const LONGEST_WAKING: Duration = Duration::from_millis(100);
+const KILL_POLL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub struct Caller {
@@ -104,6 +106,19 @@ impl Callers {
             crate::linux::procfs::field_of(&counts, name)?.parse().ok()
         };
         self.machine.start(look).await
+    }
+
+    /// Ends when the thread, which waits for an answer, has been killed.
+    pub async fn await_kill(&self, thread: u32) {
+        let is_killed = async move |worker: &dyn Worker| {
+            worker.read_about_thread(thread, "status").await.is_ok_and(|it| has_been_killed(&it))
+        };
+        loop {
+            sleep(KILL_POLL).await;
+            if self.machine.start(is_killed).await {
+                return;
+            }
+        }
     }
 
     /// Ends when the thread has run, or `gives_up` holds. True in the first case.
