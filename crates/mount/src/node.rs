@@ -69,11 +69,10 @@ async fn live(environment: &Environment, mut settings: NodeSettings) -> Result<(
             _ = interrupt.recv() => {}
         }
     };
-    let (stop, ip) = (stop.shared(), settings.member.ip);
+    let (stop, gives_proof) = (stop.shared(), settings.member.origin.is_some());
     let stop_joining = async {
         stop.clone().await;
-        // On one machine, its neighbours can see for themselves.
-        if environment.fence_agent.is_some() || !ip.is_loopback() {
+        if gives_proof {
             sleep(JOINING_PATIENCE).await;
         }
     };
