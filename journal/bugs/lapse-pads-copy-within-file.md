@@ -1,7 +1,7 @@
 +++
 status = "open"
-class = "wrong-data"
-issue = "**In a pause of 3 s, `copy_file_range` within a file pads the copy with zeros**, or gives `EINVAL`. This is left only where all nodes share one machine and have no fence agent, as under `glockworks up`."
+class = "false-errors"
+issue = "**In a pause of 3 s, `copy_file_range` within a file gives `EIO` or `EINVAL`.** This is left only where all nodes share one machine and have no fence agent, as under `glockworks up`."
 scripts = ["lapse-pads-copy-within-file"]
 +++
 
@@ -26,7 +26,7 @@ With CONTROL=1 the pause lasts for 0.6 s.
 
 ## What was tried
 
-Nothing yet.
+[Such a copy now fails](fencing-throws-position-to-far-end.md), and is not padded. The script counts that error as the bug.
 
 ## How far the cure has got
 
