@@ -20,7 +20,7 @@ A loop device stands in, and gets the same size of zero. With CONTROL=1 new devi
 
 ## The fix
 
-`device::returning` takes a size of zero for a device that has gone. Requests wait, and the path is opened again. The new device must have the same world-wide name, or if it has none the same first sector. It gets the handle's claim, and the key is checked as ever.
+`device::returning` takes a size of zero for a device that has gone. Requests wait, and the path is opened again. The new device must have the same world-wide name, or if it has none [the same volume](grown-device-is-never-reopened.md). It gets the handle's claim, and the key is checked as ever.
 
 Ending the incarnation would have been shorter, but every node would have lost its unsynced changes and its locks in a short outage.
 

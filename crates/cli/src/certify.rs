@@ -44,6 +44,10 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     };
     let is_new = !theirs.path().exists() && !theirs.tls_folder().exists();
     ensure!(is_new, "{} holds a configuration already; name a new folder", folder.display());
+    ensure!(
+        !server || config.etcd.addresses.iter().all(crate::address::is_known),
+        "a server's certificate holds the address of each member of etcd; add their names to /etc/hosts"
+    );
 
     let (authority, serial) = (authority(&config)?, (!server).then(|| Serial(rand::random())));
     let credentials = match serial {

@@ -46,7 +46,11 @@ impl Wiring {
         let open_disk: OpenDisk = match (&config.device, config.ceph_client()) {
             (_, Some(client)) => Rc::new(move || client.open()),
             (Some(device), None) => {
-                let client = DeviceClient::new(device.path.clone(), device.fencing);
+                let client = DeviceClient::new(
+                    device.path.clone(),
+                    device.fencing,
+                    glockworks_format::PLACE_OF_VOLUME_ID,
+                );
                 Rc::new(move || client.open())
             }
             (None, None) => {

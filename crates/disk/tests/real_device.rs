@@ -26,7 +26,8 @@ impl Shared {
         let is_weak = env::var_os("GLOCKWORKS_TEST_WEAK").is_some();
         let fencing = if is_weak { Fencing::WeakReservations } else { Fencing::Reservations };
         let paths = env::var("GLOCKWORKS_TEST_DEVICES").expect("set GLOCKWORKS_TEST_DEVICES");
-        let clients = paths.split_whitespace().map(|path| DeviceClient::new(path.into(), fencing));
+        let clients =
+            paths.split_whitespace().map(|path| DeviceClient::new(path.into(), fencing, 0..8));
         let site = Self(clients.collect());
 
         let own = Key(u64::MAX);

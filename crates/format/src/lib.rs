@@ -47,7 +47,8 @@ pub use journal::{Replayed, replay};
 pub use mkfs::{MkfsError, MkfsOptions, check_blank, mkfs};
 pub use repair::{Action, Repair, RepairError, read_cluster_area};
 pub use superblock::{
-    FORMAT_VERSION, FORMAT_VERSION_WITH_FEATURES, SUPERBLOCK_BYTES, SuperblockError,
+    FORMAT_VERSION, FORMAT_VERSION_WITH_FEATURES, PLACE_OF_VOLUME_ID, SUPERBLOCK_BYTES,
+    SuperblockError,
 };
 pub use tool_claim::{ToolClaim, read_tool_claim};
 pub use tool_key::{ToolKey, fence_tools, is_tool_key};

@@ -48,6 +48,9 @@ struct Superblock {
     incompatible_features: U64,
 }
 
+pub const PLACE_OF_VOLUME_ID: std::ops::Range<usize> =
+    std::mem::offset_of!(Superblock, volume_id)..std::mem::offset_of!(Superblock, journal_bytes);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Condition {
     Usable = 0,

@@ -20,7 +20,7 @@ use super::error::{AtPath, StoreError};
 
 /// Between tries at a change that cannot be refused.
 pub const FULL_HOST_PAUSE: Duration = Duration::from_millis(200);
-const RESERVE_FILE: &str = "reserve";
+pub const RESERVE_FILE: &str = "reserve";
 /// A node may have accepted 32 MiB when the host fills.
 const SMALLEST_BYTES: u64 = 64 << 20;
 const LARGEST_BYTES: u64 = 8 << 30;

@@ -18,6 +18,7 @@ mod scsi;
 mod workers;
 
 use std::cell::{OnceCell, RefCell};
+use std::ops::Range;
 use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::{Arc, Weak};
@@ -63,9 +64,13 @@ pub struct DeviceClient {
 }
 
 impl DeviceClient {
-    pub fn new(path: PathBuf, fencing: Fencing) -> Self {
+    /// `place_of_id` is where the first sector names the volume.
+    pub fn new(path: PathBuf, fencing: Fencing, place_of_id: Range<usize>) -> Self {
         let open: Arc<Attach> = Arc::new(move || Ok(Box::new(BlockDevice::open(&path)?)));
-        Self::attached_by(move || Ok(Box::new(Returning::new(open()?, Arc::clone(&open)))), fencing)
+        Self::attached_by(
+            move || Ok(Box::new(Returning::new(open()?, Arc::clone(&open), place_of_id.clone()))),
+            fencing,
+        )
     }
 
     /// Reads a copy of a disk, which may be a plain file.

@@ -3,6 +3,7 @@
 //! The machine's registration outlasts that if the array knows the new path for the old one. If not,
 //! the first write is refused, and the handle counts as fenced.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock, Weak};
 
@@ -16,8 +17,9 @@ pub struct Returning {
     attach: Arc<Attach>,
     first: Life,
     identity: Option<String>,
-    /// As it was last read. A device with no identity is known by it.
-    first_sector: Mutex<Option<Bytes>>,
+    /// A device with no identity is known by the id that it holds at these bytes of its first sector.
+    place_of_id: Range<usize>,
+    last_id: Mutex<Option<Bytes>>,
     greatest_bytes: AtomicU64,
     /// One for each life, while the handle has its claim. Locked while a life begins.
     claims: Mutex<Weak<Mutex<Vec<Claim>>>>,
@@ -36,14 +38,19 @@ impl Life {
 }
 
 impl Returning {
-    pub fn new(device: Box<dyn Attachment>, attach: Arc<Attach>) -> Self {
+    pub fn new(
+        device: Box<dyn Attachment>,
+        attach: Arc<Attach>,
+        place_of_id: Range<usize>,
+    ) -> Self {
         let (identity, greatest_bytes) = (device.identity(), device.size_bytes().into());
-        let (next, first_sector, claims) = Default::default();
+        let (next, last_id, claims) = Default::default();
         Self {
             attach,
             first: Life { device, next },
             identity,
-            first_sector,
+            place_of_id,
+            last_id,
             greatest_bytes,
             claims,
         }
@@ -77,8 +84,10 @@ impl Returning {
 
     fn is_the_same(&self, device: &dyn Attachment) -> bool {
         let begins_alike = || {
-            let known = self.first_sector.lock().clone();
-            known.is_some_and(|known| device.read(0, known.len()) == Ok(known))
+            let found = device.read(0, device.sector_bytes());
+            found.is_ok_and(|it| {
+                self.last_id.lock().as_deref() == Some(&it[self.place_of_id.clone()])
+            })
         };
         device.size_bytes() >= self.greatest_bytes.load(SeqCst).max(1)
             && device.identity() == self.identity
@@ -108,8 +117,8 @@ impl Attachment for Returning {
 
     fn read(&self, offset: u64, length: usize) -> Result<Bytes, Fault> {
         let data = self.ask(|device| device.read(offset, length))?;
-        if let Some(sector) = data.get(..self.sector_bytes()).filter(|_| offset == 0) {
-            *self.first_sector.lock() = Some(Bytes::copy_from_slice(sector));
+        if let Some(id) = data.get(self.place_of_id.clone()).filter(|_| offset == 0) {
+            *self.last_id.lock() = Some(Bytes::copy_from_slice(id));
         }
         Ok(data)
     }

@@ -83,7 +83,7 @@ impl Drop for LoopDevice {
 
 impl Site for LoopDevice {
     async fn open(&self, _: usize) -> Rc<dyn Disk> {
-        DeviceClient::new(self.0.clone(), Fencing::Agent).open().await.unwrap()
+        DeviceClient::new(self.0.clone(), Fencing::Agent, 0..8).open().await.unwrap()
     }
 }
 
@@ -92,7 +92,7 @@ fn a_device_without_reservations_can_be_read_but_not_used() {
     run(async {
         let device = LoopDevice::new(4096);
         for fencing in [Fencing::Reservations, Fencing::WeakReservations] {
-            let disk = DeviceClient::new(device.0.clone(), fencing).open().await.unwrap();
+            let disk = DeviceClient::new(device.0.clone(), fencing, 0..8).open().await.unwrap();
             assert_eq!((disk.size_bytes(), disk.sector_bytes()), (64 * MIB, 4096));
             let written = disk.write(0, filled(1, 4096)).await;
             assert!(matches!(written, Err(DiskError::CannotFence(_))));

@@ -86,11 +86,11 @@ impl Call {
         matches!(self.request.header.opcode, LOOKUP | GETATTR | READLINK | GETXATTR)
     }
 
-    pub fn is_about_attributes(&self) -> bool {
-        use opcode::{GETXATTR, LISTXATTR, REMOVEXATTR, SETATTR, SETXATTR};
+    pub fn is_about_the_inode_itself(&self) -> bool {
+        use opcode::{FSYNCDIR, GETXATTR, LISTXATTR, REMOVEXATTR, SETATTR, SETXATTR};
         matches!(
             self.request.header.opcode,
-            GETXATTR | LISTXATTR | REMOVEXATTR | SETATTR | SETXATTR
+            FSYNCDIR | GETXATTR | LISTXATTR | REMOVEXATTR | SETATTR | SETXATTR
         )
     }
 

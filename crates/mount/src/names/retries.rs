@@ -246,7 +246,7 @@ impl<F: Operations> Paths<F> {
         // An open inode is freed only while its node is fenced, and its handles then give this.
         if self.handles.borrow().is_open(inode)
             || self.cache.protections.borrow().is_an_open_directory(inode)
-                && call.is_about_attributes()
+                && call.is_about_the_inode_itself()
         {
             return Errno::EIO;
         }

@@ -44,7 +44,7 @@ impl<F: Operations> FileData<F> {
         }
         // A host's refusal of mapped pages is told to one sync, but they may be any handle's.
         if let Err(error) = &synced
-            && !matches!(error, Error::Unavailable(_) | Error::Fenced)
+            && !matches!(error, Error::Unavailable(_) | Error::Fenced | Error::Stale)
         {
             self.handles.borrow_mut().note_loss(inode, Errno::from_raw(error.errno()));
         }

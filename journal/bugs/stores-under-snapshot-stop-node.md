@@ -1,0 +1,33 @@
++++
+status = "open"
+class = "hangs"
+issue = "**If stores to a mapping fill the block store's host under a snapshot, `msync` gives `EIO`, and not `ENOSPC`.** That node's commits wait, and other nodes' reads of the file can fail. Delete a snapshot."
+scripts = ["stores-under-snapshot-stop-node"]
++++
+
+# Stores to a mapping under a snapshot stop their node's commits
+
+## How it shows
+
+The store is on XFS and has one snapshot. A program rewrites a file of 330 MiB through a mapping, with an `msync` after each mebibyte. Nobody gets `ENOSPC`. The node logs `a commit waits for room`, and the `msync` gives `EIO` after 25 s.
+Another node's read of that file waited for 18 s in one run, and gave `EIO` in another.
+
+It showed in 3 runs of 3, and in none of 2 with `pwrite`. In release 0.5.0 the store aborts instead.
+
+It was found by an independent tester of the fix for [a store that snapshots fill](snapshots-fill-store-aborts.md).
+
+## The promise
+
+P53: reads go on when the store's own disk fills. `docs/backup.md`: "If it fills, writes give `ENOSPC` until you delete one." Only `docs/ceph.md` makes an exception for mappings.
+
+## The cause
+
+`write_segment` (`crates/fs/src/volume/contents.rs`) charges an overwrite only if `segment.may_grow`, which a page that is written back lacks. So nothing bounds what stores take. They use up the part of the reserve that long writes may have, and the node's commit then waits with the file's lock held.
+
+## A cure to try
+
+Charge written-back pages too, and refuse them as a store into a hole is refused (P273), so that the next `msync` gives `ENOSPC`. That drops unsynced stores, which waiting does not.
+
+## The test
+
+[`stores-under-snapshot-stop-node`](../../tests/bugs/stuck/stores-under-snapshot-stop-node.py) is expected to fail.
