@@ -38,9 +38,22 @@ So the guard is no refusal for a caller that waits: the daemon hears nothing of 
 By reading, finding such waiters in `/proc/locks` and passing a cluster lock round does not save it. The other nodes must then make their guards exclusive, and `flock_lock_inode` drops the shared lock
 before it waits. A program there can take the exclusive lock meanwhile, while a third node has a shared holder.
 
-No fix is left to try on a kernel that refuses BPF. It needs a change to Linux.
+**Turns: one node at a time may lock the directory, and on the others an exclusive guard is held.** The turn moves at an open, or for a waiter in `/proc/locks`. The same kind of stand-in ran on three real mounts, once for each column.
+In the second, an open with `O_NONBLOCK`, as `opendir` makes, is guarded but moves no turn.
 
-A second reader of `fuse_dir_operations` agrees.
+| Use | Every open moves the turn | Listings do not |
+|---|---|---|
+| `flock DIRECTORY command` on three nodes, where about 70 of 180 overlap with no guard | No overlap | No overlap |
+| `flock -n`, while two other nodes run `ls` | 39 of 100 refused | None refused |
+| `LOCK_NB` on an old descriptor, after a listing elsewhere | 20 of 20 refused | None refused |
+| The same, after a lock elsewhere that has ended | Not run | 20 of 20 refused |
+| `flock -s` for 1 s on three nodes | 3 s | 3 s |
+| The guard's process dies | Two holders | Two holders |
+
+So listings need cause no refusal. But a free lock is still refused, and shared holders on two nodes, which work today, would hang if they waited for each other. It was not built into the daemon.
+That would need a guard at every open of a directory, shared with the supervisor, and a cluster lock for the turn. Only a change to Linux gives right answers throughout.
+
+A second reader of `fuse_dir_operations` agrees that it has no such operation.
 
 ## The verdict
 
