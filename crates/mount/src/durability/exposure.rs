@@ -13,7 +13,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File};
-use std::io;
+use std::io::{self, Read, Seek, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -28,6 +28,8 @@ use crate::linux::procfs::{self, Unseen};
 pub const FOLDER: &str = "/run/glockworks";
 const EXPOSED: u64 = 0;
 const SAFE: u64 = 1;
+/// A mount point's files, in the order in which they are replaced.
+const KINDS: [&str; 3] = ["authors", "inodes", "mark"];
 
 /// An inode may be changed for as long as this lives.
 pub type Change = Rc<()>;
@@ -37,6 +39,8 @@ pub struct Exposure {
     mark: Option<File>,
     is_safe: bool,
     is_refusing: bool,
+    /// While every loss that is known here has been inherited from it.
+    predecessor: Option<Predecessor>,
     changed: FxHashMap<InodeId, Change>,
     at_risk: Rc<AtRisk>,
 }
@@ -48,6 +52,29 @@ pub struct Legacy {
     pub inodes: Vec<InodeId>,
     /// The threads that are still running, and whose changes to an inode may have been lost.
     pub authors: BTreeSet<(InodeId, u32)>,
+    predecessor: Option<Predecessor>,
+}
+
+/// The files of a daemon that may only have been detached, and may yet save all that they list.
+struct Predecessor {
+    lists: [File; 2],
+    mark: File,
+}
+
+impl Predecessor {
+    fn at(mount_point: &Path) -> Option<Self> {
+        let [authors, inodes, mark] = KINDS.map(|kind| File::open(path_of(mount_point, kind)).ok());
+        Some(Self { lists: [authors?, inodes?], mark: mark? })
+    }
+
+    fn has_lost_nothing(&self) -> bool {
+        let is_empty = |mut list: &File| {
+            let mut bytes = Vec::new();
+            list.rewind().and_then(|()| list.read_to_end(&mut bytes)).is_ok()
+                && bytes.iter().all(|&it| it == 0)
+        };
+        self.mark.metadata().is_ok_and(|it| it.len() == SAFE) && self.lists.iter().all(is_empty)
+    }
 }
 
 /// Containers may share the folder. A namespace's number is used again, but not with the same start.
@@ -107,13 +134,33 @@ pub fn may_have_lost_changes(connection: u64) -> bool {
 
 /// Call once an unmount has reported them, and only if that has ended the node.
 pub fn forget_losses(mount_point: &Path) {
-    for kind in ["authors", "inodes", "mark"] {
+    for kind in KINDS {
         let _is_absent = fs::remove_file(path_of(mount_point, kind));
     }
 }
 
+/// Puts another volume's files aside until that is mounted here again. Returns whether the last
+/// mount was of this one, as it is taken to be if it did not say.
+fn turn_to_volume(mount_point: &Path, volume: u64) -> io::Result<bool> {
+    let path = |kind: &str| path_of(mount_point, kind);
+    let rename = |from: &str, to: &str| match fs::rename(path(from), path(to)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        renamed => renamed,
+    };
+    let this = format!("{volume:x}");
+    let other = fs::read_to_string(path("volume")).ok().filter(|last| *last != this);
+    if let Some(other) = &other {
+        KINDS.iter().try_for_each(|kind| rename(kind, &format!("{kind}.{other}")))?;
+    }
+    create_afresh(&path("volume.new"))?.write_all(this.as_bytes())?;
+    rename("volume.new", "volume")?;
+    KINDS.iter().try_for_each(|kind| rename(&format!("{kind}.{this}"), kind))?;
+    Ok(other.is_none())
+}
+
 impl Legacy {
-    pub fn of(mount_point: &Path, has_dead_mount: bool) -> io::Result<Self> {
+    pub fn of(mount_point: &Path, volume: u64, has_dead_mount: bool) -> io::Result<Self> {
+        let has_dead_mount = turn_to_volume(mount_point, volume)? && has_dead_mount;
         let mark = path_of(mount_point, "mark");
         let may_have_lost_changes = (has_dead_mount || mark.try_exists()?) && is_exposed(&mark);
         let inodes = InodeSlots::read(&path_of(mount_point, "inodes"))?;
@@ -121,7 +168,9 @@ impl Legacy {
         let authors = (AuthorSlots::read(&path_of(mount_point, "authors"))?.into_iter())
             .map(|[inode, thread]| (InodeId(inode), thread as u32))
             .filter(|&(_, thread)| procfs::read_about_thread(thread, "comm") != Err(Unseen::Ended));
-        Ok(Self { may_have_lost_changes, inodes, authors: authors.collect() })
+        let predecessor =
+            Predecessor::at(mount_point).filter(|_| may_have_lost_changes && !has_dead_mount);
+        Ok(Self { may_have_lost_changes, inodes, authors: authors.collect(), predecessor })
     }
 }
 
@@ -142,12 +191,18 @@ impl Exposure {
     }
 
     /// Call once the mark shows the `legacy`, which must outlast this daemon too.
-    pub fn replace_the_last(&self, mount_point: &Path, legacy: &Legacy) -> io::Result<()> {
+    pub fn replace_the_last(&mut self, mount_point: &Path, legacy: Legacy) -> io::Result<()> {
+        self.predecessor = legacy.predecessor;
         legacy.inodes.iter().try_for_each(|&inode| self.at_risk.add(inode).map(drop))?;
         legacy.authors.iter().try_for_each(|&(inode, thread)| self.at_risk.owe(inode, thread))?;
-        ["authors", "inodes", "mark"].into_iter().try_for_each(|kind| {
+        KINDS.into_iter().try_for_each(|kind| {
             fs::rename(path_of(mount_point, &format!("{kind}.new")), path_of(mount_point, kind))
         })
+    }
+
+    /// True once, if all the losses so far were inherited, and have turned out to be none.
+    pub fn take_acquittal(&mut self) -> bool {
+        self.predecessor.take_if(|it| it.has_lost_nothing()).is_some()
     }
 
     /// Call just before [`Self::begin_change`]. It fails if a crash could hide the change's loss.
@@ -169,6 +224,7 @@ impl Exposure {
 
     /// No sync will report the loss of the `forgotten` inode any more.
     pub fn note_loss(&mut self, inode: InodeId, forgotten: Option<InodeId>) {
+        self.predecessor = None;
         // Both were written when the lost change was admitted, so this seldom writes anything.
         if let Err(error) = self.set_safe(false).and(self.at_risk.note_loss(inode)) {
             tracing::error!(%error, "cannot list a loss in {FOLDER}; make room there");
@@ -176,8 +232,8 @@ impl Exposure {
         forgotten.into_iter().for_each(|inode| self.at_risk.note_told(inode, None));
     }
 
-    pub fn note_told(&self, inode: InodeId, thread: u32) {
-        self.at_risk.note_told(inode, Some(thread));
+    pub fn note_told(&self, inode: InodeId, thread: Option<u32>) {
+        self.at_risk.note_told(inode, thread);
     }
 
     /// A loss that nobody has heard of would be forgotten in a crash, and so counts too.
