@@ -14,7 +14,7 @@ The job overwrites what the next holder has synced.
 
 By reading, these escape too:
 
-- The child of a holder that has ended by itself before the search, as on an error that the fault caused. One machine would free that lock too.
+- The child of a holder that ends on the fault's own error, if another process took the lock, if all three of the node's processes were killed, or if [the tree](failing-holder-leaves-child.md) was not recorded in time.
 - A worker that is older than the lock, and is only told what to do.
 - A process of another user than the one who locked, unless that was root or a holder has started it. Otherwise any job could end its launcher, by locking the log that it was handed.
 - Any holder on a node that was detached by `umount -l`, if its folder has been mounted again and all three of its processes are then killed.

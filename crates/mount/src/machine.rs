@@ -29,7 +29,7 @@ use tokio::sync::oneshot;
 use crate::fuse::abi::Stat;
 use crate::fuse::request::Request;
 pub use crate::linux::blocking::Lane;
-use crate::linux::killer::Barred;
+use crate::linux::killer::{Barred, Tree};
 pub use crate::linux::procfs::Unseen;
 use crate::linux::stakes::Stake;
 use crate::linux::tags::{Lead, Tag};
@@ -180,8 +180,11 @@ pub trait Worker {
     /// Ties the tag to a description. The flushes that this causes come from [`Self::thread`].
     fn attach_tag<'a>(&'a self, tag: &'a Tag, lead: Lead) -> Blocking<'a, io::Result<()>>;
 
+    /// Empty if it cannot be had.
+    fn family_tree(&self) -> Blocking<'_, Tree>;
+
     /// Kills the programs that have lost one of these.
-    fn kill_losers(&self, stakes: Vec<Stake>) -> Blocking<'_, Barred>;
+    fn kill_losers(&self, stakes: Vec<Stake>, earlier: Tree) -> Blocking<'_, Barred>;
 
     /// This can cause a page fault, and so can block for as long as the thread's process likes.
     fn read_memory(&self, thread: u32, addresses: Range<u64>) -> Blocking<'_, Option<Vec<u8>>>;

@@ -97,7 +97,10 @@ impl Mount {
         procfs::mount().map_err(failed)?;
         let lost =
             LockedFiles::left_at(&mount_point, predecessor.is_some()).await.map_err(failed)?;
-        let barred = blocking::start(move || killer::kill_losers(lost, std::process::id())).await;
+        let barred = blocking::start(move || {
+            killer::kill_losers(lost, killer::Tree::default(), std::process::id())
+        })
+        .await;
         let are_holders_dead = barred.is_everybody_judged();
         let leftovers = Leftovers::inherit(
             &mount_point,

@@ -262,8 +262,11 @@ impl Service {
         }
 
         tracing::info!("unmounting");
-        let was_asked = outcome.is_ok();
+        let (was_asked, is_in_use) = (outcome.is_ok(), !unmounted);
         let leave = async {
+            if is_in_use {
+                session.note_holders().await;
+            }
             if was_asked {
                 detach.await;
             }

@@ -34,6 +34,7 @@ pub struct LockedFiles {
     stakes: Slab<Stake>,
     /// With an account, since several users can lock one description.
     slots: BTreeMap<(InodeId, Locker, u32), usize>,
+    keeps_ended_locks: bool,
 }
 
 struct List {
@@ -105,7 +106,14 @@ impl LockedFiles {
         Ok(())
     }
 
+    pub fn keep_ended_locks(&mut self) {
+        self.keeps_ended_locks = true;
+    }
+
     pub fn remove_locker(&mut self, inode: InodeId, locker: Locker) {
+        if self.keeps_ended_locks {
+            return;
+        }
         let accounts = (inode, locker, 0)..=(inode, locker, u32::MAX);
         while let Some((&key, _)) = self.slots.range(accounts.clone()).next() {
             self.remove(key);

@@ -52,12 +52,23 @@ impl<F: Operations> OpenFiles<F> {
         }
     }
 
+    /// Call as a stop begins. A holder may end on the errors that follow, and leave its work running.
+    pub async fn note_holders(&self) {
+        if self.handles.borrow().locked.stakes().next().is_some() {
+            let tree = self.cache.machine.start(async |it| it.family_tree().await).await;
+            self.handles.borrow_mut().families = tree;
+        }
+        self.handles.borrow_mut().locked.keep_ended_locks();
+    }
+
     /// Call before any call is served again. See [`super::locked_files`].
     pub async fn kill_the_condemned(&self) {
         let stakes = self.handles.borrow().condemned_on(self.cache.device.get());
         if !stakes.is_empty() {
-            let lost = stakes.clone();
-            let barred = self.cache.machine.start(async |it| it.kill_losers(lost).await).await;
+            let (lost, tree) =
+                (stakes.clone(), std::mem::take(&mut self.handles.borrow_mut().families));
+            let barred =
+                self.cache.machine.start(async |it| it.kill_losers(lost, tree).await).await;
             self.handles.borrow_mut().barred.add(barred);
         }
         self.handles.borrow_mut().note_killed(&stakes);

@@ -17,7 +17,7 @@ use super::long_appends::{Refused, Unfinished};
 use super::programs::Claim;
 use crate::durability::exposure::{Exposure, Legacy};
 use crate::durability::losses::Losses;
-use crate::linux::killer::Barred;
+use crate::linux::killer::{Barred, Tree};
 use crate::linux::stakes::{Kind, Stake};
 use crate::linux::tags::Tag;
 
@@ -63,6 +63,8 @@ pub struct Handles {
     /// The same for all of the `locked`.
     are_locks_lost: bool,
     pub barred: Barred,
+    /// As they were when a stop began.
+    pub families: Tree,
     /// When the log last said that SQLite's WAL mode was refused.
     pub last_wal_complaint: Option<Instant>,
     /// The intact handles of an earlier incarnation that are not yet open in this one.

@@ -22,7 +22,7 @@ use rustix::fs::{
 };
 
 use super::blocking::Lane;
-use super::killer::{self, Barred};
+use super::killer::{self, Barred, Tree};
 use super::own_mount::OwnMount;
 use super::procfs::{self, Unseen, read_about_thread, status_of};
 use super::stakes::Stake;
@@ -196,8 +196,12 @@ impl Worker for Linux {
         Box::pin(async move { tag.attach(lead) })
     }
 
-    fn kill_losers(&self, stakes: Vec<Stake>) -> Blocking<'_, Barred> {
-        Box::pin(async move { killer::kill_losers(stakes, std::process::id()) })
+    fn family_tree(&self) -> Blocking<'_, Tree> {
+        Box::pin(async { Tree::at_present().unwrap_or_default() })
+    }
+
+    fn kill_losers(&self, stakes: Vec<Stake>, earlier: Tree) -> Blocking<'_, Barred> {
+        Box::pin(async move { killer::kill_losers(stakes, earlier, std::process::id()) })
     }
 
     fn read_memory(&self, thread: u32, addresses: Range<u64>) -> Blocking<'_, Option<Vec<u8>>> {

@@ -6,12 +6,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
-use glockworks_runtime::sleep;
+use glockworks_runtime::{sleep, timeout};
 
 use super::board::Board;
 use super::channel::Charge;
 use super::cover::Cover;
 use super::last_purge;
+use crate::linux::killer::Tree;
 use crate::linux::stakes::Stake;
 use crate::linux::{blocking, killer};
 use crate::machine::Machine;
@@ -21,6 +22,8 @@ use crate::machine::Machine;
 const LONGEST_DOUBT: Duration = Duration::from_secs(20);
 /// For a daemon that has just woken with its machine. After both, calls are failing too.
 const LAST_CHANCE: Duration = Duration::from_secs(5);
+/// The last purge waits for this, so it takes only a part of the lease that is left.
+const LONGEST_LISTING: Duration = Duration::from_millis(200);
 
 pub struct Holders {
     /// Its lock tells the next daemon that somebody who has the tags is still there.
@@ -47,16 +50,18 @@ impl Holders {
                 are_dead = false;
                 sleep(patience()).await;
             }
+            let tree = if are_dead { Tree::default() } else { self.tree(LAST_CHANCE).await };
             sleep(LAST_CHANCE).await;
             if patience().is_zero() && !are_dead {
-                are_dead = self.kill().await;
+                are_dead = self.kill(tree).await;
             }
         }
     }
 
     /// Runs the last purge, and kills the holders meanwhile. Any that are left are the next daemon's.
     pub async fn end_with_the_mount(&self, machine: &Rc<dyn Machine>, board: &Board) -> Cover {
-        let mut killing = std::pin::pin!(self.kill());
+        let tree = self.tree(LONGEST_LISTING.min(board.lease_left() / 4)).await;
+        let mut killing = std::pin::pin!(self.kill(tree));
         let mut cover = last_purge::run(machine, board).await;
         let are_dead = loop {
             tokio::select! {
@@ -71,13 +76,27 @@ impl Holders {
         cover
     }
 
+    fn stakes(&self) -> Option<Vec<Stake>> {
+        Stake::listed_in(self.list.as_ref()?).ok()
+    }
+
+    /// Empty if nobody has a lock, or it cannot be had in time.
+    async fn tree(&self, patience: Duration) -> Tree {
+        if self.stakes().is_none_or(|stakes| stakes.is_empty()) {
+            return Tree::default();
+        }
+        let tree = timeout(patience, blocking::start(Tree::at_present)).await;
+        tree.ok().and_then(Result::ok).unwrap_or_default()
+    }
+
     /// Starts at once. Yields whether all of them are known to be dead.
-    fn kill(&self) -> impl Future<Output = bool> + use<> {
-        let (stakes, daemon) =
-            (self.list.as_ref().and_then(|it| Stake::listed_in(it).ok()), self.daemon);
+    fn kill(&self, earlier: Tree) -> impl Future<Output = bool> + use<> {
+        let (stakes, daemon) = (self.stakes(), self.daemon);
         let is_read = stakes.is_some();
         let search = stakes.filter(|it| !it.is_empty()).map(|stakes| {
-            blocking::start(move || killer::kill_losers(stakes, daemon).is_everybody_judged())
+            blocking::start(move || {
+                killer::kill_losers(stakes, earlier, daemon).is_everybody_judged()
+            })
         });
         async move { OptionFuture::from(search).await.unwrap_or(is_read) }
     }

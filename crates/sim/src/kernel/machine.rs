@@ -10,7 +10,7 @@ use futures::StreamExt;
 use glockworks_fs::access::Protection;
 use glockworks_fs::interface::{InodeId, PAGE_BYTES};
 use glockworks_mount::abi;
-use glockworks_mount::linux::killer::Barred;
+use glockworks_mount::linux::killer::{Barred, Tree};
 use glockworks_mount::linux::stakes::Stake;
 use glockworks_mount::linux::tags::{Lead, Tag};
 use glockworks_mount::machine::{
@@ -223,7 +223,11 @@ impl Worker for Thread {
         Box::pin(async { Vec::new() })
     }
 
-    fn kill_losers(&self, _: Vec<Stake>) -> Blocking<'_, Barred> {
+    fn family_tree(&self) -> Blocking<'_, Tree> {
+        Box::pin(async { Tree::default() })
+    }
+
+    fn kill_losers(&self, _: Vec<Stake>, _: Tree) -> Blocking<'_, Barred> {
         Box::pin(async { Barred::default() })
     }
 

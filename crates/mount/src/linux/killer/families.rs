@@ -9,7 +9,7 @@ use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::sync::mpsc::channel;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, Signal, kill_process, pidfd_open, pidfd_send_signal};
 
@@ -18,6 +18,7 @@ use super::{LONGEST_LOOK, MOST_ROUNDS};
 use crate::linux::blocking::Lane;
 use crate::linux::procfs::{self, Unseen};
 use crate::linux::stakes::Stake;
+use crate::linux::tags;
 
 const MOST_GENERATIONS: usize = 256;
 
@@ -61,13 +62,14 @@ struct Kin {
     session: u32,
 }
 
-/// All the living processes.
+/// All the living processes at one moment. Take one before calls begin to fail, since a holder that
+/// ends on such an error leaves orphans.
 #[derive(Default)]
-struct Tree(FxHashMap<u32, Kin>);
+pub struct Tree(FxHashMap<u32, Kin>);
 
 impl Tree {
     /// No program can block this.
-    fn at_present() -> Result<Self, Unseen> {
+    pub fn at_present() -> Result<Self, Unseen> {
         let mut tree = Self::default();
         for process in procfs::processes()? {
             let fields = ["State:", "Threads:", "PPid:", "NSpgid:", "NSsid:"];
@@ -128,6 +130,9 @@ impl Tree {
 pub struct Families {
     /// What these have started is spared with them.
     spared: [u32; 3],
+    earlier: Tree,
+    /// Their descendants die at the next kill, even if they themselves have closed the file or ended.
+    takers: Vec<(u32, Cause)>,
     /// Each with its threads, or with `None` if it could not be killed.
     pub condemned: FxHashMap<u32, Option<Vec<u32>>>,
     pub has_missed_some: bool,
@@ -135,18 +140,41 @@ pub struct Families {
 
 impl Families {
     pub fn sparing(spared: [u32; 3]) -> Self {
-        Self { spared, condemned: FxHashMap::default(), has_missed_some: false }
+        let (earlier, takers, condemned) = Default::default();
+        Self { spared, earlier, takers, condemned, has_missed_some: false }
+    }
+
+    pub fn note_takers(&mut self, stakes: &[Stake], earlier: Tree) {
+        let locks = || stakes.iter().filter(|stake| stake.since != u64::MAX && stake.taker != 0);
+        let births = births_of(FxHashSet::from_iter(locks().map(|it| it.taker)).into_iter());
+        let is_the_taker = |stake: &&Stake| match births.get(&stake.taker) {
+            Some(&born) => born <= stake.since,
+            None => earlier.0.contains_key(&stake.taker),
+        };
+        // With no earlier tree, a description that is closed was so before the fault, and its release is on its way.
+        let was_held = |stake: &&Stake| !earlier.0.is_empty() || !tags::is_closed(stake.tag);
+        let takers = locks().filter(is_the_taker).filter(was_held);
+        self.takers =
+            takers.map(|&stake| (stake.taker, Cause { loser: stake.taker, stake })).collect();
+        self.earlier = earlier;
     }
 
     pub fn kill(&mut self, losers: Vec<Loser>) {
-        if losers.is_empty() {
+        if losers.is_empty() && self.takers.is_empty() {
             return;
         }
         let own = |(it, stake): Loser| (it.process, (Cause { loser: it.process, stake }, it));
         let mut doomed = FxHashMap::from_iter(losers.into_iter().map(own));
         let mut tree = self.list();
-        let family =
-            tree.below(doomed.iter().map(|(&it, &(cause, _))| (it, cause)).collect(), &self.spared);
+        // A process only ever gets a new parent by losing its own.
+        let living = FxHashSet::from_iter(tree.0.keys().copied());
+        for (process, kin) in std::mem::take(&mut self.earlier).0 {
+            tree.0.entry(process).or_insert(kin).parent = kin.parent;
+        }
+        let elders =
+            doomed.iter().map(|(&it, &(cause, _))| (it, cause)).chain(self.takers.drain(..));
+        let mut family = tree.below(elders.collect(), &self.spared);
+        family.retain(|process, cause| living.contains(process) && *process != cause.loser);
         let births = births_of(family.keys().copied().filter(|it| !doomed.contains_key(it)));
         for (process, cause) in family {
             if births.get(&process).is_none_or(|&born| born >= cause.stake.since) {

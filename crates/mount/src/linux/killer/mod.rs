@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashSet;
 
+pub use self::families::Tree;
 use self::families::{Families, Identity, Loser};
 use self::looks::Losses;
 use super::blocking::Lane;
@@ -128,14 +129,15 @@ fn is_dying(process: u32) -> bool {
 }
 
 /// A process that is not judged within [`LONGEST_SEARCH`] still will be. `daemon` is the node's.
-pub fn kill_losers(stakes: Vec<Stake>, daemon: u32) -> Barred {
+pub fn kill_losers(stakes: Vec<Stake>, earlier: Tree, daemon: u32) -> Barred {
     if stakes.is_empty() {
         return Barred::default();
     }
     let (began, spared) = (Instant::now(), [1, daemon, std::process::id()]);
+    let mut families = Families::sparing(spared);
+    families.note_takers(&stakes, earlier);
     let search = Arc::new(Search { losses: Losses::new(stakes), spared, waited: Mutex::default() });
     let (mut seen, mut barred) = (FxHashSet::from_iter(spared), Barred::default());
-    let mut families = Families::sparing(spared);
     for _ in 0..MOST_ROUNDS {
         let Ok(mut new) = procfs::processes() else {
             barred.has_missed_some = true;
