@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "wrong-data"
-issue = "**A hot directory in a snapshot can have another time at each mount**."
-races = ["snapshot-has-times-from-its-future"]
+status = "fixed"
 +++
 
 # A hot directory in a snapshot can have another time at each mount
@@ -17,14 +14,13 @@ Right: a snapshot never changes (P170). It is the volume at one instant, so noth
 
 ## The cause
 
-By reading: the snapshot's node takes in the intents that the copy holds. For one whose grant had not been committed, `stamp_grant` (crates/fs/src/volume/entries.rs) calls `touch`, which reads the clock.
-`stamp_late` beside it gives a time that depends on the order in which the slots deliver.
-With CONTROL=1 each node writes in a directory of its own.
+Each mount of a snapshot takes in the intents that the copy holds. For one whose grant had not been committed, that read the clock. For a reserved name, the time depended on the order in which the slots delivered.
 
-## What was tried
+## The fix
 
-Nothing yet.
+In a snapshot, each intent that the directory's times do not yet account for moves them on by one nanosecond. So they still change with the names, and depend on neither the clock nor any order.
+They can be a second or two older than the directory's last change.
 
 ## The test
 
-[`snapshot-has-times-from-its-future`](../../tests/bugs/wrong/snapshot-has-times-from-its-future.py) shows it only in some runs.
+[`snapshot-has-times-from-its-future`](../../tests/bugs/wrong/snapshot-has-times-from-its-future.py) shows it on release 0.5.0. It is a race.

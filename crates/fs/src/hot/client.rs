@@ -68,6 +68,10 @@ impl Seat for Rc<Hosts> {
         &self.claims
     }
 
+    fn is_snapshot(&self) -> bool {
+        self.settings.is_snapshot
+    }
+
     fn is_only_here(&self, inode: InodeId) -> bool {
         self.inodes.get(inode).is_some_and(|state| state.only_here.get())
     }

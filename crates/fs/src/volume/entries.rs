@@ -150,11 +150,19 @@ pub(crate) fn stamp_grant(change: &mut Transaction, parent: InodeId, count: u64)
 }
 
 /// Applies an intent. If its grant changed the times, that may have died with an earlier host.
-pub(crate) fn take_in(change: &mut Transaction, parent: InodeId, intent: &NameChange) -> Step<()> {
+pub(crate) fn take_in(
+    change: &mut Transaction,
+    parent: InodeId,
+    intent: &NameChange,
+    is_snapshot: bool,
+) -> Step<()> {
     for (name, child) in intent.names().into_iter().zip([None, Some(intent.child)]) {
         name.map(|name| store(change, parent, name, child)).transpose()?;
     }
     match intent.stamp {
+        Stamp::Granted(count) if count <= change.inode(parent)?.claims_granted() => Ok(()),
+        // Each mount of a snapshot takes them in afresh, so neither the clock nor their order may count.
+        _ if is_snapshot => change.inode_mut(parent).map(|stored| stamp(stored, next_time(stored))),
         Stamp::Granted(count) => stamp_grant(change, parent, count),
         Stamp::Due(made) => {
             change.inode_mut(parent).map(|stored| stamp_late(stored, Duration::from_nanos(made)))
@@ -164,9 +172,15 @@ pub(crate) fn take_in(change: &mut Transaction, parent: InodeId, intent: &NameCh
 
 /// The times must change, and not to the future, whatever the sender's clock said.
 fn stamp_late(stored: &mut Inode, made: Duration) {
-    let changed = Duration::from_secs(stored.changed.seconds.get().max(0) as u64)
-        + Duration::from_nanos(stored.changed.nanoseconds.get().into());
-    let time = made.max(changed + Duration::from_nanos(1)).min(wall_clock());
+    stamp(stored, made.max(next_time(stored)).min(wall_clock()));
+}
+
+fn next_time(stored: &Inode) -> Duration {
+    Duration::from_secs(stored.changed.seconds.get().max(0) as u64)
+        + Duration::from_nanos(u64::from(stored.changed.nanoseconds.get()) + 1)
+}
+
+fn stamp(stored: &mut Inode, time: Duration) {
     stored.modified = Time::new(time.as_secs() as i64, time.subsec_nanos());
     stored.changed = stored.modified;
 }
