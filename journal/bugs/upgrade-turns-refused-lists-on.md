@@ -20,7 +20,7 @@ With CONTROL=1 `upgrade` is not run.
 
 ## The fix
 
-`format --no-access-lists` sets a compatible feature bit, and `upgrade` heeds it.
+`format --no-access-lists` sets a compatible feature bit, and `upgrade` heeds it unless it has `--access-lists`. A first version left no way to turn lists on, which `older-volume-takes-lists` caught. That script now gives the flag.
 
 ## The cost
 

@@ -45,6 +45,10 @@ pub struct Arguments {
     /// name that in cluster.toml [default: beside the store's folder]
     #[arg(long, value_name = "PATH")]
     to: Option<PathBuf>,
+    // It is off because it cannot be undone. See journal/bugs/upgrade-turns-refused-lists-on.md.
+    /// Turn access control lists on even if the volume was made with --no-access-lists
+    #[arg(long)]
+    access_lists: bool,
     // This lets an upgrade go ahead although nodes have not unmounted. No gain was measured. It is off
     // because such a node may only be paused, or waiting for the store, and would lose what it had not
     // synced. Turn it on when the nodes are known to be dead. See journal/upgrading-volumes.md.
@@ -171,7 +175,8 @@ async fn renew_features(
     features: Features,
     users: usize,
 ) -> Result<()> {
-    if features == features.renewed() {
+    let wanted = if arguments.access_lists { features.without_declining() } else { features };
+    if features == wanted.renewed() {
         println!("The volume has format {FORMAT_VERSION}, and needs no change.");
     } else if users > 0 {
         println!(
@@ -180,7 +185,7 @@ async fn renew_features(
              nodes have unmounted cleanly."
         );
     } else {
-        let work = async { Ok(Features::renew(disk).await?) };
+        let work = async { Ok(wanted.renewed().store(disk).await?) };
         claim::alone(config, disk, "upgrade", arguments.fence_crashed, work).await?;
         println!("The volume now has this release's features. Earlier releases refuse it.");
     }

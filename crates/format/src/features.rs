@@ -49,11 +49,14 @@ impl Features {
         }
     }
 
-    /// Renews those of a volume that no node has mounted. Takes a handle without a key, and uses it up.
-    pub async fn renew(disk: &dyn Disk) -> Result<(), VolumeError> {
+    pub fn without_declining(self) -> Self {
+        Self { compatible: self.compatible & !Self::DECLINES_ACCESS_LISTS, ..self }
+    }
+
+    /// Gives them to a volume that no node has mounted. Takes a handle without a key, and uses it up.
+    pub async fn store(self, disk: &dyn Disk) -> Result<(), VolumeError> {
         let work = async {
-            let geometry = read_geometry(disk).await?;
-            let renewed = geometry.with_features(geometry.features.renewed());
+            let renewed = read_geometry(disk).await?.with_features(self);
             Ok(superblock::write(disk, renewed.to_superblock()).await?)
         };
         ToolKey::new(random()).hold(disk, work).await
