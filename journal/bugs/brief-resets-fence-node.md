@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**A healthy node is fenced if its connections are reset for 0.6 s**."
-scripts = ["brief-resets-fence-node"]
+status = "fixed"
 +++
 
 # A healthy node is fenced if its connections are reset for 0.6 s
@@ -17,12 +14,15 @@ Right: no node is fenced for resets, or for a lost link of under about 4 s (P73)
 
 ## The cause
 
-By reading: `Server::probe` (crates/cluster/src/master/mod.rs) and `Witness::suspicion` (evidence.rs) take one refused connection for a death, without asking the sentry.
+`Server::probe` (crates/cluster/src/master/mod.rs) and `Witness::suspicion` (evidence.rs) take one refused connection for a death, without asking the sentry.
 
-## What was tried
+## The fix
 
-Nothing yet.
+A master that is refused now asks the member's sentry, by UDP, whether that member lives. If so, the node has its 5 s of silence like any other. No answer counts as a no, as before.
+The old question would not do: a sentry leaves once it has said its farewell, which the fencer must hear.
+
+It adds 10 ms to the noticing of a death, or 0.2 s if the sentry is silent.
 
 ## The test
 
-[`brief-resets-fence-node`](../../tests/bugs/stuck/brief-resets-fence-node.py) is expected to fail.
+[`brief-resets-fence-node`](../../tests/bugs/stuck/brief-resets-fence-node.py) shows it on release 0.5.0.

@@ -7,6 +7,8 @@
 //! When the daemon is dead and the kernel has nothing left, the sentry says that too. Nothing can then
 //! use the lease, so the locks need not wait for it.
 //!
+//! From level 15, a master that is refused at a member's port also asks it whether that member lives.
+//!
 //! Every datagram carries a secret from the view, so a stranger can neither ask nor answer. That last
 //! answer carries a second, which has never been sent before, so not even an eavesdropper can give it.
 
@@ -14,6 +16,7 @@ use std::io;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
+use glockworks_lock::Incarnation;
 use glockworks_runtime::{now, random, sleep, timeout};
 use serde::{Deserialize, Serialize};
 use socket2::{Domain, SockFilter, Socket, Type};
@@ -63,12 +66,19 @@ impl Sentry {
         socket: &UdpSocket,
         remains: impl Fn() -> Remains,
         after_farewell: impl Fn(),
+        is_alive: impl Fn(Incarnation) -> bool,
     ) -> ! {
         loop {
-            let mut heard = [0; 8];
-            if let Ok((8, asker)) = socket.recv_from(&mut heard)
-                && heard == self.question.to_le_bytes()
-            {
+            let mut heard = [0; 16];
+            let Ok((length, asker)) = socket.recv_from(&mut heard) else { continue };
+            let word = (u128::from_le_bytes(heard) >> 64) as u64;
+            if heard != self.datagram(word) {
+                continue;
+            }
+            if length == heard.len() {
+                let answer = if is_alive(Incarnation(word)) { word } else { 0 };
+                let _asked_again = socket.send_to(&self.datagram(answer), asker);
+            } else {
                 let remains = remains();
                 let _asked_again = socket.send_to(&self.reply(remains), asker);
                 if remains == Remains::Nothing {
@@ -101,6 +111,28 @@ impl Sentry {
             }
         }
         Ok(())
+    }
+
+    /// Whether `machine` says that `member` lives. No answer counts as a no.
+    pub(crate) async fn says_alive(
+        self,
+        own: IpAddr,
+        machine: IpAddr,
+        member: Incarnation,
+    ) -> bool {
+        let Ok(socket) = self.connect((own, None), machine, Duration::ZERO).await else {
+            return false;
+        };
+        let (question, mut heard) = (self.datagram(member.0), [0; 16]);
+        for _ in 0..UNANSWERED_AT_FIRST {
+            let _as_if_lost = socket.send(&question);
+            sleep(ASKING_INTERVAL).await;
+            match socket.recv(&mut heard) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                outcome => return outcome.is_ok() && heard == question,
+            }
+        }
+        false
     }
 
     /// Whether `machine` says within `limit` that nothing is left of its node.
@@ -166,11 +198,14 @@ impl Sentry {
     }
 
     fn reply(self, remains: Remains) -> [u8; 16] {
-        let word = match remains {
+        self.datagram(match remains {
             Remains::Leased => 0,
             Remains::BeingDropped => 1,
             Remains::Nothing => self.farewell,
-        };
+        })
+    }
+
+    fn datagram(self, word: u64) -> [u8; 16] {
         (u128::from(word) << 64 | u128::from(self.question)).to_le_bytes()
     }
 }

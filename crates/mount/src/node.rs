@@ -102,6 +102,7 @@ async fn live(environment: &Environment, mut settings: NodeSettings) -> Result<(
             let Some(node) = node.await? else { return Ok(()) };
             let (relief, filesystem) = (Tasks::default(), node.filesystem.clone());
             relief.spawn(relieve_the_starved(filesystem.clone(), mount.cache()));
+            relief.spawn(show_life(Rc::clone(&node.member), mount.cache()));
             let (member, leftovers) = (Rc::clone(&node.member), Rc::clone(&mount.leftovers));
             let can_be_asked = leftovers
                 .note_member(settings.cluster_id, &settings.member.name, member.incarnation())
@@ -171,6 +172,13 @@ async fn is_fit_to_mount(
         () = stop => Ok(false),
         verdict = trial => Ok(verdict.map(|()| true)?),
     }
+}
+
+/// Lets the sentry say whether the member lives.
+async fn show_life(member: Rc<Member>, cache: Rc<KernelCache>) {
+    cache.link.publish_member(Some(member.incarnation()));
+    member.fenced().await;
+    cache.link.publish_member(None);
 }
 
 /// Runs for as long as its incarnation.

@@ -1,7 +1,7 @@
 //! What one master has seen of each member. Pure; times are from an attentive clock.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use glockworks_lock::{Incarnation, MasterId};
@@ -52,6 +52,8 @@ impl Spell {
 #[derive(Default)]
 pub struct Witness {
     pub candidate: Option<Candidate>,
+    /// Where its last connection came from.
+    source: Option<IpAddr>,
     pub pulse: Pulse,
     pub handed_back: BTreeMap<Duty, HandBack>,
     /// An operator wants it fenced.
@@ -210,6 +212,14 @@ impl Evidence {
         witness.candidate = Some(candidate);
         witness.linked = true;
         witness.refused = false;
+    }
+
+    pub fn note_source(&mut self, member: Incarnation, source: IpAddr) {
+        self.witnesses.entry(member).or_default().source = Some(source);
+    }
+
+    pub fn has_come_from(&self, member: Incarnation, machine: IpAddr) -> bool {
+        self.witnesses.get(&member).is_some_and(|it| it.source == Some(machine))
     }
 
     pub fn gauge(&mut self, member: Incarnation) -> &mut Gauge {

@@ -107,6 +107,7 @@ pub async fn serve(server: Rc<Server>, connection: Connection) {
         unlink(state, member);
         state.links.insert(member, link);
         state.evidence.linked(member, candidate);
+        state.evidence.note_source(member, peer.ip());
         if is_on_trial && !state.view.members.contains_key(&member) {
             *state.evidence.gauge(member) = Gauge::on_trial();
         }

@@ -15,12 +15,12 @@ mod tests;
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::future::pending;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::pin::pin;
 use std::rc::Rc;
 
 use glockworks_lock::{self as lock, Fault, Incarnation, MasterAction, MasterId};
-use glockworks_net::{NetError, Network, Service};
+use glockworks_net::{LEVEL_OF_0_6, NetError, Network, Service};
 use glockworks_runtime::{Instant, Tasks, now, random, sleep};
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
@@ -298,13 +298,15 @@ impl Server {
         }
     }
 
-    /// A closed connection may be only that. A refused one means that the process is gone.
+    /// A closed connection may be only that. A refused one means that the process is gone, unless
+    /// its sentry knows better: a firewall can refuse too.
     async fn probe(self: Rc<Self>, member: Incarnation, address: SocketAddr) {
         let mut backoff = Backoff::new();
         loop {
             let attempt = self.network.connect(address, Service::Calls);
             let attempt = glockworks_runtime::timeout(ATTEMPT, attempt).await;
-            let refused = matches!(attempt, Ok(Err(error)) if is_refusal(&error));
+            let refused = matches!(attempt, Ok(Err(error)) if is_refusal(&error))
+                && !self.is_said_to_live(member, address.ip()).await;
             if !self.state.borrow_mut().evidence.probed(member, refused) {
                 return;
             }
@@ -312,6 +314,17 @@ impl Server {
                 self.news.notify_one();
             }
             backoff.wait().await;
+        }
+    }
+
+    async fn is_said_to_live(&self, member: Incarnation, machine: IpAddr) -> bool {
+        let view = self.view();
+        // A member could name any address, so no datagram goes to one that it has not come from.
+        let may_ask = view.level >= LEVEL_OF_0_6
+            && self.state.borrow().evidence.has_come_from(member, machine);
+        match view.members.get(&member).and_then(|entry| entry.sentry).filter(|_| may_ask) {
+            Some(sentry) => sentry.says_alive(self.judge.address.ip(), machine, member).await,
+            None => false,
         }
     }
 

@@ -9,6 +9,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use glockworks_cluster::Incarnation;
 use memmap2::MmapRaw;
 use nix::sys::memfd::{MFdFlags, memfd_create};
 
@@ -33,7 +34,9 @@ const OFFICE: usize = 7;
 const FAREWELL: usize = 8;
 /// When a daemon that had no lease last heard its masters.
 const LAST_IN_TOUCH: usize = 9;
-const HEADER_WORDS: usize = 10;
+/// The member that is being served, or zero once that is over.
+const MEMBER: usize = 10;
+const HEADER_WORDS: usize = 11;
 const CLOSED: u64 = u64::MAX;
 /// A node, or zero; then what [`Row`] has.
 const ROW_WORDS: usize = 3;
@@ -134,6 +137,14 @@ impl Board {
     /// The supervisor sets this before it takes a request or reads the rows.
     pub fn is_covering(&self) -> bool {
         self.words()[COVERING].load(SeqCst) != 0
+    }
+
+    pub fn has_member(&self, member: Incarnation) -> bool {
+        self.words()[MEMBER].load(SeqCst) == member.0
+    }
+
+    pub fn publish_member(&self, member: Option<Incarnation>) {
+        self.words()[MEMBER].store(member.map_or(0, |it| it.0), SeqCst);
     }
 
     pub fn set_covering(&self, covering: bool) {

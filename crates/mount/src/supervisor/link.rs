@@ -13,7 +13,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use glockworks_cluster::Sentry;
+use glockworks_cluster::{Incarnation, Sentry};
 use glockworks_runtime::{sleep, spawn};
 use slab::Slab;
 use tokio::sync::Notify;
@@ -238,6 +238,10 @@ impl Link {
 
     pub fn publish_lease(&self, lease_left: impl FnOnce() -> Duration) {
         self.0.board.publish_lease(lease_left);
+    }
+
+    pub fn publish_member(&self, member: Option<Incarnation>) {
+        self.0.board.publish_member(member);
     }
 
     pub fn publish_oldest_call(&self, age: Option<Duration>) {

@@ -161,7 +161,7 @@ async fn supervise_over(
     let proof = Some(Proof::from(proof));
     let switch = AbortSwitch::of(&device, mount_point, connection, bell.clone());
     let switch = Some((switch, device.clone()));
-    sentry.map(|it| sentry::post(it, &post, &device, &file)).transpose()?;
+    sentry.map(|it| sentry::post(it, &post, &device, &file, daemon)).transpose()?;
     let first_undertaker = undertaker::engage(descriptors, bell.as_deref(), charge.clone()).await?;
     if !board.take_office(number) {
         return Ok(());

@@ -22,7 +22,13 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The supervisor and the undertaker both do this, since either may be the last. It takes a thread
 /// of its own, which no purge keeps busy.
-pub fn post(sentry: Sentry, socket: &OwnedFd, device: &Device, board: &File) -> io::Result<()> {
+pub fn post(
+    sentry: Sentry,
+    socket: &OwnedFd,
+    device: &Device,
+    board: &File,
+    daemon: u32,
+) -> io::Result<()> {
     let (socket, device, file) = (socket.try_clone()?.into(), device.clone(), board.try_clone()?);
     let stand = move || -> io::Result<()> {
         let board = Board::open(&file, Rc::new(Linux::new(device)))?;
@@ -31,7 +37,8 @@ pub fn post(sentry: Sentry, socket: &OwnedFd, device: &Device, board: &File) -> 
             true => Remains::BeingDropped,
             false => Remains::Leased,
         };
-        sentry.stand(&socket, remains, || board.advance_farewell(Farewell::Said))
+        let is_alive = |member| board.has_member(member) && life_of(daemon) == Life::Running;
+        sentry.stand(&socket, remains, || board.advance_farewell(Farewell::Said), is_alive)
     };
     std::thread::Builder::new().name("sentry".into()).spawn(stand).map(drop)
 }

@@ -87,7 +87,10 @@ pub fn run(socket: UnixStream) -> io::Result<()> {
         let _died_meanwhile = reports.send(());
         let machine: Rc<dyn Machine> = Rc::new(Linux::new(device.clone()));
         let file = board.into();
-        charge.sentry.map(|it| sentry::post(it, &post, &device, &file)).transpose()?;
+        charge
+            .sentry
+            .map(|it| sentry::post(it, &post, &device, &file, charge.processes[0]))
+            .transpose()?;
         let board = Board::open(&file, Rc::clone(&machine))?;
         let loans = LoanBook::open(&file)?;
         await_deaths(&device, &board, &loans, &charge, charges.recv()).await;
