@@ -1215,3 +1215,14 @@ It was not seen to fail without the fix. On 9095360, the only such build at hand
 | `gateway.py` (4ae9bb78) | Yes. The helpers moved word for word, apart from the manual's path, and no check changed |
 | The assertion that da3f4e2f took from the model's `write` | Yes for answers. It marked a gap in the model, which that commit filled. But it also happened to show that newer kernels are given no cached writable handle, and `write` no longer checks that |
 | The lock model, `crowds`, the master's tests, `net`'s fuzzer and `orders` | They only add or rename |
+
+## From 0.5.0 to b38a0147
+
+A model that had written none of these read them.
+
+| Change | As strict? |
+|---|---|
+| `lapse-throws-position-to-far-end` | No, as a guard. It passes on the same terms, but a new `EIO` from its appends is now part of its expected failure |
+| `long-outage-costs-only-the-wait` | Its verdict and limits are the same, and it cannot hide a purge. Its file is now mapped and locked, so it no longer covers one that is only cached |
+| `nfs-lock-returns-after-another-holder`, `gateway.py` | Yes, with the manual's new settings |
+| `regrown-volume-revives-groups`, `grow-still-wipes-live-groups`, the format's `growing`, `unprivileged`, `stranger-clears-set-id`, two scripts of a full store and two of a full Ceph | Stricter |

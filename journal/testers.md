@@ -102,3 +102,26 @@ The member's storeys and the commands were not. Nothing was found. Each of these
 | 100 files are opened by handle, before and after another node replaces them | The right bytes, and then `ESTALE` |
 
 Mixed releases and old kernels were not run.
+
+## Testers of 0.5.0, and of the first fixes for 0.6.0
+
+Each tester was a model that had not written the code, and worked for under an hour. Each find has its own file. [The recorder's runs](promise-checks.md#release-050-with-a-fence-agent) are told apart.
+
+| Part | Finds | What held |
+|---|---|---|
+| The core and the gateways | 7. The worst is [a ring's read that overwrites a file](bugs/ring-read-overwrites-mapped-file.md) | About 100,000 calls on contents through 152 rounds of kills and fencings, and a full volume. 24 seeds under a cgroup's reclaim. SMB's locks across two gateways. The checker was not tried on planted bugs |
+| The operator's tools and the servers | 7. The worst is [a rotten directory that lists as empty](bugs/rotten-inode-looks-deleted.md) | 106 forced shutdowns of the store's host. 12,732 appends through faults of three members of etcd. 46 killed repairs. Rot in 28 kinds of block |
+| The recorder, with a fence agent and on devices | 7. The worst is [a holder that outlives a detached node](bugs/holder-outlives-detached-node.md) | 82 runs with 329 faults |
+| The fixes up to b38a0147 | 5, of which a fix had caused [one](bugs/certify-signs-stand-in-address.md) | An upgrade from 0.5.0 under load, with rollbacks and failing agents: 17,168 confirmed calls. Eleven kinds of change by NFS through a fencing. Snapshots on Ceph. Two backups with lists |
+
+These leads were not followed.
+
+| Part | Lead |
+|---|---|
+| Claims | `has_room` grants up to 65,536 claims while 32 blocks are free. Many nodes on a small volume might outgrow the reserve |
+| Not run | Loop images on the volume. A writer's crash with files that have zones. Devices that stall. The sweep passing on in a new era. etcd losing its data during an upgrade |
+| Unmounting | By reading, `umount` exits with 0 even if the node gave up while leaving |
+| Fencing | An agent that hangs on one member keeps its turn for two minutes. On a device, no trace has the `fence` events of docs/trace.md |
+| Repair | After an interrupted repair, the next may think that it has every name, and free an unsure inode that the first would have kept |
+| The store | Rot in the log's checkpoint stops it, and `skip-damaged-log` does not help. Rewriting only a file's rotten sector gave `EIO`. Each was seen once |
+| Backups | `rsync --link-dest` may keep two names linked after they were parted |
