@@ -1,7 +1,7 @@
 +++
 status = "open"
 class = "false-errors"
-issue = "**On a full volume, reading a hole gives `SIGBUS` through a mapping of a handle for reading and writing**, and on a nearly full one it takes room. Open the file read-only."
+issue = "**On a full volume, reading a hole through the page cache gives `SIGBUS` or `ENOSPC` while that node has the file open for reading and writing**, and on a nearly full one it takes room. Read it on another node."
 scripts = ["mapped-hole-cannot-be-read"]
 +++
 
@@ -17,7 +17,7 @@ FUSE does not say whether a fault is a store, and a page that was read can be st
 
 ## What was tried
 
-Plain reads, and all reads through a read-only handle, are spared.
+Reads that bypass the cache are spared. So were those through a read-only handle, until that [lost stores](reader-lets-store-skip-its-room.md).
 
 ## The test
 

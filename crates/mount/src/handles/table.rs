@@ -134,6 +134,8 @@ struct OpenFile {
     known_losses: LossCounts,
     /// How many of its storers had died before its present mappers came.
     storers_outlived: u32,
+    /// The kernel has asked for a page since those came. Any mapping can have it, whoever asked.
+    has_had_pages: bool,
     mappers_killed_at: Option<Instant>,
 }
 
@@ -259,6 +261,9 @@ impl Handles {
     }
 
     pub fn note_fill(&mut self, handle: u64, pages: &Range<u64>) {
+        if let Some(handle) = self.handles.get(&handle) {
+            self.files.entry(handle.inode).and_modify(|file| file.has_had_pages = true);
+        }
         if let Some(it) = self.handles.get_mut(&handle).filter(|it| it.access == Access::Both) {
             let so_far = it.faulted.get_or_insert(pages.clone());
             *so_far = so_far.start.min(pages.start)..so_far.end.max(pages.end);
@@ -493,7 +498,9 @@ impl Handles {
         if file.handles.len() == 1 {
             file.known_losses = counts;
         }
-        if is_first_mapper {
+        file.has_had_pages &= !is_first_mapper;
+        // Whoever has neither had a page nor taken a lock has trusted nothing yet.
+        if is_first_mapper || !file.has_had_pages && file.lockers.handles().next().is_none() {
             file.storers_outlived = counts.of(Loss::DeadStorer);
         }
     }
@@ -527,7 +534,10 @@ impl Handles {
 
     fn locked_and_mapped(&self, inode: InodeId) -> Option<&OpenFile> {
         let is_locked = |file: &&OpenFile| file.lockers.handles().next().is_some();
-        self.files.get(&inode).filter(is_locked).filter(|_| self.has_faulted(inode))
+        self.files
+            .get(&inode)
+            .filter(is_locked)
+            .filter(|file| file.mappable > 0 && file.has_had_pages)
     }
 
     pub fn note_mappers_killed(&mut self, inode: InodeId, dead_storers: u32, at: Instant) {

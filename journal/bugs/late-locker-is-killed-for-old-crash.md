@@ -1,0 +1,25 @@
++++
+status = "fixed"
++++
+
+# A new job was killed for a crash from before it began
+
+## How it showed
+
+An independent tester of the fix found it. Another program on its node had kept the file open for reading and writing, and had never mapped it.
+
+## The cause
+
+[The count of dead storers](lmdb-loses-synced-commits.md) was taken only when the file first became mappable.
+
+## The fix
+
+It is taken again at each open, until the node has had a page of the file or has locked it. By reading, a newcomer is still killed beside an older mapper that [locks nothing](tile-mapper-misses-loss.md).
+
+## The cost
+
+None.
+
+## The test
+
+[`late-locker-is-killed-for-old-crash`](../../tests/bugs/wrong/late-locker-is-killed-for-old-crash.py).
