@@ -1,7 +1,7 @@
 +++
 status = "open"
 class = "false-errors"
-issue = "**On a full volume, reading a hole through the page cache gives `SIGBUS` or `ENOSPC` while that node has the file open for reading and writing**, and on a nearly full one it takes room. Read it on another node."
+issue = "**On a full volume, reading a hole gives `SIGBUS` through a mapping of a handle for reading and writing**, and on a nearly full one it takes room. Open the file read-only."
 scripts = ["mapped-hole-cannot-be-read"]
 +++
 
@@ -9,7 +9,7 @@ scripts = ["mapped-hole-cannot-be-read"]
 
 ## How it shows
 
-It is the price of [faulting a store that would find no room](mapped-store-lost-on-full-volume.md). By reading, `sendfile` through such a handle fails too.
+It is the price of [faulting a store that would find no room](mapped-store-lost-on-full-volume.md). By reading, `sendfile` through such a handle fails too, and before Linux 6.6 so does its `read`.
 
 ## The cause
 
@@ -17,7 +17,7 @@ FUSE does not say whether a fault is a store, and a page that was read can be st
 
 ## What was tried
 
-Reads that bypass the cache are spared. So were those through a read-only handle, until that [lost stores](reader-lets-store-skip-its-room.md).
+Plain reads, and all reads through a read-only handle, are spared.
 
 ## The test
 

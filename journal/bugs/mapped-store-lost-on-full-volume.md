@@ -14,7 +14,7 @@ A hole got its blocks only when its page was written back.
 
 ## The fix
 
-While the volume is short of room, a fill of a file that can be mapped writable gives blocks to its holes first, or fails (`fs::calls::data::holes`).
+While the volume is short of room, a fault through a handle that can be mapped writable gives blocks to its holes first, or fails (`fs::calls::data::holes`).
 It is short with under 1 GiB free for each node, or an eighth of a small volume, or if this node can find no group with room. [A page that came earlier](cached-hole-loses-store.md) still has none.
 
 To do that always would be exact. But FUSE does not say whether a fault is a store, so reading a sparse file would fill it in. That was reasoned about, and not built.

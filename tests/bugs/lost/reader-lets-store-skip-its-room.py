@@ -5,7 +5,7 @@ from tools import *
 SIZE = 2 << 20
 def job():
     view = mmap.mmap(os.open(M[0] + "/frame", os.O_RDWR), SIZE)
-    if not os.environ.get("CONTROL"): subprocess.run(["cat", M[0] + "/frame"], stdout=subprocess.DEVNULL)   # it may get ENOSPC
+    if not os.environ.get("CONTROL"): subprocess.run(["cat", M[0] + "/frame"], stdout=subprocess.DEVNULL, check=True)
     view[:] = b"x" * SIZE
 def main():
     save(M[0] + "/frame", b""), os.truncate(M[0] + "/frame", SIZE); filler = os.open(M[1] + "/filler", os.O_CREAT | os.O_WRONLY)

@@ -6,7 +6,7 @@ def main():
     for step in 64 << 20, 1 << 20, 4096:
         while attempt(os.posix_fallocate, filler, os.fstat(filler).st_size, step) is None: pass
     end = wait(fork(lambda: mmap.mmap(frame, 4096)[0])); print("the reader ended with", end); assert end in (0, -signal.SIGBUS)
-    assert os.pread(frame, 4096, 32 << 20) == bytes(4096)
+    for file in frame, os.open(M[0] + "/frame", os.O_RDONLY): assert os.pread(file, 4096, 32 << 20) == bytes(4096)
     return end != 0
 del M[1:]
 run(main, "--size", "1G")

@@ -85,11 +85,7 @@ fn a_store_that_a_hot_file_has_no_room_for_fails_the_sync_of_every_handle() {
     for file in [&neighbour, &storer] {
         assert_eq!(file.sync_all().unwrap_err().kind(), ErrorKind::StorageFull);
     }
-    let [there, here] = [&other_node, &neighbour].map(|file| {
-        let mut bytes = vec![0; 16 * MIB as usize];
-        file.read_exact_at(&mut bytes, 0).unwrap();
-        bytes
-    });
+    let [there, here] = [1, 0].map(|node| fs::read(farm.on(node, "frame")).unwrap());
     let mut mapped = vec![0; MIB as usize];
     filler.set_len(0).unwrap();
     eventually("the holes find room", seconds(10), || {

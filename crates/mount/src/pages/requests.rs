@@ -46,8 +46,7 @@ impl<F: Operations> FileData<F> {
                 self.retained().note_user(inode, call.thread());
                 self.settle_claim_of_mappers(inode).await?;
             }
-            // Whichever handle asks, a mapping can store to these pages.
-            if !is_ours {
+            if !is_ours && self.handles.borrow().can_map(handle) {
                 Box::pin(self.filesystem.set_room_aside(inode, pages.clone())).await?;
             }
             in_time(self.cache.backlog.has_room()).await?;
