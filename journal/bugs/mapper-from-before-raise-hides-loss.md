@@ -2,7 +2,7 @@
 status = "open"
 class = "lost-data"
 issue = "**After `raise-level`, other nodes are not told of lost stores to pages that were mapped before it.** Restart long-running mappers after the raise."
-races = ["mapper-from-before-raise-hides-loss"]
+no_test_yet = "It needs a cluster at level 14, which only release 0.5.0 can make, and a page that is mapped before `raise-level`."
 +++
 
 # Writable pages from before `raise-level` are in no record
