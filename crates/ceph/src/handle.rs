@@ -39,6 +39,7 @@ struct Link {
     has_snapshots: AtomicBool,
     /// If the image is a snapshot.
     reader: Option<Reader>,
+    image_id: String,
     keys: Keys,
     key: OnceLock<Key>,
     /// As far as librbd is known to reach. It would cut a longer request short, and report success.
@@ -277,8 +278,10 @@ impl CephDisk {
         let size_bytes = image.size_bytes().map_err(failure)?;
         let (key, was_found_fit, state, quieter) = Default::default();
         let (guarded, opening_guarded, has_snapshots) = Default::default();
+        let image_id = image.id().map_err(failure)?;
         let link = Link {
-            keys: Keys::new(&image.pool, &image.id().map_err(failure)?),
+            keys: Keys::new(&image.pool, &image_id),
+            image_id,
             known_bytes: size_bytes.into(),
             settings,
             image,
@@ -410,6 +413,31 @@ impl Disk for CephDisk {
 
     fn bytes_moved(&self) -> u64 {
         self.link.state.lock().bytes_moved
+    }
+
+    fn has_many_servers(&self) -> bool {
+        true
+    }
+
+    fn unanswered_places(&self, age: Duration) -> Vec<u64> {
+        let state = self.link.state.lock();
+        let old = state.open.values().take_while(|it| it.submitted.elapsed() >= age);
+        let objects =
+            |it: &Request| it.range.start >> OBJECT_BITS..it.range.end.div_ceil(1 << OBJECT_BITS);
+        old.filter(|it| it.transfer.is_none())
+            .flat_map(objects)
+            .map(|it| it << OBJECT_BITS)
+            .collect()
+    }
+
+    fn probe_place(&self, address: u64) -> DiskFuture<()> {
+        self.link.aside(move |link| {
+            let object = format!("rbd_data.{}.{:016x}", link.image_id, address >> OBJECT_BITS);
+            match link.image.pool.read(&object, 1) {
+                Err(error) if error.kind() != std::io::ErrorKind::NotFound => Err(failure(error)),
+                Ok(_) | Err(_) => Ok(()),
+            }
+        })
     }
 
     fn silent_for(&self) -> Duration {

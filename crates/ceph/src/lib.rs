@@ -33,8 +33,11 @@ use self::image::{Access, Image};
 use self::pool::Pool;
 use self::readers::Reader;
 
-const OPTIONS: [(&str, &str); 8] = [
+const OPTIONS: [(&str, &str); 10] = [
     ("ms_async_op_threads", "1"),
+    // Writes that wait for room, or for one OSD, would use these limits up and hold the lease back.
+    ("objecter_inflight_ops", "0"),
+    ("objecter_inflight_op_bytes", "0"),
     // By default a client stays with a frozen monitor for 30 s, and can fence nobody meanwhile.
     ("mon_client_ping_interval", "1"),
     ("mon_client_ping_timeout", "3"),
@@ -68,7 +71,7 @@ impl CephSettings {
     fn connect(&self) -> Result<Option<Arc<Pool>>, DiskError> {
         let (Self { user, pool, .. }, file) = (self, self.configuration.display());
         let encryption = self.encrypts.then_some(("ms_client_mode", "secure"));
-        let options = [&fitness::NEEDED_OPTIONS, &OPTIONS, encryption.as_slice()].concat();
+        let options = [&fitness::NEEDED_OPTIONS[..], &OPTIONS, encryption.as_slice()].concat();
         let library = library::load()?;
         if let Err(error) = std::fs::File::open(&self.configuration) {
             return Err(DiskError::Unfit(format!(

@@ -428,7 +428,7 @@ impl Config {
     }
 
     pub fn timing(&self) -> Result<Timing> {
-        self.timing.resolve(self.store.is_none()).context("[timing]")
+        self.timing.resolve(self.device.is_some()).context("[timing]")
     }
 
     pub fn agent(&self) -> Option<AgentSettings> {
@@ -575,7 +575,7 @@ impl Config {
             node_metrics = self.metrics.node_port,
         );
         text += &self.snapshots.commented();
-        text += &self.timing.commented(self.store.is_none());
+        text += &self.timing.commented(self.device.is_some());
         if let Some(Local { nodes, addresses }) = &self.local {
             text += &format!(
                 "\n# `glockworks up` runs the whole cluster on this machine.\n[local]\n\

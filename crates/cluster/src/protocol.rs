@@ -17,6 +17,8 @@ use crate::{Order, View};
 pub const MAX_BODY_BYTES: usize = MAX_FRAME_BYTES - 128;
 /// Far more than a view holds, since each needs a shard to be of any use.
 const MOST_MASTERS: usize = 1024;
+/// When one of the disk's servers fails, every member has a silent place, and all would probe them all.
+pub const MOST_COMPARED_PLACES: usize = 4;
 
 /// The first message to a master.
 #[derive(Debug, Serialize, Deserialize)]
@@ -59,6 +61,10 @@ pub enum ToMaster {
     Plea(u64),
     /// From level 15. Repeated with each pulse, until the view has passed that duty on.
     HandBack(HandBack),
+    /// From level 15. The disk is silent at this address. Repeated for as long as that lasts.
+    CannotReach(u64),
+    /// Answers [`ToMember::TryToReach`].
+    Reached(u64),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -91,6 +97,8 @@ pub enum ToMember {
     RevokedCertificates(Vec<glockworks_net::Serial>),
     /// That member has left cleanly, though the view may not say so yet. From level 15.
     Left(Incarnation),
+    /// From level 15. Another member cannot reach this address of the disk.
+    TryToReach(u64),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

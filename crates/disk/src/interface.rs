@@ -160,6 +160,20 @@ pub trait Disk {
     /// How long the disk has left the oldest open request unanswered. Zero when idle.
     fn silent_for(&self) -> Duration;
 
+    /// Whether one part of the disk can be out of a machine's reach while the rest answers.
+    fn has_many_servers(&self) -> bool {
+        false
+    }
+    /// For such a disk: an address for each server's share of each request that has been on its way for
+    /// `age`, oldest first.
+    fn unanswered_places(&self, _age: Duration) -> Vec<u64> {
+        Vec::new()
+    }
+    /// Ends when the server of `address` has answered a read, which waits for no other request.
+    fn probe_place(&self, _address: u64) -> DiskFuture<()> {
+        Box::pin(futures::future::ready(Ok(())))
+    }
+
     /// Whether the handle has lost its connection, and has yet to make another.
     fn is_reconnecting(&self) -> bool {
         false

@@ -8,7 +8,7 @@ use glockworks_lock::{Incarnation, MasterId};
 use glockworks_runtime::Instant;
 
 use crate::gauge::{Gauge, Grade};
-use crate::protocol::{Pulse, Wish};
+use crate::protocol::{MOST_COMPARED_PLACES, Pulse, Wish};
 use crate::timing::{
     ABANDONED, COMPARISON, CONVALESCENCE, CROWD_PATIENCE, DISK_SILENCE, JUDGEMENT,
     LASTING_SLIGHT_LAG, LASTING_TROUBLE, LATE, NOTICE, PROBATION,
@@ -46,6 +46,10 @@ impl Spell {
         let since = spell.filter(|it| now - it.last < LATE).map_or(now, |it| it.since);
         Self { since, last: now }
     }
+
+    fn has_long_overlapped(self, other: Self) -> bool {
+        self.last.min(other.last) - self.since.max(other.since) >= LASTING_TROUBLE
+    }
 }
 
 /// A member, or a process that would like to be one.
@@ -77,6 +81,10 @@ pub struct Witness {
     flush_stall: Option<Spell>,
     /// Of flushes that have succeeded.
     flushing: Option<Spell>,
+    /// An address at which the disk does not answer it.
+    silent_place: Option<(u64, Spell)>,
+    /// Those of the compared places at which it does.
+    reached: BTreeMap<u64, Spell>,
     /// When it last had each kind of [`Trouble`].
     troubled_at: [Option<Instant>; Trouble::ALL.len()],
     probing: bool,
@@ -124,10 +132,22 @@ impl Witness {
     /// Whether this one has completed one flush after another while `other`'s stood still. Members
     /// report the start and the end of a stall of the whole disk at slightly different times.
     pub fn has_flushed_past(&self, other: &Self) -> bool {
-        let overlap =
-            |(own, its): (Spell, Spell)| own.last.min(its.last) - own.since.max(its.since);
         self.flush_stall.is_none()
-            && self.flushing.zip(other.flush_stall).map(overlap) >= Some(LASTING_TROUBLE)
+            && self
+                .flushing
+                .zip(other.flush_stall)
+                .is_some_and(|(own, its)| own.has_long_overlapped(its))
+    }
+
+    pub fn silent_place(&self, now: Instant) -> Option<u64> {
+        self.silent_place.filter(|(_, spell)| now - spell.last < LATE).map(|(place, _)| place)
+    }
+
+    /// Whether this one has had one answer after another from the place that was silent to `other`.
+    pub fn has_reached_past(&self, other: &Self) -> bool {
+        other.silent_place.is_some_and(|(place, its)| {
+            self.reached.get(&place).is_some_and(|own| own.has_long_overlapped(its))
+        })
     }
 
     pub fn deserves_notice(&self) -> bool {
@@ -165,6 +185,8 @@ pub struct Evidence {
     pub wants_comparison: bool,
     /// A live member's flush has stalled.
     pub wants_flush: bool,
+    /// Addresses of the disk that are silent to live members.
+    pub compared_places: Vec<u64>,
     /// This master has a charge against a live member, and cannot write it in the view.
     pub wants_relief: bool,
 }
@@ -181,6 +203,7 @@ impl Evidence {
             lacked_store_at: None,
             wants_comparison: false,
             wants_flush: false,
+            compared_places: Vec::new(),
             wants_relief: false,
         };
         evidence.follow(view, now);
@@ -243,6 +266,20 @@ impl Evidence {
         }
         let before = std::mem::replace(&mut witness.pulse, pulse);
         witness.pulse.is_news_after(&before) || witness.is_heard(now) != was_heard
+    }
+
+    pub fn cannot_reach(&mut self, member: Incarnation, place: u64, now: Instant) {
+        if let Some(Witness { silent_place, .. }) = self.witnesses.get_mut(&member) {
+            let so_far = silent_place.filter(|it| it.0 == place).map(|it| it.1);
+            *silent_place = Some((place, Spell::prolong(so_far, now)));
+        }
+    }
+
+    pub fn reached(&mut self, member: Incarnation, place: u64, now: Instant) {
+        if let Some(Witness { reached, .. }) = self.witnesses.get_mut(&member) {
+            reached.insert(place, Spell::prolong(reached.get(&place).copied(), now));
+            reached.retain(|place, _| self.compared_places.contains(place));
+        }
     }
 
     pub fn blame(&mut self, member: Incarnation, cause: Cause, now: Instant) {
@@ -343,6 +380,8 @@ impl Evidence {
         self.wants_comparison =
             live().any(|it| it.disk_link_bad_since.is_some_and(|since| now - since < COMPARISON));
         self.wants_flush = live().any(|it| it.is_heard(now) && it.pulse.has_stalled_flush);
+        self.compared_places =
+            live().filter_map(|it| it.silent_place(now)).take(MOST_COMPARED_PLACES).collect();
         let has_lapsed = |(_, at): (Cause, Instant)| (LATE..2 * LATE).contains(&(now - at));
         self.wants_relief = live().any(|it| it.is_heard(now) && it.blamed.is_some_and(has_lapsed));
         let patient = passed / CROWD_PATIENCE;

@@ -139,14 +139,22 @@ impl Hearing<'_> {
         witness.has_a_bad_disk_link(self.now) && self.stands_out(member, Trouble::Disk, self.live())
     }
 
-    /// A member that has not flushed lately may be stalled too, so only proof counts here.
-    fn stalls_alone(&self, member: Incarnation, witness: &Witness) -> bool {
+    /// A member that has not tried lately may be in the same trouble, so only proof counts here.
+    fn most_others_prove(&self, member: Incarnation, proves: impl Fn(&Witness) -> bool) -> bool {
         let others = || self.live().filter(|&(id, _)| id != member);
-        let unproven = || others().filter(|(_, other)| !other.has_flushed_past(witness));
+        let unproven = others().filter(|(_, other)| !proves(other));
+        unproven.count() * 3 <= others().count() && others().next().is_some()
+    }
+
+    fn stalls_alone(&self, member: Incarnation, witness: &Witness) -> bool {
         witness.pulse.has_stalled_flush
             && witness.is_heard(self.now)
-            && unproven().count() * 3 <= others().count()
-            && others().next().is_some()
+            && self.most_others_prove(member, |other| other.has_flushed_past(witness))
+    }
+
+    fn is_cut_off_alone(&self, member: Incarnation, witness: &Witness) -> bool {
+        witness.silent_place(self.now).is_some()
+            && self.most_others_prove(member, |other| other.has_reached_past(witness))
     }
 
     /// Whether it might only hold the others up until it was fenced. This goes by what members say
@@ -285,6 +293,7 @@ impl Hearing<'_> {
             let slow_if = |is_bad: bool| is_bad.then_some(Cause::SlowLink);
             let conviction = (witness.conviction(self.evidence.timing, self.now))
                 .or_else(|| slow_if(self.has_a_bad_disk_link(member, witness)))
+                .or_else(|| self.is_cut_off_alone(member, witness).then_some(Cause::LostDisk))
                 .or_else(|| self.stalls_alone(member, witness).then_some(Cause::StalledFlushes));
             let suspicion = witness
                 .suspicion(self.evidence.timing)

@@ -184,6 +184,10 @@ fn handle(server: &Server, state: &mut State, member: Incarnation, message: ToMa
                 server.news.notify_one();
             }
         }
+        ToMaster::CannotReach(place) => {
+            state.evidence.cannot_reach(member, place, server.clock.now())
+        }
+        ToMaster::Reached(place) => state.evidence.reached(member, place, server.clock.now()),
         ToMaster::Confirm(number) => {
             state.links.entry(member).and_modify(|link| link.confirm = Some(number));
             server.news.notify_one();
@@ -217,6 +221,9 @@ fn echo(state: &mut State, member: Incarnation) {
     let Evidence { wants_comparison, wants_flush, wants_relief, .. } = *evidence;
     let echo = Echo { epoch: view.epoch, grade, wants_comparison, wants_flush, wants_relief };
     links[&member].send(&ToMember::Echo(echo));
+    for &place in evidence.compared_places.iter().filter(|_| view.level >= LEVEL_OF_0_6) {
+        links[&member].send(&ToMember::TryToReach(place));
+    }
 }
 
 /// Reads every link once in a pulse, and those in trouble as often as they are probed.

@@ -306,3 +306,24 @@ fn the_level_rises_only_on_an_order_that_all_can_obey_and_then_keeps_old_builds_
     assert_eq!(farm.view.level, new.levels.newest);
     assert_eq!(Vec::from_iter(farm.view.members.keys().map(|it| it.0)), [0, 1, 3]);
 }
+
+#[test]
+fn a_silent_place_condemns_a_member_only_if_the_others_keep_reaching_that_same_place() {
+    let mut farm = Farm::of(4);
+    let mut pass = |pulses: u32, silent: u64, reached: Option<u64>| {
+        for _ in 0..pulses {
+            for (_, evidence) in &mut farm.masters {
+                evidence.cannot_reach(Incarnation(0), silent, farm.now);
+                for (member, place) in (1..4).filter_map(|member| Some(member).zip(reached)) {
+                    evidence.reached(Incarnation(member), place, farm.now);
+                }
+            }
+            farm.pass(0.5, no_link, nobody);
+        }
+        farm.dead()
+    };
+    assert_eq!(pass(60, 512, None), [], "the server is silent to all");
+    assert_eq!(pass(3, 512, Some(512)), [], "one hears of its return a little late");
+    assert_eq!(pass(60, 1024, Some(512)), [], "another part is still away");
+    assert_eq!(pass(5, 1024, Some(1024)), [(0, Cause::LostDisk)]);
+}

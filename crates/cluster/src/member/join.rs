@@ -15,9 +15,10 @@ use glockworks_runtime::{Tasks, now, random, sleep, timeout};
 use tokio::sync::Notify;
 
 use super::power::PowerCut;
+use super::reach::outwait_silence;
 use super::{
     Anchor, Calling, Calls, Core, Duties, Fencer, Flushes, Health, Hindsight, Lease, Life, Locking,
-    Locks, Masters, Member, Notices, Recovery, Register, Standing,
+    Locks, Masters, Member, Notices, Reach, Recovery, Register, Standing,
 };
 use crate::gauge::Grade;
 use crate::ledger::{self, Ledger, Use};
@@ -63,6 +64,8 @@ pub struct Environment {
     /// When the last incarnation ended. If so, the next is not admitted until they have proved
     /// themselves, or a bad link would cost the farm one fencing after another.
     pub had_troubled_links: Rc<Cell<bool>>,
+    /// Likewise, a place on the disk that was silent to it.
+    pub silent_place: Rc<Cell<Option<u64>>>,
     /// The first incarnation finds this out, and later ones may be given the fencings.
     pub power_cut: Rc<Cell<Option<PowerCut>>>,
     /// While this is true, the machine's kernel may have pages that nothing can take back. The member
@@ -88,6 +91,7 @@ impl Environment {
             trace: None,
             observer,
             had_troubled_links,
+            silent_place: Rc::default(),
             power_cut,
             has_unreachable_cache: Rc::new(|| false),
         }
@@ -269,6 +273,9 @@ impl Member {
         if settings.slots > ledger::capacity(&*disk) {
             return Err(JoinError::TooManySlots(settings.slots));
         }
+        if let Some(place) = environment.silent_place.get() {
+            outwait_silence(&*disk, place, &settings.name).await?;
+        }
         refuse_old_disk(environment, &*disk, &view, settings.slots).await?;
         let incarnation = view.era.incarnation(random());
         registered.set(Some((Rc::clone(&disk), Key(incarnation.0))));
@@ -310,6 +317,7 @@ impl Member {
             masters: Masters::new(),
             lease: Lease::new(lease_disk, settings.timing),
             flushes: Flushes::default(),
+            reach: Reach::default(),
             tasks: Tasks::default(),
         });
         let core = Core::build_on(life, ClientSettings { trace_modes, ..settings.locks });
@@ -320,6 +328,9 @@ impl Member {
         core.tasks.spawn(Rc::clone(&core).send_pulses());
         core.tasks.spawn(Rc::clone(&core).search_for_masters());
         core.tasks.spawn(Rc::clone(&core.standing).watch_links());
+        if core.disk.has_many_servers() {
+            core.tasks.spawn(Rc::<Life>::clone(&core).watch_reach());
+        }
         core.tasks.spawn(Rc::clone(&core.standing).renew_lease());
         core.tasks.spawn(Rc::clone(&core.standing).keep_anchored());
         core.tasks.spawn(Rc::clone(&core.standing).run_demotes());

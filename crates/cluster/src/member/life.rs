@@ -9,7 +9,7 @@ use glockworks_lock::Incarnation;
 use glockworks_runtime::{Tasks, sleep};
 use tokio::sync::Notify;
 
-use super::{Environment, Flushes, Lease, Masters};
+use super::{Environment, Flushes, Lease, Masters, Reach};
 use crate::view::Candidate;
 use crate::{Timing, TraceEvent, View};
 
@@ -36,6 +36,7 @@ pub(super) struct Life {
     pub masters: Masters,
     pub lease: Lease,
     pub flushes: Flushes,
+    pub reach: Reach,
     pub tasks: Tasks,
 }
 

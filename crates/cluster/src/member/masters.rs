@@ -330,6 +330,7 @@ impl Core {
                 },
                 ToMember::Echo(echo) => self.note_echo(master, echo),
                 ToMember::Probe(_) => {}
+                ToMember::TryToReach(place) => self.probe_for_comparison(place),
                 ToMember::RevokedCertificates(serials) => {
                     if let Some(revoked) = self.environment.network.revoked() {
                         revoked.add(serials);

@@ -10,7 +10,7 @@
 //! | `Standing` | `health` (grading the links), `lease`, `bridge`, `anchor` (the ledger), `holding` |
 //! | `Locking` | `locks`, `records`, `inspect` |
 //! | `Calling` | `calls`, `peers` |
-//! | `Life` | `life`, `flushes` |
+//! | `Life` | `life`, `flushes`, `reach` |
 
 mod anchor;
 mod bridge;
@@ -31,6 +31,7 @@ mod masters;
 mod notices;
 mod peers;
 mod power;
+mod reach;
 mod records;
 mod standing;
 mod turns;
@@ -63,6 +64,7 @@ pub use self::locks::{Holder, Keeper, LongJob};
 use self::locks::{Locking, Locks};
 use self::masters::Masters;
 use self::notices::Notices;
+use self::reach::Reach;
 pub use self::records::{RecordCall, RecordLocks};
 use self::standing::Standing;
 use crate::observer::Observer;

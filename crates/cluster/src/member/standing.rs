@@ -44,6 +44,7 @@ impl Standing {
             tracing::warn!(node, member, reason, "this incarnation is over");
             self.trace(TraceEvent::Over);
             self.environment.had_troubled_links.set(self.has_troubled_links());
+            self.environment.silent_place.set(self.reach.silent_place());
             self.stop(reason);
         }
     }

@@ -142,12 +142,15 @@ pub fn nodes(
 }
 
 fn describe_node(slot: u32, summary: &Summary) -> (State, String) {
+    let silence = span(milliseconds(summary.disk_silent_for));
     if summary.lease_left.is_zero() {
-        let silence = span(milliseconds(summary.disk_silent_for));
         return (
             State::Paused,
             format!("it has no lease; the disk has not answered for {silence}"),
         );
+    }
+    if summary.disk_silent_for >= glockworks_cluster::timing::DISK_SILENCE {
+        return (State::Paused, format!("the disk has left a request unanswered for {silence}"));
     }
     let (lease, locks) =
         (span(milliseconds(summary.lease_left)), HumanCount(summary.locks.cached_locks));
