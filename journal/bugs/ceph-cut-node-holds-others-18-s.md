@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**A node that loses Ceph holds the others up for 18 s**, in place of 6."
-scripts = ["ceph-cut-node-holds-others-18-s"]
+status = "fixed"
 +++
 
 # A node that loses Ceph holds the others up for 18 s
@@ -18,10 +15,11 @@ Right: a node that is cut off from the disk is fenced after 6 s (P72), and the o
 
 By reading: `Config::timing` (crates/cli/src/config.rs) gives the SAN's default `disk_silence` to every disk that is not the block store. With CONTROL=1 the documented default, 6, is written in the configuration.
 
-## What was tried
+## The fix
 
-Nothing yet.
+Only a `[device]` gets the longer default. A frozen OSD fences nobody, since all leases lie in one object and stall together, and [no lease waits behind data](ceph-held-writes-fence-node.md) any more.
+The cost is that a node which alone loses Ceph for 6 to 18 s is now fenced, as the documents always said.
 
 ## The test
 
-[`ceph-cut-node-holds-others-18-s`](../../tests/bugs/stuck/ceph-cut-node-holds-others-18-s.py) is expected to fail.
+[`ceph-cut-node-holds-others-18-s`](../../tests/bugs/stuck/ceph-cut-node-holds-others-18-s.py).

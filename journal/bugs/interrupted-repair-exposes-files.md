@@ -33,4 +33,4 @@ It costs three more flushes in a repair.
 
 ## The test
 
-[`interrupted-repair-exposes-files`](../../tests/bugs/users/interrupted-repair-exposes-files.py). The first and the third lead have tests in `crates/format/tests/format/repairing.rs`.
+[`interrupted-repair-exposes-files`](../../tests/bugs/users/interrupted-repair-exposes-files.py). It checks the second lead too. The others have tests in `crates/format/tests/format/repairing.rs`.

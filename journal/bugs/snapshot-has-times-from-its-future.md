@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "wrong-data"
-issue = "**A hot directory in a snapshot can have another time at each mount**."
-races = ["snapshot-has-times-from-its-future"]
+status = "fixed"
 +++
 
 # A hot directory in a snapshot can have another time at each mount
@@ -21,10 +18,10 @@ By reading: the snapshot's node takes in the intents that the copy holds. For on
 `stamp_late` beside it gives a time that depends on the order in which the slots deliver.
 With CONTROL=1 each node writes in a directory of its own.
 
-## What was tried
+## The fix
 
-Nothing yet.
+On a snapshot, a directory that takes intents in gets the latest time that any of them has, and at least a nanosecond more than it had stored. That depends neither on the clock nor on their order. It costs a few bytes of memory for each such directory.
 
 ## The test
 
-[`snapshot-has-times-from-its-future`](../../tests/bugs/wrong/snapshot-has-times-from-its-future.py) shows it only in some runs.
+[`snapshot-has-times-from-its-future`](../../tests/bugs/wrong/snapshot-has-times-from-its-future.py).

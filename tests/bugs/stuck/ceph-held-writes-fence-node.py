@@ -14,17 +14,20 @@ def call_full_at(share: str) -> None:
     for level in "nearfull", "backfillfull", "full": ceph("osd", f"set-{level}-ratio", share)
 
 
+def store() -> None:
+    view = mmap.mmap(os.open(M[0] + "/cache", os.O_RDWR), 0); assert set(view[::PLACES.step]) == set(b"o")
+    os.kill(os.getpid(), signal.SIGSTOP)
+    view[::PLACES.step] = b"n" * len(PLACES); attempt(view.flush)
+
+
 def main() -> bool:
     save(M[0] + "/cache", b"o" * PLACES.stop)
-    view = mmap.mmap(os.open(M[0] + "/cache", os.O_RDWR), 0)
     until(lambda: gw("snapshot", "create", "monday", "--config", DIR).returncode == 0)
-    assert set(view[::PLACES.step]) == set(b"o")
+    storer = fork(store); os.waitpid(storer, os.WUNTRACED)
     call_full_at("0.001"), until(lambda: "full" in ceph("osd", "pool", "ls", "detail")), time.sleep(3)
-
-    def store() -> None: view[::PLACES.step] = b"n" * len(PLACES); attempt(view.flush)
-    storer = fork(store); time.sleep(21)
-    print(*logged("marked dead"), gw("status", "--config", DIR).stdout, sep="\n")
-    if logged("marked dead"): return True
+    os.kill(storer, signal.SIGCONT), time.sleep(21)
+    if verdicts := logged("marked dead"): print(*verdicts, sep="\n"); return True
+    assert "unanswered" in gw("status", "--config", DIR).stdout
     assert os.waitpid(storer, os.WNOHANG) == (0, 0), "the writes are held"
     call_full_at("0.95"), wait(storer)
     assert set(open(M[1] + "/cache", "rb").read()[::PLACES.step]) == set(b"n")

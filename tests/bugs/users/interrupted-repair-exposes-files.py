@@ -32,11 +32,13 @@ def main():
     private, root = (os.stat(M[0] + name).st_ino % 2**41 * 512 for name in ("/private", ""))
     assert next(filter(None, (attempt(os.mknod, f"{M[0]}/many/{n}") for n in itertools.count()))) == "ENOSPC"
     leave_only_the_store(), rot(private + 100, b"rot")
-    assert repair_through_relay(lambda address: address == root and not is_control) == (0 if is_control else -signal.SIGKILL)
+    written = []
+    assert repair_through_relay(lambda address: written.append(address) or address == root and not is_control) == (0 if is_control else -signal.SIGKILL)
     again = gw("fsck", "--config", DIR, "--repair", "--yes", "--fence-crashed"); print(again.stdout), again.check_returncode()
     start(); [rescued] = glob.glob(M[0] + "/lost+found-*")
     is_read = wait(fork(lambda: int(attempt(lambda: open(rescued).read()) == "secret"), user=54321)) == 1
     print(f"{rescued} has mode {os.stat(rescued).st_mode & 0o777:o}; another user reads it: {is_read}")
-    return is_read
+    print("the first writes went to", written[:2])                # the superblocks, whose flag keeps nodes out
+    return is_read or written[:2] != [60 << 10, 0]
 del M[1:]
 run(main, "--size", "1G", "--no-tls")

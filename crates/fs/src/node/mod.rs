@@ -74,7 +74,7 @@ impl Node {
             geometry: geometry.allowing_growth(),
             settings,
             storage: Storage::new(member.disk(), geometry, &settings),
-            space: Space::new(&geometry, member.slot()),
+            space: Space::new(&geometry, member.slot(), settings.is_snapshot),
             member,
             tasks: Tasks::default(),
             pool: InodePool::new(),

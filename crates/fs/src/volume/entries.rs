@@ -1,5 +1,7 @@
 //! The directory's half of a change to a name.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -144,7 +146,7 @@ pub(crate) fn stamp_grant(change: &mut Transaction, parent: InodeId, count: u64)
     let stored = change.inode_mut(parent)?;
     if stored.claims_granted() < count {
         stored.set_claims_granted(count);
-        touch(stored);
+        stamp_late(change, parent, None)?;
     }
     Ok(())
 }
@@ -156,19 +158,31 @@ pub(crate) fn take_in(change: &mut Transaction, parent: InodeId, intent: &NameCh
     }
     match intent.stamp {
         Stamp::Granted(count) => stamp_grant(change, parent, count),
-        Stamp::Due(made) => {
-            change.inode_mut(parent).map(|stored| stamp_late(stored, Duration::from_nanos(made)))
-        }
+        Stamp::Due(made) => stamp_late(change, parent, Some(Duration::from_nanos(made))),
     }
 }
 
-/// The times must change, and not to the future, whatever the sender's clock said.
-fn stamp_late(stored: &mut Inode, made: Duration) {
+/// The time that each directory had before it took in any intent.
+pub(crate) type StoredTimes = RefCell<BTreeMap<InodeId, Duration>>;
+
+/// The times must change, and not to the future, whatever the sender's clock said. In a snapshot they
+/// must depend neither on the clock nor on the order of the intents, so that every mount shows the same.
+fn stamp_late(change: &mut Transaction, parent: InodeId, made: Option<Duration>) -> Step<()> {
+    const TICK: Duration = Duration::from_nanos(1);
+    let (space, stored) = (change.space, change.inode_mut(parent)?);
     let changed = Duration::from_secs(stored.changed.seconds.get().max(0) as u64)
         + Duration::from_nanos(stored.changed.nanoseconds.get().into());
-    let time = made.max(changed + Duration::from_nanos(1)).min(wall_clock());
+    let time = match (&space.stored_times, made) {
+        (Some(times), made) => {
+            let first = *times.borrow_mut().entry(parent).or_insert(changed);
+            changed.max(first + TICK).max(made.unwrap_or_default())
+        }
+        (None, Some(made)) => made.max(changed + TICK).min(wall_clock()),
+        (None, None) => wall_clock(),
+    };
     stored.modified = Time::new(time.as_secs() as i64, time.subsec_nanos());
     stored.changed = stored.modified;
+    Ok(())
 }
 
 pub(crate) fn check_name(name: &[u8]) -> Result<()> {

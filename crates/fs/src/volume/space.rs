@@ -13,6 +13,7 @@ use glockworks_format::{BlockKind, Blocks, BlocksMut, Geometry, GroupHeader, Pla
 
 use super::backing::Backing;
 use super::claimed::Rolls;
+use super::entries::StoredTimes;
 use super::reaping::Reaping;
 use super::shortage::{Search, Shortage};
 use super::{Step, Stop, Transaction, Want};
@@ -68,10 +69,12 @@ pub(crate) struct Space {
     pub(crate) rolls: Rolls,
     /// Once this commit is durable, so is every claimant, and every name that is not claimed.
     pub(crate) last_footing: Cell<u64>,
+    /// Only on a snapshot.
+    pub(crate) stored_times: Option<StoredTimes>,
 }
 
 impl Space {
-    pub(crate) fn new(geometry: &Geometry, slot: u32) -> Self {
+    pub(crate) fn new(geometry: &Geometry, slot: u32, is_snapshot: bool) -> Self {
         // Reversing the bits spreads any number of slots evenly over the volume.
         let home = (u64::from(slot.reverse_bits()) * u64::from(geometry.groups())) >> 32;
         Self {
@@ -90,6 +93,7 @@ impl Space {
             reaper: Reaping::default(),
             rolls: Rolls::default(),
             last_footing: Cell::default(),
+            stored_times: is_snapshot.then(StoredTimes::default),
         }
     }
 
