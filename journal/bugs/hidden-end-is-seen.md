@@ -1,7 +1,7 @@
 +++
 status = "open"
 class = "wrong-data"
-issue = "**`stat` or `SEEK_END` gives 2^62** if its thread stands still as the node's lease ends, because the daemon is paused or cut off, or the disk has been away for 30 s. Call it again."
+issue = "**`stat` or `SEEK_END` gives 2^62** if its thread stands still as the node's lease ends, because the daemon is paused or cut off, or the disk has been away for 30 s. Call it again. This is left only where all nodes share one machine and have no fence agent, as under `glockworks up`."
 races = ["hidden-end-is-seen"]
 +++
 
@@ -60,6 +60,10 @@ Two stories in `followers.rs` changed, and both fail on the old code:
 | `a_caller_that_is_starved_anywhere_causes_no_early_end` | Its reads may fail | They must succeed |
 
 A second reader checked this. The bound on the wait is looser, as the decision requires, and the demand on the answers is stricter.
+
+## How far the cure has got
+
+[It is cured](../no-lock-moves-without-proof.md) on every farm that has a fence agent, or several machines. The same cure for `glockworks up` is built, but not yet turned on.
 
 ## The test
 

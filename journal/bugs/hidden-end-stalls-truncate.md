@@ -1,7 +1,7 @@
 +++
 status = "open"
 class = "hangs"
-issue = "**A truncate, and a fault on the page that it cuts, can wait for each other** if their node goes without its lease just then. The fault gets `SIGBUS` after 25 s, and the truncate then ends. Do not shorten a file while programs on the same node use its last page."
+issue = "**A truncate, and a fault on the page that it cuts, can wait for each other** if their node goes without its lease just then. The fault gets `SIGBUS` after 25 s, and the truncate then ends. Do not shorten a file while programs on the same node use its last page. This is left only where all nodes share one machine and have no fence agent, as under `glockworks up`."
 scripts = ["hidden-end-stalls-truncate"]
 +++
 
@@ -35,6 +35,10 @@ None of these was built.
 | Answer the truncate with the kernel's own size, and lower that by a `stat` of ours, which sets no flag | The truncate would return first. `FIONREAD` would then give the old size, and a wrong answer is worse than a wait |
 
 The first is the one to build. A cure for all handles would have to keep the faulting thread back until the truncate has had the page.
+
+## How far the cure has got
+
+[It is cured](../no-lock-moves-without-proof.md) on every farm that has a fence agent, or several machines. The same cure for `glockworks up` is built, but not yet turned on.
 
 ## The test
 

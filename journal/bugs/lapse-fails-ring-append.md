@@ -1,7 +1,7 @@
 +++
 status = "open"
 class = "false-errors"
-issue = "**An append through an `io_uring` gives `EAGAIN` in a pause of 3 s**. Send it again."
+issue = "**An append through an `io_uring` gives `EAGAIN` in a pause of 3 s**. Send it again. This is left only where all nodes share one machine and have no fence agent, as under `glockworks up`."
 scripts = ["lapse-fails-ring-append"]
 +++
 
@@ -26,6 +26,10 @@ With CONTROL=1 each pause lasts for 0.5 s.
 ## What was tried
 
 Nothing yet.
+
+## How far the cure has got
+
+[It is cured](../no-lock-moves-without-proof.md) on every farm that has a fence agent, or several machines. The same cure for `glockworks up` is built, but not yet turned on.
 
 ## The test
 

@@ -1,7 +1,7 @@
 +++
 status = "open"
 class = "false-errors"
-issue = "**An append in a pause of 3 s gives `EIO`**, if its node has the file open for reading too. Try it again."
+issue = "**An append in a pause of 3 s gives `EIO`**, if its node has the file open for reading too. Try it again. This is left only where all nodes share one machine and have no fence agent, as under `glockworks up`."
 scripts = ["lapse-throws-position-to-far-end"]
 +++
 
@@ -28,6 +28,10 @@ With CONTROL=1 the pause lasts for 0.6 s.
 ## What was tried
 
 [A write at a hidden end now fails](hidden-end-makes-huge-file.md), so the position stays right, and a false `EIO` is left. The script asserted that the appends succeed. It now takes their `EIO` for the bug, and passes on the same terms as before.
+
+## How far the cure has got
+
+[It is cured](../no-lock-moves-without-proof.md) on every farm that has a fence agent, or several machines. The same cure for `glockworks up` is built, but not yet turned on.
 
 ## The test
 

@@ -2,7 +2,7 @@
 status = "open"
 class = "wrong-data"
 grave = true
-issue = "**With `fence_agent = \"none\"`, programs on a failed machine can read old data,** through mappings, `sendfile`, `FIONREAD` and `getcwd`. That lasts for seconds after a freeze, a suspend or a cut link, and for good if the node's three processes are killed together or root aborts its mount. Configure a fence agent that cuts the power."
+issue = "**With `fence_agent = \"none\"`, programs on a failed machine can read old data,** through mappings, `sendfile`, `FIONREAD` and `getcwd`. That lasts for seconds after a freeze, a suspend or a cut link, and for good if the node's three processes are killed together or root aborts its mount. Configure a fence agent that cuts the power. This is left only where all nodes share one machine and have no fence agent, as under `glockworks up`."
 scripts = ["frozen-machine-stale-mapping"]
 races = ["killed-node-stale-mapping", "big-cache-stale-mapping", "aborted-connection-stale-mapping", "locked-page-keeps-old-end", "dead-mount-gives-old-fionread", "getcwd-on-fenced-node", "user-leaves-node-unwatched"]
 +++
@@ -26,6 +26,10 @@ A farm says `fence_agent = "none"`, as `glockworks up` does, or `cuts_power = fa
 
 The kernel gives each of these answers without asking the file system, and nothing on the machine can be relied on to run first. Each linked file has what was tried.
 Only the loss of power is certain, which is why [a farm must now choose this by name](../no-lock-leaves-a-machine-with-power.md).
+
+## How far the cure has got
+
+[It is cured](../no-lock-moves-without-proof.md) on every farm that has a fence agent, or several machines. The same cure for `glockworks up` is built, but not yet turned on.
 
 ## The tests
 

@@ -14,14 +14,13 @@ Right: a snapshot never changes (P170). It is the volume at one instant, so noth
 
 ## The cause
 
-By reading: the snapshot's node takes in the intents that the copy holds. For one whose grant had not been committed, `stamp_grant` (crates/fs/src/volume/entries.rs) calls `touch`, which reads the clock.
-`stamp_late` beside it gives a time that depends on the order in which the slots deliver.
-With CONTROL=1 each node writes in a directory of its own.
+Each mount of a snapshot takes in the intents that the copy holds. For one whose grant had not been committed, that read the clock. For a reserved name, the time depended on the order in which the slots delivered.
 
 ## The fix
 
-On a snapshot, a directory that takes intents in gets the latest time that any of them has, and at least a nanosecond more than it had stored. That depends neither on the clock nor on their order. It costs a few bytes of memory for each such directory.
+In a snapshot, each intent that the directory's times do not yet account for moves them on by one nanosecond. So they still change with the names, and depend on neither the clock nor any order.
+They can be a second or two older than the directory's last change.
 
 ## The test
 
-[`snapshot-has-times-from-its-future`](../../tests/bugs/wrong/snapshot-has-times-from-its-future.py).
+[`snapshot-has-times-from-its-future`](../../tests/bugs/wrong/snapshot-has-times-from-its-future.py) shows it on release 0.5.0. It is a race.

@@ -46,7 +46,11 @@ impl Wiring {
         let open_disk: OpenDisk = match (&config.device, config.ceph_client()) {
             (_, Some(client)) => Rc::new(move || client.open()),
             (Some(device), None) => {
-                let client = DeviceClient::new(device.path.clone(), device.fencing);
+                let client = DeviceClient::new(
+                    device.path.clone(),
+                    device.fencing,
+                    glockworks_format::PLACE_OF_VOLUME_ID,
+                );
                 Rc::new(move || client.open())
             }
             (None, None) => {
@@ -173,8 +177,13 @@ impl Wiring {
                 "{name} could not be fenced; list it under [fence_agent.machines]"
             );
             environment.fence_agent = Some(Rc::new(CommandAgent::new(agent)));
-            settings.origin = Some(Origin::new(boot()?));
         }
+        let boot = boot()?;
+        let neighbours = glockworks_mount::LocalMounts::open(self.config.cluster_id, boot);
+        environment.neighbours = neighbours.ok().map(|it| Rc::new(it) as _);
+        // A farm on one machine that has no agent goes by its leases: see journal/bugs/no-fence-agent.md.
+        let gives_proof = environment.fence_agent.is_some() || !ip.is_loopback();
+        settings.origin = gives_proof.then(|| Origin::new(boot));
         Ok((environment, settings))
     }
 }

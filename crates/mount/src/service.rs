@@ -150,7 +150,7 @@ impl Service {
         handles.exposure.keep_mark(mount_point, connection, &self.cache.at_risk)?;
         handles.inherit(&legacy);
         handles.review_exposure(|_| true);
-        handles.exposure.replace_the_last(mount_point, &legacy)?;
+        handles.exposure.replace_the_last(mount_point, legacy)?;
         handles.locked.keep_for(mount_point, connection);
         Ok(())
     }
@@ -262,8 +262,11 @@ impl Service {
         }
 
         tracing::info!("unmounting");
-        let was_asked = outcome.is_ok();
+        let (was_asked, is_in_use) = (outcome.is_ok(), !unmounted);
         let leave = async {
+            if is_in_use {
+                session.note_holders().await;
+            }
             if was_asked {
                 detach.await;
             }

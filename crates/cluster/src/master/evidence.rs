@@ -1,7 +1,7 @@
 //! What one master has seen of each member. Pure; times are from an attentive clock.
 
-use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use glockworks_lock::{Incarnation, MasterId};
@@ -56,6 +56,8 @@ impl Spell {
 #[derive(Default)]
 pub struct Witness {
     pub candidate: Option<Candidate>,
+    /// Where its last connection came from.
+    source: Option<IpAddr>,
     pub pulse: Pulse,
     pub handed_back: BTreeMap<Duty, HandBack>,
     /// An operator wants it fenced.
@@ -176,6 +178,8 @@ pub struct Evidence {
     pub timing: Timing,
     /// Every member of the view, and every other process that is connected.
     witnesses: BTreeMap<Incarnation, Witness>,
+    /// Those that the view has yet to record.
+    pub proofs: BTreeSet<Duty>,
     ticked_at: Instant,
     /// The view's `disk_serial`, and when it last moved.
     sign_of_life: (u64, Instant),
@@ -197,6 +201,7 @@ impl Evidence {
             me,
             timing,
             witnesses: BTreeMap::new(),
+            proofs: BTreeSet::new(),
             ticked_at: now,
             sign_of_life: (view.disk_serial, now),
             last_served_at: None,
@@ -219,6 +224,7 @@ impl Evidence {
             self.witnesses.entry(member).or_default().is_member = true;
         }
         self.witnesses.retain(|_, witness| witness.linked || witness.is_member);
+        self.proofs.retain(|&duty| view.lacks_proof(duty));
         if view.disk_serial != self.sign_of_life.0 {
             self.sign_of_life = (view.disk_serial, now);
         }
@@ -229,6 +235,14 @@ impl Evidence {
         witness.candidate = Some(candidate);
         witness.linked = true;
         witness.refused = false;
+    }
+
+    pub fn note_source(&mut self, member: Incarnation, source: IpAddr) {
+        self.witnesses.entry(member).or_default().source = Some(source);
+    }
+
+    pub fn has_come_from(&self, member: Incarnation, machine: IpAddr) -> bool {
+        self.witnesses.get(&member).is_some_and(|it| it.source == Some(machine))
     }
 
     pub fn gauge(&mut self, member: Incarnation) -> &mut Gauge {
@@ -316,6 +330,10 @@ impl Evidence {
         self.witnesses.get(&member).is_some_and(|witness| {
             witness.is_heard(now) && witness.disk_silence + lease < self.timing.disk_silence
         })
+    }
+
+    pub fn note_proof(&mut self, duty: Duty, view: &View) {
+        self.proofs.extend(view.lacks_proof(duty).then_some(duty));
     }
 
     pub fn has_left(&self, member: Incarnation) -> bool {

@@ -9,11 +9,11 @@ use glockworks_net::{Connection, LEVEL_OF_0_6, Revoked, Sender, Serial, full_siz
 use glockworks_runtime::{now, random, sleep, timeout, yield_now};
 
 use super::{Evidence, Server, State};
-use crate::View;
 use crate::gauge::{Gauge, SlightDelay};
 use crate::protocol::{Echo, Opening, ToMaster, ToMember, Wish};
 use crate::store::bounded;
 use crate::timing::{ABANDONED, PROBING, PULSE};
+use crate::{Duty, View};
 
 /// After this many messages with no pulse, the other connections get a turn. The pulse may be
 /// seconds behind in the same stream, so the messages stand in for it, at both ends.
@@ -107,6 +107,7 @@ pub async fn serve(server: Rc<Server>, connection: Connection) {
         unlink(state, member);
         state.links.insert(member, link);
         state.evidence.linked(member, candidate);
+        state.evidence.note_source(member, peer.ip());
         if is_on_trial && !state.view.members.contains_key(&member) {
             *state.evidence.gauge(member) = Gauge::on_trial();
         }
@@ -184,6 +185,7 @@ fn handle(server: &Server, state: &mut State, member: Incarnation, message: ToMa
                 server.news.notify_one();
             }
         }
+        ToMaster::ServedNothing => state.evidence.note_proof(Duty::Fence(member), &state.view),
         ToMaster::CannotReach(place) => {
             state.evidence.cannot_reach(member, place, server.clock.now())
         }
