@@ -13,7 +13,9 @@ def alive(pids):
 def main():
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0)), stop("node-0")
     for turn in range(8):
-        machine = start_traced("node-0"); save(M[1] + "/f", bytes(8))
+        machine = start_traced("node-0")
+        assert attempt(save, M[1] + "/f", bytes(8)) in [None, "EIO"][:turn + 1]   # one sync may report what the last kill lost
+        save(M[1] + "/f", bytes(8))
         here, others = [fork(lambda: work(M[0])) for _ in range(5)], [fork(lambda: work(top)) for top in M[1:3]]; time.sleep(0.25)
         signal_all(machine[::-1], signal.SIGKILL), time.sleep(0.5), signal_all(here + others, signal.SIGKILL)
         try: until(lambda: not alive(here), 10)

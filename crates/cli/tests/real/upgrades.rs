@@ -23,36 +23,30 @@ fn unpack(name: &str) -> Farm {
     farm
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Volume {
-    Same,
-    Copied,
-}
-
-/// A directory's size is that of its tree, which a copy builds anew.
-fn lasting_fields(line: &str, volume: Volume) -> Vec<&str> {
+/// Earlier releases showed the size of a directory's tree, and this one shows one block.
+fn as_shown_now(line: &str) -> String {
     let mut fields: Vec<_> = line.split(' ').collect();
-    if volume == Volume::Copied && fields[1].starts_with("0o4") {
-        fields.remove(6);
+    if fields[1].starts_with("0o4") {
+        fields[6] = "4096";
     }
-    fields
+    fields.join(" ")
 }
 
 #[track_caller]
-fn assert_lists_as_it_did(farm: &Farm, mount: &Path, volume: Volume) {
+fn assert_lists_as_it_did(farm: &Farm, mount: &Path) {
     let found = Job::start(Command::new(volumes("list")).arg(mount)).succeeds();
     let expected = fs::read_to_string(farm.path("contents")).unwrap();
     assert!(expected.lines().count() > 300);
     for (found, expected) in found.lines().zip(expected.lines()) {
-        assert_eq!(lasting_fields(found, volume), lasting_fields(expected, volume));
+        assert_eq!(found, as_shown_now(expected));
     }
     assert_eq!(found.lines().count(), expected.lines().count());
 }
 
-fn runs_again_whole(farm: &Farm, volume: Volume) {
+fn runs_again_whole(farm: &Farm) {
     assert_eq!(farm.run("fsck --json").json()["clean"], true);
     farm.up("").succeeds();
-    assert_lists_as_it_did(farm, &farm.on(0, ""), volume);
+    assert_lists_as_it_did(farm, &farm.on(0, ""));
 
     // Each kind of tree is changed, and on the full volume that takes the room of what is deleted.
     fs::remove_file(farm.on(0, "filler")).ok();
@@ -84,7 +78,7 @@ fn a_full_volume_of_an_earlier_format_says_what_to_run_and_then_runs_again() {
         farm.run("upgrade").succeeds();
         assert!(farm.path(&format!("store.format-{format}")).exists());
         assert!(farm.run("upgrade").succeeds().contains("needs no change"));
-        runs_again_whole(&farm, Volume::Copied);
+        runs_again_whole(&farm);
     }
 }
 
@@ -94,14 +88,14 @@ fn a_crashed_volume_of_an_earlier_format_keeps_all_that_was_synced() {
         let farm = unpack(name);
         assert!(farm.run("upgrade").fails().contains("mounted on 3 nodes"));
         assert!(farm.run("upgrade --fence-crashed").succeeds().contains("journals of 3 nodes"));
-        runs_again_whole(&farm, Volume::Copied);
+        runs_again_whole(&farm);
     }
 }
 
 #[test]
 fn a_folder_of_the_first_release_needs_only_up() {
     for name in ["77438c8-full", "77438c8-crashed"] {
-        runs_again_whole(&unpack(name), Volume::Same);
+        runs_again_whole(&unpack(name));
     }
 }
 
@@ -110,7 +104,7 @@ fn a_volume_of_the_first_release_gains_features_in_place() {
     let farm = unpack("77438c8-full");
     assert!(farm.run("upgrade").succeeds().contains("now has this release's features"));
     assert!(farm.run("upgrade").succeeds().contains("needs no change"));
-    runs_again_whole(&farm, Volume::Same);
+    runs_again_whole(&farm);
     drop(farm);
     assert!(unpack("77438c8-crashed").run("upgrade").succeeds().contains("unmounted cleanly"));
 }
@@ -133,7 +127,7 @@ fn a_copy_in_another_folder_is_made_again_only_until_it_has_been_used() {
         assert!(farm.run(&upgrade).succeeds().contains("Now set folder"));
     }
     later.save().unwrap();
-    runs_again_whole(&farm, Volume::Copied);
+    runs_again_whole(&farm);
     earlier.save().unwrap();
     assert!(farm.run(&upgrade).fails().contains("holds something already"));
 }
@@ -192,7 +186,7 @@ fn a_crashed_volume_on_a_device_is_copied_to_another() {
     let node =
         Job::start(glockworks("mount here --name render-01 --config .").current_dir(farm.path("")));
     eventually("it is mounted", seconds(60), || farm.has_mounts());
-    assert_lists_as_it_did(&farm, &farm.path("here"), Volume::Copied);
+    assert_lists_as_it_did(&farm, &farm.path("here"));
     assert!(farm.run("upgrade --fence-crashed").fails().contains("in use"));
     node.signal(Signal::SIGTERM);
     node.succeeds();
