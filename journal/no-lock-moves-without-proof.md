@@ -18,11 +18,11 @@ Unless an agent cuts the power, a fencing has one more step, after the lease. It
 | The daemon is dead, and the kernel has nothing left | The sentry says so |
 | A later member there has cleaned up, or has a new boot | The view records that as it admits the member, so it counts even if that leaves again |
 | The member was stopped before it had served anything | It tells the masters |
-| The fencer is on the same machine | It asks through the proof file in `/run`. The supervisor then hides the ends, and answers. One that a signal has stopped is woken |
+| The fencer is on the same machine, as under `up` | It asks through the proof file in `/run`. The supervisor then hides the ends, and answers. One that a signal has stopped is woken |
 | The same, but all three processes are dead | The connection is gone, or no program has a file of the mount mapped or open for reading |
 | An operator says that the machine has been off | `glockworks fence NODE --is-off` |
 
-A new era waits likewise, if any slot was in use. It needs an agent with a list of the machines, or an operator.
+A new era waits likewise, if any slot was in use. On one machine it asks every mount of the cluster. Otherwise it needs an agent with a list of the machines, or an operator.
 
 Once the view has level 15, a member knows that all this holds for it. Its supervisor then still empties the cache at a lapse, but hides no end until it is fenced.
 
@@ -44,18 +44,11 @@ For a new era on a farm with an agent, refusing every unlisted machine would hav
 ## The cost
 
 - Under `"none"` on several machines, a machine that is off, frozen or cut off keeps its locks until it is back, or an operator speaks. Calls that need them give `EIO`, and so do those on any shard that moves meanwhile. P12, P17, P72 and P87 give way there.
+- Under `up`, the same goes for a node whose three processes were killed, or whose mount was aborted, for as long as a program can read it.
 - A page that cannot be dropped withholds the proof. So a user who keeps one locked on a node that fails holds up its locks, which touches P98.
 - A fenced node whose purge has stood still for 1.5 s fails its calls at once, since one of them may have that page.
 
-## The tests
-
-`far-machine-stale-mapping`, `lapse-hides-end-despite-agent`, the three scripts that begin with `new-era`, and `an_agent_that_cuts_no_power_leaves_the_locks_until_there_is_proof`.
-
 ## What is left
 
-**A farm on one machine with no agent, as `up` makes, still goes by its leases.** Its members have no origin, so nobody waits for their proof.
-The commit "Leave a farm on one machine to its leases for now" turned that off, since the whole suite had not been run with it. Reverting that commit turns it on, with its tests and documents.
-With it on, 326 scripts that make faults were run, and the tests of real clusters and mounts, seven guests and four runs of the audit. Six scripts had to let a writer wait for proof, and no other failure was traced to it in the end.
-
 A machine that keeps its power still answers [`FIONREAD` and `getcwd`](bugs/spared-machine-gives-old-fionread.md) from memory, and a fenced node [still hides its ends](bugs/fenced-node-shows-false-size.md).
-The search for readers does not see a descriptor that is on its way through a socket.
+The search for readers does not see a descriptor that is on its way through a socket. A new era on one machine does not see a mount that has a `/run` of its own.

@@ -4,7 +4,7 @@ status = "fixed"
 
 # Mappings show old data for good
 
-**With a fence agent, [no lock leaves a machine that has power](../no-lock-leaves-a-machine-with-power.md).** After an abort that it did not make, a node gives up no lock, writes back, and fails. The case `abort` of [`power-cut-leaves-nothing-stale`](../../tests/bugs/lost/power-cut-leaves-nothing-stale.py) covers it. What follows is still true of [a farm that chooses `"none"`](no-fence-agent.md).
+**With a fence agent, [no lock leaves a machine that has power](../no-lock-leaves-a-machine-with-power.md).** After an abort that it did not make, a node gives up no lock, writes back, and fails. The case `abort` of [`power-cut-leaves-nothing-stale`](../../tests/bugs/lost/power-cut-leaves-nothing-stale.py) covers it. Until 0.6.0, what follows was true of [a farm that chose `"none"`](no-fence-agent.md).
 
 ## How it shows
 

@@ -4,7 +4,7 @@ status = "fixed"
 
 # Mappings and `sendfile` show old data for seconds
 
-**With a fence agent, [no lock leaves a machine that has power](../no-lock-leaves-a-machine-with-power.md).** The case `cut_off_in_a_long_purge` of [`power-cut-leaves-nothing-stale`](../../tests/bugs/lost/power-cut-leaves-nothing-stale.py) covers it, with a purge that a filter holds up in place of 8 GB. What follows is still true of [a farm that chooses `"none"`](no-fence-agent.md).
+**With a fence agent, [no lock leaves a machine that has power](../no-lock-leaves-a-machine-with-power.md).** The case `cut_off_in_a_long_purge` of [`power-cut-leaves-nothing-stale`](../../tests/bugs/lost/power-cut-leaves-nothing-stale.py) covers it, with a purge that a filter holds up in place of 8 GB. Until 0.6.0, what follows was true of [a farm that chose `"none"`](no-fence-agent.md).
 
 ## How it shows
 

@@ -4,7 +4,7 @@ status = "fixed"
 
 # A machine shows old pages for a second, and believes an old reply
 
-**With a fence agent, [no lock leaves a machine that has power](../no-lock-leaves-a-machine-with-power.md).** The case `freeze` of [`power-cut-leaves-nothing-stale`](../../tests/bugs/lost/power-cut-leaves-nothing-stale.py) covers it. What follows is still true of [a farm that chooses `"none"`](no-fence-agent.md).
+**With a fence agent, [no lock leaves a machine that has power](../no-lock-leaves-a-machine-with-power.md).** The case `freeze` of [`power-cut-leaves-nothing-stale`](../../tests/bugs/lost/power-cut-leaves-nothing-stale.py) covers it. Until 0.6.0, what follows was true of [a farm that chose `"none"`](no-fence-agent.md).
 
 ## How it shows
 

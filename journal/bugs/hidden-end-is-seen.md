@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "wrong-data"
-issue = "**`stat` or `SEEK_END` gives 2^62** if its thread stands still as the node's lease ends, because the daemon is paused or cut off, or the disk has been away for 30 s. Call it again. This is left only where all nodes share one machine and have no fence agent, as under `glockworks up`."
-races = ["hidden-end-is-seen"]
+status = "fixed"
 +++
 
 # `stat` or `SEEK_END` gives 2^62
@@ -61,10 +58,10 @@ Two stories in `followers.rs` changed, and both fail on the old code:
 
 A second reader checked this. The bound on the wait is looser, as the decision requires, and the demand on the answers is stricter.
 
-## How far the cure has got
+## The fix
 
-[It is cured](../no-lock-moves-without-proof.md) on every farm that has a fence agent, or several machines. The same cure for `glockworks up` is built, but not yet turned on.
+[A mere lapse no longer hides any end](../no-lock-moves-without-proof.md), since no lock moves without proof. That file has the cost. [A fencing still hides them](fenced-node-shows-false-size.md).
 
 ## The test
 
-[`hidden-end-is-seen`](../../tests/bugs/wrong/hidden-end-is-seen.py) is expected to fail. It turns the bridge off, so that a pause of the store still ends the lease. It takes the processor from 16 programs for 0.9 s, and 9 or 10 of them get the false size.
+[`hidden-end-is-seen`](../../tests/bugs/wrong/hidden-end-is-seen.py) shows it on release 0.5.0. It turns the bridge off, so that a pause of the store still ends the lease. It takes the processor from 16 programs for 0.9 s, and 9 or 10 of them get the false size.

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**An append under `RLIMIT_FSIZE` gets `SIGXFSZ`** while its node has no lease. Set no limit on file sizes. This is left only where all nodes share one machine and have no fence agent, as under `glockworks up`."
-races = ["hidden-end-kills-appender"]
+status = "fixed"
 +++
 
 # An append under `RLIMIT_FSIZE` gets `SIGXFSZ`
@@ -29,10 +26,10 @@ so that a held call had that lock. The append then waited, and was still refused
 So no fix is possible for an outage that outlasts a deadline. One is left for shorter ones: a holder of the supervisor's own, which is answered only once the size is right.
 It needs a thread for each such file, and a descriptor that was opened before the lapse, which would keep the mount from being unmounted. It has not been built.
 
-## How far the cure has got
+## The fix
 
-[It is cured](../no-lock-moves-without-proof.md) on every farm that has a fence agent, or several machines. The same cure for `glockworks up` is built, but not yet turned on.
+[A mere lapse no longer hides any end](../no-lock-moves-without-proof.md), since no lock moves without proof. That file has the cost. [A fencing still hides them](fenced-node-shows-false-size.md).
 
 ## The test
 
-[`hidden-end-kills-appender`](../../tests/bugs/wrong/hidden-end-kills-appender.py) is expected to fail.
+[`hidden-end-kills-appender`](../../tests/bugs/wrong/hidden-end-kills-appender.py) shows it on release 0.5.0.

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**A truncate, and a fault on the page that it cuts, can wait for each other** if their node goes without its lease just then. The fault gets `SIGBUS` after 25 s, and the truncate then ends. Do not shorten a file while programs on the same node use its last page. This is left only where all nodes share one machine and have no fence agent, as under `glockworks up`."
-scripts = ["hidden-end-stalls-truncate"]
+status = "fixed"
 +++
 
 # A hidden end stalls a truncate and a fault
@@ -36,9 +33,9 @@ None of these was built.
 
 The first is the one to build. A cure for all handles would have to keep the faulting thread back until the truncate has had the page.
 
-## How far the cure has got
+## The fix
 
-[It is cured](../no-lock-moves-without-proof.md) on every farm that has a fence agent, or several machines. The same cure for `glockworks up` is built, but not yet turned on.
+[A mere lapse no longer hides any end](../no-lock-moves-without-proof.md), since no lock moves without proof. That file has the cost. [A fencing still hides them](fenced-node-shows-false-size.md).
 
 ## The test
 

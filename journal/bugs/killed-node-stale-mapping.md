@@ -4,7 +4,7 @@ status = "fixed"
 
 # Mappings and `sendfile` show old data for good, and `fstat` can give an old size
 
-**With a fence agent, [no lock leaves a machine that has power](../no-lock-leaves-a-machine-with-power.md).** A restart no longer spares the machine. The cases `kill` and `kill_and_restart` of [`power-cut-leaves-nothing-stale`](../../tests/bugs/lost/power-cut-leaves-nothing-stale.py) cover it. What follows is still true of [a farm that chooses `"none"`](no-fence-agent.md).
+**With a fence agent, [no lock leaves a machine that has power](../no-lock-leaves-a-machine-with-power.md).** A restart no longer spares the machine. The cases `kill` and `kill_and_restart` of [`power-cut-leaves-nothing-stale`](../../tests/bugs/lost/power-cut-leaves-nothing-stale.py) cover it. Until 0.6.0, what follows was true of [a farm that chose `"none"`](no-fence-agent.md).
 
 ## How it shows
 

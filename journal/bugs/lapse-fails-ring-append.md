@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**An append through an `io_uring` gives `EAGAIN` in a pause of 3 s**. Send it again. This is left only where all nodes share one machine and have no fence agent, as under `glockworks up`."
-scripts = ["lapse-fails-ring-append"]
+status = "fixed"
 +++
 
 # An append through an `io_uring` gives `EAGAIN` in a pause of 3 s
@@ -18,19 +15,15 @@ Right: the append only waits. P60 allows EAGAIN for a write only "at an end that
 
 ## The cause
 
-By reading: when the lease lapses, the supervisor hides the file's end at 2^62, and the kernel puts the next append there. A ring's entry is never
+when the lease lapses, the supervisor hides the file's end at 2^62, and the kernel puts the next append there. A ring's entry is never
 a certain intent, so `place_in_doubt` in crates/mount/src/pages/appends.rs refuses it, though only an append can be at a hidden end.
 
 With CONTROL=1 each pause lasts for 0.5 s.
 
-## What was tried
+## The fix
 
-Nothing yet.
-
-## How far the cure has got
-
-[It is cured](../no-lock-moves-without-proof.md) on every farm that has a fence agent, or several machines. The same cure for `glockworks up` is built, but not yet turned on.
+[A mere lapse no longer hides any end](../no-lock-moves-without-proof.md), since no lock moves without proof. That file has the cost.
 
 ## The test
 
-[`lapse-fails-ring-append`](../../tests/bugs/wrong/lapse-fails-ring-append.py) is expected to fail.
+[`lapse-fails-ring-append`](../../tests/bugs/wrong/lapse-fails-ring-append.py) shows it on release 0.5.0.

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**In a pause of 3 s, `copy_file_range` within a file gives `EIO` or `EINVAL`.** This is left only where all nodes share one machine and have no fence agent, as under `glockworks up`."
-scripts = ["lapse-pads-copy-within-file"]
+status = "fixed"
 +++
 
 # In a pause of 3 s, `copy_file_range` within a file pads the copy with zeros
@@ -19,19 +16,15 @@ Right: 5,000 bytes are copied both times, as with no pause (P19, P45). A copy to
 
 ## The cause
 
-By reading: `hide` in crates/mount/src/supervisor/ends.rs raises the kernel's size to 2^62. `copy_file_range` never asks for the size,
+`hide` in crates/mount/src/supervisor/ends.rs raises the kernel's size to 2^62. `copy_file_range` never asks for the size,
 and cuts its length down by the kernel's (`generic_copy_file_checks`). So it runs on into what it has itself added, or finds an overlap.
 
 With CONTROL=1 the pause lasts for 0.6 s.
 
-## What was tried
+## The fix
 
-[Such a copy now fails](fencing-throws-position-to-far-end.md), and is not padded. The script counts that error as the bug.
-
-## How far the cure has got
-
-[It is cured](../no-lock-moves-without-proof.md) on every farm that has a fence agent, or several machines. The same cure for `glockworks up` is built, but not yet turned on.
+[A mere lapse no longer hides any end](../no-lock-moves-without-proof.md), since no lock moves without proof. That file has the cost.
 
 ## The test
 
-[`lapse-pads-copy-within-file`](../../tests/bugs/wrong/lapse-pads-copy-within-file.py) is expected to fail.
+[`lapse-pads-copy-within-file`](../../tests/bugs/wrong/lapse-pads-copy-within-file.py) shows it on release 0.5.0.

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**An append in a pause of 3 s gives `EIO`**, if its node has the file open for reading too. Try it again. This is left only where all nodes share one machine and have no fence agent, as under `glockworks up`."
-scripts = ["lapse-throws-position-to-far-end"]
+status = "fixed"
 +++
 
 # An append in a pause of 3 s leaves the file's position at 4 EiB
@@ -20,19 +17,15 @@ racing-append-position-is-wrong needs another node's change of the size, and the
 
 ## The cause
 
-By reading: `hide` in crates/mount/src/supervisor/ends.rs raises the kernel's size to 2^62, and the kernel counts the position on from there.
+`hide` in crates/mount/src/supervisor/ends.rs raises the kernel's size to 2^62, and the kernel counts the position on from there.
 `place_write` in crates/mount/src/pages/appends.rs moves the append to the true end, but takes the next write's offset for the program's own.
 
 With CONTROL=1 the pause lasts for 0.6 s.
 
-## What was tried
+## The fix
 
-[A write at a hidden end now fails](hidden-end-makes-huge-file.md), so the position stays right, and a false `EIO` is left. The script asserted that the appends succeed. It now takes their `EIO` for the bug, and passes on the same terms as before.
-
-## How far the cure has got
-
-[It is cured](../no-lock-moves-without-proof.md) on every farm that has a fence agent, or several machines. The same cure for `glockworks up` is built, but not yet turned on.
+[A mere lapse no longer hides any end](../no-lock-moves-without-proof.md), since no lock moves without proof. That file has the cost.
 
 ## The test
 
-[`lapse-throws-position-to-far-end`](../../tests/bugs/wrong/lapse-throws-position-to-far-end.py) is expected to fail.
+[`lapse-throws-position-to-far-end`](../../tests/bugs/wrong/lapse-throws-position-to-far-end.py) shows it on release 0.5.0.

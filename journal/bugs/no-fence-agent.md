@@ -1,10 +1,5 @@
 +++
-status = "open"
-class = "wrong-data"
-grave = true
-issue = "**With `fence_agent = \"none\"`, programs on a failed machine can read old data,** through mappings, `sendfile`, `FIONREAD` and `getcwd`. That lasts for seconds after a freeze, a suspend or a cut link, and for good if the node's three processes are killed together or root aborts its mount. Configure a fence agent that cuts the power. This is left only where all nodes share one machine and have no fence agent, as under `glockworks up`."
-scripts = ["frozen-machine-stale-mapping"]
-races = ["killed-node-stale-mapping", "big-cache-stale-mapping", "aborted-connection-stale-mapping", "locked-page-keeps-old-end", "dead-mount-gives-old-fionread", "getcwd-on-fenced-node", "user-leaves-node-unwatched"]
+status = "fixed"
 +++
 
 # With no fence agent, a failed machine can show old data
@@ -27,11 +22,13 @@ A farm says `fence_agent = "none"`, as `glockworks up` does, or `cuts_power = fa
 The kernel gives each of these answers without asking the file system, and nothing on the machine can be relied on to run first. Each linked file has what was tried.
 Only the loss of power is certain, which is why [a farm must now choose this by name](../no-lock-leaves-a-machine-with-power.md).
 
-## How far the cure has got
+## The fix
 
-[It is cured](../no-lock-moves-without-proof.md) on every farm that has a fence agent, or several machines. The same cure for `glockworks up` is built, but not yet turned on.
+[No lock moves without proof](../no-lock-moves-without-proof.md) that the pages are gone. That leaves the last row, which is [open for every machine that keeps its power](spared-machine-gives-old-fionread.md).
 
 ## The tests
 
-The scripts named at the top run under `glockworks up`, and are expected to fail. No script suspends a machine.
+`far-machine-stale-mapping` has a machine that cannot be asked, and `new-era-leaves-old-end` a new era. The scripts of the linked files run under `glockworks up`. No script suspends a machine.
+Five of them demanded that the other node's write return at once: `killed-node-stale-mapping`, `aborted-connection-stale-mapping`, `user-leaves-node-unwatched` and the two about a locked page.
+Each now lets it wait for proof, and demands that it succeed once the old page is gone.
 [`power-cut-leaves-nothing-stale`](../../tests/bugs/lost/power-cut-leaves-nothing-stale.py) makes the same faults on a farm with a mock agent, and must show nothing.

@@ -1,8 +1,9 @@
 +++
 status = "open"
 class = "wrong-data"
-issue = "**`FIONREAD` on a dead mount misses what other nodes have written,** if its daemon crashed and its machine kept its power. `getcwd` there can keep a removed path until the new mount is in place. Call `fstat` first, which fails."
+issue = "**`FIONREAD` on a dead mount misses what other nodes have written,** if its daemon crashed or is fenced, and its machine kept its power. `getcwd` there can keep a removed path until the new mount is in place. Call `fstat` first, which fails."
 scripts = ["spared-machine-gives-old-fionread"]
+races = ["dead-mount-gives-old-fionread", "getcwd-on-fenced-node"]
 +++
 
 # `FIONREAD` is old on the dead mount of a machine that was spared

@@ -4,7 +4,7 @@ status = "fixed"
 
 # Cached names, attributes and mappings are briefly stale
 
-**With a fence agent, [no lock leaves a machine that has power](../no-lock-leaves-a-machine-with-power.md).** No test suspends a machine. To the others it is a frozen one, which is the case `freeze` of [`power-cut-leaves-nothing-stale`](../../tests/bugs/lost/power-cut-leaves-nothing-stale.py). What follows is still true of [a farm that chooses `"none"`](no-fence-agent.md).
+**With a fence agent, [no lock leaves a machine that has power](../no-lock-leaves-a-machine-with-power.md).** No test suspends a machine. To the others it is a frozen one, which is the case `freeze` of [`power-cut-leaves-nothing-stale`](../../tests/bugs/lost/power-cut-leaves-nothing-stale.py). Until 0.6.0, what follows was true of [a farm that chose `"none"`](no-fence-agent.md).
 
 ## How it shows
 

@@ -38,6 +38,8 @@ def lose_locks(fault="fence", meanwhile=lambda: None, processes=()):
     elif fault == "crash": os.kill(daemon, signal.SIGKILL)
     elif fault == "massacre": signal_all(processes, signal.SIGSTOP), signal_all(processes[::-1], signal.SIGKILL)
     else: stop("node-0")
+    # Its programs can still read old pages, so only an operator's word frees the locks.
+    if fault == "massacre": until(lambda: gw("fence", "node-0", "--is-off", "--config", DIR).returncode == 0 or len(logged("fencing done")) > removals)
     meanwhile()
     if fault == "pause": os.kill(daemon, signal.SIGCONT)
     elif fault != "fence": until(lambda: is_dead(daemon)), start()

@@ -181,9 +181,7 @@ impl Wiring {
         let boot = boot()?;
         let neighbours = glockworks_mount::LocalMounts::open(self.config.cluster_id, boot);
         environment.neighbours = neighbours.ok().map(|it| Rc::new(it) as _);
-        // A farm on one machine that has no agent goes by its leases: see journal/bugs/no-fence-agent.md.
-        let gives_proof = environment.fence_agent.is_some() || !ip.is_loopback();
-        settings.origin = gives_proof.then(|| Origin::new(boot));
+        settings.origin = Some(Origin::new(boot));
         Ok((environment, settings))
     }
 }

@@ -1,6 +1,6 @@
 //! Asking the other mounts on this machine for proof, through their [`Proof`] files.
 //!
-//! It needs no network, and kills nothing.
+//! This is what `glockworks up` has in place of a fence agent. It needs no network, and kills nothing.
 
 use std::ffi::OsStr;
 use std::fs::{DirBuilder, File};
@@ -71,10 +71,13 @@ impl LocalMounts {
         Ok(Self { cluster_id, boot })
     }
 
-    fn ask(self, (member, origin): Former) -> io::Result<bool> {
+    fn ask(self, whom: Former) -> io::Result<bool> {
         let mut asked = self.list()?;
-        asked.retain(|it| it.member == member);
-        if asked.is_empty() {
+        asked.retain(|it| match whom {
+            Former::Member(member, _) => it.member == member,
+            Former::AllOutside(era) => !era.includes(it.member),
+        });
+        if let (Former::Member(member, origin), []) = (whom, &asked[..]) {
             // It has never been served, or a later member has cleaned up after it.
             return self.has_proof(|proof| {
                 let is_kin = proof.origin().is_some_and(|it| it.lineage == origin.lineage);

@@ -69,10 +69,11 @@ async fn live(environment: &Environment, mut settings: NodeSettings) -> Result<(
             _ = interrupt.recv() => {}
         }
     };
-    let (stop, gives_proof) = (stop.shared(), settings.member.origin.is_some());
+    let (stop, ip) = (stop.shared(), settings.member.ip);
     let stop_joining = async {
         stop.clone().await;
-        if gives_proof {
+        // On one machine, its neighbours can see for themselves.
+        if environment.fence_agent.is_some() || !ip.is_loopback() {
             sleep(JOINING_PATIENCE).await;
         }
     };

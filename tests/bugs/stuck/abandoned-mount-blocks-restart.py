@@ -2,7 +2,7 @@
 """A node from fstab has its daemon, supervisor and undertaker killed together, while a thread of theirs waits for a page whose read the daemon had taken.
 That thread keeps the connection open, so the reader cannot be killed, and the next node finds the mount point in use.
 Right: the reader gets an error, and the volume comes back by itself."""
-from tools import *
+from proofs import *
 import select
 PIDFD_GETFD, READ, HIDDEN_END = 438, 15, 1 << 62
 def take_a_read(daemon):
@@ -25,7 +25,7 @@ def main():
         view = mmap.mmap(os.open(farm + "/scene", os.O_RDONLY), 4095, prot=mmap.PROT_READ, offset=HIDDEN_END - 4096); view.madvise(mmap.MADV_RANDOM)
         libc.prctl(4, 0, 0, 0, 0), os.write(answer[1], b"."), os.read(ask[0], 1), view[0]
     child = fork(reader); os.read(answer[0], 1)
-    signal_all([supervisor, daemon], signal.SIGSTOP); until(lambda: all("State:\tT" in text(f"/proc/{it}/status") for it in (supervisor, daemon)))
+    expect_no_proof(), signal_all([supervisor, daemon], signal.SIGSTOP); until(lambda: all("State:\tT" in text(f"/proc/{it}/status") for it in (supervisor, daemon)))
     os.write(ask[1], b"."); take_a_read(daemon); os.kill(supervisor, signal.SIGCONT)
     until(lambda: "emptying the kernel's cache" in text("/run/node.log")); time.sleep(2)   # to hide the file's end, it now waits for that page
     signal_all([undertaker, supervisor], signal.SIGSTOP); signal_all([undertaker, supervisor, daemon], signal.SIGKILL)

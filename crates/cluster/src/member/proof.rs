@@ -19,12 +19,16 @@ use crate::{Duty, Era, Incarnation, MemberEntry, Origin};
 
 const ASKING_PAUSE: Duration = Duration::from_millis(100);
 
-/// A member whose lease is over for good.
-pub type Former = (Incarnation, Origin);
+/// Members whose leases are over for good.
+#[derive(Clone, Copy, Debug)]
+pub enum Former {
+    Member(Incarnation, Origin),
+    AllOutside(Era),
+}
 
-/// The cluster's mounts on this machine, dead or alive.
+/// The cluster's mounts on this machine, dead or alive. Under `glockworks up` that is all of them.
 pub trait Neighbours {
-    /// Has its mount empty the kernel's cache, and says whether it shows nothing of that member's by now.
+    /// Has them empty the kernel's cache, and says whether it shows nothing of theirs by now.
     fn are_clean(&self, whom: Former) -> LocalBoxFuture<'static, bool>;
 
     /// Whether a node of that name may still show what it had in an era other than this one.
@@ -71,7 +75,7 @@ impl Fencer {
         }
         let may_another_ask =
             || self.view().live().any(|(id, it)| id != self.incarnation && is_beside(it.origin));
-        let whom = is_beside(own).then_some((victim, origin));
+        let whom = is_beside(own).then_some(Former::Member(victim, origin));
         let mut proof = std::pin::pin!(self.await_proof(turn.duty, whom));
         while timeout(PULSE, &mut proof).await.is_err() {
             if self.has_run_out(turn) && may_another_ask() {
@@ -83,7 +87,9 @@ impl Fencer {
 
     /// Call once their leases are over.
     pub(super) async fn await_proof_from_strangers(&self) {
-        self.await_proof(Duty::Sweep, None).await;
+        let are_all_here = self.agent().is_none() && self.candidate.address.ip().is_loopback();
+        let whom = are_all_here.then(|| Former::AllOutside(self.view.borrow().era));
+        self.await_proof(Duty::Sweep, whom).await;
     }
 
     async fn await_proof(&self, duty: Duty, neighbours: Option<Former>) {
