@@ -4,7 +4,7 @@ topic = "kernel"
 
 # Detaining a late fault
 
-**Conclusion.** Stopping a thread with `ptrace` until [a punch's](punching-before-the-reply.md) wipe is over keeps its store, and ends a false alarm. It was built (076cc7b3) and reverted, since we add no new way of reaching into other programs. [The false alarm stays open](bugs/punch-raises-false-alarm.md).
+**Conclusion.** If [a punch's](punching-before-the-reply.md) wipe waits for a fill, every thread that maps the range writable is stopped with `ptrace` until the wipe is over. That keeps their stores, on edges too, and ends a false alarm.
 
 ## The problem
 
@@ -27,24 +27,27 @@ No count can tell that from a wiped store.
 
 | Option | Result |
 |---|---|
-| **List the false alarm as an open bug** | Chosen. It loses nothing |
+| List the false alarm as an open bug | Release 0.5.0 did, to stay out of other programs. Stores to edges were lost in silence |
 | Look into the dropped page | Not built. We can take hold of a page only once it is filled, which races with the wipe |
 | Lend the storer a processor | Not built. A puncher on another core still comes between the fault and the store |
 | Fill the range with pages that we hold, before the reply | Not built. A range has any size, and the wipe's second pass has the same race |
-| Stop the storer until the wipe is over | 13,350 punches aimed at the race wiped no store and raised no alarm. Before, 12,993 such punches wiped 1,074 and raised 16 false alarms |
+| Stop the faulting thread until the wipe is over (076cc7b3) | 13,350 punches aimed at the race wiped no store and raised no alarm. Before, 12,993 such punches wiped 1,074 and raised 16 false alarms. But 1,717 punches wiped 6 stores to pages that another thread had fetched |
+| **Stop every mapper of the range, and the puncher** | With two storers on each page, 2,000 punches wiped nothing. Release 0.5.0 wiped 136 stores in 842 |
 
 [An earlier trial](bugs/punch-beside-faults-gives-ebusy.md) held every faulting thread, and one of its runs never ended, probably because killed threads stayed with their tracer.
-This one held a thread only where its store would most likely be wiped, and each tracer was a thread that just ended. The kernel then sees to signals, job control and the dead.
+Now threads are held only when a fill cannot wait for the wipe, and each tracer is a thread that just ends. The kernel then sees to signals, job control and the dead.
 
 ## What detaining costs
 
-The thread has waited 20 ms for its page already, and usually waits a millisecond or two more: 2.5 s at most, or for as long as the daemon is frozen. A debugger cannot attach meanwhile.
-If the fill was only reading ahead and its thread has gone on to `epoll_wait`, that call gives `EINTR`, as after `SIGSTOP` and `SIGCONT`.
+The fill has waited 20 ms already. The daemon then reads every process's mappings, twice if it finds a mapper. The threads stand still until the wipe is over: 2.5 s at most, or for as long as the daemon is frozen.
+A debugger cannot attach meanwhile, and [some calls are interrupted](bugs/punch-interrupts-mappers-wait.md).
 
-## What it would leave
+## What it leaves
 
-A store is still wiped, and the next sync still fails, if a debugger has the thread, if over 256 are held, or if another thread's fault read the page.
-We had overlooked the last: the first draft of `punch-mistreats-detained-threads` allowed no such wipe, and saw 6 in 1,717 punches, each reported. With `MADV_RANDOM` it saw none.
+A store can still be wiped, and the next sync then fails, if a debugger has a mapper, if over 1,024 threads are held, or if the search takes over a second.
+
+A system call that a mapper had begun goes on, and can store to an edge. That call overlaps the punch, so its store counts as the earlier of the two.
+By reading, a mapping through an overlay is found only if its own thread asks for the page, and one that becomes writable after the search is not found. Their stores to whole pages are reported, and those to edges are not.
 
 ## A search for a cure that reaches into no program
 
@@ -58,3 +61,6 @@ None was found. Only the first of these was run.
 | Catch or recall the page from a real-time thread | The wipe is ahead of it in the page's queue, so this only narrows the race |
 | Wait for a quiet time before the reply | It moves the race to where the test does not aim, and leaves it as wide |
 | Keep mapped pages in a second inode, by `FOPEN_PASSTHROUGH` | It seems exact, and changes how every mapping is served |
+
+One more design does reach into a program, and was only reasoned: fail the request after the punch, so that the kernel wipes nothing, and have a tracer turn the call's result into 0.
+That would end the refusals too. But it sends no `inotify` event, and rings, kernel threads and traced programs would still need all of the above.

@@ -44,7 +44,7 @@ No interface gives us a page before programs can have it. So a thread with a rea
 | Our own recall came first | 7 of 150 seeds of `old-sizes` | It waits for the catch. The model's thread now has its priority too, without which 11 of 220 still failed |
 | An `mmap` waited for the first page ahead of our thread, which the kernel then leaves asleep | 9 errors in 189 tasks on 6.12, and none in 161 afterwards | Wait for the last page |
 | One page that had gone spoilt the whole catch | 1 of 600 seeds | Keep both ends |
-| A thread that reads one page by itself unlocks it, and so has a head start | 10 of 672 seeds, with the last page looked for twice | None. Stopping it with `ptrace` left 1 of 1,000, but meddles with programs. The model now runs our thread first, so it seldom shows [what is left](bugs/old-kernels-miss-a-page.md) |
+| A thread that reads one page by itself unlocks it, and so has a head start | 10 of 672 seeds, with the last page looked for twice | Stop it with `ptrace`, which left 1 of 1,000. The model now runs our thread first, so it seldom shows [what is left](bugs/old-kernels-miss-a-page.md) |
 | Frames that it had were held back while it waited for a page that had gone | 3 of 1,200 seeds of `old-writes` | Send each at once |
 | `fallocate` made the last page longer than its frame | 2 of 600 seeds | Recall that page first |
 

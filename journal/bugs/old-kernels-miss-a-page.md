@@ -1,8 +1,8 @@
 +++
 status = "open"
 class = "lost-data"
-issue = "**A sync or a `close` of a mapped file can give `EIO` though nothing is lost**, before Linux 6.16, if a page is stored to, written back and dropped within microseconds of its fault. If the page was pinned, the store is really lost. Check the file and sync again, or use Linux 6.18."
-guests = ["missed-page/6.12"]
+issue = "**A sync or a `close` of a mapped file can give `EIO` though nothing is lost**, before Linux 6.16, if a page is stored to, written back and dropped within microseconds of its fault, by a program under a debugger or by a thread that did not wait for it. If the page was pinned, the store is really lost. Check the file and sync again, or use Linux 6.18."
+guests = ["missed-page-when-traced/6.12"]
 +++
 
 # A page can be missed by its catch
@@ -14,3 +14,10 @@ The test gives its program that priority. About one seed in 600 of `old-sizes` a
 
 Seed 7310002 of `old-mounts` at e003320e, one of 90, shows it with no fault, and there `close` gives the `EIO`. The node's own recall is already waiting for a fill's first page, while the catch waits for its last.
 A program stores to the first, and the recall drops it 25 µs after the fill's answer.
+
+## What was cured
+
+The threads that wait for a fill in a fault are now [detained](../detaining-a-late-fault.md) until its frames are caught. A recall then waits until the latest of them has run. `guest/missed-page`, which failed every time on 6.12, passes.
+It costs a look at each of the file's last 64 users, and a tracer for each that waits, at every writable fill. A daemon that freezes just then leaves those threads stopped. Newer kernels pay nothing.
+
+A thread that is in a system call is left alone, since its `sendfile` would end short. So is one that comes to the page without having waited. `guest/missed-page-when-traced` shows what is left, with a debugger.

@@ -1,7 +1,7 @@
 +++
 status = "open"
 class = "false-errors"
-issue = "**A punch gives `EBUSY` while a mapping on its node is faulting on or near the range,** or a `sendfile` or `posix_fadvise` is fetching it through an `O_RDWR` descriptor. A store that comes too late for that can be wiped. The next sync then fails, unless the punch covers only a part of that page. A slow punch or shrink can fail a fault. Do not punch pages that are in use."
+issue = "**A punch gives `EBUSY` while a mapping on its node is faulting on or near the range,** or a `sendfile` or `posix_fadvise` is fetching it through an `O_RDWR` descriptor. Under a debugger, a store that comes too late for that can be wiped, and the next sync then fails. A punch or shrink that takes over 2.5 s can fail a fault or a read. Do not punch pages that are in use."
 races = ["punch-beside-faults-gives-ebusy", "punch-beside-read-ahead-gives-ebusy"]
 +++
 
@@ -25,12 +25,10 @@ Two trial builds, of which neither was kept.
   the faulting programs with `SIGBUS`. [Earlier trials](../punching-beside-stores.md#figures) had wipes that never ended, and a refusal does less harm.
 - **[Holding the faulting threads](lent-page-brings-old-bytes-back.md#what-was-tried) as well.** The script passed, but a variant that waits for its processes never ended.
 
-Only holding the threads is left to try again.
-
 ## The verdict
 
-The refusal [is now the rule](../punching-before-the-reply.md), for any number of threads, and `EOPNOTSUPP` has gone. Holding the threads with `ptrace` is rejected:
-it would be one more way of meddling with other programs. GFS2 is right here, by reading, because it can keep faults out. FUSE does that only for DAX.
+The refusal [is now the rule](../punching-before-the-reply.md), for any number of threads, and `EOPNOTSUPP` has gone. Mappers [are held with `ptrace`](../detaining-a-late-fault.md) only for a fill that comes too late for the refusal.
+GFS2 is right here, by reading, because it can keep faults out. FUSE does that only for DAX.
 
 ## It is wider than was first said
 
@@ -40,7 +38,7 @@ Beside two processes that kept sending the page, 130 of 133 punches were refused
 
 Failing the fill, as is done when it is for several pages, would kill a program whose fault had no reading around it.
 
-`audit races` does not excuse the `EIO` that reports a wiped store, so it fails about one in 70 of the races that have a zeroing.
+`audit races` does not excuse the `EIO` that reports a wiped store, so it failed about one in 70 of the races that have a zeroing, before mappers were held.
 
 ## The tests
 

@@ -25,7 +25,7 @@ Another refused a punch over writable pages, and this script's with it, but let 
 
 [A punch now takes effect before its reply](../punching-before-the-reply.md), so no fault gets old bytes after zeros. The script accepts `EBUSY` from the punch.
 
-A store to the punched part of an edge can still be zeroed until the call returns. That is the same as a local disk: ext4 wiped it in 6,027 of 12,067 punches,
+A store to the punched part of an edge could still be zeroed, [until a later fix](punch-zeroes-edge-store.md). That was the same as a local disk: ext4 wiped it in 6,027 of 12,067 punches,
 and showed old bytes after zeros in 4,555 of 77,106. XFS showed neither.
 
 ## The test

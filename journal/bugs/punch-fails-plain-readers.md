@@ -1,33 +1,26 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**Plain reads give `EIO` beside a large punch through `O_RDWR`**."
-scripts = ["punch-fails-plain-readers"]
+status = "fixed"
 +++
 
-# Plain reads give `EIO` beside a large punch through `O_RDWR`
+# A punch made plain reads give `EIO`
 
-## How it shows
+## How it showed
 
-An independent tester of file contents found it, on release 0.5.0.
-
-Plain `read`s through `O_RDONLY` give `EIO`, and a punch takes 2.5 s, if the punch covers a part of the file that programs on the same
-node are reading through. Nothing is mapped, nobody is starved, and there is no fault. The puncher has `O_RDWR`, as `fallocate -p` has.
-
-Right: the reads give old bytes or zeros, and the punch takes milliseconds. This breaks P14, P19 and P37.
+An independent tester of file contents found it, on release 0.5.0. Three programs read through a file with `O_RDONLY` while another punched it through `O_RDWR`. The punch took 2.6 s, and the reads failed.
 
 ## The cause
 
-By reading: `FileData::wait_for_punch` (mount/src/pages/fallocate.rs). While any handle has `O_RDWR`, it holds each fill in the range for
-`USUAL_WIPE`, 20 ms, to let the wipe end. But the kernel's wipe waits for that fill's pages, and goes on until the range is empty. The
-readers have asked for their next pages by then, so it follows them at 20 ms a step. After `LONGEST_HOLD` the fills are failed.
+The kernel's wipe waits for each fill in its range, and goes on until it finds the range empty. Each fill was held for 20 ms, so the wipe followed the readers at that pace. After 2.5 s all fills were failed.
 
-With CONTROL=1 the puncher has `O_WRONLY`.
+## The fix
 
-## What was tried
+Plain reads are held only until [the range's mappers are detained](../detaining-a-late-fault.md). Steady readers could still keep the range from ever being empty, so after 64 fills they are detained too.
+A late wipe can only drop a whole page, so a plain read of one no longer fails. One of an edge, or beside a zeroing that may extend the file, [still does](punch-beside-faults-gives-ebusy.md).
 
-Nothing yet.
+## The cost
+
+A reader that is detained waits for the punch, and its `sendfile` can end short.
 
 ## The test
 
-[`punch-fails-plain-readers`](../../tests/bugs/answers/punch-fails-plain-readers.py) is expected to fail.
+[`punch-fails-plain-readers`](../../tests/bugs/answers/punch-fails-plain-readers.py), whose longest punch now took 0.16 s, and [`steady-readers-hold-up-punch`](../../tests/bugs/stuck/steady-readers-hold-up-punch.py), with 0.29 s.

@@ -1,8 +1,8 @@
 +++
 status = "open"
 class = "false-errors"
-issue = "**A sync or a `close` gives `EIO` after a punch, though nothing is lost,** if a mapping on that node faults near the range, and the punching thread at once truncates, punches or removes an unsynced file on any file system. Rarely, so does a store that races the punch and is kept. Check the file, and sync again."
-races = ["punch-raises-false-alarm", "punch-before-store-raises-false-alarm"]
+issue = "**A sync or a `close` can give `EIO` after a punch, though nothing is lost,** if the range is read during the punch, and a debugger has the puncher or a mapper, or the machine is overloaded. Check the file, and sync again."
+races = ["punch-raises-false-alarm"]
 +++
 
 # A punch is said to have wiped stores that nobody made
@@ -21,10 +21,13 @@ The count also rises for a page that a fault has made dirty, [if the wipe comes 
 
 ## What was tried
 
-The thread cannot be held at the end of its call, so the second reading cannot be made exact. No page of the range is now handed out to a fill of several pages until the wipe is over.
+No page of the range is now handed out to a fill of several pages until the wipe is over.
 That made it rare, and did not end it: one run of eight showed it, in about 20,000 punches. The likely remainder is a read around a fault that lacks only one page.
+
+Now [the puncher and the mappers are detained](../detaining-a-late-fault.md), which makes the count exact and ends the second cause. What is left needs a thread that cannot be detained,
+or a wipe that has ended over 20 ms before the daemon learns of it, so that the puncher has gone on.
 
 ## The test
 
-[`punch-raises-false-alarm`](../../tests/bugs/wrong/punch-raises-false-alarm.py) is expected to fail. Before that change it did so within 20 and 100 punches, and 0.1.0 passed 2,020.
-[`punch-before-store-raises-false-alarm`](../../tests/bugs/wrong/punch-before-store-raises-false-alarm.py) shows the second cause, in about one crowded run of ten. `punch-wipes-store-in-silence` allows no false alarm, so this cause fails it, and `make test`, as often.
+[`punch-raises-false-alarm`](../../tests/bugs/wrong/punch-raises-false-alarm.py) is a race for what is left. [`punch-before-store-raises-false-alarm`](../../tests/bugs/wrong/punch-before-store-raises-false-alarm.py) and [`punch-wipes-store-in-silence`](../../tests/bugs/lost/punch-wipes-store-in-silence.py) guard against the second cause,
+which used to fail them in about one crowded run of ten. [`punch-mistreats-detained-threads`](../../tests/bugs/lost/punch-mistreats-detained-threads.py) has a debugger, signals and kills.

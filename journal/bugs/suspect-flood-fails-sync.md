@@ -1,7 +1,7 @@
 +++
 status = "open"
 class = "false-errors"
-issue = "**`msync` gives `EIO` though nothing is lost** if a program that uses AIO and has a direct file open stores to more of a mapping than the daemon can retain, or one direct read fills that much. Give the node more memory, or read in smaller pieces."
+issue = "**`msync` gives `EIO` though nothing is lost** if a program that uses AIO, or has a ring or an `ioctl` at work, stores to more of a mapping than the daemon can retain, or one direct read fills that much. Give the node more memory, or read in smaller pieces."
 races = ["suspect-flood-fails-sync"]
 +++
 
@@ -9,7 +9,7 @@ races = ["suspect-flood-fails-sync"]
 
 ## How it shows
 
-`msync` gives `EIO` though nothing is lost if a program that uses AIO and has a direct file open stores to more of a mapping than the daemon can retain, or one direct read fills that much. Give the node more memory, or read in smaller pieces.
+`msync` gives `EIO` though nothing is lost if a program that uses AIO, or has a ring or an `ioctl` at work, stores to more of a mapping than the daemon can retain, or one direct read fills that much. Give the node more memory, or read in smaller pieces.
 
 ## The cause
 

@@ -2,8 +2,8 @@
 status = "open"
 class = "lost-data"
 grave = true
-issue = "**A store to a pinned page of a mapping is lost, though `msync` returns 0**, if a pin that the daemon cannot see, such as an `ioctl`'s, meets a flood of stores, or the page could not be retained, as when the node's lease lapses. Read into a private buffer."
-races = ["unseen-pin-loses-store"]
+issue = "**A store to a pinned page of a mapping can be lost, though `msync` returns 0**, if a driver keeps the pin after its `ioctl` has returned, and there is a flood of stores or a lapse of the lease. So can a slow asynchronous read from NFS. Read into a private buffer."
+no_test_yet = "It needs a device whose driver keeps a pin between calls, or the kernel's NFS client."
 +++
 
 # A store to a pinned page of a mapping is lost, though `msync` returns 0
@@ -48,8 +48,20 @@ Retaining pages, [heeding the kernel's total of pins](counted-pin-loses-store.md
 
 The supervisor could retain pages by that `splice`. That was not built, for two reasons from reading. It helps only with a lapse, and not with this script. And frames that it held would be let go by the same searches, so the loss would stay.
 
-No fix is left to try, unless Linux shows whether a given page is pinned.
+## What was cured
+
+A counted pin now keeps a file's pages through a flood, and fails the sync if they do not fit, whenever some process can be hiding that pin: one that maps the file and has a context for AIO, a ring at work or a thread in an `ioctl`,
+or any thread that sleeps in `process_vm_writev`. The first kind also fails the sync after a lapse.
+
+The trial that heeded every counted pin was not restored. On a busy machine with no graphics card, the kernel's counts of pins taken and released differed in 30 samples of 30. So nearly every large flood would fail there.
+
+Heeding every ring failed `msync` in 2 of 6 runs of `ring-read-overwrites-mapped-file`. So a ring counts only while its completions differ from its submissions, which also clears the old entries of an idle one.
+By reading, requests that complete many times can make the two agree by chance. That ring's pins are then heeded only while there is room.
+
+A first version gave up all of such a file's pages, and so lost a store under a read that it had seen, which `blocked-searches-lose-pinned-store` caught. Those pages are now spared.
+
+The cost is more of [another false error](suspect-flood-fails-sync.md). Writebacks also wait a second for room each time. The real test of transfers, which usually takes 21 s, took 81 s on an overloaded machine.
 
 ## The test
 
-`unseen-pin-loses-store` has an unseen pin beside a flood. The other cases are by reading.
+[`unseen-pin-loses-store`](../../tests/bugs/lost/unseen-pin-loses-store.py) and [`strangers-pin-loses-store`](../../tests/bugs/lost/strangers-pin-loses-store.py) guard what was cured. The other cases are by reading.

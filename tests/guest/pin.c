@@ -1,10 +1,12 @@
 /* Usage: pin DAEMON, with node 0's process. A page of a mapping is pinned, copied, dropped and only then stored to,
    all while that daemon stands still. The pin is that of process_vm_writev, which leaves no trace.
-   With no argument nothing is pinned, and the page only goes before the daemon can catch it. */
+   With no argument nothing is pinned, and the page only goes before the daemon can catch it.
+   With `traced` it does that under a debugger, so that the daemon cannot detain it. */
 #include "checks.h"
 #include <linux/userfaultfd.h>
 #include <pthread.h>
 #include <sys/ioctl.h>
+#include <sys/ptrace.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
@@ -70,6 +72,7 @@ static void try(const char *name, pid_t daemon, void (*meanwhile)(void)) {
 
 int main(int count, char **words) {
     if (count == 1) return store_unpinned(), 0;
+    if (!strcmp(words[1], "traced")) return MUST(ptrace(PTRACE_TRACEME, 0, 0, 0)), store_unpinned(), 0;
     IN_A_CHILD(go_first(), try("before-the-catch", atoi(words[1]), NULL));
     await_children();
     IN_A_CHILD(try("at-once", atoi(words[1]), NULL));

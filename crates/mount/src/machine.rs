@@ -23,6 +23,7 @@ use std::time::Duration;
 use futures::future::LocalBoxFuture;
 use futures::stream::LocalBoxStream;
 use glockworks_fs::access::Protection;
+use glockworks_fs::interface::InodeId;
 use nix::errno::Errno;
 use tokio::sync::oneshot;
 
@@ -49,6 +50,9 @@ pub type Blocking<'a, T> = LocalBoxFuture<'a, T>;
 
 /// Keeps an inode in the kernel's cache, though not its entries or its mount. Dropping it never blocks.
 pub type Anchor = Box<dyn Send>;
+
+/// While it lasts, some thread stops as it leaves the kernel. Dropping it never blocks.
+pub type Detention = Box<dyn Send>;
 
 pub type Job = Box<dyn for<'a> FnOnce(&'a dyn Worker) -> Blocking<'a, ()> + Send>;
 
@@ -101,6 +105,10 @@ pub trait Machine {
 
     /// How long to put off a search of all the machine's threads, if it can wait, after the last one.
     fn rest_between_searches(&self) -> Duration;
+
+    /// Nothing comes if the thread cannot be held, as when a debugger has it. Callers go through
+    /// [`crate::callers::detentions`], since a second detention would wait for the first to end.
+    fn detain(&self, thread: u32) -> oneshot::Receiver<Detention>;
 
     /// Runs `job` to its end on another thread. Callers use `start`.
     fn start_job(&self, lane: Lane, job: Job);
@@ -200,6 +208,15 @@ pub trait Worker {
 
     /// The ids of one process's threads.
     fn threads_of(&self, process: u32) -> Blocking<'_, Vec<u32>>;
+
+    /// The threads of every process that has one of these pages in a shared, writable mapping. `None` if
+    /// some process cannot be looked at. Any program can block this.
+    fn mappers(
+        &self,
+        device: u64,
+        inode: InodeId,
+        pages: Range<u64>,
+    ) -> Blocking<'_, Option<Vec<u32>>>;
 
     /// False if no page of the machine is pinned in the way that the kernel counts, as it does for
     /// direct reads from local disks.

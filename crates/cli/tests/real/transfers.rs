@@ -226,10 +226,14 @@ fn a_read_into_a_mapping_is_kept(paths: Paths, way: Option<Way>, disturb: fn(&[F
                 }
             };
             let Ok(read) = read.map(|it| it as usize) else {
-                assert_eq!((way, read), (Some(Way::ForgetfulRing), Err(Errno::EAGAIN)));
+                assert!(
+                    way.is_some_and(Way::is_a_ring)
+                        && matches!(read, Err(Errno::EAGAIN | Errno::EBUSY)),
+                    "{way:?}: {read:?}"
+                );
                 continue;
             };
-            assert!(read == READ_BYTES || way == Some(Way::ForgetfulRing), "{way:?} was short");
+            assert!(read == READ_BYTES || way.is_some_and(Way::is_a_ring), "{way:?} was short");
             let stored = fs::read(&paths[1]).unwrap();
             assert!(stored[READ_TO..][..read] == data[..read], "{paths:?}: the read was lost");
             assert_eq!(

@@ -3,6 +3,7 @@
 pub(crate) mod ages;
 pub(crate) mod call;
 mod credentials;
+pub(crate) mod detentions;
 pub(crate) mod glances;
 pub(crate) mod intents;
 mod nfs_servers;
@@ -16,6 +17,7 @@ use std::rc::Rc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use self::detentions::Detentions;
 use self::turns::Turns;
 use crate::machine::Machine;
 
@@ -25,14 +27,15 @@ pub struct Callers {
     answered: RefCell<FxHashSet<u32>>,
     late: RefCell<FxHashSet<u32>>,
     looks: Turns,
+    detentions: Detentions,
     /// Whether each thread is part of one, until the next sweep.
     nfs_servers: RefCell<FxHashMap<u32, bool>>,
 }
 
 impl Callers {
     pub fn new(machine: Rc<dyn Machine>) -> Self {
-        let (answered, late, looks, nfs_servers) = Default::default();
-        Self { machine, answered, late, looks, nfs_servers }
+        let (answered, late, looks, detentions, nfs_servers) = Default::default();
+        Self { machine, answered, late, looks, detentions, nfs_servers }
     }
 
     pub fn note_answer(&self, thread: u32) {

@@ -20,6 +20,7 @@ use rustix::fs::{
     AtFlags, RenameFlags, StatxFlags, Timespec, Timestamps, UTIME_NOW, UTIME_OMIT, makedev,
     renameat_with, statx, utimensat,
 };
+use tokio::sync::oneshot;
 
 use super::blocking::Lane;
 use super::killer::{self, Barred, Tree};
@@ -33,7 +34,7 @@ use crate::fuse::abi::Stat;
 use crate::fuse::device::{Device, Reader};
 use crate::fuse::doorstep::Doorstep;
 use crate::machine::{
-    Anchor, BlockedThread, Blocking, Frame, Job, Machine, OwnFile, Requests, Worker,
+    Anchor, BlockedThread, Blocking, Detention, Frame, Job, Machine, OwnFile, Requests, Worker,
 };
 
 #[derive(Clone)]
@@ -139,6 +140,10 @@ impl Machine for Linux {
         self.refusal_leaves_entry
     }
 
+    fn detain(&self, thread: u32) -> oneshot::Receiver<Detention> {
+        super::detention::detain(thread)
+    }
+
     fn start_job(&self, lane: Lane, job: Job) {
         starvation::stir();
         let worker = self.clone();
@@ -228,6 +233,15 @@ impl Worker for Linux {
 
     fn threads_of(&self, process: u32) -> Blocking<'_, Vec<u32>> {
         Box::pin(async move { procfs::threads_of(process) })
+    }
+
+    fn mappers(
+        &self,
+        device: u64,
+        inode: InodeId,
+        pages: Range<u64>,
+    ) -> Blocking<'_, Option<Vec<u32>>> {
+        Box::pin(async move { super::detention::mappers(device, inode, &pages) })
     }
 
     fn may_have_pinned_pages(&self) -> Blocking<'_, bool> {

@@ -7,6 +7,7 @@ pub(crate) mod background;
 pub(crate) mod bell;
 pub mod blocking;
 pub(crate) mod crowding;
+mod detention;
 pub(crate) mod futexes;
 pub mod killer;
 pub mod loan_book;

@@ -1,6 +1,6 @@
 //! The record of the pages that the kernel has been given.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::{Rc, Weak};
 
@@ -8,9 +8,11 @@ use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use glockworks_fs::interface::{Attributes, InodeId, Timestamp};
 use glockworks_runtime::{Instant, now};
+use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
 use super::backlog::Backlog;
+use super::circles::Circles;
 use super::punches::Punches;
 use super::recalls::{Pages, Which};
 use super::retained::Retained;
@@ -25,6 +27,11 @@ pub struct PageCache {
     metadata: Rc<MetadataCache>,
     this: Weak<Self>,
     pub(super) punches: Punches,
+    pub(super) circles: RefCell<Circles>,
+    /// How many punches have failed, and may have changed their files all the same.
+    pub(super) unwiped_punches: Cell<u64>,
+    /// How many direct reads in a row each handle has had refused.
+    pub(super) refused_reads: RefCell<FxHashMap<u64, u32>>,
     pub(super) inodes: Records<Cached>,
     pub(super) retained: RefCell<Retained>,
     pub(crate) backlog: Rc<Backlog>,
@@ -51,6 +58,9 @@ impl PageCache {
             metadata,
             this: Weak::clone(this),
             punches: Punches::default(),
+            circles: RefCell::default(),
+            unwiped_punches: Cell::new(0),
+            refused_reads: RefCell::default(),
             inodes: Records::default(),
             retained: Retained::new(buffer_bytes).into(),
             backlog: Backlog::new(buffer_bytes),
@@ -81,13 +91,16 @@ impl PageCache {
         self.retained.borrow_mut().note_departure(inode, pages, turn, size);
     }
 
+    /// Every change on this node comes here first, and must reach each copy of the bytes that we keep.
     pub fn overtake(&self, inode: InodeId, bytes: &Range<u64>) {
+        self.streams.borrow_mut().drop_file(inode);
         self.retained.borrow_mut().overtake(inode, bytes);
     }
 
     /// Drops the records that have run out.
     pub fn sweep(&self) {
         self.streams.borrow_mut().drop_idle();
+        self.circles.borrow_mut().sweep();
         self.names.sweep();
         self.inodes.sweep(|it, _| if it.pages.is_some() { Need::UntilUsed } else { Need::None });
     }

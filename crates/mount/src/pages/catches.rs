@@ -1,7 +1,8 @@
 //! The frames of writable pages, on a kernel that writes back from [copies](super::copies).
 //!
 //! There a page can be dropped before we hear of its writeback, which is then too late to retain it. So a
-//! thread of ours waits for each writable fill, ahead of all programs, and *catches* its frames. Only so many are
+//! thread of ours waits for each writable fill, ahead of all programs, and *catches* its frames. Programs that
+//! wait for the same fill are detained until it has them. Only so many are
 //! kept, and older pages are recalled. If a page that was not caught has gone, its file's next sync fails.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -11,15 +12,17 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{LocalBoxFuture, Shared, join_all};
+use futures::future::{LocalBoxFuture, Shared, join, join_all};
 use glockworks_fs::interface::{InodeId, PAGE_BYTES};
 use glockworks_runtime::{spawn, timeout};
 use tokio::sync::oneshot;
 
 use super::cache::PageCache;
-use super::recalls::Which;
+use super::recalls::{MINIMUM_HOLD, Which};
 use super::retained::FrameId;
 use crate::barriers::own_calls::Purpose;
+use crate::callers::detentions::Detained;
+use crate::callers::watches::Sleeper;
 use crate::machine::{Frame, Lane, OwnFile};
 
 /// The kernel cannot reclaim them, and every 16 take a descriptor.
@@ -36,6 +39,8 @@ struct Catch {
     /// That of its fill.
     number: u64,
     frame: Shared<Caught>,
+    /// Ends when a thread that was detained for the catch has had its chance to use the page.
+    hold: Option<Shared<LocalBoxFuture<'static, ()>>>,
 }
 
 #[derive(Default)]
@@ -65,6 +70,18 @@ impl Catches {
     /// For a recall, which must not win the race for pages that have just been filled.
     pub fn outwait(&self, inode: InodeId, pages: &Range<u64>) -> impl Future<Output = ()> + use<> {
         let catches = self.latest.range((inode, pages.start)..(inode, pages.end));
+        let holds = catches.filter_map(|(_, catch)| catch.hold.clone());
+        let holds =
+            join_all(Vec::from_iter(holds.filter(|it| it.clone().now_or_never().is_none())));
+        join(self.outwait_frames(inode, pages), holds).map(drop)
+    }
+
+    fn outwait_frames(
+        &self,
+        inode: InodeId,
+        pages: &Range<u64>,
+    ) -> impl Future<Output = ()> + use<> {
+        let catches = self.latest.range((inode, pages.start)..(inode, pages.end));
         let catches = catches.map(|(_, catch)| catch.frame.clone());
         let catches = Vec::from_iter(catches.filter(|it| it.clone().now_or_never().is_none()));
         async {
@@ -86,7 +103,7 @@ impl Catches {
         let expect = |page| {
             let (place, frame) = oneshot::channel::<Box<dyn Frame>>();
             let frame = frame.map(|it| it.ok().map(Rc::from)).boxed_local().shared();
-            self.latest.insert((inode, page), Catch { number, frame });
+            self.latest.insert((inode, page), Catch { number, frame, hold: None });
             (page, place)
         };
         pages.map(expect).collect()
@@ -162,5 +179,40 @@ impl PageCache {
             });
         }
         let _or_it_has_failed = readiness.await;
+    }
+
+    /// Call just before a fill is answered. The threads that wait for it in a fault are woken with ours, and
+    /// could be quicker, so they are detained until the frames are caught.
+    pub(super) async fn give_catch_a_start(&self, inode: InodeId, pages: &Range<u64>) {
+        let (machine, (release, released)) = (Rc::clone(&self.machine), oneshot::channel());
+        let hold = async move {
+            if let Some(sleeper) =
+                released.await.ok().flatten().filter(Sleeper::is_worth_waiting_for)
+            {
+                machine
+                    .start_in(Lane::Recall, async move |worker| {
+                        sleeper.let_wake(worker, MINIMUM_HOLD).await
+                    })
+                    .await;
+            }
+        };
+        let (hold, keys) = (hold.boxed_local().shared(), (inode, pages.start)..(inode, pages.end));
+        for (_, catch) in self.retained.borrow_mut().catches.latest.range_mut(keys) {
+            catch.hold = Some(hold.clone());
+        }
+        let (users, mut detained) = (self.retained.borrow().users(inode), Detained::default());
+        let detain = async {
+            let faulting = self.callers.those_in_a_fault(users).await;
+            self.callers.detain(&faulting, &mut detained).await;
+            faulting.first().copied()
+        };
+        let Ok(Some(latest)) = timeout(LONGEST_LOOK, detain).await else { return };
+        let caught = self.retained.borrow().catches.outwait_frames(inode, pages);
+        let machine = Rc::clone(&self.machine);
+        spawn(async move {
+            caught.await;
+            let _filled_again = release.send(Sleeper::new(&*machine, latest));
+            drop(detained);
+        });
     }
 }

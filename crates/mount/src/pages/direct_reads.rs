@@ -18,8 +18,11 @@ use nix::errno::Errno;
 use super::file_data::FileData;
 use crate::admission::deadlines::in_time;
 use crate::callers::call::{Call, Outcome};
-use crate::callers::intents::{Direction, Look, Piece, Region};
+use crate::callers::intents::{Direction, Look, Piece, Proof, Region};
 use crate::fuse::abi::TransferIn;
+
+/// A ring repeats a read for as long as it gives `EAGAIN`, so after this many it gets another error.
+const MOST_REFUSALS: u32 = 2;
 
 /// A part of a read that falls into a mapping.
 #[derive(PartialEq, Eq)]
@@ -60,7 +63,9 @@ async fn find_destination(look: &Look<'_>, device: u64) -> Option<Destination> {
     let intents = if mappings.is_empty() { Vec::new() } else { look.intents().await };
     let mut candidates = Vec::new();
     for intent in intents {
-        candidates.push(look.addresses(&intent).await.map(|it| parts_in(&mappings, &it)));
+        let parts = look.addresses(&intent).await.map(|it| parts_in(&mappings, &it));
+        // An entry of a ring's queue may be that of a read which is long over, so no file is written by it.
+        candidates.push(parts.filter(|it| it.is_empty() || intent.proof == Proof::Certain));
         candidates.dedup();
         if candidates.len() > 1 {
             break;
@@ -94,7 +99,7 @@ impl<F: Operations> FileData<F> {
             self.admit_read(call.inode, offset + data.len() as u64).await?;
         }
         let began = self.handles.borrow().earliest_start(handle, call.thread());
-        let mut outcome = Ok(());
+        let mut outcome = Ok(true);
         // A page can go before we have seen its copy.
         let may_have_lost_a_page = self.handles.borrow().has_written_back_since(began)
             || kernel.writes_from_copies && self.cache.at_risk.expects_stores();
@@ -103,7 +108,14 @@ impl<F: Operations> FileData<F> {
         }
         // The reply must follow in the same poll, so that no page can be written back in between.
         self.handles.borrow_mut().note_read(handle, call.thread());
-        outcome?;
+        let refusals = self.cache.refused_reads.borrow_mut().remove(&handle).unwrap_or(0);
+        if !outcome? {
+            if refusals == MOST_REFUSALS {
+                return Err(Errno::EBUSY.into());
+            }
+            self.cache.refused_reads.borrow_mut().insert(handle, refusals + 1);
+            return Err(Errno::EAGAIN.into());
+        }
         call.reply(&*data)
     }
 
@@ -113,12 +125,13 @@ impl<F: Operations> FileData<F> {
     }
 
     /// Each write recalls the pinned pages, so the kernel's own copy then changes nothing.
+    /// False if the read must be refused, since its destination is unknown and may have gone.
     async fn write_to_mappings(
         &self,
         call: &Call,
         (offset, data): (u64, &Bytes),
         began: u64,
-    ) -> Outcome {
+    ) -> Outcome<bool> {
         let bytes = offset..offset + data.len() as u64;
         let piece = Piece { direction: Direction::Read, bytes };
         let arguments = call.arguments(piece.direction).await?;
@@ -138,10 +151,10 @@ impl<F: Operations> FileData<F> {
             Destination::Unknown(files) => {
                 let handles = self.handles.borrow();
                 if files.into_iter().any(|file| handles.was_written_back_since(file, began)) {
-                    return Err(Errno::EAGAIN.into());
+                    return Ok(false);
                 }
             }
         }
-        Ok(())
+        Ok(true)
     }
 }

@@ -5,17 +5,18 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::{OptionFuture, join_all};
+use futures::future::{OptionFuture, join, join_all};
 use glockworks_fs::interface::{Error, InodeId, Operations, PAGE_BYTES, SpaceChange};
 use glockworks_runtime::{sleep, spawn, timeout};
 use nix::errno::Errno;
 
 use super::file_data::FileData;
-use super::punches::Phase;
+use super::punches::{Phase, Punch};
 use super::sizes::Effect;
 use super::sizes::gate::LONGEST_HOLD;
 use crate::admission::deadlines::in_time;
 use crate::callers::call::{Call, Outcome};
+use crate::callers::detentions::Detained;
 use crate::fuse::abi::AllocateIn;
 use crate::runs::overlap;
 
@@ -23,6 +24,9 @@ use crate::runs::overlap;
 const USUAL_RETURN: Duration = Duration::from_millis(1);
 /// A wipe that takes longer may be waiting for a fill.
 const USUAL_WIPE: Duration = Duration::from_millis(20);
+/// A wipe goes on until its range is empty, which steady readers can put off for ever. So after this
+/// many fills they are detained too.
+const MOST_PASSES: u32 = 64;
 /// The kernel adds each dirty page that a thread drops to this count of the thread's.
 const DROPPED: &str = "cancelled_write_bytes:";
 
@@ -84,10 +88,33 @@ impl<F: Operations> FileData<F> {
                 return Err(Errno::EBUSY.into());
             }
         }
-        in_time(self.filesystem.clear(&hold, bytes.clone(), change)).await??;
+        punch.owes_a_wipe.set(true);
+        let (session, range) = (Rc::clone(self), bytes.clone());
+        let mut clearing = Box::pin(async move {
+            let cleared = session.filesystem.clear(&hold, range, change).await;
+            (cleared, hold)
+        });
+        let hold = match in_time(&mut clearing).await {
+            Ok((cleared, hold)) => cleared.map(|()| hold)?,
+            // It goes on under its lock, so that nobody sees it half done.
+            Err(late) => {
+                let (session, end) = (Rc::clone(self), bytes.end);
+                self.parked.spawn(async move {
+                    let (cleared, hold) = clearing.await;
+                    if cleared.is_ok() && !keep_size {
+                        let _in_time =
+                            timeout(LONGEST_HOLD, session.cache.follow_size(inode, end)).await;
+                    }
+                    drop((punch, hold));
+                });
+                return Err(late.into());
+            }
+        };
+        debug_assert!(!self.cache.streams.borrow().has(inode), "a punch has been read ahead of");
         punch.enter(Phase::Held);
         commit().await?;
         admit_size().await?;
+        punch.owes_a_wipe.set(false);
         let wipe = self.cache.send_size(inode, thread, 0, Effect::Wipe);
         let cache = Rc::clone(&self.cache);
         let held = scopeguard::guard(Rc::clone(&punch), |punch| {
@@ -105,8 +132,10 @@ impl<F: Operations> FileData<F> {
         let session = Rc::downgrade(self);
         spawn(async move {
             cache.see_landed(inode, |it| it.number == wipe).await;
-            if punch.may_drop_stores.get()
-                && (dropped.is_none() || cache.callers.io_count(thread, DROPPED).await != dropped)
+            if punch.may_zero_stores()
+                || punch.may_drop_stores.get()
+                    && (dropped.is_none()
+                        || cache.callers.io_count(thread, DROPPED).await != dropped)
             {
                 tracing::warn!(inode = inode.0, "a punch has wiped stores that raced with it");
                 handles.borrow_mut().note_loss(inode, Errno::EIO);
@@ -132,15 +161,16 @@ impl<F: Operations> FileData<F> {
         Ok(())
     }
 
-    /// For a fill through a handle. Ends when it is worth fetching the pages.
+    /// For a fill through a handle. Ends when it is worth fetching the pages, with the punch that they follow.
     pub(super) async fn wait_for_punch(
         &self,
         (inode, handle): (InodeId, u64),
         pages: &Range<u64>,
-    ) -> Outcome {
-        let Some(punch) = self.cache.punch_over(inode, pages) else { return Ok(()) };
-        let may_be_dropped = overlap(&punch.whole, pages) && self.fills_writable(inode);
-        if self.handles.borrow().can_map(handle) {
+        thread: u32,
+    ) -> Outcome<Option<Rc<Punch>>> {
+        let Some(punch) = self.cache.punch_over(inode, pages) else { return Ok(None) };
+        let may_be_a_fault = self.handles.borrow().can_map(handle);
+        if may_be_a_fault {
             // The kernel also reads around a fault that is outside the range.
             if pages.end - pages.start > 1 {
                 return Err(Error::OnePageAtATime.into());
@@ -148,26 +178,80 @@ impl<F: Operations> FileData<F> {
             punch.is_in_use.update(|was| was || !punch.has_reached(Phase::Held));
         }
         in_time(punch.reach(Phase::Held)).await?;
-        if may_be_dropped {
+        // A newcomer's store to a whole page would be counted, so plain readers share one search.
+        let needs_a_search = self.fills_writable(inode)
+            && (may_be_a_fault
+                || punch.has_an_edge_among(pages)
+                || punch.has_all_mappers.get().is_none());
+        if needs_a_search {
             let _or_it_waits_for_us = timeout(USUAL_WIPE, punch.reach(Phase::Over)).await;
         }
-        // A late wipe would undo what has followed the punch.
         while punch.has_reached(Phase::Released)
             && in_time(timeout(USUAL_WIPE, punch.reach(Phase::Over))).await?.is_err()
         {
             if self.cache.is_blocked_on_a_page(punch.thread).await {
+                // A mapper would be back after each detention, and hold the wipe up again.
+                if !may_be_a_fault && punch.may_be_late_for(pages) {
+                    break;
+                }
                 return Err(Error::Unavailable("a punch of this page is late".into()).into());
             }
         }
-        Ok(())
+        if !punch.has_reached(Phase::Over) {
+            self.guard_wipe(inode, Rc::clone(&punch), (thread, may_be_a_fault), needs_a_search)
+                .await;
+        }
+        Ok(Some(punch))
+    }
+
+    /// For a fill that cannot wait for the wipe. Detains the threads that must not come before that.
+    async fn guard_wipe(
+        &self,
+        inode: InodeId,
+        punch: Rc<Punch>,
+        (thread, may_be_a_fault): (u32, bool),
+        needs_a_search: bool,
+    ) {
+        let (callers, mut detained) = (&self.cache.callers, Detained::default());
+        punch.passes.update(|passes| passes.saturating_add(1));
+        // The search misses a mapping through an overlay. The puncher's next calls would add to its count.
+        let asker = (may_be_a_fault || punch.passes.get() > MOST_PASSES).then_some(thread);
+        let mut sleepers =
+            Vec::from_iter(asker.into_iter().chain(needs_a_search.then_some(punch.thread)));
+        sleepers.retain(|&thread| callers.may_await_a_fill(thread));
+        if sleepers.is_empty() && !needs_a_search {
+            return;
+        }
+        callers.detain(&sleepers, &mut detained).await;
+        if needs_a_search {
+            let range = (self.cache.device.get(), inode, &punch.pages);
+            let has_all = callers.detain_mappers(range, punch.thread, &mut detained).await;
+            punch.has_all_mappers.update(|had| Some(has_all && had != Some(false)));
+        }
+        let cache = Rc::clone(&self.cache);
+        spawn(async move {
+            // A puncher may be starved for long, and nobody can store to pages that have gone again.
+            let pages_have_gone = async {
+                join(sleep(LONGEST_HOLD), punch.reach(Phase::Released)).await;
+                cache.recall_pages(inode, punch.pages.clone(), false).await;
+            };
+            tokio::select! {
+                biased;
+                () = punch.reach(Phase::Over) => {}
+                () = pages_have_gone => {}
+            }
+            drop(detained);
+        });
     }
 
     /// Whether a punch lets these pages be handed out in this poll.
     pub(super) fn pass_punch(&self, inode: InodeId, pages: &Range<u64>, writable: bool) -> bool {
         let Some(punch) = self.cache.punch_over(inode, pages) else { return true };
-        let passes = punch.has_reached(Phase::Held) && !punch.has_reached(Phase::Released);
-        if passes && writable && overlap(&punch.whole, pages) {
-            punch.may_drop_stores.set(true);
+        let passes = punch.has_reached(Phase::Held)
+            && (!punch.has_reached(Phase::Released) || punch.may_be_late_for(pages));
+        if passes && writable {
+            punch.may_drop_stores.update(|may| may || overlap(&punch.whole, pages));
+            punch.has_shown_an_edge.update(|has| has || punch.has_an_edge_among(pages));
         }
         passes
     }
@@ -179,7 +263,7 @@ impl<F: Operations> FileData<F> {
             Some(inode) => Vec::from_iter(self.cache.punch_of(inode)),
             None => self.cache.all_punches(),
         };
-        punches.retain(|punch| punch.may_drop_stores.get());
+        punches.retain(|punch| punch.may_drop_stores.get() || punch.may_zero_stores());
         if !punches.is_empty() {
             in_time(Box::pin(join_all(punches.iter().map(|it| it.reach(Phase::Over))))).await?;
         }

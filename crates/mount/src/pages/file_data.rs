@@ -62,15 +62,13 @@ impl<F: Operations> FileData<F> {
             Deadline::current().limit(self.cache.backlog.landed(inode, &WHOLE_FILE)).await?;
         }
         let changed = self.filesystem.set_attributes(caller, inode, changes).await;
-        if changes.size.is_some() {
-            // The kernel drops its own pages past the new end, and no recall comes for ours.
-            self.cache.streams.borrow_mut().drop_file(inode);
-            if let Err(Error::Unavailable(_) | Error::NoSpace | Error::Damaged(_)) = changed {
-                // A file of many fragments is shortened in steps, so a truncate may fail after some
-                // of them. The kernel takes a failure to mean that nothing has changed.
-                self.cache.names.attributes_changed(inode);
-                self.cache.recall_pages(inode, 0..u64::MAX, false).await;
-            }
+        if changes.size.is_some()
+            && let Err(Error::Unavailable(_) | Error::NoSpace | Error::Damaged(_)) = changed
+        {
+            // A file of many fragments is shortened in steps, so a truncate may fail after some
+            // of them. The kernel takes a failure to mean that nothing has changed.
+            self.cache.names.attributes_changed(inode);
+            self.cache.recall_pages(inode, 0..u64::MAX, false).await;
         }
         Ok(changed?.value)
     }

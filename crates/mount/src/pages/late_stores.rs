@@ -386,14 +386,17 @@ impl<F: Operations> FileData<F> {
                 }
                 // Some thread is starved on most busy machines, and hardly ever has a pin.
                 let starved = pins.starved_since().filter(|_| !is_crowded);
-                // A graphics card keeps pins of its own for good.
-                let counted = pins.counted_since().filter(|_| !must_let_go);
+                // A busy machine nearly always has some pin, and a graphics card keeps its own for good.
+                let counted = |inode| {
+                    pins.counted_since().filter(|_| !must_let_go || pins.may_be_hidden_in(inode))
+                };
                 let unsearched = self.handles.borrow().mappable_by(pins.passed_over());
                 let incomplete = pins.incomplete_since();
                 may_give_up = incomplete.is_none_or(|it| number - it + 1 >= INCOMPLETE_SEARCHES);
                 self.retained().end_search(|inode, page| {
                     let unknown = incomplete.filter(|_| unsearched.contains(&inode));
-                    let suspicions = [pins.transfer_since(inode, page), starved, counted, unknown];
+                    let suspicions =
+                        [pins.transfer_since(inode, page), starved, counted(inode), unknown];
                     suspicions.into_iter().flatten().min()
                 });
             }
@@ -402,7 +405,8 @@ impl<F: Operations> FileData<F> {
                 && (full_since.get_or_insert(now()).elapsed() > ROOM_PATIENCE
                     || self.retained().is_overflowing())
             {
-                let given_up = self.retained().give_up_the_largest();
+                let is_seen = |id: &FrameId| pins.transfer_since(id.inode, id.page).is_some();
+                let given_up = self.retained().give_up_the_largest(is_seen);
                 let why = "too many pages are pinned; read into a mapping in smaller pieces";
                 given_up.into_iter().for_each(|inode| self.lose_late_stores(inode, why));
             }

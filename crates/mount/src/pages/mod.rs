@@ -5,6 +5,7 @@ mod backlog;
 pub(crate) mod cache;
 mod cached_writes;
 mod catches;
+mod circles;
 mod copies;
 mod direct_reads;
 mod fallocate;

@@ -4,9 +4,10 @@
 //! zeroes its part of each *edge*, a page that the range covers only partly, and drops the whole
 //! pages, dirty or not. It keeps no fault out meanwhile, and waits for those that we do not answer.
 //!
-//! So a punch is refused if a mapping is faulting on its pages. A fault that comes too late for that
-//! gets zeros, and if the wipe then drops a dirty page, the file's next sync fails. A store to the
-//! punched part of an edge can still be zeroed until the call returns, as on ext4.
+//! So a punch is refused if a mapping is faulting on its pages. A fill that comes too late for that waits
+//! for the wipe. If the wipe waits for the fill, it gets zeros, but every thread that maps the range is
+//! first detained until the wipe is over. The file's next sync fails if the wipe drops a dirty page all
+//! the same, or if an edge was handed out while some mapper could not be detained.
 
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
@@ -45,6 +46,14 @@ pub struct Punch {
     pub is_in_use: Cell<bool>,
     /// A whole page has been handed out writable before the wipe was known to be over.
     pub may_drop_stores: Cell<bool>,
+    /// So has an edge.
+    pub has_shown_an_edge: Cell<bool>,
+    /// Whether all of the range's mappers could be detained, once that has been tried.
+    pub has_all_mappers: Cell<Option<bool>>,
+    /// How many fills have been let past the wipe.
+    pub passes: Cell<u32>,
+    /// The file may have changed, and the call has not been answered with success.
+    pub owes_a_wipe: Cell<bool>,
     phase: Cell<Phase>,
     changed: Notify,
 }
@@ -53,6 +62,21 @@ impl Punch {
     pub fn enter(&self, phase: Phase) {
         self.phase.set(phase);
         self.changed.notify_waiters();
+    }
+
+    pub fn has_an_edge_among(&self, pages: &Range<u64>) -> bool {
+        let ends = [self.pages.start, self.pages.end - 1];
+        ends.iter().any(|end| pages.contains(end) && !self.whole.contains(end))
+    }
+
+    /// The kernel keeps no count of these.
+    pub fn may_zero_stores(&self) -> bool {
+        self.has_shown_an_edge.get() && self.has_all_mappers.get() != Some(true)
+    }
+
+    /// Whether a wipe that comes after other nodes' changes leaves these pages right.
+    pub fn may_be_late_for(&self, pages: &Range<u64>) -> bool {
+        self.keeps_size && !self.has_an_edge_among(pages)
     }
 
     pub fn has_reached(&self, phase: Phase) -> bool {
@@ -83,6 +107,10 @@ impl PageCache {
             keeps_size,
             is_in_use: Cell::new(false),
             may_drop_stores: Cell::new(false),
+            has_shown_an_edge: Cell::new(false),
+            has_all_mappers: Cell::new(None),
+            passes: Cell::new(0),
+            owes_a_wipe: Cell::new(false),
             phase: Cell::new(Phase::Begun),
             changed: Notify::new(),
         });
@@ -94,6 +122,11 @@ impl PageCache {
         let mut punches = self.punches.borrow_mut();
         if punches.get(&punch.inode).is_some_and(|it| Rc::ptr_eq(it, punch)) {
             punches.remove(&punch.inode);
+        }
+        // The kernel takes a failure to mean that nothing has changed, and waits for no older fill.
+        if punch.owes_a_wipe.get() {
+            self.unwiped_punches.update(|count| count + 1);
+            self.names.attributes_changed(punch.inode);
         }
         punch.enter(Phase::Over);
     }

@@ -32,7 +32,7 @@ use crate::runs::{overlap, without};
 use crate::supervisor::Listing;
 
 /// Lets the process that faulted on a writable page use it before it goes again.
-const MINIMUM_HOLD: Duration = Duration::from_millis(1);
+pub const MINIMUM_HOLD: Duration = Duration::from_millis(1);
 /// On a busy machine that can be too short, and a fault then waits all over again, any number of
 /// times. So pages that took this long to come stay until their thread has run. So do read-only ones,
 /// which have no hold, if the same thread has just had them.
@@ -66,7 +66,7 @@ pub enum Which {
 pub struct Pages {
     read_only: RangeSet<u64>,
     writable: RangeSet<u64>,
-    /// Writable fills that are still within their minimum hold, and when it ends.
+    /// Fills that are still within their hold, and when it ends.
     held: VecDeque<(Range<u64>, Instant)>,
     /// Who has just been given pages that were [`DEAR`].
     sleepers: Vec<(Range<u64>, Sleeper)>,
@@ -168,8 +168,8 @@ impl Pages {
         let spans = writable.into_iter().chain(read_only);
         let pages =
             spans.reduce(|one, other| one.start.min(other.start)..one.end.max(other.end))?;
-        let hold = self.held.iter().rfind(|(held, _)| overlap(held, &pages));
-        let not_before = hold.map_or(Instant::ORIGIN, |(_, end)| *end);
+        let holds = self.held.iter().filter(|(held, _)| overlap(held, &pages));
+        let not_before = holds.map(|(_, end)| *end).max().unwrap_or(Instant::ORIGIN);
         Some(Piece { notification: None, recall, pages, may_be_dirty, not_before, cuts: 0 })
     }
 }
@@ -204,10 +204,12 @@ impl UnansweredRead {
             {
                 runs.insert(first.start..last.end);
             }
-            if writable {
-                let now = now();
+            let least = if writable { MINIMUM_HOLD } else { Duration::ZERO };
+            let (now, needed) =
+                (now(), cache.circles.borrow_mut().note_fill(thread, self.inode, &self.pages));
+            if writable || needed > now {
                 while pages.held.pop_front_if(|(_, end)| *end <= now).is_some() {}
-                pages.held.push_back((self.pages.clone(), now + MINIMUM_HOLD));
+                pages.held.push_back((self.pages.clone(), needed.max(now + least)));
             }
             let listing = pages.listing.get_or_insert_with(|| cache.link.list_file(self.inode.0));
             listing.extend_to(self.pages.end);

@@ -13,7 +13,6 @@ use zerocopy::IntoBytes;
 
 use super::appends::{Placed, Write};
 use super::file_data::FileData;
-use super::punches::Phase;
 use super::streams::Found;
 use crate::admission::deadlines::in_time;
 use crate::barriers::own_calls::Purpose;
@@ -59,9 +58,9 @@ impl<F: Operations> FileData<F> {
         }
         let (mut passed, mut checks) = (Vec::new(), 0);
         let (mut parts, writable) = loop {
-            Box::pin(self.wait_for_punch((inode, handle), &pages)).await?;
             let punch =
-                self.cache.punch_over(inode, &pages).filter(|it| it.has_reached(Phase::Held));
+                Box::pin(self.wait_for_punch((inode, handle), &pages, call.thread())).await?;
+            let unwiped = self.cache.unwiped_punches.get();
             let (parts, writable) = self.fetch_pages(inode, &pages).await?;
             if writable && !is_ours && !self.may_mappers_go_on(inode) {
                 Box::pin(self.judge_mappers(inode)).await?;
@@ -74,6 +73,7 @@ impl<F: Operations> FileData<F> {
             // Pages that were fetched as a punch began may be from before it.
             let is_known = |it| punch.as_ref().is_some_and(|known| Rc::ptr_eq(known, &it));
             if !(self.cache.punch_over(inode, &pages).is_none_or(is_known)
+                && self.cache.unwiped_punches.get() == unwiped
                 && self.pass_punch(inode, &pages, writable))
             {
                 continue;
@@ -123,6 +123,9 @@ impl<F: Operations> FileData<F> {
             Box::pin(self.await_raise(inode, raise)).await?;
         };
         if writable {
+            if self.cache.kernel.get().writes_from_copies && !is_ours {
+                Box::pin(self.cache.give_catch_a_start(inode, &pages)).await;
+            }
             if self.fills_writable(inode) {
                 self.expect_stores(inode)?;
             }
@@ -171,6 +174,10 @@ impl<F: Operations> FileData<F> {
     }
 
     fn read_ahead(self: &Rc<Self>, inode: InodeId, read: &Range<u64>) {
+        // Any other change keeps fetches out by its lock, which a punch lends to them.
+        if self.cache.punch_of(inode).is_some() {
+            return;
+        }
         let size = self.cache.size_bounds(inode).floor;
         let wanted = self.cache.streams.borrow_mut().advance(inode, read, size);
         for (pages, place) in wanted {

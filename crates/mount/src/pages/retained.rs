@@ -406,26 +406,31 @@ impl Retained {
     }
 
     /// Gives up the suspect frames of the files that have most, until the rest are within the limit.
-    /// Returns those files.
-    pub fn give_up_the_largest(&mut self) -> BTreeSet<InodeId> {
+    /// Returns those files. The pages that a transfer `is_seen` to have are spared, if they are few.
+    pub fn give_up_the_largest(&mut self, is_seen: impl Fn(&FrameId) -> bool) -> BTreeSet<InodeId> {
         let searches = self.searches;
-        let is_suspect =
-            |entry: &Entry| !entry.is_unpinned && entry.searches_before + 2 <= searches;
+        let seen = self.frames.keys().filter(|id| is_seen(id)).count();
+        let spared = if seen <= self.limit / 2 { seen } else { 0 };
+        let is_suspect = |id: &FrameId, entry: &Entry| {
+            !entry.is_unpinned
+                && entry.searches_before + 2 <= searches
+                && (spared == 0 || !is_seen(id))
+        };
         let mut counts = BTreeMap::<InodeId, usize>::new();
-        for (id, _) in self.frames.iter().filter(|(_, entry)| is_suspect(entry)) {
+        for (id, _) in self.frames.iter().filter(|(id, entry)| is_suspect(id, entry)) {
             *counts.entry(id.inode).or_default() += 1;
         }
         let mut files = Vec::from_iter(counts.into_iter().map(|(inode, count)| (count, inode)));
         files.sort_unstable();
         let (mut left, mut given_up) =
             (files.iter().map(|it| it.0).sum::<usize>(), BTreeSet::new());
-        while left > self.limit
+        while left + spared > self.limit
             && let Some((count, inode)) = files.pop()
         {
             left -= count;
             given_up.insert(inode);
         }
-        self.frames.retain(|id, entry| !(is_suspect(entry) && given_up.contains(&id.inode)));
+        self.frames.retain(|id, entry| !(is_suspect(id, entry) && given_up.contains(&id.inode)));
         given_up
     }
 

@@ -41,6 +41,7 @@ impl<F: Operations> FileData<F> {
     /// Call before the handle leaves the table.
     pub(crate) fn forget_pages_of(&self, handle: u64) {
         self.cache.readers.borrow_mut().note_close(handle);
+        self.cache.refused_reads.borrow_mut().remove(&handle);
         if let Some(unmappable) = self.handles.borrow().file_mapped_only_by(handle) {
             self.retained().forget(unmappable);
             self.cache.at_risk.expect_no_stores(unmappable);

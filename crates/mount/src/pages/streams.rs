@@ -118,6 +118,10 @@ impl Streams {
         Found::Data(parts)
     }
 
+    pub fn has(&self, inode: InodeId) -> bool {
+        self.streams.iter().any(|stream| stream.inode == inode)
+    }
+
     pub fn drop_file(&mut self, inode: InodeId) {
         self.streams.retain(|stream| stream.inode != inode);
     }

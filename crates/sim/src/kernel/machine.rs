@@ -3,6 +3,7 @@
 use std::io;
 use std::ops::Range;
 use std::rc::{Rc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,10 +15,12 @@ use glockworks_mount::linux::killer::{Barred, Tree};
 use glockworks_mount::linux::stakes::Stake;
 use glockworks_mount::linux::tags::{Lead, Tag};
 use glockworks_mount::machine::{
-    Anchor, BlockedThread, Blocking, Frame, Job, Lane, Machine, OwnFile, Requests, Unseen, Worker,
+    Anchor, BlockedThread, Blocking, Detention, Frame, Job, Lane, Machine, OwnFile, Requests,
+    Unseen, Worker,
 };
 use glockworks_runtime::Instant;
 use nix::errno::Errno;
+use tokio::sync::oneshot;
 
 use super::file::File;
 use super::frames::frame_of;
@@ -135,6 +138,16 @@ impl Machine for Access {
 
     fn refusal_leaves_entry(&self) -> bool {
         self.kernel.release >= (7, 3)
+    }
+
+    fn detain(&self, thread: u32) -> oneshot::Receiver<Detention> {
+        let ((begun, detention), lasts) = (oneshot::channel(), Arc::new(()));
+        if let Some(activity) = self.kernel.activity_of(thread) {
+            assert!(!activity.is_detained(), "a thread can have only one tracer");
+            activity.detention.replace(Arc::downgrade(&lasts));
+        }
+        drop(begun.send(Box::new(lasts) as Detention));
+        detention
     }
 
     /// Every job gets a thread at once.
@@ -258,6 +271,17 @@ impl Worker for Thread {
 
     fn threads_of(&self, process: u32) -> Blocking<'_, Vec<u32>> {
         Box::pin(async move { vec![process] })
+    }
+
+    fn mappers(&self, _: u64, inode: InodeId, _: Range<u64>) -> Blocking<'_, Option<Vec<u32>>> {
+        Box::pin(async move {
+            let maps_it = |&thread: &u32| {
+                self.kernel
+                    .activity_of(thread)
+                    .is_some_and(|it| it.mapped_writable.get() == Some(inode.0))
+            };
+            Some(self.threads().await.into_iter().filter(maps_it).collect())
+        })
     }
 
     /// The model's programs pin nothing.

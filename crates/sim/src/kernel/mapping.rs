@@ -25,11 +25,13 @@ impl Thread {
         }
         if file.is_writable() {
             file.inode.pages.writer.set(file.handle);
+            self.activity.mapped_writable.set(Some(file.inode.node));
         }
         Mapping { file: Rc::clone(file), number: self.kernel.number() }
     }
 
     pub(crate) async fn unmap(&self, Mapping { file, number }: &Mapping) {
+        self.activity.mapped_writable.set(None);
         for page in file.inode.pages.within(0..u64::MAX) {
             page.mapped_by.borrow_mut().remove(number);
         }
@@ -46,6 +48,7 @@ impl Thread {
     ) -> Result<T> {
         let (index, mut may_read_again) = (offset / PAGE_BYTES, true);
         loop {
+            self.stop_if_detained().await;
             if let Some(page) = mapping.file.inode.pages.get(index)
                 && page.mapped_by.borrow().get(&mapping.number).is_some_and(|&can| can || !stores)
             {
@@ -81,6 +84,10 @@ impl Thread {
         let Some(locked) = self.lock_page(&page).await else { return Ok(()) };
         if !page.is_filled() {
             return self.read_page(inode, file.handle, locked).await;
+        }
+        // A fault that has slept starts again, and first sees to its signals.
+        if self.activity.is_detained() {
+            return Ok(());
         }
         check_size()?;
         if stores {

@@ -229,6 +229,7 @@ impl Thread {
         self.activity.enter_kernel();
         let done = world().run_in(self.kernel.process, async move {
             let output = work(&thread).await;
+            thread.stop_if_detained().await;
             thread.activity.leave_kernel();
             output
         });

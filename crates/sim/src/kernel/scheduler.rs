@@ -5,6 +5,7 @@
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::rc::Rc;
+use std::sync::Weak;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
@@ -49,6 +50,7 @@ impl Sleep {
     pub const FOR_COPY: Self = Self('D', "fuse_wait_on_page_writeback");
     pub const FOR_WRITES: Self = Self('D', "fuse_set_nowrite");
     pub const FOR_LOOKUP: Self = Self('D', "d_alloc_parallel");
+    const DETAINED: Self = Self('t', "ptrace_stop");
     const BETWEEN_CALLS: Self = Self('S', "hrtimer_nanosleep");
 }
 
@@ -79,6 +81,9 @@ pub struct Activity {
     pub dirty_pages_dropped: Cell<u64>,
     /// It has a real-time priority, and so waits for no processor.
     pub is_ahead: Cell<bool>,
+    pub detention: RefCell<Weak<()>>,
+    /// The node of the file that it can store to.
+    pub mapped_writable: Cell<Option<u64>>,
     state: Cell<State>,
     waker: Cell<Option<Waker>>,
     computed: Cell<Duration>,
@@ -101,6 +106,8 @@ impl Activity {
             starved_with_a_page: Cell::default(),
             dirty_pages_dropped: Cell::default(),
             is_ahead: Cell::default(),
+            detention: RefCell::default(),
+            mapped_writable: Cell::default(),
             state,
             waker,
             computed,
@@ -124,6 +131,10 @@ impl Activity {
         } else {
             self.fall_asleep(Sleep::BETWEEN_CALLS);
         }
+    }
+
+    pub fn is_detained(&self) -> bool {
+        self.detention.borrow().strong_count() > 0
     }
 
     pub fn sleeps_if_blocked(&self) -> Option<u64> {
@@ -239,6 +250,18 @@ impl Thread {
         })
         .await;
         self.wait_for_processor().await;
+    }
+
+    /// Marks a return to the program's own code.
+    pub(super) async fn stop_if_detained(&self) {
+        while self.activity.is_detained() {
+            self.activity.fall_asleep(Sleep::DETAINED);
+            while self.activity.is_detained() {
+                world().sleep(USUAL_WAKING).await;
+            }
+            self.activity.wake();
+            self.wait_for_processor().await;
+        }
     }
 
     /// Marks a place between two steps that no lock makes one.

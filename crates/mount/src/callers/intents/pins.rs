@@ -6,11 +6,13 @@
 //! | Suspect | The pages that it may have |
 //! |---|---|
 //! | A thread that sleeps in a direct read from another file system | Those under its buffers |
-//! | A process with an `io_uring`, while the kernel counts any pin | Those under the reads in its queue |
+//! | A process with an `io_uring` at work, while the kernel counts any pin | Those under the reads in its queue |
 //! | A process with a context for AIO and a file open for direct transfers, while the kernel counts any pin | All that it maps writable |
 //! | A user one of whose looks could not begin, behind others that are blocked | All of the files that this user can have mapped writable |
 //! | A thread that has waited for a processor since the last search | Any |
-//! | A call that none of these rows finds, such as an `ioctl`, while the kernel counts any pin | Any |
+//! | A process that can *hide* a pin, by AIO, an `io_uring` or an `ioctl`, while the kernel counts any | All of the files that it maps writable |
+//! | A thread that sleeps in `process_vm_writev` | Any |
+//! | A call that none of these rows finds, while the kernel counts any pin and there is room | Any |
 
 use std::cell::RefCell;
 use std::ops::Range;
@@ -64,6 +66,8 @@ struct Sighting {
     /// Tells one call of a thread from its next.
     call: u64,
     pages: FxHashMap<InodeId, RangeSet<u64>>,
+    /// The files in which it may have pins that we cannot see. `None` stands for all.
+    hidden: Option<Vec<InodeId>>,
 }
 
 /// What the searches so far have found. Each suspect comes with the first search that saw it.
@@ -134,6 +138,12 @@ impl Pins {
     pub fn transfer_since(&self, inode: InodeId, page: u64) -> Option<u64> {
         let has_it = |it: &Sighting| it.pages.get(&inode).is_some_and(|it| it.contains(&page));
         self.suspects.values().filter(|(it, _)| has_it(it)).map(|&(_, first)| first).min()
+    }
+
+    pub fn may_be_hidden_in(&self, inode: InodeId) -> bool {
+        self.suspects
+            .values()
+            .any(|(it, _)| it.hidden.as_ref().is_none_or(|it| it.contains(&inode)))
     }
 
     pub fn starved_since(&self) -> Option<u64> {
@@ -213,14 +223,15 @@ impl Pins {
     }
 }
 
-/// Whether one of these threads has a file open for direct reads. That mostly outlasts the reads.
+/// Whether one of these threads has a file open for direct reads, which mostly outlasts the reads, or can
+/// hide a pin.
 pub async fn may_have_pinned(machine: &Rc<dyn Machine>, device: u64, threads: Vec<u32>) -> bool {
     let look = async move |worker: &dyn Worker| {
         let mut seen = FxHashSet::default();
         for thread in threads {
             let process = Process { worker, thread };
             if seen.insert(process.field("status", "Tgid:").await)
-                && has_a_direct_file(&process, device).await
+                && may_pin(&process, device).await
             {
                 return true;
             }
@@ -228,6 +239,15 @@ pub async fn may_have_pinned(machine: &Rc<dyn Machine>, device: u64, threads: Ve
         false
     };
     timeout(LONGEST_LOOK, machine.start_in(Lane::Search, look)).await.unwrap_or(false)
+}
+
+async fn may_pin(process: &Process<'_>, device: u64) -> bool {
+    if let Some(regions) = regions_in_use(process, device).await
+        && can_hide_a_pin(process, &regions).await
+    {
+        return true;
+    }
+    has_a_direct_file(process, device).await
 }
 
 /// Who is worth a look and whose they are, each runnable thread with its processor time, and whether
@@ -248,7 +268,12 @@ async fn roll_call(worker: &dyn Worker) -> (Vec<(Subject, u32)>, Vec<(u32, u64)>
                 let time = figures.split(' ').next().and_then(|time| time.parse().ok());
                 runnable.extend(time.map(|time: u64| (thread, time)));
             }
-            Some(state) if state == 'D' || place.contains(WAITING_FOR_FUSE) => {
+            Some(state)
+                if state == 'D'
+                    || [WAITING_FOR_FUSE, "handle_userfault"]
+                        .iter()
+                        .any(|it| place.contains(it)) =>
+            {
                 subjects.push((Subject::Sleeper(thread), real_user(&status)));
             }
             _ => {}
@@ -274,7 +299,11 @@ async fn direct_read(process: &Process<'_>, device: u64) -> Option<Sighting> {
     // An ordinary read into a mapping waits for FUSE too, in a fault, and pins nothing.
     let waits_for_fuse = process.about("wchan").await?.contains(WAITING_FOR_FUSE)
         && process.about("stack").await.is_none_or(|stack| stack.contains("fuse_direct_"));
-    let arguments = Arguments::parse(&process.about("syscall").await?)?;
+    let call = process.about("syscall").await?;
+    if is_call(&call, libc::SYS_process_vm_writev) {
+        return Some(Sighting { call: 0, pages: FxHashMap::default(), hidden: None });
+    }
+    let arguments = Arguments::parse(&call)?;
     let Shape::Transfer(intent) = arguments.shape(Direction::Read) else { return None };
     let descriptor = intent.descriptor?;
     // A FUSE server can make reads direct that the program has not.
@@ -284,11 +313,12 @@ async fn direct_read(process: &Process<'_>, device: u64) -> Option<Sighting> {
     // `pages::direct_reads` sees to a read from our own mount.
     (device_of(process, descriptor).await != Some(device)).then_some(())?;
     let reads_ended = process.field("io", "syscr:").await.and_then(|count| count.parse().ok());
-    Some(Sighting { call: reads_ended.unwrap_or(0), pages })
+    Some(Sighting { call: reads_ended.unwrap_or(0), pages, hidden: Some(Vec::new()) })
 }
 
 async fn queued_reads(process: &Process<'_>, device: u64) -> Option<Sighting> {
-    let regions = process.regions().await?;
+    let regions = regions_in_use(process, device).await?;
+    let can_hide = can_hide_a_pin(process, &regions).await;
     let has_aio = regions.iter().any(|region| region.is_aio_ring);
     let queues = regions.iter().filter(|region| region.is_submission_queue).take(MOST_QUEUES);
     let queues = Vec::from_iter(queues.map(|queue| queue.addresses.clone()));
@@ -303,7 +333,53 @@ async fn queued_reads(process: &Process<'_>, device: u64) -> Option<Sighting> {
             break;
         }
     }
-    Some(Sighting { call: 0, pages: pages_under(process, &mappings, &intents).await? })
+    let pages = pages_under(process, &mappings, &intents).await;
+    let hidden = Some(Vec::from_iter(mappings.iter().filter(|_| can_hide).map(|it| it.inode)));
+    (pages.is_some() || can_hide).then(|| Sighting {
+        call: 0,
+        pages: pages.unwrap_or_default(),
+        hidden,
+    })
+}
+
+/// `None` unless it maps a file of ours writable. A ring's queue is left out if it has had as
+/// many completions as submissions, since it keeps the entries of reads that are long over.
+async fn regions_in_use(process: &Process<'_>, device: u64) -> Option<Vec<Region>> {
+    let mut regions = process.regions().await?;
+    regions.iter().find(|it| it.is_shared_and_writable && it.device == device)?;
+    let mut rings =
+        Vec::from_iter(regions.iter().filter(|it| it.is_submission_queue).map(|it| it.inode.0));
+    if !rings.is_empty() {
+        let (worker, thread) = (process.worker, process.thread);
+        for descriptor in worker.descriptors(thread).await {
+            let about = worker.read_about_descriptor(thread, descriptor).await.unwrap_or_default();
+            let number = |name| field_of(&about, name)?.parse::<u64>().ok();
+            if number("SqHead:").is_some_and(|taken| number("CqTail:") == Some(taken)) {
+                rings.retain(|&ring| number("ino:") != Some(ring));
+            }
+        }
+    }
+    regions.retain(|it| !it.is_submission_queue || rings.contains(&it.inode.0));
+    Some(regions)
+}
+
+/// Whether it has a way to pin a page that `/proc` does not show.
+async fn can_hide_a_pin(process: &Process<'_>, regions: &[Region]) -> bool {
+    if regions.iter().any(|it| it.is_aio_ring || it.is_submission_queue) {
+        return true;
+    }
+    for thread in process.worker.threads_of(process.thread).await {
+        let call = Process { thread, ..*process }.about("syscall").await.unwrap_or_default();
+        if is_call(&call, libc::SYS_ioctl) {
+            return true;
+        }
+    }
+    false
+}
+
+/// For a thread's `syscall` file.
+fn is_call(text: &str, number: libc::c_long) -> bool {
+    text.split(' ').next().and_then(|it| it.parse().ok()) == Some(number)
 }
 
 fn writable_mappings(mut regions: Vec<Region>, device: u64) -> Vec<Region> {
