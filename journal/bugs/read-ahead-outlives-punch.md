@@ -24,3 +24,4 @@ A file is not read ahead while it is being punched.
 ## The test
 
 [`read-ahead-outlives-punch`](../../tests/bugs/wrong/read-ahead-outlives-punch.py) saw no stale read after 227 punches.
+The mount tests' stand-in for the file system now announces a truncate, as the real one does.

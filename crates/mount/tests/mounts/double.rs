@@ -316,6 +316,9 @@ impl Operations for Node {
         }
         let _held = self.lock(inode, true).await?;
         caller.may_change(&Protection::from(&self.stat(inode).value).into(), changes)?;
+        if let Some(size) = changes.size {
+            self.0.upper.bytes_will_change(inode, size..u64::MAX);
+        }
         self.0.volume.with(inode, |it| changes.size.map(|size| it.data.resize(size as usize, 0)));
         self.0.volume.with(inode, |it| changes.user.map(|user| it.attributes.user = user));
         if changes.size == Some(SIZE_IN_DOUBT) {
