@@ -14,9 +14,13 @@ use super::mount_table::device_number;
 use super::procfs;
 use super::regions::Region;
 
-/// The last two are those of a program with short pointers.
+/// A timed wait that was suspended goes on in the second, with the same arguments. The others are
+/// those of a program with short pointers.
 const FUTEX_CALLS: &[libc::c_long] = &[
     libc::SYS_futex,
+    libc::SYS_restart_syscall,
+    #[cfg(target_arch = "x86_64")]
+    0,
     #[cfg(target_arch = "x86_64")]
     240,
     #[cfg(target_arch = "x86_64")]
