@@ -10,7 +10,7 @@
 //! | `Standing` | `health` (grading the links), `lease`, `bridge`, `anchor` (the ledger), `holding` |
 //! | `Locking` | `locks`, `records`, `inspect` |
 //! | `Calling` | `calls`, `peers` |
-//! | `Life` | `life`, `flushes` |
+//! | `Life` | `life`, `flushes`, `reach` |
 
 mod anchor;
 mod bridge;
@@ -32,6 +32,7 @@ mod notices;
 mod peers;
 mod power;
 mod proof;
+mod reach;
 mod records;
 mod standing;
 mod turns;
@@ -65,6 +66,7 @@ use self::locks::{Locking, Locks};
 use self::masters::Masters;
 use self::notices::Notices;
 pub use self::proof::{Former, Neighbours};
+use self::reach::Reach;
 pub use self::records::{RecordCall, RecordLocks};
 use self::standing::Standing;
 use crate::observer::Observer;
