@@ -22,7 +22,7 @@ The package does not apply the file as it is installed, just as it starts no ser
 
 ## `up`
 
-A trial cluster must not change its machine, so `up` writes `allow_file_leases = true`. A folder from 0.1.0 has no such line, and a missing line there means true. I first meant to have `up` add the line,
+A trial cluster must not change its machine, so `up` once wrote `allow_file_leases = true`. That made two holders the default, so it now refuses as `mount` does, unless it is given the flag. A folder from 0.1.0 has no such line, and a missing line there means true. I first meant to have `up` add the line,
 but `grow` also rewrites the file, and `mount` can be run on such a folder by hand. One rule as the file is read covers all three.
 
 ## The test

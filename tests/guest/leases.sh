@@ -5,7 +5,11 @@ expect() { [ "$1" = "$2" ] || { echo "Expected \"$2\", and got \"$1\""; exit 1; 
 leases() { echo "$(take-lease farm/mnt/0/scene) $(take-lease farm/mnt/1/scene)"; }
 
 expect "$(cat /proc/sys/fs/leases-enable)" 1
-glockworks up farm --nodes 2 --masters 1 --size 8G --no-tls
+unset GLOCKWORKS_ALLOW_FILE_LEASES
+glockworks up farm --nodes 2 --masters 1 --size 8G --no-tls 2>refusal && exit 1
+grep 'sysctl -w fs.leases-enable=0' refusal
+glockworks down farm
+glockworks up farm --allow-file-leases
 echo shot >farm/mnt/0/scene
 expect "$(leases)" "granted granted"
 expect "$(cat /proc/sys/fs/leases-enable)" 1

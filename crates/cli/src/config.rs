@@ -164,8 +164,8 @@ pub struct Nodes {
     pub trace: bool,
     // This lets a node mount on a machine whose other file systems need leases, as an NFS or Samba
     // server's do. It gains no speed. It is off because each node can then grant a lease on the
-    // same file. Turn it on only where no program takes one on the volume. `up` does, since it must
-    // not change its machine. See journal/refusing-file-leases.md.
+    // same file. Turn it on only where no program takes one on the volume. The tests do, since they must
+    // not change their machine. See journal/refusing-file-leases.md.
     pub allow_file_leases: Option<bool>,
 }
 

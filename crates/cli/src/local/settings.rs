@@ -86,6 +86,10 @@ pub struct Settings {
     /// Serve metrics for Prometheus, on the ports that DIR/cluster.toml gives
     #[arg(long)]
     metrics: bool,
+    // `allow_file_leases` in config.rs says what this gains, why it is off, and when to turn it on.
+    /// Mount even while the sysctl fs.leases-enable is 1. Each node can then grant the same lease
+    #[arg(long, env = "GLOCKWORKS_ALLOW_FILE_LEASES", hide_env_values = true)]
+    allow_file_leases: bool,
 }
 
 impl Settings {
@@ -97,7 +101,6 @@ impl Settings {
         let mut config = Config::new(folder, etcd, masters);
         config.local = Some(Local { nodes: 4, addresses: block.0 });
         config.tls = !self.no_tls;
-        config.nodes.allow_file_leases = Some(true);
         let size = self.size.unwrap_or(store.size);
         match self.disk {
             Some(DiskKind::Ceph) => config.ceph = Some(ceph::table(size)?),
@@ -135,6 +138,8 @@ impl Settings {
         if config.nodes.fence_agent.is_empty() {
             config.nodes.fence_agent = NO_AGENT.into();
         }
+        config.nodes.allow_file_leases =
+            Some(config.allows_file_leases() || self.allow_file_leases);
         config.nodes.trace |= self.trace;
         config.store.iter_mut().for_each(|store| store.lose_unflushed |= self.lose_unflushed);
         config.metrics.enabled |= self.metrics;
