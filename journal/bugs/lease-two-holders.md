@@ -42,3 +42,7 @@ A second reader of `fuse_notify` and `fuse_file_operations` agrees. A capability
 ## The test
 
 [`lease-two-holders`](../../tests/bugs/lost/lease-two-holders.py) is expected to fail, since the rig allows leases. [`tests/guest/leases.sh`](../../tests/guest/leases.sh) shows the default.
+
+## A default that refuses leases
+
+5a48a107 makes `up` refuse file leases unless it is given `--allow-file-leases`. It is only in the history. A plain `up` then fails on any machine with the usual `fs.leases-enable`, and the option still leaves two holders.
