@@ -1226,3 +1226,44 @@ A model that had written none of these read them.
 | `long-outage-costs-only-the-wait` | Its verdict and limits are the same, and it cannot hide a purge. Its file is now mapped and locked, so it no longer covers one that is only cached |
 | `nfs-lock-returns-after-another-holder`, `gateway.py` | Yes, with the manual's new settings |
 | `regrown-volume-revives-groups`, `grow-still-wipes-live-groups`, the format's `growing`, `unprivileged`, `stranger-clears-set-id`, two scripts of a full store and two of a full Ceph | Stricter |
+
+## From b38a0147 to c115f39e
+
+A model that had written none of these read them, and ran none. Every test can still fail, and no change makes a judge accept wrong bytes or a false success.
+But those in the first table now allow an error, a kill or a wait, or avoid one. **Their old forms were not wrong: the tests follow what a fix has cost.**
+
+### Weaker
+
+| Change | Verdict |
+|---|---|
+| The audit excuses a healthy node's failed sync | Wider than [the bug](bugs/dead-mapper-fails-others-sync.md). Any earlier mapped read or `sendfile` of the file by a fenced node counts, however old, and across its restarts. "Once" is counted only after the recovery. No unit test has the mapped case |
+| The audit excuses `SIGBUS` on a full volume | For any call, and not only a fault on a hole. It has no unit test |
+| The simulator's `ventures` | A dead node's write or cached read excuses one failed sync on each other node, even if it was synced long before. So a node that never withdrew from the record would pass |
+| `a_read_into_a_mapping_is_kept` | Every ring may be refused in all six rounds, and then no byte is checked. The old demand is [a race](bugs/ring-read-into-mapping-is-refused.md), which fails no run |
+| `lost-lock-ends-its-holders` | Stricter for holders. But four children that had to live [must now die](bugs/lost-lock-kills-bystanders.md), and after a massacre [eight bystanders may](bugs/massacre-kills-readers.md). There `holders.py` also gives the operator's word, where the locks had to move alone |
+| `stuck-look-stalls-rejoin` | Its processes became root's, since a user's bystander may now be killed. No test demands that it live |
+| `lmdb-loses-synced-commits` | As strict for commits, with a new case. But [the idler may be killed](bugs/crash-kills-other-nodes-mappers.md), and the newcomer's commit may fail |
+| `killed-node-stale-mapping`, `aborted-connection-stale-mapping`, `user-leaves-node-unwatched`, `new-era-spares-unclean-machine` and the two of a locked page | As strict for stale reads. But the other node's write [may wait](bugs/locks-wait-for-operator.md) until the script has removed the obstacle, and `Change` repeats it after each `EIO` |
+| `abandoned-mount-blocks-restart`, `end-stays-hidden-after-lapse`, `hidden-end-refuses-lock`, `ring-append-gives-efbig` | The verdicts are the same. But they overwrite a word of the proof file to reach a hidden end, so they test a lapse as it is below level 15, and not as a new farm has it |
+| Seven tests of stores on a full volume | The verdicts are the same, but the pages are locked in before it fills. The two in `mishaps.rs` make room before they read the mapping, which avoids [a new bug](bugs/mapped-hole-cannot-be-read.md). `outsiders-syncfs-hears-of-loss` stores 4 MiB in place of 64 |
+| `no_call_waits_for_as_long_as_an_outage_holds_up_a_punch` | The far node's read became an open. Nothing replaced the case in which it has the file open |
+| The simulator's kernel | A detention always succeeds, and at once, which is kinder than `ptrace`. `punch-mistreats-detained-threads` and `guest/missed-page-when-traced` have a debugger |
+
+### The others
+
+| Change | As strict? |
+|---|---|
+| `rig.py` | Yes. The shell takes a kill for the script's status only after `leave` has recorded one |
+| `killed-node-leaves-unkillable-programs` | Yes for its verdict. Its setup allows one `EIO` after a kill that can lose stores, and then demands success |
+| `lapse-pads-copy-within-file`, `lapse-throws-position-to-far-end` | Yes. `EIO` counts as the bug, and both bugs are now fixed, so it fails the run |
+| `early-append-dies-with-its-host`, the stories of `tails` | Yes. The script still fails unless a tail was put back |
+| `crash-in-big-directory`, `upgrades` | Yes, for a directory's fixed size. The first fills the same 60 MiB |
+| `rotten-inode-looks-deleted` | Yes. `up` must fail on a root that gives `EIO` |
+| The cluster's `records` | Yes. `Interrupted` is still demanded by the lock protocol's tests |
+| The unit tests of `stakes` | They went with the rule by descent. Scripts cover its successor |
+| `guest/detached`, `mapped-store-lost-on-full-volume`, `new-volume-inherits-false-alarm`, `ceph-node-cut-from-one-osd`, the audit's `modes`, the simulator's `snapshots` | Stricter |
+| The mount's `double`, the lock protocol's rig, and the other unit tests | They only add, rename or follow an interface |
+
+### Fixes that left a part
+
+Nineteen remainders and costs had no open bug. Each now has one, with `no_test_yet`, and the fixed bug's file links to it after "Still open".

@@ -28,7 +28,7 @@ Once the view has level 15, a member knows that all this holds for it. Its super
 
 ## Options
 
-A reviewer tried the first three on 166 scripts that make faults.
+A model that had not written them tried the first three on 166 scripts that make faults.
 
 | Source of proof under `up` | Result |
 |---|---|

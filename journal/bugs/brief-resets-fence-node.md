@@ -23,6 +23,8 @@ The old question would not do: a sentry leaves once it has said its farewell, wh
 
 It adds 10 ms to the noticing of a death, or 0.2 s if the sentry is silent.
 
+Still open: [a brief firewall that resets TCP and stops UDP gets a healthy node fenced](rejecting-firewall-fences-node.md).
+
 ## The test
 
 [`brief-resets-fence-node`](../../tests/bugs/stuck/brief-resets-fence-node.py) shows it on release 0.5.0.

@@ -22,6 +22,8 @@ A loop that merely uses those pages in turn looks the same. So, by reasoning, a 
 
 Rivals of such a thread wait for up to 0.5 s, once in about 16 of its rounds. A copy whose second page always takes longer than that to come is not helped.
 
+Still open: [a copy between two contended pages may never end if a page takes 0.5 s to come](slow-copy-between-pages-never-ends.md).
+
 ## The test
 
 [`copy-between-hot-pages-never-ends`](../../tests/bugs/stuck/copy-between-hot-pages-never-ends.py) made 481 copies in 100 s on crowded cores. The longest took 2.6 s.

@@ -28,6 +28,8 @@ That also covers `F_SETLK`, an owner that held other ranges, a reply that the su
 
 A change from a write lock to a read lock that fails may still have taken effect, as a failed unlock does: other nodes may have the range by then.
 
+Still open: [a failed change from a write lock to a read lock can take effect](failed-downgrade-takes-effect.md).
+
 ## The test
 
 [`failed-wait-keeps-lock`](../../tests/bugs/stuck/failed-wait-keeps-lock.py) fails without the fix. Unit tests of `provisional` cover earlier ranges and several threads.

@@ -24,6 +24,8 @@ Room is set aside at the mount. Beyond that, [a change](unlisted-change-is-accep
 
 Those two files have it.
 
+Still open: [a full `/run` fails changes and locks](full-run-refuses-changes.md).
+
 ## The test
 
 [`full-run-hides-loss`](../../tests/bugs/lost/full-run-hides-loss.py) fails without the fix.

@@ -22,6 +22,10 @@ Holders were killed only by a daemon that knew that it had been fenced, or by th
 A node cannot tell a cut from the loss of every server. So if the disk and the masters are all away for 25 s, holders are killed though their locks would have lasted. Their calls are failing by then.
 Without a fence agent, a frozen or cut-off node's locks move some 20 s before its holders die.
 
+Still open: [a lock moves some 20 s before its holder on a cut-off node is killed](cut-off-holder-dies-late.md).
+
+Still open: [an outage of every server kills programs whose locks were never lost](long-outage-kills-holders.md).
+
 ## The test
 
 [`holder-outlives-absent-node`](../../tests/bugs/lost/holder-outlives-absent-node.py) fails without the fix.

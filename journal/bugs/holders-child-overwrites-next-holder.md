@@ -25,6 +25,8 @@ In release 0.5.0: `loss_of` (crates/mount/src/linux/stakes.rs) condemns only pro
 
 A child that has nothing to do with the lock dies too, whatever its user. [A job that detaches itself wholly](detached-job-outlives-lock.md) still goes on.
 
+Still open: [a lost lock kills processes that never worked under it](lost-lock-kills-bystanders.md).
+
 ## The test
 
 [`holders-child-overwrites-next-holder`](../../tests/bugs/lost/holders-child-overwrites-next-holder.py) fails without the fix. In [`lost-lock-ends-its-holders`](../../tests/bugs/lost/lost-lock-ends-its-holders.py), four cases that had to go on must now die: `records_child`, `child_that_closed`, `child_that_reopened` and `closed_command`. It has new cases for a child that is older than the lock, and for a launcher's other jobs, which go on.

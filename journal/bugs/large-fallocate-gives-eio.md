@@ -27,6 +27,8 @@ Taking groups ahead always, as was tried first, failed `a_long_allocation_counts
 
 The cost: no limit on the whole call can hold for every size and disk, so a large `fallocate` can take over 30 s, as a large transfer can. P13 now says so. Calls that its own kernel queues behind it, such as writes to that file, wait as long.
 
+Still open: [a large `fallocate` outlasts 30 s, and holds up its node's writes to the file](large-fallocate-outlasts-deadline.md).
+
 ## The test
 
 [`large-fallocate-gives-eio`](../../tests/bugs/stuck/large-fallocate-gives-eio.py) shows it on release 0.5.0, and [`killed-fallocate-goes-on`](../../tests/bugs/stuck/killed-fallocate-goes-on.py) that such a call outlived a `SIGKILL`.

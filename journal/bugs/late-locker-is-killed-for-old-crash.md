@@ -20,6 +20,8 @@ It is taken again at each open, until the node has had a page of the file or has
 
 None.
 
+Still open: [one node's crash kills a locked file's mappers on healthy nodes](crash-kills-other-nodes-mappers.md).
+
 ## The test
 
 [`late-locker-is-killed-for-old-crash`](../../tests/bugs/wrong/late-locker-is-killed-for-old-crash.py).

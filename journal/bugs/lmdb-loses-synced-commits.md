@@ -23,6 +23,8 @@ A lock is what tells such a program that the memory is still good. To kill [mapp
 
 One crash kills the users of an LMDB database on every node, even if the dead node had only read the page. While a mapped file is locked, its first fault after any node has come or gone asks the host.
 
+Still open: [one node's crash kills a locked file's mappers on healthy nodes](crash-kills-other-nodes-mappers.md).
+
 ## The test
 
 [`lmdb-loses-synced-commits`](../../tests/bugs/lost/lmdb-loses-synced-commits.py). It demanded that the idler lives, and now that no confirmed commit is missing. It also has the case of a newcomer.

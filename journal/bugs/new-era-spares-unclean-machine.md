@@ -20,6 +20,8 @@ Right (P71, P3, P6, and the brief's fourth promise): the agent has succeeded bef
 
 If the agent has no list, [a new era waits for an operator's word](../no-lock-moves-without-proof.md). If it has one, a machine that is not in it may not mount.
 
+Still open: [with no fence agent, a dead machine's locks wait for an operator](locks-wait-for-operator.md).
+
 ## The test
 
 [`new-era-spares-unclean-machine`](../../tests/bugs/wrong/new-era-spares-unclean-machine.py) shows it on release 0.5.0. It demanded that the write succeed by itself. It now demands that the write wait, and succeed after the operator's word.

@@ -26,6 +26,10 @@ Only the loss of power is certain, which is why [a farm must now choose this by 
 
 [No lock moves without proof](../no-lock-moves-without-proof.md) that the pages are gone. That leaves the last row, which is [open for every machine that keeps its power](spared-machine-gives-old-fionread.md).
 
+Still open: [with no fence agent, a dead machine's locks wait for an operator](locks-wait-for-operator.md).
+
+Still open: [the proof on one machine can miss a reader](proof-misses-a-reader.md).
+
 ## The tests
 
 `far-machine-stale-mapping` has a machine that cannot be asked, and `new-era-leaves-old-end` a new era. The scripts of the linked files run under `glockworks up`. No script suspends a machine.

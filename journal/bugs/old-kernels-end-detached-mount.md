@@ -20,6 +20,8 @@ It is opened through a copy of some program's descriptor, as in ab14e078. Whoeve
 
 A search of `/proc` for each alarm on such a mount.
 
+Still open: [before Linux 6.18, a detached mount with only read-only users is still ended](old-kernels-end-read-only-detached-mount.md).
+
 ## The test
 
 [`detached.sh`](../../tests/guest/detached.sh), which again allows no dead mount.

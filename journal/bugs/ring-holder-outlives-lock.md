@@ -26,6 +26,8 @@ The search saw only descriptors and mappings, and cleared a process that had nei
 
 Such a process dies though it holds nothing, if the description stays open elsewhere or has no tag.
 
+Still open: [a lost lock kills processes that never worked under it](lost-lock-kills-bystanders.md).
+
 ## The test
 
 [`ring-holder-outlives-lock`](../../tests/bugs/lost/ring-holder-outlives-lock.py) fails without the fix.

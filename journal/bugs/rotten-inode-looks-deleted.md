@@ -41,6 +41,8 @@ The bitmap is read without its lock, since the reader may hold another group's. 
 - An inode that is zeroed within 30 s of its creation, unknown to the disk, can look deleted until its bitmap is in place.
 - The handle of a file that a crash undid can give `EIO` for `ESTALE`, while another node has a new inode in that sector that is marked in place but not yet written there.
 
+Still open: [the handle of a file that a crash undid can give `EIO` for `ESTALE`](undone-files-handle-gives-eio.md).
+
 ## The test
 
 [`rotten-inode-looks-deleted`](../../tests/bugs/wrong/rotten-inode-looks-deleted.py). As first written it waited for `up`, which now fails on a root that gives `EIO`. It waits for the mount instead, and also zeroes an inode.

@@ -21,6 +21,8 @@ Each mount of a snapshot takes in the intents that the copy holds. For one whose
 In a snapshot, each intent that the directory's times do not yet account for moves them on by one nanosecond. So they still change with the names, and depend on neither the clock nor any order.
 They can be a second or two older than the directory's last change.
 
+Still open: [a hot directory in a snapshot can have times from before its last change](snapshot-has-old-directory-times.md).
+
 ## The test
 
 [`snapshot-has-times-from-its-future`](../../tests/bugs/wrong/snapshot-has-times-from-its-future.py) shows it on release 0.5.0. It is a race.

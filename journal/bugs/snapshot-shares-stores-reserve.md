@@ -31,6 +31,8 @@ XFS shares no unwritten blocks. But it has the bug too once the folder has been 
 
 None. A snapshot of an earlier release shares it until that is deleted.
 
+Still open: [`snapshot create` fails if its command makes a read-only copy](read-only-snapshot-is-refused.md).
+
 ## The test
 
 [`snapshot-shares-stores-reserve`](../../tests/bugs/stuck/snapshot-shares-stores-reserve.py) showed it on release 0.5.0, and passes now.

@@ -20,6 +20,8 @@ Right: it leaves, and keeps its power. No node is fenced for another's failure (
 
 A member that is stopped before it has served anything tells the masters so, and the view records that as its proof. Where only the agent can stop writes, the machine still loses its power.
 
+Still open: [where only an agent fences the disk, a mount that is stopped as it begins costs the power](stopped-mount-loses-power-on-device.md).
+
 ## The test
 
 [`stopped-mount-loses-power`](../../tests/bugs/stuck/stopped-mount-loses-power.py) shows it on release 0.5.0.

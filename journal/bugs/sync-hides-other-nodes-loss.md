@@ -20,6 +20,8 @@ The inode has [a record of losses](../a-record-of-losses.md), in which a node en
 
 A commit before the first unsynced change to a file that another node has open. A healthy node's sync can now fail after a crash elsewhere, [sometimes needlessly](dead-mapper-fails-others-sync.md).
 
+Still open: [a sync misses a lost append if its node and the log's host die together](two-deaths-hide-lost-append.md).
+
 ## The test
 
 [`sync-hides-other-nodes-loss`](../../tests/bugs/lost/sync-hides-other-nodes-loss.py), and [`sync-hides-dead-storers-loss`](../../tests/bugs/lost/sync-hides-dead-storers-loss.py) for mappings, hot files, a master that dies too, and files that must give no error.

@@ -21,6 +21,8 @@ A look that fails is tried again, and counts as one that hangs. [After a second,
 
 A process of the same user that holds nothing can be killed if it cannot be examined. One of root's that did not take the lock is only barred, as before, since the machine's services are root's. The node then has no proof, so a fence agent cuts its power.
 
+Still open: [a process of root's that inherited a lost lock goes on while it cannot be examined](unexamined-root-heir-goes-on.md).
+
 ## The test
 
 [`unjudged-holder-goes-on`](../../tests/bugs/lost/unjudged-holder-goes-on.py) fails without the fix. In [`stuck-look-stalls-rejoin`](../../tests/bugs/stuck/stuck-look-stalls-rejoin.py) both processes are now root's, and the holder has only inherited the lock, so that they are still barred and judged late.

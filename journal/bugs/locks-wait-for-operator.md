@@ -1,0 +1,22 @@
++++
+status = "open"
+class = "hangs"
+issue = "**With no agent that cuts the power, a machine that is off, frozen or cut off keeps its locks, and other nodes' calls give `EIO`**, until it is back. A new era waits likewise unless an agent lists the machines. Configure an agent, or switch the machine off and run `glockworks fence NODE --is-off`."
+no_test_yet = "`far-machine-stale-mapping` makes this wait, but takes it for right. A test would time the other node's write."
++++
+
+# With no fence agent, a dead machine's locks wait for an operator
+
+## How it shows
+
+A model that had not written the fix found this by reading, and ran nothing.
+It is the price of [ending stale reads on such a farm](no-fence-agent.md). One failure used to cost the others seconds, and can now cost errors without end. That breaks P12, P17, P72 and P87 as they were written.
+On one machine it takes an aborted mount, a page that stays locked, or the death of all three of a node's processes.
+
+## The cause
+
+[No lock moves without proof](../no-lock-moves-without-proof.md#the-cost), and a machine that is off looks like one that is frozen.
+
+## What is left to try
+
+Locks under which the kernel was never given anything to cache could move without proof. The masters would have to know which those are.

@@ -1,0 +1,21 @@
++++
+status = "open"
+class = "false-errors"
+issue = "**If the disk and all masters are away for 25 s, every program that holds a file lock is killed**, though nobody is fenced. End such jobs before you stop the servers."
+no_test_yet = "It needs a lock's holder, and a pause of the store and every master for 30 s."
++++
+
+# An outage of every server kills programs whose locks were never lost
+
+## How it shows
+
+A model that had not written the fix found this by reading, and ran nothing.
+It is the price of [killing an absent node's holders](holder-outlives-absent-node.md), and release 0.5.0 does not have it. The reboot of a farm's only server is enough. P82 says that nothing is lost while the disk answers nobody, and P262 that nobody else is killed.
+
+## The cause
+
+A node cannot tell a cut from the loss of every server.
+
+## What is left to try
+
+Now that [no lock moves without proof](../no-lock-moves-without-proof.md), the kill could be part of the proof, and need no timer.
