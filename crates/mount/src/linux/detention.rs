@@ -65,7 +65,8 @@ fn stop(thread: u32) -> bool {
 pub fn mappers(device: u64, inode: InodeId, pages: &Range<u64>) -> Option<Vec<u32>> {
     let can_store = |it: Region| {
         let end = it.offset + (it.addresses.end - it.addresses.start);
-        it.is_shared_and_writable
+        // `mprotect` can make it writable at any moment.
+        it.is_shared
             && (it.device, it.inode) == (device, inode)
             && overlap(&(it.offset / PAGE_BYTES..end / PAGE_BYTES), pages)
     };

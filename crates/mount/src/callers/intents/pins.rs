@@ -6,7 +6,7 @@
 //! | Suspect | The pages that it may have |
 //! |---|---|
 //! | A thread that sleeps in a direct read from another file system | Those under its buffers |
-//! | A process with an `io_uring` at work, while the kernel counts any pin | Those under the reads in its queue |
+//! | A process with an `io_uring`, while the kernel counts any pin | Those under the reads in its queue |
 //! | A process with a context for AIO and a file open for direct transfers, while the kernel counts any pin | All that it maps writable |
 //! | A user one of whose looks could not begin, behind others that are blocked | All of the files that this user can have mapped writable |
 //! | A thread that has waited for a processor since the last search | Any |
@@ -342,11 +342,15 @@ async fn queued_reads(process: &Process<'_>, device: u64) -> Option<Sighting> {
     })
 }
 
-/// `None` unless it maps a file of ours writable. A ring's queue is left out if it has had as
-/// many completions as submissions, since it keeps the entries of reads that are long over.
+/// `None` unless it maps a file of ours writable.
 async fn regions_in_use(process: &Process<'_>, device: u64) -> Option<Vec<Region>> {
-    let mut regions = process.regions().await?;
-    regions.iter().find(|it| it.is_shared_and_writable && it.device == device)?;
+    let regions = process.regions().await?;
+    regions.iter().any(|it| it.is_shared_and_writable && it.device == device).then_some(regions)
+}
+
+/// Whether some ring's submissions and completions differ in number. A request that completes many
+/// times can make them agree beside a read, so every queue's reads are heeded all the same.
+async fn has_a_busy_ring(process: &Process<'_>, regions: &[Region]) -> bool {
     let mut rings =
         Vec::from_iter(regions.iter().filter(|it| it.is_submission_queue).map(|it| it.inode.0));
     if !rings.is_empty() {
@@ -359,13 +363,12 @@ async fn regions_in_use(process: &Process<'_>, device: u64) -> Option<Vec<Region
             }
         }
     }
-    regions.retain(|it| !it.is_submission_queue || rings.contains(&it.inode.0));
-    Some(regions)
+    !rings.is_empty()
 }
 
 /// Whether it has a way to pin a page that `/proc` does not show.
 async fn can_hide_a_pin(process: &Process<'_>, regions: &[Region]) -> bool {
-    if regions.iter().any(|it| it.is_aio_ring || it.is_submission_queue) {
+    if regions.iter().any(|it| it.is_aio_ring) || has_a_busy_ring(process, regions).await {
         return true;
     }
     for thread in process.worker.threads_of(process.thread).await {

@@ -1,0 +1,36 @@
++++
+status = "open"
+class = "hangs"
+issue = "**`glockworks up` never mounts in a new container, if the last one was ended without `down`** and the host has not been booted since. Run `glockworks fence NODE --is-off` for each node, or keep `/run/glockworks` from one container to the next."
+scripts = ["new-container-waits-for-proof"]
++++
+
+# `up` never mounts again after its container is replaced
+
+## How it shows
+
+An independent tester of the fix for [a farm with no fence agent](no-fence-agent.md) found it.
+
+`glockworks up` runs in a container, with its folder on a volume. The container is killed, and a new one on the same host runs `up` on that folder. No process or mount of the first is left.
+The new nodes join, but hand the old ones' fencings back and forth. All 64 shards stay rebuilding, and nothing mounts. It showed in 5 runs of 5, of which the longest waited for 75 s.
+With the same `/run` in both containers the cluster is up after 4 s (2 of 2). So it is with release 0.5.0 and a new `/run` (1 of 1), so this is new.
+
+It breaks P87. Its exception points to [failures.md](../../docs/failures.md#without-a-fence-agent), by which the locks under `up` wait only "until no program has a file of that mount mapped or open for reading".
+
+`status` names the way round only while a turn is at the step `proof`. Each new turn waits out the lease again, and meanwhile `status` names no command.
+
+## The cause
+
+The boot's id is the host's, so the new members answer for no predecessor, and `await_proof_from` (crates/cluster/src/member/proof.rs) does not take the machine as booted.
+The proof files went with the old `/run`. `LocalMounts::ask` (crates/mount/src/neighbours.rs) finds none of that member or its lineage, and says no for good.
+
+By reading, a kept `/run` is not always enough. If a FUSE mount from outside the container has taken the old connection's number, `is_disused` is false for as long as that lasts.
+
+## A cure to try
+
+Have `up` keep its nodes' proof files in its own folder, which outlives the container. Or put the connection's number in the view: connections are the whole host's, so one that is gone is proof without any file.
+Recording the abort switch's inode number as well, as `has_unreachable_cache` does, would tell a reused number apart.
+
+## The test
+
+[`new-container-waits-for-proof`](../../tests/bugs/stuck/new-container-waits-for-proof.py) is expected to fail. `CONTROL=1` keeps `/run`.
