@@ -1,25 +1,22 @@
 +++
-status = "open"
-class = "users"
-issue = "**Through Debian's NFS-Ganesha, a user whom an access control list bars can read the file.** Serve such shows by SMB, and give NFS only folders that their modes protect."
-scripts = ["ganesha-ignores-lists"]
+status = "fixed"
 +++
 
-# Debian's NFS-Ganesha lets a barred user read
+# The manual's NFS-Ganesha let a barred user read
 
 ## How it shows
 
-A file has the mode 0644, and a list that gives one user no rights. On the mount, that user gets `EACCES`. Through a gateway with [the manual's settings](../../docs/gateways.md), the same user reads it, by NFS versions 3 and 4.
-A file whose mode bars the user is refused both ways.
+It was found while the gateways were first tested. A file had the mode 0644, and a list that gave one user no rights. That user read it by NFS versions 3 and 4.
 
 ## The cause
 
-Debian 12 builds Ganesha 4.3 [without its support for lists](../handles-that-last.md). It judges by the mode, and then opens the file as root. So the daemon never learns who asked.
+Debian 12 builds Ganesha 4.3 [without its support for lists](../handles-that-last.md). It judges by the mode, and then opens the file as root.
 
-## What is left to try
+## The fix
 
-A Ganesha that is built with `ENABLE_VFS_POSIX_ACL`, and the kernel's own NFS server.
+The manual and the tests take Ganesha 5.9 from Debian's backports, which has that support. It costs the operator an upgrade.
+[Nothing yet stops 4.3](old-ganesha-ignores-lists.md), and 5.9 [misreads one kind of mask](ganesha-misreads-mask.md).
 
 ## The test
 
-[`ganesha-ignores-lists`](../../tests/bugs/users/ganesha-ignores-lists.py) is expected to fail.
+[`ganesha-ignores-lists`](../../tests/bugs/users/ganesha-ignores-lists.py).

@@ -1,27 +1,22 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**A script that was saved by NFS gives `ETXTBSY` on the farm**, while Ganesha keeps it open."
-scripts = ["nfs-upload-cannot-be-run"]
+status = "fixed"
 +++
 
-# A script that was saved by NFS gives `ETXTBSY` on the farm
+# A script that was saved by NFS gave `ETXTBSY` for minutes
 
 ## How it shows
 
-An independent tester of the clients and gateways found it, on release 0.5.0.
-
-An NFSv3 workstation saves a script through the gateway of docs/gateways.md, syncs it and closes it. No node can run it: `execve` gives ETXTBSY for minutes at least. There is no fault.
-Right: once its writer has closed a file, it can be run (P34, P163). With VERSION=4 it is the same for libnfs, though not for Linux's client. With CONTROL=1 a program on the gateway saves it instead.
+An independent tester of the clients and gateways found it, on release 0.5.0. An NFSv3 workstation saved a script and closed it, and no node could run it.
 
 ## The cause
 
-By reading: with the manual's settings, Ganesha keeps a descriptor for writing after its client has gone. `claim_for` in crates/mount/src/handles/programs.rs turns that into a claim against the whole farm.
+Ganesha kept a descriptor for writing after its client had gone, which is a claim against the whole farm.
 
-## What was tried
+## The fix
 
-Nothing yet.
+The manual takes Ganesha 5.9, and has it close its shared descriptors every second (`Cache_FDs`, `LRU_Run_Interval` and `Reaper_Work`). A file in use is then opened again each second.
+[That second remains](ganesha-closes-a-second-late.md).
 
 ## The test
 
-[`nfs-upload-cannot-be-run`](../../tests/bugs/answers/nfs-upload-cannot-be-run.py) is expected to fail.
+[`nfs-upload-cannot-be-run`](../../tests/bugs/answers/nfs-upload-cannot-be-run.py).

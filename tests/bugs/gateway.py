@@ -1,5 +1,6 @@
 """Node 0 as a gateway, with the settings of docs/gateways.md."""
 from rig import *
+from tools import save
 import re, socket
 GUIDE, HERE, ARTIST = open(os.path.dirname(os.path.abspath(__file__)) + "/../../docs/gateways.md").read(), "/run/gateway", 65534
 def sh(*words, **more):
@@ -17,6 +18,33 @@ def start_ganesha():
     write(HERE + "/ganesha.conf", settings("ganesha").replace("NFSV4 {", f"NFSV4 {{ RecoveryRoot = {HERE};").encode())
     return serve(2049, "ganesha.nfsd", "-F", "-f", HERE + "/ganesha.conf", "-L", HERE + "/ganesha.log", "-p", HERE + "/ganesha.pid")
 def url(name, version): return f"nfs://127.0.0.1/farm/{name}?version={version}"
-def make_folders():
+def use_backports():
+    """Lays the manual's versions of the servers over Debian 12's own, for this script alone."""
+    servers = subprocess.check_output(os.path.dirname(os.path.abspath(__file__)) + "/fetch-servers", text=True).strip()
+    sh("mount", "-t", "overlay", "-o", f"lowerdir={servers}/usr:/usr", "none", "/usr", check=True)
+nfs, WIDE, CONTROL = ctypes.CDLL("libnfs.so.13"), ctypes.c_uint64, os.environ.get("CONTROL")
+nfs.nfs_init_context.restype, nfs.nfs_get_error.restype = ctypes.c_void_p, ctypes.c_char_p
+class Remote:
+    """A workstation with one open file. Each call returns what libnfs does, which is negative for an error."""
+    def __init__(self, version, name, flags):
+        until(lambda: "SERVER INITIALIZED" in open(HERE + "/ganesha.log").read())
+        self.both = client, file = ctypes.c_void_p(nfs.nfs_init_context()), ctypes.c_void_p()
+        nfs.nfs_set_version(client, version), nfs.nfs4_set_client_name(client, os.urandom(8).hex().encode())
+        assert nfs.nfs_mount(client, b"127.0.0.1", b"/farm") == nfs.nfs_open(client, name.encode(), flags, ctypes.byref(file)) == 0, nfs.nfs_get_error(client)
+    def write(self, data, at=0): return nfs.nfs_pwrite(*self.both, WIDE(at), WIDE(len(data)), data)
+    def sync(self): return nfs.nfs_fsync(*self.both)
+    def close(self): return nfs.nfs_close(*self.both)
+    def read(self):
+        buffer = ctypes.create_string_buffer(99)
+        return length if (length := nfs.nfs_pread(*self.both, WIDE(0), WIDE(99), buffer)) < 0 else buffer[:length]
+def make(name, data, mode=0o666): save(M[1] + name, data), os.chmod(M[1] + name, mode)
+def fence_gateway():
+    joins = len(logged("joined", "node-0"))
+    os.kill(pid("node-0"), signal.SIGSTOP), time.sleep(10), os.kill(pid("node-0"), signal.SIGCONT)
+    until(lambda: len(logged("joined", "node-0")) > joins), os.listdir(M[0])
+def run_gateway(main, backports=True):
+    """The nodes keep lists in /run, so that is replaced before they start."""
     for folder in ("/run", "/var/log"): sh("mount", "-t", "tmpfs", "-o", "mode=755", "none", folder, check=True)
-    os.mkdir(HERE, 0o755), os.mkdir("/run/rpcbind"), os.mkdir("/var/log/samba")
+    os.mkdir(HERE, 0o755), os.mkdir("/run/rpcbind"), os.mkdir("/var/log/samba"), serve(111, "rpcbind", "-f")
+    if backports and not os.environ.get("OLD_SERVERS"): use_backports()
+    run(main, "--size", "1G")

@@ -1,16 +1,20 @@
 # needs: kind=waits cores=2 seconds=10
-"""A list bars a user from a file whose mode lets others read. The user asks NFS-Ganesha for it, which has the settings of docs/gateways.md.
-Right: it refuses, as the mount does."""
+"""Lists bar a user from files and a folder whose modes would let them read. The user asks NFS-Ganesha for them, in the version and with the settings of docs/gateways.md.
+Right: it refuses, as the mount does, and gives what a list grants."""
 from gateway import *
 SECRET = b"the ending"
 def fetch(name, version): return sh("nfs-cat", f"{url(name, version)}&uid={ARTIST}&gid={ARTIST}").stdout
 def main():
-    make_folders(), serve(111, "rpcbind", "-f")
-    for name, mode in [("open", 0o644), ("closed", 0o640), ("listed", 0o644)]: write(f"{M[1]}/{name}", SECRET), os.chmod(f"{M[1]}/{name}", mode)
-    sh("setfacl", "-m", f"u:{ARTIST}:-", M[1] + "/listed", check=True), start_ganesha()
-    assert [sh("cat", f"{M[0]}/{name}", user=ARTIST, group=ARTIST, extra_groups=[]).stdout for name in ("open", "listed")] == [SECRET, b""]
-    for version in (3, 4): assert [fetch("open", version), fetch("closed", version)] == [SECRET, b""]
-    print("versions that gave it away:", leaky := [version for version in (3, 4) if fetch("listed", version) == SECRET])
-    return leaky
+    os.mkdir(M[1] + "/vault", 0o755)
+    for name in "open", "listed", "by-group", "own-group", "vault/inside": make("/" + name, SECRET, 0o644)
+    make("/closed", SECRET, 0o640), make("/granted", SECRET, 0o600), os.chown(M[1] + "/own-group", 0, ARTIST)
+    lists = {"listed": f"u:{ARTIST}:-", "by-group": f"g:{ARTIST}:-", "own-group": "u:7:r,g::-,o::-", "vault": f"u:{ARTIST}:-", "granted": f"u:{ARTIST}:r"}
+    for name, entries in lists.items(): sh("setfacl", "-m", entries, f"{M[1]}/{name}", check=True)
+    start_ganesha()
+    allowed, barred = ["open", "granted"], ["closed", "listed", "by-group", "own-group", "vault/inside"]
+    for name in allowed + barred: assert (sh("cat", f"{M[0]}/{name}", user=ARTIST, group=ARTIST, extra_groups=[]).stdout == SECRET) == (name in allowed)
+    print("it gave away:", leaks := [(name, version) for name in barred for version in (3, 4) if fetch(name, version) == SECRET])
+    assert leaks or all(fetch(name, version) == SECRET for name in allowed for version in (3, 4))
+    return leaks
 del M[2:]
-run(main, "--size", "1G")
+run_gateway(main)

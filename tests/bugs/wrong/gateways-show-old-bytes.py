@@ -1,15 +1,8 @@
 # needs: kind=busy cores=3 seconds=25
 """Node 0 exports its mount by NFS-Ganesha and Samba, with the settings of docs/gateways.md, while other nodes write. A client used to read 6 bytes of a 14-byte file, or get NFS4ERR_STALE.
 Right: libnfs and smbclient see each change that has returned, other nodes see what they write, lists bar SMB clients, and an NFS client's open file outlasts a restart of the gateway."""
-from gateway import *
+from smb_client import *
 import itertools
-nfs, WIDE = ctypes.CDLL("libnfs.so.13"), ctypes.c_uint64
-nfs.nfs_init_context.restype = ctypes.c_void_p
-def start_samba():
-    places = "".join(f"{place} = {HERE}\n" for place in ["private dir", "lock directory", "state directory", "cache directory", "pid directory", "ncalrpc dir"])
-    write(HERE + "/smb.conf", settings("samba").replace("[global]\n", "[global]\n" + places).encode())
-    sh("smbpasswd", "-c", HERE + "/smb.conf", "-s", "-a", "nobody", input=b"secret\nsecret\n", check=True)
-    return serve(445, "smbd", "-F", "--no-process-group", "-s", HERE + "/smb.conf")
 def smb(command): return sh("smbclient", "-s", HERE + "/smb.conf", "-E" if command.startswith("get") else "-d0", "-U", "nobody%secret", "//127.0.0.1/farm", "-c", command)
 def readings(name): return [client.stdout for client in (sh("nfs-cat", url(name, 3)), sh("nfs-cat", url(name, 4)), smb(f"get {name} -"))]
 def listings(name): return [set(re.findall(r"frame-\S+", client.stdout.decode())) for client in (sh("nfs-ls", url(name, 3)), sh("nfs-ls", url(name, 4)), smb(f"ls {name}/*"))]
@@ -25,8 +18,7 @@ def render(node):
 def main():
     wrong = []
     def expect(what, are_right): all(are_right) or wrong.append((what, are_right))
-    make_folders(), os.mkdir(M[1] + "/shot"), write(M[1] + "/shot/plate", b"take 1")
-    serve(111, "rpcbind", "-f")
+    os.mkdir(M[1] + "/shot"), write(M[1] + "/shot/plate", b"take 1")
     servers, renderers = [start_ganesha(), start_samba()], [fork(lambda: render(node)) for node in (1, 2)]
     read_held = hold("/shot/plate")
     for turn, size in enumerate([14, 300_000, 5, 70_000, 70_000, 4096]):
@@ -52,4 +44,4 @@ def main():
     print(*wrong, sep="\n")
     return wrong
 del M[3:]
-run(main, "--size", "1G")
+run_gateway(main)

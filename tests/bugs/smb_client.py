@@ -1,0 +1,61 @@
+"""Samba with the settings of docs/gateways.md, and just enough of an SMB 2.1 client to hold files open and flush them, which smbclient cannot."""
+from gateway import *
+import hmac
+
+SECRET = bytes.fromhex("878d8014606cda29677a44efa1353fc7")       # the NT hash of "secret"
+READ, WRITE, PENDING = 0x80000000, 0x40000000, 0x103
+wide = lambda text: text.encode("utf-16-le")
+
+
+def start_samba(edit=lambda text: text):
+    os.chmod(M[0], 0o777)
+    places = "".join(f"{place} = {HERE}\n" for place in ["private dir", "lock directory", "state directory", "cache directory", "pid directory", "ncalrpc dir"])
+    write(HERE + "/smb.conf", edit(settings("samba")).replace("[global]\n", "[global]\n" + places).encode())
+    sh("smbpasswd", "-c", HERE + "/smb.conf", "-s", "-a", "nobody", input=b"secret\nsecret\n", check=True)
+    return serve(445, "smbd", "-F", "--no-process-group", "-s", HERE + "/smb.conf")
+
+
+def smbclient(command):
+    words = "smbclient", "-s", HERE + "/smb.conf", "-U", "nobody%secret", "//127.0.0.1/farm", "-c", command
+    return sh(*words, env={**os.environ, "TZ": "UTC"}).stdout.decode()
+
+
+class Station:
+    def __init__(self):
+        self.link, self.sent, self.session, self.tree = socket.create_connection(("127.0.0.1", 445), 35), 0, 0, 0
+        self.answers = self.link.makefile("rb")
+        self.must(0, struct.pack("<HHHHI16sQH", 36, 1, 1, 0, 0, os.urandom(16), 0, 0x210))
+        setup, flags = lambda token: struct.pack("<HBBIIHHQ", 25, 0, 1, 0, 0, 88, len(token), 0) + token, 0x80205
+        _, answer = self.ask(1, setup(struct.pack("<8sII16x", b"NTLMSSP", 1, flags)))
+        offer, user = answer[answer.index(b"NTLMSSP"):], wide("nobody")
+        challenge, length, at = struct.unpack_from("<24x8s8xH2xI", offer)
+        blob = struct.pack("<QQ8s4x", 0x101, int(time.time() + 11644473600) * 10**7, os.urandom(8)) + offer[at:at + length] + bytes(4)
+        proof = hmac.digest(hmac.digest(SECRET, wide("NOBODY"), "md5"), challenge + blob, "md5") + blob
+        token, at = struct.pack("<8sI", b"NTLMSSP", 3), 64
+        for field in b"", proof, b"", user, b"", b"":
+            token += struct.pack("<HHI", len(field), len(field), at); at += len(field)
+        self.must(1, setup(token + struct.pack("<I", flags) + proof + user))
+        share = wide(r"\\127.0.0.1\farm"); self.must(3, struct.pack("<4H", 9, 0, 72, len(share)) + share)
+
+    def ask(self, command, body):
+        """Returns the status and the answer's body, or raises `TimeoutError` after 35 s of silence."""
+        header = struct.pack("<4sHHIHHIIQIIQ16x", b"\xfeSMB", 64, 1, 0, command, 8, 0, 0, self.sent, 0, self.tree, self.session)
+        self.sent += 1; self.link.sendall(struct.pack(">I", 64 + len(body)) + header + body)
+        while True:
+            answer = self.answers.read(struct.unpack(">I", self.answers.read(4))[0])
+            status, tree, self.session = struct.unpack_from("<8xI24xIQ", answer)
+            if command == 3: self.tree = tree
+            if status != PENDING: return status, answer[64:]
+
+    def must(self, command, body):
+        status, answer = self.ask(command, body); assert status == 0, (command, hex(status))
+        return answer
+
+    def open(self, name, access): return self.create(name, access)[64:80]
+
+    def create(self, name, access):
+        return self.must(5, struct.pack("<HxxI16x5IHH8x", 57, 2, access, 0x80, 7, 1, 0x40, 120, 2 * len(name)) + wide(name))
+
+    def write(self, file, data): self.must(9, struct.pack("<HHIQ16s16x", 49, 112, len(data), 0, file) + data)
+    def flush(self, file): return self.ask(7, struct.pack("<H6x16s", 24, file))[0]
+    def close(self, file): self.must(6, struct.pack("<H6x16s", 24, file))

@@ -1,0 +1,25 @@
+# needs: cores=2 seconds=15
+"""While one workstation has a frame open by SMB, every workstation is given its old modification time, though the farm has rewritten it.
+
+Right: the gateway serves every change that has returned (P163).
+
+Cause: Samba notes a file's time at its first open, and answers from that note until the last close.
+
+With CONTROL=1 nobody has the frame open."""
+from smb_client import *
+
+
+def main():
+    start_samba(), save(M[1] + "/frame", b"take 1"), os.utime(M[1] + "/frame", (10**9, 10**9))       # in 2001
+    viewer = Station()
+    if not os.environ.get("CONTROL"): viewer.open("frame", READ)
+    save(M[1] + "/frame", b"take 2"), time.sleep(5)
+    assert os.stat(M[0] + "/frame").st_mtime > time.time() - 60 and "take 2" in smbclient("get frame -")
+    answers = [re.search("frame.*", smbclient("ls"))[0], re.search("write_time.*", smbclient("allinfo frame"))[0]]
+    print(*answers, sep="\n")
+    assert all("2001" in answer or time.strftime("%Y", time.gmtime(os.stat(M[0] + "/frame").st_mtime)) in answer for answer in answers)
+    assert "2001" not in answers[0]                              # the manual's settings cure listings
+    return any("2001" in answer for answer in answers)
+
+
+run_gateway(main)
