@@ -27,10 +27,13 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [A thousand nodes](a-thousand-nodes.md): what was measured, what only simulated, and what gives out first
 - [What an idle node costs](an-idle-node.md): one beat for all timers, and a small etcd
 - [Detecting failures without fencing the healthy](detecting-failures.md)
+- [Duties in turns](duties-in-turns.md): how a fencing leaves a member that cannot finish it
 - [Errors that outlasted their cause](errors-that-outlasted-their-cause.md)
+- [Finding a lost lock's holders exactly](finding-holders-exactly.md)
 - [A link's health is its progress](health-is-progress.md)
 - [Leases from the disk](leases-from-the-disk.md)
 - [No lock leaves a machine that has power](no-lock-leaves-a-machine-with-power.md)
+- [No lock moves without proof](no-lock-moves-without-proof.md): what a farm with no fence agent waits for, and why a lapse hides no ends
 - [Running a cluster on one machine](running-a-cluster-on-one-machine.md)
 - [Shortening the stall](shortening-the-stall.md)
 - [What a backlog costs](what-a-backlog-costs.md): kills at the peak; a late task costs no more; one new host for all of a stalled one's callers
@@ -65,6 +68,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 
 **The file system**
 - [A lock for each page](a-lock-for-each-page.md)
+- [A record of losses](a-record-of-losses.md): how one node's sync learns what another has lost
 - [A shrink and its last block](a-shrink-and-its-last-block.md)
 - [Keeping a large file's pages when its lock leaves](keeping-a-large-files-pages.md)
 - [Names in a hot directory: two journals, exactly once](names-in-a-hot-directory.md)
@@ -72,6 +76,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Scans in stretches](scans-in-stretches.md)
 - [Searching a full volume](searching-a-full-volume.md)
 - [Transactions that never wait](transactions-that-never-wait.md)
+- [What a host's answer waits for](what-a-hosts-answer-waits-for.md): every answer waits for its commit, unless it opts out
 - [What the reaper cannot free](what-the-reaper-cannot-free.md)
 - [Writing into space that was set aside](writing-into-space-set-aside.md)
 
@@ -112,6 +117,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [A certificate for a node](a-certificate-for-a-node.md): keeping a node's key out of etcd and the operator's chair, and revoking it
 - [A hostile user](a-hostile-user.md)
 - [A short queue in the kernel](a-short-queue-in-the-kernel.md)
+- [An NFS server's changes](an-nfs-servers-changes.md): why each is committed before its reply, and how the node knows the server
 - [Attacking as an ordinary user](attacking-as-an-ordinary-user.md): a second attack, by somebody who wrote none of the code
 - [Changes that land twice, late, or in the wrong place](changes-that-land-twice-or-late.md)
 - [Handing a mount over](handing-a-mount-over.md): built but not merged: how `glockworks restart` replaces a daemon while programs keep their files and locks
@@ -165,7 +171,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [What limits a busy host](what-limits-a-busy-host.md): `append` and `hotdir` at full size
 - [What retaining pages costs, and why it stays](what-retaining-pages-costs.md)
 - [What the cures cost](what-the-cures-cost.md)
-- [What the fixes cost](what-the-fixes-cost.md)
+- [What the fixes of 0.6.0 cost](what-the-fixes-cost.md): the main job on 96 nodes, before and after
 - [Where the main job's time goes](where-the-main-jobs-time-goes.md)
 
 **Proof**
@@ -203,181 +209,183 @@ They are in the order of the [known issues](../docs/known-issues.md).
 **Lost data**
 - [Damage that a SAN does not report is believed](bugs/silent-damage-is-believed.md)
 - [A store to a pinned page of a mapping is lost, though `msync` returns 0](bugs/unseen-pin-loses-store.md)
-- [Every second backup of the files to XFS has no access control lists](bugs/backup-drops-access-lists.md)
-- [Overwrites under snapshots can fill a Ceph until every OSD aborts](bugs/ceph-overwrites-kill-every-osd.md)
+- [A hole that was mapped while there was room has none set aside](bugs/cached-hole-loses-store.md)
 - [A SAN device that has gone back by a moment is believed](bugs/device-goes-back-unnoticed.md)
 - [A read-only remount that bypasses the helper hides a loss from `syncfs`](bugs/direct-remount-hides-loss.md)
-- [`fdatasync` after a prefetch leaves out other nodes' stores to a mapping](bugs/fdatasync-after-prefetch-misses-store.md)
-- [`msync` and `fdatasync` leave out other nodes' stores to a mapping](bugs/fdatasync-skips-other-nodes-stores.md)
-- [On a full volume, `fsync` gives 0 though another node's stores were refused](bugs/fsync-hides-other-nodes-refused-store.md)
-- [With `/run` full, a crash's losses are not reported, and a lock's holder lives on](bugs/full-run-hides-loss.md)
-- [`grow` wipes live files if both superblocks have gone back and the group map is damaged](bugs/grow-still-wipes-live-groups.md)
-- [LMDB loses synced commits if a node crashes while another has the database open](bugs/lmdb-loses-synced-commits.md)
-- [On a full volume, stores into a mapping's holes are dropped with no `SIGBUS`](bugs/mapped-store-lost-on-full-volume.md)
-- [After a crash another program's `fsync` can take the one error, and the author's gives 0](bugs/neighbour-uses-up-crash-error.md)
-- [After a gateway is fenced, an NFS client's COMMIT can succeed over lost writes](bugs/nfs-commit-hides-lost-writes.md)
-- [A rename that a gateway has answered is undone if the gateway fails](bugs/nfs-rename-is-undone.md)
+- [A handle that outlives a fencing is not told of a loss from meanwhile](bugs/fenced-collector-misses-loss.md)
+- [A node that opens a file after another's loss is not told](bugs/later-opener-misses-loss.md)
+- [Writable pages from before `raise-level` are in no record](bugs/mapper-from-before-raise-hides-loss.md)
 - [A slightly old copy of the store can be believed, and the right disk then refused](bugs/old-copy-displaces-right-disk.md)
 - [A dead mount fails one `syncfs` for each handle](bugs/old-kernels-dead-handle.md)
 - [A page can be missed by its catch](bugs/old-kernels-miss-a-page.md)
+- [A reader's page lets a store into a hole go without room](bugs/reader-lets-store-skip-its-room.md)
 - [An old copy of the disk is believed](bugs/recent-copy-of-disk-believed.md)
-- [A snapshot that is remounted `rw` takes writes, and loses them](bugs/remounted-snapshot-loses-writes.md)
-- [In a hot directory, a synced file's rename to a name that was just freed dies with its node](bugs/rename-to-freed-name-is-undone.md)
+- [A large repair of a full volume is refused, or is unsafe to interrupt](bugs/repair-unsafe-to-interrupt.md)
+- [An SMB close deletes the farm's new frame](bugs/smb-close-deletes-new-frame.md)
 - [The block store misses two kinds of double damage](bugs/store-misses-paired-rot.md)
-- [`fsync` gives 0 though another node's crash has lost a change to that file](bugs/sync-hides-other-nodes-loss.md)
-- [SQLite's WAL mode lets a second node in beside a reader who cannot write, and a crash then loses commits](bugs/wal-viewer-lets-second-node-in.md)
+- [A fault just after another node's large `fallocate` sets no room aside](bugs/sudden-fill-loses-store.md)
+- [A mapper with no lock is not stopped, and a partial `msync` does not tell it](bugs/tile-mapper-misses-loss.md)
+- [A sync misses a lost append if its node and the log's host die together](bugs/two-deaths-hide-lost-append.md)
 
 **Two holders of one lock**
 - [A `flock` on a directory holds only within one node](bugs/directory-lock-two-holders.md)
-- [A holder is taken for a reader, and outlives its lock](bugs/holder-is-taken-for-reader.md)
-- [A child with no descriptor of a lost lock goes on beside the next holder](bugs/holders-child-overwrites-next-holder.md)
+- [A lock moves some 20 s before its holder on a cut-off node is killed](bugs/cut-off-holder-dies-late.md)
+- [A job that has detached itself from a lock's holder outlives the lock](bugs/detached-job-outlives-lock.md)
+- [A failed change from a write lock to a read lock can take effect](bugs/failed-downgrade-takes-effect.md)
 - [A lease (`F_SETLEASE`) can have a holder on each node](bugs/lease-two-holders.md)
-- [An NFS client gets a lock back after another holder has had it](bugs/nfs-lock-returns-after-another-holder.md)
-- [After a racing append, an unlock from the file's position can free the wrong bytes](bugs/relative-unlock-is-believed.md)
-- [The job of a script that locks itself goes on beside the lock's next holder](bugs/self-locking-script-outlives-lock.md)
+- [A process of root's that inherited a lost lock goes on while it cannot be examined](bugs/unexamined-root-heir-goes-on.md)
 
 **Stale or wrong data**
 - [Another node's truncate or write comes between the pieces of a long write](bugs/long-write-is-split.md)
-- [With no fence agent, a failed machine can show old data](bugs/no-fence-agent.md)
-- [A create in a hot directory can give `EEXIST` for a name that its host's failure undoes](bugs/eexist-for-a-name-that-is-undone.md)
+- [After `rbd snap rollback`, nodes read old data until their next renewal](bugs/ceph-rollback-gives-old-data.md)
 - [A hot file grows after an append has given `EIO`](bugs/failed-write-is-seen-late.md)
-- [A node that was fenced keeps an old owner and list](bugs/fenced-node-keeps-old-list.md)
-- [Calls on a node that is being fenced go by a size of 4 EiB](bugs/fencing-throws-position-to-far-end.md)
+- [A fenced node's kernel goes by a false size](bugs/fenced-node-shows-false-size.md)
 - [`FIONREAD` on two nodes disagrees during a third's append](bugs/fionread-beside-growth.md)
 - [`FIONREAD` counts from an old size during another node's truncate](bugs/fionread-beside-truncate.md)
+- [Five stale reads were once seen on Linux 6.1](bugs/five-stale-reads-on-6-1.md)
 - [`getcwd` gives `ENOENT` or tildes, and mounts beneath a directory are detached](bugs/getcwd-fails-beside-moves.md)
 - [`getcwd` can give an old path just after another node's rename](bugs/getcwd-lags-behind-rename.md)
-- [`stat` or `SEEK_END` gives 2^62](bugs/hidden-end-is-seen.md)
-- [In a pause of 3 s, `copy_file_range` within a file pads the copy with zeros](bugs/lapse-pads-copy-within-file.md)
-- [An append in a pause of 3 s leaves the file's position at 4 EiB](bugs/lapse-throws-position-to-far-end.md)
+- [A deleted file's handle fits a new file once in 4 million uses of its sector](bugs/handle-names-another-file.md)
 - [A store to a pinned page reaches the file late](bugs/late-store-is-merged-late.md)
-- [After a hot log is truncated or renamed, `sendfile` and mappings can miss its growth](bugs/leftover-host-lock-hides-growth.md)
-- [A listing of a hot directory can be old just after its host changes](bugs/listing-misses-names-at-a-new-host.md)
 - [After `msync`, inotify reports an open, a read and a close that no program made](bugs/mapping-gives-false-close-event.md)
-- [Once etcd has lost its data, a frozen machine that is not listed keeps its power, and reads old data](bugs/new-era-spares-unclean-machine.md)
-- [Once etcd has lost its data, a machine's second mount vouches for a first that reads old data](bugs/new-era-trusts-second-mount.md)
 - [A cached write shows early](bugs/old-kernels-write-shows-early.md)
+- [A dead mount's locks move while a program reads it through an overlay](bugs/overlay-reader-is-not-seen.md)
+- [The proof on one machine can miss a reader](bugs/proof-misses-a-reader.md)
 - [The file position is wrong after appends that race](bugs/racing-append-position-is-wrong.md)
 - [A write through an `io_uring` that races a growth is in doubt](bugs/racing-ring-write-is-in-doubt.md)
-- [A read just after a punch can give the old bytes](bugs/read-ahead-outlives-punch.md)
 - [A tool that reconnects across a whole mount makes a damaged copy](bugs/reconnecting-copy-is-damaged.md)
-- [An NFSv3 handle of a replaced file still reads and writes](bugs/removed-files-handle-takes-writes.md)
-- [A repair after a crash can put removed empty folders in `lost+found`](bugs/repair-revives-deleted-file.md)
-- [A hot directory in a snapshot can have another time at each mount](bugs/snapshot-has-times-from-its-future.md)
+- [SMB gives an open file's old time](bugs/smb-shows-old-time.md)
+- [A hot directory in a snapshot can have times from before its last change](bugs/snapshot-has-old-directory-times.md)
 - [`FIONREAD` is old on the dead mount of a machine that was spared](bugs/spared-machine-gives-old-fionread.md)
-- [A hot directory's size changes after its last create, so `tar` fails](bugs/tar-fails-on-finished-directory.md)
 - [A reader that the daemon does not know sees zeros in place of an append](bugs/unknown-reader-sees-zeros.md)
+- [A new inode that the disk wipes can look deleted](bugs/wiped-young-inode-looks-deleted.md)
 - [A cached read shows zeros past the end](bugs/zeros-past-the-end.md)
 
 **What one user can do to others**
-- [Debian's NFS-Ganesha lets a barred user read](bugs/ganesha-ignores-lists.md)
+- [NFS-Ganesha lets in a user whom only a list's mask bars](bugs/ganesha-misreads-mask.md)
 - [A check that overlaps a list's removal goes by the old mode](bugs/list-removal-lets-barred-user-in.md)
+- [Files that are moved onto a volume without lists can be read by users whom those barred](bugs/listless-volume-widens-access.md)
 - [A starved program keeps real-time priority](bugs/loan-outlives-undertaker.md)
 - [A starved program's `sched_setscheduler` gives `EPERM`, and its child can shed niceness](bugs/loan-refuses-scheduler-calls.md)
+- [Debian 12's own NFS-Ganesha lets a barred user read](bugs/old-ganesha-ignores-lists.md)
+- [A process that has just started accepts a revoked certificate](bugs/restarted-master-admits-revoked-node.md)
+- [A revoked machine can still write a SAN or Ceph](bugs/revoked-node-keeps-disk.md)
+- [Whoever can read or flood the sentry's datagrams can hasten or delay a fencing](bugs/sentry-secret-in-clear.md)
+- [A server's key cannot be revoked without stopping the farm](bugs/server-key-cannot-be-revoked.md)
 - [A starved reader slows a log's appends on all nodes](bugs/starved-reader-holds-up-appends.md)
 - [A user holds up a directory on all nodes, 3 s at a time](bugs/starved-second-pass-holds-directory.md)
 - [A user slows a node for its other users](bugs/starved-threads-slow-a-node.md)
-- [Any user can take the set-id bits off another's file](bugs/stranger-clears-set-id.md)
 - [A stranger can use up a port's bandwidth, or displace a member's first handshake](bugs/stranger-keeps-port-busy.md)
-- [Other users can read three files in the folder of `up`](bugs/up-leaves-readable-files.md)
 - [A user can delay the start of a supervisor or an undertaker, or the reopening of a SAN device](bugs/user-delays-supervisors-start.md)
 
 **Hangs, crashes and healthy nodes that are fenced**
-- [A semaphore or mutex in a mapped file wakes no waiter on another node](bugs/futex-stays-on-its-node.md)
-- [A healthy node is fenced if its connections are reset for 0.6 s](bugs/brief-resets-fence-node.md)
 - [A node stops if its supervisor dies while it has no lease](bugs/busy-supervisor-is-not-replaced.md)
-- [A node that loses Ceph holds the others up for 18 s](bugs/ceph-cut-node-holds-others-18-s.md)
-- [A large `fallocate` overruns a Ceph pool's quota](bugs/ceph-fallocate-overruns-quota.md)
-- [A fencing never ends if its node cannot reach Ceph's monitors](bugs/ceph-fencer-without-monitors.md)
-- [A node that is cut off from one OSD keeps its locks, and is not fenced](bugs/ceph-node-cut-from-one-osd.md)
-- [On Ceph, fast overwrites make their node's new data wait and give `EIO`](bugs/ceph-overwriter-starves-new-data.md)
-- [Deleting small files makes no room under a Ceph pool's quota](bugs/ceph-quota-outlasts-deletion.md)
-- [A `memcpy` between two mapped pages that other nodes store to may never end](bugs/copy-between-hot-pages-never-ends.md)
 - [A saturated farm of 96 nodes went on giving `EIO` after a fault had ended](bugs/crowded-farm-stays-jammed.md)
 - [Calls give `EIO`](bugs/dead-master-stays-without-etcd.md)
 - [A node that walks many directories grows past its memory budget](bugs/directories-outgrow-memory-budget.md)
+- [A member of etcd that rejoins two emptied ones can diverge](bugs/etcd-member-diverges.md)
 - [A node can stand still, and be fenced](bugs/event-loop-waits-for-starved-program.md)
-- [A wait for a file lock can give `EIO` in an outage, and keep the lock](bugs/failed-wait-keeps-lock.md)
+- [Calls have taken up to 35 s while some node could not be fenced](bugs/excused-waits-over-30-s.md)
 - [One failure has cost other nodes 12.6 s, and 22.5 s on a SAN](bugs/failure-costs-over-ten-seconds.md)
-- [The store aborts when its btrfs fills](bugs/full-btrfs-aborts-store.md)
-- [A hidden end stalls a truncate and a fault](bugs/hidden-end-stalls-truncate.md)
+- [A machine on Linux 6.1 once hung after its mounts were forced off](bugs/guest-does-not-end.md)
+- [After `umount -l`, or once etcd has lost its data, sound machines can be switched off](bugs/healthy-machine-loses-power.md)
 - [Programs cannot be killed](bugs/killed-node-leaves-unkillable-programs.md)
-- [A node with 500,000 locks is fenced as it unmounts](bugs/large-node-is-fenced-as-it-leaves.md)
-- [A very large zeroing holds other nodes up for 25 s, and gives `EIO`](bugs/large-zeroing-holds-other-nodes.md)
+- [A large `fallocate` outlasts 30 s, and holds up its node's writes to the file](bugs/large-fallocate-outlasts-deadline.md)
+- [A late backup of etcd gets every node fenced, and the disk refused](bugs/late-etcd-backup-stops-farm.md)
+- [With no fence agent, a dead machine's locks wait for an operator](bugs/locks-wait-for-operator.md)
 - [A page that stays locked for a minute gets its node fenced](bugs/long-locked-page-fences-node.md)
 - [A call outlasts 30 s](bugs/long-queue-outlasts-deadline.md)
 - [Many nodes that mount on a full store can use up a small reserve](bugs/many-late-nodes-eat-reserve.md)
-- [A master that cannot reach etcd can keep a dead node from being fenced](bugs/master-without-etcd-vetoes-fencing.md)
+- [Without `CAP_SYS_RESOURCE`, a node can stall when memory is short](bugs/memory-shortage-stalls-node.md)
+- [A crashed daemon keeps its locks if its fencing starts a second late](bugs/missed-farewell-keeps-locks.md)
+- [`up` never mounts again after its container is replaced](bugs/new-container-waits-for-proof.md)
 - [An overloaded machine can collapse](bugs/nice-farm-collapses.md)
 - [Three races stalled on old kernels](bugs/old-kernels-stalled-races.md)
-- [A dead node's locks never move if the fence agent fails on one other node](bugs/one-bad-agent-blocks-fencing.md)
-- [One name in `cluster.toml` that does not resolve stops every command and mount](bugs/one-unknown-name-stops-every-command.md)
 - [A node with many open files grows past its memory budget](bugs/open-files-outgrow-memory-budget.md)
 - [A healthy node may be fenced](bugs/overlapping-faults-fence-nodes.md)
 - [A healthy node is fenced](bugs/paused-node-is-fenced.md)
 - [A poor link slows the farm, and nobody is fenced](bugs/poor-links-are-not-graded.md)
-- [After a power cut, machines that are still booting can be switched off](bugs/power-cut-is-forgotten.md)
-- [A SAN device that goes and comes back is never opened again](bugs/returning-device-is-never-reopened.md)
+- [A mutex that inherits priority wakes no waiter on another node](bugs/priority-mutex-stays-on-its-node.md)
+- [A queued call that is woken over 32 times can outlast 30 s](bugs/queued-call-looks-young.md)
+- [A brief firewall that resets TCP and stops UDP gets a healthy node fenced](bugs/rejecting-firewall-fences-node.md)
 - [A very fast scan can take a node past its memory budget, and a rebuild a master](bugs/scan-exceeds-memory-budget.md)
 - [One bad sector can make the right disk look old, past 224 slots](bugs/shared-ledger-copy-goes-back.md)
-- [A node that must shed very many locks after a master's death is fenced](bugs/shedding-after-a-masters-death-fences-node.md)
-- [On a slow disk, what a dead node deleted is not freed](bugs/slow-discards-keep-a-left-nodes-space.md)
+- [A copy between two contended pages may never end if a page takes 0.5 s to come](bugs/slow-copy-between-pages-never-ends.md)
+- [A master that was 80 ms late was once not replaced](bugs/slow-master-is-kept.md)
+- [`rm -rf` of thousands of moved directories has taken over a minute](bugs/slow-removal-after-moves.md)
 - [One file that is out of reach holds up a node that rejoins](bugs/slow-reopen-holds-up-node.md)
 - [A call waited 22 s while an OSD caught up](bugs/slow-while-an-osd-catches-up.md)
-- [The store aborts when snapshots fill its host](bugs/snapshots-fill-store-aborts.md)
+- [A spared node returns late on a device](bugs/spared-node-returns-late-on-device.md)
 - [A starved program holds up other nodes](bugs/starved-caller-holds-up-other-nodes.md)
-- [A wait for a file lock never ends if all masters are stopped together](bugs/stopped-masters-leave-waiter.md)
-- [A machine is switched off if its mount is stopped while it waits to begin](bugs/stopped-mount-loses-power.md)
+- [Where only an agent fences the disk, a mount that is stopped as it begins costs the power](bugs/stopped-mount-loses-power-on-device.md)
+- [Stores to a mapping under a snapshot stop their node's commits](bugs/stores-under-snapshot-stop-node.md)
 - [A thread's first call can outlast 30 s on a crowded machine](bugs/stranger-is-overtaken-in-a-crowd.md)
 - [Others get `EIO` while a node with one stuck recall is excused](bugs/stuck-holder-is-excused.md)
-- [After an unmount while etcd is away, `rmdir` and `chown` give `EIO` on other nodes](bugs/unmount-without-etcd-fails-rmdir.md)
-- [A reader's unmount while etcd is away freezes a shared log](bugs/unmount-without-etcd-freezes-log.md)
+- [Some tests fail now and then on a busy machine](bugs/suite-fails-now-and-then.md)
+- [On a detached or read-only mount point, `syncfs` and a truncate can wait for each other until `EIO`](bugs/syncfs-deadlocks-truncate.md)
+- [A machine is switched off after a clean unmount](bugs/unmounted-machine-loses-power.md)
 - [A block that the disk cannot read stops a replay](bugs/unreadable-block-stops-replay.md)
-- [A fencing never ends if its node missed the rescan of a grown device](bugs/unscanned-node-blocks-fencing.md)
 - [A wait of 10.9 s, 270 broken connections, an abort of the store and a soak that did not end were each seen once](bugs/untraced-failures.md)
 - [A writable mapping is dropped whole](bugs/writable-mapping-is-dropped-whole.md)
 
 **False errors**
 - [A rename onto a directory gives `EINVAL` just after another node's move](bugs/cached-source-gives-einval.md)
-- [On a full Ceph pool, a snapshot that was never opened cannot be mounted](bugs/ceph-full-pool-refuses-snapshot-mount.md)
 - [Both the old and the new owner are refused](bugs/chown-refuses-both-owners.md)
+- [One node's crash kills a locked file's mappers on healthy nodes](bugs/crash-kills-other-nodes-mappers.md)
 - [After a crash, a sync gives `EIO` though nothing was lost](bugs/crash-raises-false-alarm.md)
+- [A dead node's clean pages fail another node's sync](bugs/dead-mapper-fails-others-sync.md)
 - [On a dead mount, a file handle gives `ESTALE` though its file has a name](bugs/dead-mount-makes-handle-stale.md)
 - [An open file description's lock is misreported](bugs/description-lock-is-misreported.md)
+- [A new mount's sync fails while the detached node is still at work](bugs/detached-node-fails-new-sync.md)
+- [A healthy node's move once gave `EIO` after 2.7 s, beside a cut link](bugs/early-eio-beside-cut.md)
 - [A call gives `EIO` before its 25 s](bugs/early-eio-in-outage.md)
-- [After a gateway is fenced, a file can give NFSv3 clients `EIO` for good](bugs/fenced-gateway-fails-file-for-good.md)
-- [A free file lock gives `EINTR` if a signal comes during the call](bugs/free-lock-gives-eintr.md)
-- [An open directory that was removed while its node was fenced gives `ESTALE`](bugs/freed-directorys-descriptor-gives-estale.md)
+- [A damaged group map, or an outage of reads, can give a false `ENOSPC`](bugs/false-enospc-beside-damage.md)
+- [A write through an `io_uring` at 2^62 gives `EFBIG`](bugs/far-ring-write-gives-efbig.md)
+- [A full `/run` fails changes and locks](bugs/full-run-refuses-changes.md)
 - [A write gives `ENOSPC` though it has room](bugs/full-store-refuses-allocated-space.md)
 - [Filling the volume gave other nodes `EIO` and `SIGBUS`](bugs/full-volume-gives-eio.md)
-- [An append under `RLIMIT_FSIZE` gets `SIGXFSZ`](bugs/hidden-end-kills-appender.md)
+- [NFS-Ganesha keeps a file open for a second too long](bugs/ganesha-closes-a-second-late.md)
+- [`grow` can fail past 512 TiB, with only `error 5`](bugs/grow-fails-past-512-tib.md)
 - [After a crash, `fsync` fails for a hot file whose store another node has just synced](bugs/hot-file-fails-fsync.md)
 - [An unused `O_RDWR` handle keeps a file from being cached on two nodes](bugs/idle-writer-empties-readers-caches.md)
-- [An append through an `io_uring` gives `EAGAIN` in a pause of 3 s](bugs/lapse-fails-ring-append.md)
-- [A `fallocate` of hundreds of gigabytes gives `EIO` after 25 s](bugs/large-fallocate-gives-eio.md)
+- [A launcher's other jobs are killed](bugs/launchers-other-jobs-are-killed.md)
+- [`link` can give `ENOENT` if its node stalls for a second](bugs/link-count-still-too-low.md)
+- [An outage of every server kills programs whose locks were never lost](bugs/long-outage-kills-holders.md)
+- [A lost lock kills processes that never worked under it](bugs/lost-lock-kills-bystanders.md)
+- [On a full volume a mapped hole cannot be read](bugs/mapped-hole-cannot-be-read.md)
+- [A reader is killed with a lock's holders, after all of its node's processes were](bugs/massacre-kills-readers.md)
 - [A directory's move gives `ESTALE` beside a cut](bugs/move-beside-cut-gives-estale.md)
-- [A directory's file handle can give `ESTALE` while another node renames it](bugs/moving-directorys-handle-is-stale.md)
-- [A script that was saved by NFS gives `ETXTBSY` on the farm](bugs/nfs-upload-cannot-be-run.md)
+- [Before Linux 6.18, a detached mount with only read-only users is still ended](bugs/old-kernels-end-read-only-detached-mount.md)
 - [A long cached write is cut short](bugs/old-kernels-long-write-is-cut.md)
-- [In an outage of over 25 s, a file handle gives `ESTALE` though its file has a name](bugs/outage-makes-handle-stale.md)
-- [Through a container's overlay, a file whose mode was changed on that node gives `EACCES`](bugs/overlay-refuses-changed-file.md)
+- [In the simulator, a `close` on an old kernel once gave `EIO`](bugs/old-mounts-close-gives-eio.md)
 - [A store to a pinned page is refused beside another node's write](bugs/overwritten-late-store-gives-eio.md)
 - [A directory's file handle can give `ESTALE` if its node pauses while another renames it](bugs/pause-makes-directorys-handle-stale.md)
+- [A ring's read into private memory is refused](bugs/private-ring-read-is-refused.md)
 - [A punch gives `EBUSY` or `EOPNOTSUPP`, and a slow punch or shrink fails a fault or the next sync](bugs/punch-beside-faults-gives-ebusy.md)
-- [Plain reads give `EIO` beside a large punch through `O_RDWR`](bugs/punch-fails-plain-readers.md)
+- [A punch interrupts a mapper's wait](bugs/punch-interrupts-mappers-wait.md)
 - [A punch is said to have wiped stores that nobody made](bugs/punch-raises-false-alarm.md)
-- [A reader is taken for a holder, and killed](bugs/reader-is-taken-for-holder.md)
+- [`msync` has given `EIO` in races with no fault](bugs/races-fail-msync.md)
+- [After a rack is lost, calls on the survivors can fail](bugs/rack-loss-fails-calls.md)
+- [`snapshot create` fails if its command makes a read-only copy](bugs/read-only-snapshot-is-refused.md)
 - [An `exec` gives `ETXTBSY`](bugs/refused-writer-refuses-exec.md)
+- [A call in a removed directory can give another error than `ENOENT`](bugs/removed-directory-wrong-error.md)
 - [A removed inode behind `O_PATH` or a working directory gives `ESTALE`](bugs/removed-inode-gives-estale.md)
 - [A healthy node's rename, create or `stat` gives `ESTALE`](bugs/rename-behind-fencing-gives-estale.md)
+- [Retained pages get a job killed in its cgroup](bugs/retained-pages-kill-job.md)
 - [A rename is refused for two files that were never there together](bugs/returning-name-gives-eexist.md)
+- [A ring's read into a mapping is refused](bugs/ring-read-into-mapping-is-refused.md)
 - [A lock gives `ENOLCK` if its `struct flock` is in secret memory](bugs/secret-range-gives-enolck.md)
+- [A 32-bit program's `mkdir` gives `ESTALE`](bugs/short-pointers-mkdir-gives-estale.md)
+- [A free lock gives `EINTR` while its master is silent](bugs/silent-master-gives-eintr.md)
+- [A slot that rots while its node has it](bugs/slot-rots-under-its-node.md)
+- [SQLite's WAL mode is refused to a second node](bugs/sqlite-wal-is-refused.md)
 - [A program's store to a mapping breaks its own write lease](bugs/store-breaks-own-lease.md)
 - [A mapper was killed though its last store survived](bugs/surviving-stores-kill-mapper.md)
 - [`msync` gives `EIO` though nothing is lost](bugs/suspect-flood-fails-sync.md)
+- [`fsck` and `grow` stop at a block that cannot be read](bugs/tools-stop-at-bad-block.md)
+- [The handle of a file that a crash undid can give `EIO` for `ESTALE`](bugs/undone-files-handle-gives-eio.md)
+- [The simulator has seen refusals that no order of calls explains](bugs/unexplained-refusals.md)
 - [A range of user numbers that a node does not know of can deny everybody record locks](bugs/unknown-user-numbers-deny-locks.md)
-- [`glockworks up` fails after 90 s while a master is drained](bugs/up-waits-for-drained-master.md)
-- [`glockworks upgrade` turns lists on for a volume that was made with `--no-access-lists`](bugs/upgrade-turns-refused-lists-on.md)
 - [A zeroing gives `EBUSY` during another node's truncate](bugs/zeroing-beside-truncate-gives-ebusy.md)
 
 ## Fixed bugs
@@ -387,6 +395,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Mappings show old data for good](bugs/aborted-connection-stale-mapping.md)
 - [A long append was torn after one that had ended early](bugs/append-after-a-fault-is-torn.md)
 - [The file position was wrong after an append](bugs/append-position-is-wrong.md): the file position was wrong after an append that followed another node's
+- [Every second backup of the files to XFS has no access control lists](bugs/backup-drops-access-lists.md)
 - [A bad sector in a free slot kept nodes from working](bugs/bad-free-slot-blocks-mounts.md)
 - [A restart uncovered the mount point](bugs/bare-mount-point.md)
 - [Mappings and `sendfile` show old data for seconds](bugs/big-cache-stale-mapping.md)
@@ -399,9 +408,21 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [One user's blocked searches lost another's store to a pinned page](bugs/blocked-searches-lose-pinned-store.md)
 - [Calls gave `EIO` under `--hot-policy bounce`](bugs/bounce-gives-eio.md): calls gave `EIO` under `--hot-policy bounce` on 96 nodes
 - [A bind mount of the volume spared the holders of lost locks](bugs/bound-mount-spares-holders.md)
+- [A healthy node is fenced if its connections are reset for 0.6 s](bugs/brief-resets-fence-node.md)
 - [A busy file's calls failed for a thread that was waiting elsewhere](bugs/busy-node-fails-returning-thread.md)
 - [The lease queued behind the node's own data](bugs/busy-store-link-fences-writers.md)
 - [Recalls queued behind waits that a user controlled](bugs/busy-threads-fence-node.md)
+- [A cached read seemed to wait out an outage](bugs/cached-read-waits-out-outage.md)
+- [A node that loses Ceph holds the others up for 18 s](bugs/ceph-cut-node-holds-others-18-s.md)
+- [A large `fallocate` overruns a Ceph pool's quota](bugs/ceph-fallocate-overruns-quota.md)
+- [A fencing never ends if its node cannot reach Ceph's monitors](bugs/ceph-fencer-without-monitors.md)
+- [On a full Ceph pool, a snapshot that was never opened cannot be mounted](bugs/ceph-full-pool-refuses-snapshot-mount.md)
+- [Writes that Ceph holds back get their node fenced](bugs/ceph-held-writes-fence-node.md)
+- [A node that is cut off from one OSD keeps its locks, and is not fenced](bugs/ceph-node-cut-from-one-osd.md)
+- [On Ceph, fast overwrites make their node's new data wait and give `EIO`](bugs/ceph-overwriter-starves-new-data.md)
+- [Overwrites under snapshots can fill a Ceph until every OSD aborts](bugs/ceph-overwrites-kill-every-osd.md)
+- [Deleting small files makes no room under a Ceph pool's quota](bugs/ceph-quota-outlasts-deletion.md)
+- [`certify --server` signs the stand-in for an unknown name](bugs/certify-signs-stand-in-address.md)
 - [A call gave `EIO` as the store came back from a pause of 12 s](bugs/chmod-in-outage-gives-eio.md)
 - [A `chown` that names neither owner nor group keeps the set-id bits](bugs/chown-of-nothing-keeps-set-id.md)
 - [A change of owner had three deadlines](bugs/chown-outlasts-deadline.md)
@@ -414,6 +435,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Many closes of a mapped file got the node fenced](bugs/closes-of-mapped-file-fence-node.md)
 - [A program that closed a file during the look was taken for the holder of its lost lock](bugs/closing-reader-is-taken-for-holder.md)
 - [A user could swap the configuration, which names a command that root runs](bugs/configuration-under-users-folder.md)
+- [A `memcpy` between two mapped pages that other nodes store to never ended](bugs/copy-between-hot-pages-never-ends.md)
 - [A copy of the disk from the middle of a clean stop was believed](bugs/copy-from-clean-stop-believed.md)
 - [A pin that no search could find lost its store after five seconds](bugs/counted-pin-loses-store.md)
 - [After a crash, `fsync` succeeded for a file that had lost a store to a pinned page](bugs/crash-hides-late-store.md)
@@ -424,18 +446,21 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Many nodes on one machine spent it on searching its threads](bugs/crowded-machine-collapses.md)
 - [`grow` blanked the map that guards live groups, so a second `grow` wiped them](bugs/cut-growth-wipes-live-groups.md)
 - [A daemon that has given up root goes on after it has lost its lock](bugs/daemon-escapes-lost-lock.md)
+- [A backup with a damaged journal can be neither adopted nor repaired](bugs/damaged-backup-cannot-be-adopted.md)
 - [A damaged journal header kept a dead member from being recovered](bugs/damaged-header-stops-replay.md)
 - [One bad bit in the group map made an empty volume full](bugs/damaged-map-gives-enospc.md)
 - [A damaged group map still gave `ENOSPC` on a disk that had been formatted before](bugs/damaged-map-on-used-disk.md)
 - [A dead descriptor, or an `O_PATH` one, was taken for a lost lock](bugs/dead-descriptor-is-taken-for-lost-lock.md)
 - [`FIONREAD` gave zero or less on a node without a lease](bugs/dead-mount-gives-false-fionread.md)
 - [`FIONREAD` misses what other nodes have written since its own node died or was fenced](bugs/dead-mount-gives-old-fionread.md)
+- [A zeroing that ran out of time was left half done](bugs/deadline-leaves-punch-half-done.md)
 - [An open file description's lock gave `EDEADLK`](bugs/description-lock-gives-edeadlk.md)
 - [A long append through an `io_uring` was torn if its file had `O_DIRECT`](bugs/direct-ring-append-is-torn.md)
 - [After a repair had discarded a journal, a file held another user's bytes](bugs/discarded-journal-shows-other-file.md)
 - [A burst of discards stalled the block store, leases included](bugs/discards-stall-leases.md)
 - [`down` and `umount -f` cut a long purge short](bugs/down-cuts-purge-short.md)
 - [Earlier bugs, which have no file of their own](bugs/earlier-bugs.md)
+- [A create in a hot directory can give `EEXIST` for a name that its host's failure undoes](bugs/eexist-for-a-name-that-is-undone.md)
 - [`FIONREAD` missed all growth after a node had been without its lease](bugs/end-stays-hidden-after-lapse.md)
 - [A holder whose first thread had ended still stored over the new holder's data](bugs/ended-first-thread-keeps-mapping.md)
 - [A waiter for a `flock` let the holder's background job outlive the lock](bugs/ended-waiter-spares-holder.md)
@@ -446,19 +471,27 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Closes that each had a deadline of their own](bugs/exit-outlasts-deadline.md)
 - [A `chown` or truncate that failed late was not announced](bugs/failed-change-is-not-announced.md)
 - [A load from a page that was kept from its node never ended](bugs/failed-page-faults-for-ever.md)
+- [One failed write on the store's own disk fences a node](bugs/failed-store-write-fences-node.md)
 - [An unlock gave `ENOLCK`, and the lock stayed held](bugs/failed-unlock-keeps-lock.md)
+- [A wait for a file lock can give `EIO` in an outage, and keep the lock](bugs/failed-wait-keeps-lock.md)
 - [A write to a hot file took effect after it had given `EIO`](bugs/failed-write-lands-later.md): a write to a hot file reached its host, and took effect, after it had given `EIO`
+- [A holder that ended on the fault's own error left its child running](bugs/failing-holder-leaves-child.md)
 - [One node's failover gets a healthy node fenced](bugs/failover-fences-bystander.md)
 - [A write through an `io_uring` at an offset of 2^62 is appended](bugs/far-ring-write-is-appended.md)
 - [An `fcntl` deadlock over two files was never found](bugs/fcntl-deadlock-of-two-files.md)
+- [`fdatasync` after a prefetch left out other nodes' stores to a mapping](bugs/fdatasync-after-prefetch-misses-store.md)
+- [`msync` and `fdatasync` left out other nodes' stores to a mapping](bugs/fdatasync-skips-other-nodes-stores.md)
 - [A node was fenced for losing the disk after it had the disk again](bugs/fenced-after-disk-returned.md)
 - [`fstat` gave a size of 2^62 after a fencing](bugs/fenced-fstat-gives-huge-size.md)
+- [After a gateway is fenced, a file can give NFSv3 clients `EIO` for good](bugs/fenced-gateway-fails-file-for-good.md)
 - [`linkat` gave `ESTALE` through the handle of a file that was freed during a fencing](bugs/fenced-link-gives-estale.md)
+- [A node that was fenced keeps an old owner and list](bugs/fenced-node-keeps-old-list.md)
 - [`linkat` still gave `ESTALE` after a fencing, through `O_PATH` or into a removed directory](bugs/fenced-path-link-gives-estale.md)
 - [A program ran the bytes that were written over it while its node was fenced](bugs/fenced-program-runs-new-bytes.md)
 - [A rename gave `ESTALE` as its node was fenced](bugs/fenced-rename-gives-estale.md)
 - [A program that had lost its lock went on changing what the lock guarded](bugs/fenced-sqlite-spoils-journal.md)
 - [A fencing hid the ends of files under a running `stat`](bugs/fencing-hides-end-at-once.md)
+- [Calls on a node that is being fenced go by a size of 4 EiB](bugs/fencing-throws-position-to-far-end.md)
 - [A volume that was formatted again with fewer slots was refused as old](bugs/fewer-slots-make-disk-look-old.md)
 - [`FIONREAD` counted from an old size](bugs/fionread-gives-old-size.md): `FIONREAD` counted from an old size after another node's truncate
 - [`FIONREAD` gave nothing for a log that was left open](bugs/fionread-of-idle-reader.md)
@@ -468,7 +501,10 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`format` destroyed another file system without `--force`](bugs/format-destroys-other-file-system.md)
 - [`format --force` could take the ledger back, so that nodes refused the new volume as old](bugs/format-takes-ledger-back.md)
 - [`format` waited in silence for a device that was in use, and formatted it when its holder let go](bugs/format-waits-for-busy-device.md)
+- [A free file lock gives `EINTR` if a signal comes during the call](bugs/free-lock-gives-eintr.md)
 - [A starved program freed a large inode, and the node was fenced](bugs/freed-cache-fences-node.md)
+- [An open directory that was removed while its node was fenced gives `ESTALE`](bugs/freed-directorys-descriptor-gives-estale.md)
+- [A sync of a directory that was removed during a fencing gives `ESTALE`](bugs/freed-directorys-sync-gives-estale.md)
 - [`getxattr` gave `ESTALE` and then `ENOENT`, in place of `EIO`](bugs/freed-file-gives-estale-after-fencing.md)
 - [Blocks were freed while a file's leaf in place still claimed them](bugs/freed-leaf-escapes-wait.md)
 - [A frozen command's fence agent goes on](bugs/frozen-command-fires-late-agent.md)
@@ -479,24 +515,40 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`fsck` checked an old copy of the store's folder, and called the volume clean](bugs/fsck-checks-leftover-store.md)
 - [`fsync` succeeded for a file whose changes a crashed node had lost](bugs/fsync-hides-crash.md)
 - [`fsync` succeeded for a file whose mapped stores a crashed node had lost](bugs/fsync-hides-lost-store.md)
+- [On a full volume, `fsync` gave 0 though another node's stores were refused](bugs/fsync-hides-other-nodes-refused-store.md)
 - [`fsync` missed another node's store to a mapping of a hot file](bugs/fsync-misses-store-after-one-open.md)
+- [The store aborts when its btrfs fills](bugs/full-btrfs-aborts-store.md)
 - [A full etcd looked healthy](bugs/full-etcd-looks-healthy.md)
 - [A full or stalled log ended or froze any process](bugs/full-log-disk.md)
 - [A running program could be changed if a master had no room for its user's claims](bugs/full-master-lets-program-change.md)
 - [A file is run and open for writing at once if a master is full, or the node that runs it is fenced](bugs/full-master-loses-etxtbsy.md)
+- [With `/run` full, a crash's losses are not reported, and a lock's holder lives on](bugs/full-run-hides-loss.md)
 - [Journals used up the store's reserve](bugs/full-store-journals-eat-reserve.md)
+- [A semaphore or mutex in a mapped file wakes no waiter on another node](bugs/futex-stays-on-its-node.md)
+- [The manual's NFS-Ganesha let a barred user read](bugs/ganesha-ignores-lists.md)
 - [A healthy node was fenced while its write gathered busy pages](bugs/gathering-pages-fences-writer.md)
 - [`getcwd` kept the path of a removed directory](bugs/getcwd-keeps-removed-path.md)
 - [`getcwd` keeps a removed or old path on a node that is fenced](bugs/getcwd-on-fenced-node.md)
 - [`grow` spared a dead mount's machine the fence agent](bugs/grow-spares-agent.md)
+- [`grow` wipes live files if both superblocks have gone back and the group map is damaged](bugs/grow-still-wipes-live-groups.md)
 - [`grow` wiped live groups if both superblocks had gone back](bugs/grow-wipes-live-groups.md)
+- [A device that returns after a growth is taken for another](bugs/grown-device-is-never-reopened.md)
 - [Writeback waited behind reads that the daemon held](bugs/held-writeback-may-wait.md)
+- [`stat` or `SEEK_END` gives 2^62](bugs/hidden-end-is-seen.md)
+- [An append under `RLIMIT_FSIZE` gets `SIGXFSZ`](bugs/hidden-end-kills-appender.md)
+- [A write after a hidden end made a file of 4 EiB](bugs/hidden-end-makes-huge-file.md)
+- [A hidden end stalls a truncate and a fault](bugs/hidden-end-stalls-truncate.md)
+- [A holder is taken for a reader, and outlives its lock](bugs/holder-is-taken-for-reader.md)
+- [A lock's holder lived on for as long as its node stayed out](bugs/holder-outlives-absent-node.md)
+- [A holder outlives its detached node](bugs/holder-outlives-detached-node.md)
 - [A holder that waited long for a fault elsewhere was fenced](bugs/holder-outwaits-its-excuses.md)
+- [A child with no descriptor of a lost lock goes on beside the next holder](bugs/holders-child-overwrites-next-holder.md)
 - [A rename between hot directories gave `EIO` with no fault](bugs/hot-moves-give-eio.md)
 - [A hot file could be opened while it was being freed](bugs/hot-open-of-dying-inode.md)
 - [A hung node made a `chown` give `EIO` after it had taken effect](bugs/hung-node-holds-up-chown.md)
 - [A hung node was excused by waits that had nothing to do with it](bugs/hung-node-is-excused-too-long.md)
 - [Loans were too short for a program that frees a large inode](bugs/idle-lookup-fences-node.md)
+- [An interrupted repair leaves rescued files open to everybody](bugs/interrupted-repair-exposes-files.md)
 - [A wait that had been interrupted gave another process `EDEADLK`](bugs/interrupted-wait-gives-edeadlk.md)
 - [A lock's holder in a `chroot` escaped by using a descriptor again during the look](bugs/jailed-holder-escapes-lost-lock.md)
 - [Jobs could start before the mount, and outlast it](bugs/jobs-start-before-mount.md)
@@ -505,12 +557,19 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Mappings and `sendfile` show old data for good, and `fstat` can give an old size](bugs/killed-node-stale-mapping.md)
 - [A repair that was killed left the store read-only to NBD tools, with no word of why](bugs/killed-repair-blocks-restore.md)
 - [An upgrade that was killed while it made the copy's folder could not be run again](bugs/killed-upgrade-cannot-start-again.md)
+- [An append through an `io_uring` gives `EAGAIN` in a pause of 3 s](bugs/lapse-fails-ring-append.md)
+- [In a pause of 3 s, `copy_file_range` within a file pads the copy with zeros](bugs/lapse-pads-copy-within-file.md)
+- [An append in a pause of 3 s leaves the file's position at 4 EiB](bugs/lapse-throws-position-to-far-end.md)
+- [A `fallocate` of hundreds of gigabytes gives `EIO` after 25 s](bugs/large-fallocate-gives-eio.md)
 - [A long recall was taken for a hang](bugs/large-file-recall-fences-node.md)
+- [A node with 500,000 locks is fenced as it unmounts](bugs/large-node-is-fenced-as-it-leaves.md)
 - [A cure for one node's fencing stopped the whole farm](bugs/large-probes-stopped-the-farm.md)
+- [A very large zeroing holds other nodes up for 25 s, and gives `EIO`](bugs/large-zeroing-holds-other-nodes.md)
 - [A fence agent that was no longer wanted still cut the power](bugs/late-agent-kills-returned-node.md)
 - [Machines that boot late are switched off](bugs/late-boot-loses-power.md)
 - [A power controller that started late failed the mount for good](bugs/late-controller-fails-boot.md)
 - [Nodes that mounted on a full store used up its reserve](bugs/late-journals-eat-reserve.md)
+- [A new job was killed for a crash from before it began](bugs/late-locker-is-killed-for-old-crash.md)
 - [A rename's late reply brought back the path of a removed directory](bugs/late-rename-revives-path.md)
 - [A store to a pinned page was mixed with a later write, byte by byte](bugs/late-store-mixes-with-write.md)
 - [A store to a pinned page undid a later change that had been synced](bugs/late-store-undoes-synced-change.md)
@@ -518,10 +577,14 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A range of user numbers that was given out after the mount could deny everybody record locks](bugs/late-user-numbers-deny-locks.md)
 - [A node that unmounted while flushes stalled was fenced](bugs/leaving-node-is-fenced.md)
 - [One bad bit in the ledger ended every daemon, or fenced every node](bugs/ledger-bit-ends-every-node.md)
+- [After a hot log is truncated or renamed, `sendfile` and mappings can miss its growth](bugs/leftover-host-lock-hides-growth.md)
 - [A mapping loses a store, and shows the bytes from before it again](bugs/lent-page-brings-old-bytes-back.md)
 - [A `link` that found its file without a name](bugs/link-beside-unlink-gives-enoent.md)
 - [`link` gave `ENOENT` beside the removal of a name that the kernel had not counted](bugs/link-count-too-low.md)
+- [A listing of a hot directory can be old just after its host changes](bugs/listing-misses-names-at-a-new-host.md)
 - [A copy of a mounted volume succeeded, and was damaged](bugs/live-image-is-damaged.md)
+- [LMDB lost synced commits if a node crashed while another had the database open](bugs/lmdb-loses-synced-commits.md)
+- [An LMDB user that had never faulted outlived a storer's death](bugs/lmdb-second-opener-keeps-stale-lock.md)
 - [A user could keep a loan of real-time priority](bugs/loan-kept-for-good.md)
 - [A program kept real-time priority when the daemon was killed](bugs/loan-outlives-daemon.md)
 - [A bystander's children lost their niceness](bugs/loan-resets-niceness.md)
@@ -545,13 +608,28 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A lock's new holder was taken for the old one](bugs/lost-lock-stops-new-holder.md)
 - [Somebody with a range of user numbers could deny everybody record locks](bugs/many-user-numbers-deny-locks.md)
 - [A mapped dynamic loader gave writers `ETXTBSY`](bugs/mapped-loader-gives-etxtbsy.md)
+- [On a full volume, stores into a mapping's holes were dropped with no `SIGBUS`](bugs/mapped-store-lost-on-full-volume.md)
+- [A mapper whose stores were durable got `SIGBUS` for a lost `touch`](bugs/mapper-broken-by-lost-touch.md)
+- [A master that cannot reach etcd can keep a dead node from being fenced](bugs/master-without-etcd-vetoes-fencing.md)
 - [Another member's message could abort a node](bugs/members-message-aborts-node.md)
 - [A mistyped fence agent passed in silence](bugs/mistyped-fence-agent-stops-farm.md)
 - [`mkdir` of a name that existed gave `ESTALE`](bugs/mkdir-gives-estale.md)
 - [An `mmap` that deadlocked with a write](bugs/mmap-beside-write-deadlocks.md)
 - [A node mounted another farm's disk](bugs/mount-of-other-farms-disk.md)
+- [A directory's file handle can give `ESTALE` while another node renames it](bugs/moving-directorys-handle-is-stale.md)
+- [After a crash a neighbour's `fsync` took the one error, and the author's gave 0](bugs/neighbour-uses-up-crash-error.md)
+- [Once etcd has lost its data, a frozen machine that is not listed keeps its power, and reads old data](bugs/new-era-spares-unclean-machine.md)
+- [Once etcd has lost its data, a machine's second mount vouches for a first that reads old data](bugs/new-era-trusts-second-mount.md)
+- [A new mount kills the holders of locks that were never lost](bugs/new-mount-kills-live-holders.md)
+- [A new mount reported the loss of a healthy node's changes](bugs/new-mount-raises-false-alarm.md)
 - [A new program's first call lasted 40 s, on a machine with several nodes](bugs/new-program-is-overtaken.md)
+- [A new volume reported the loss of the last one on its folder](bugs/new-volume-inherits-false-alarm.md)
+- [After a gateway is fenced, an NFS client's COMMIT can succeed over lost writes](bugs/nfs-commit-hides-lost-writes.md)
+- [An NFS client gets a lock back after another holder has had it](bugs/nfs-lock-returns-after-another-holder.md)
+- [A rename that a gateway has answered is undone if the gateway fails](bugs/nfs-rename-is-undone.md)
+- [A script that was saved by NFS gave `ETXTBSY` for minutes](bugs/nfs-upload-cannot-be-run.md)
 - [`nice rm` of a cached file got the node fenced](bugs/nice-rm-fences-node.md)
+- [With no fence agent, a failed machine can show old data](bugs/no-fence-agent.md)
 - [Some calls gave false errors on a kernel that shows no stacks](bugs/no-stacks-give-false-errors.md)
 - [A short pause while the disk's flushes stalled got a node fenced](bugs/notice-in-a-stall-fences-node.md)
 - [A lock that outlived its close when a node was slow](bugs/ofd-lock-outlives-close.md)
@@ -559,6 +637,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [On old kernels, a recall went on without waiting for writeback](bugs/old-kernel-recall-goes-on.md)
 - [Overlapping `syncfs` calls shared an error on a detached mount](bugs/old-kernels-detached-syncfs.md)
 - [A page could go before it was retained](bugs/old-kernels-drop-pinned-page.md)
+- [Before Linux 6.18, a detached mount was ended in order to fail overlapping calls of `syncfs`](bugs/old-kernels-end-detached-mount.md)
 - [A call waits until a frozen daemon wakes](bugs/old-kernels-frozen-call.md)
 - [Shared writable mappings were refused on older kernels](bugs/old-kernels-refuse-mappings.md)
 - [After a crash, `syncfs` failed only once for each handle](bugs/old-kernels-syncfs-fails-once.md)
@@ -567,10 +646,15 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Before Linux 6.16, stores to mappings rested on a workaround that had never run there](bugs/old-kernels-writeback.md)
 - [The daemon reached its own mount by path](bugs/old-node-renames-for-real.md)
 - [Nodes took over a mebibyte more than a full store had room for](bugs/old-share-overfills-store.md)
+- [A dead node's locks never move if the fence agent fails on one other node](bugs/one-bad-agent-blocks-fencing.md)
+- [One machine's reboot is taken for the farm's power cut](bugs/one-reboot-is-taken-for-power-cut.md)
 - [One slow write at the store got half of the nodes fenced](bugs/one-slow-write-fences-nodes.md)
+- [One name in `cluster.toml` that does not resolve stops every command and mount](bugs/one-unknown-name-stops-every-command.md)
 - [An open for writing gave `EIO` while the masters were away](bugs/open-for-writing-needs-master.md)
 - [A node failed its calls for a thread that was waiting on another node's mount](bugs/other-mounts-caller-fails-calls.md)
+- [In an outage of over 25 s, a file handle gives `ESTALE` though its file has a name](bugs/outage-makes-handle-stale.md)
 - [The daemon guessed for callers that it could not see](bugs/outsiders-are-refused.md)
+- [Through a container's overlay, a file whose mode was changed on that node gives `EACCES`](bugs/overlay-refuses-changed-file.md)
 - [A `syncfs` waited for a punch that could be waiting for it](bugs/own-calls-wait-for-syncfs.md)
 - [A node whose flushes alone stalled was never fenced](bugs/own-flushes-stall.md)
 - [Any sleep in state D was taken for an old call](bugs/own-thread-taken-for-overdue-call.md)
@@ -579,33 +663,45 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A pinned page that the supervisor dropped lost its store in silence](bugs/pin-outlasts-paused-daemon.md)
 - [A store to a pinned page was lost](bugs/pinned-page-loses-store.md)
 - [A program that polled a lock file freed a daemon that had lost the lock](bugs/polled-lock-frees-daemon.md)
+- [A ring that also polls loses a pinned store](bugs/polling-ring-loses-pinned-store.md)
+- [After a power cut, machines that are still booting can be switched off](bugs/power-cut-is-forgotten.md)
 - [A user could lock a folder of `/proc`, and the daemon waited for it](bugs/proc-read-stops-daemon.md)
 - [A short page that lowered the kernel's size unseen](bugs/punch-beside-shrink.md)
 - [A punch that starts or ends within a page can wipe a store that another thread makes during the call](bugs/punch-edge-is-not-atomic.md)
+- [A punch made plain reads give `EIO`](bugs/punch-fails-plain-readers.md)
 - [A writeback that waited for a punch through a whole outage](bugs/punch-holds-up-writeback.md)
 - [A replay that put an old page over another node's](bugs/punch-replayed-over-others.md)
 - [A punch beside a truncate showed zeros past the end](bugs/punch-shows-zeros-past-the-end.md)
 - [A punch that failed after it had returned 0](bugs/punch-undone-by-outage.md)
+- [A punch wiped a store to a partly punched page, and `fsync` succeeded](bugs/punch-zeroes-edge-store.md)
+- [A punch zeroes a store that follows an `mprotect`](bugs/punch-zeroes-store-after-mprotect.md)
 - [Silent nodes kept dead masters in office](bugs/rack-loss-stops-farm.md)
+- [A read after a punch gave the old bytes](bugs/read-ahead-outlives-punch.md)
 - [A read gave `EIO` beside a `chown` that had waited out a lapse](bugs/read-behind-chown-gives-eio.md)
 - [A passing failure of reads left a node giving `ENOSPC`](bugs/read-outage-leaves-enospc.md)
 - [A passing failure of reads made a healthy node call the right disk old](bugs/read-outage-makes-disk-look-old.md)
 - [A user who could only read made other users' calls give `EIO`](bugs/reader-fails-others-calls.md)
+- [A reader is taken for a holder, and killed](bugs/reader-is-taken-for-holder.md)
 - [A reader had another node's mapping emptied every 2 s](bugs/reader-keeps-emptying-mapping.md)
 - [A starved thread held up appends though it was in no read](bugs/reader-outside-a-read-holds-up-appends.md)
 - [A file's readers passed its host lock round for ever, and were fenced](bugs/readers-pass-host-lock-round.md)
 - [A zeroing that is refused has still extended the file](bugs/refused-zeroing-grows-file.md)
 - [Growing a restored volume brought back the groups that it had abandoned](bugs/regrown-volume-revives-groups.md)
 - [A second mount spared its machine the fence agent by joining again](bugs/rejoined-sibling-spares-agent.md)
+- [After a racing append, an unlock from the file's position can free the wrong bytes](bugs/relative-unlock-is-believed.md)
 - [After a read-only remount, `syncfs` and `umount` hid a loss](bugs/remount-hides-loss.md)
+- [A snapshot that is remounted `rw` takes writes, and loses them](bugs/remounted-snapshot-loses-writes.md)
+- [An NFSv3 handle of a replaced file never went stale](bugs/removed-files-handle-takes-writes.md)
 - [A rename waited for a truncate that had landed](bugs/rename-beside-truncate-stalls.md)
 - [A rename gave `EINVAL` just after another node had moved a directory](bugs/rename-gives-einval.md)
 - [A rename that was judged by a directory which had moved](bugs/rename-onto-moved-directory-gives-eisdir.md)
+- [In a hot directory, a synced file's rename to a name that was just freed dies with its node](bugs/rename-to-freed-name-is-undone.md)
 - [A repair told the operator to format a sound volume on which a node was at work](bugs/repair-condemns-live-volume.md)
 - [A repair still called a sound volume damaged if a node woke just before the plan](bugs/repair-condemns-waking-node.md)
 - [A repair put rescued files into a user's `/lost+found`](bugs/repair-into-users-lost-found.md)
 - [A repair of a full volume could be refused, or be unsafe to interrupt](bugs/repair-of-full-volume.md)
 - [A very large repair of a full volume went ahead though it was unsafe to interrupt](bugs/repair-outgrows-reserve.md)
+- [A repair after a crash can put removed empty folders in `lost+found`](bugs/repair-revives-deleted-file.md)
 - [Masters kept inodes from before a repair](bugs/repair-undone-by-master.md)
 - [`grow` brought back groups that a repair had given up after both superblocks had gone back](bugs/repaired-volume-revives-groups.md)
 - [Replay took a bad record header for the end of the journal](bugs/replay-stops-at-bad-header.md)
@@ -615,23 +711,34 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A program that had lost its lock with its daemon spoiled the next holder's data](bugs/restarted-mount-forgets-lost-locks.md)
 - [The search for starved threads spent its rests in a busy loop](bugs/resting-reliever-spins.md)
 - [A name gave `ENOENT` after another node had put it back](bugs/restored-name-gives-enoent.md)
+- [A timed waiter that was suspended and resumed is not woken from another node](bugs/resumed-waiter-is-not-woken.md)
+- [A SAN device that goes and comes back is never opened again](bugs/returning-device-is-never-reopened.md)
 - [A disk that had been put to another use was still taken for the volume](bugs/reused-disk-is-written-over.md)
 - [An `RWF_APPEND` write overwrote another node's append](bugs/reused-ring-entry-overwrites-append.md): an `RWF_APPEND` write overwrote another node's append if its `io_uring` entry was used again
 - [Any reader could condemn the right disk](bugs/right-disk-condemned.md)
 - [A ring's append to a short file gives `EFBIG`](bugs/ring-append-gives-efbig.md)
 - [An `RWF_APPEND` write landed in a hole at an old end](bugs/ring-append-lands-in-hole.md)
 - [An append of over 256 segments through an `io_uring` was torn](bugs/ring-append-of-segments-is-torn.md)
+- [A holder whose ring has the file outlives its lock](bugs/ring-holder-outlives-lock.md)
+- [A ring's read overwrote a mapped file](bugs/ring-read-overwrites-mapped-file.md)
 - [A write through an `io_uring` gave `EAGAIN` at an old end](bugs/ring-write-gives-eagain.md): a write through an `io_uring` gave `EAGAIN` at an old end, and so did racing appends
+- [One rotten sector fails reads of its sound neighbours](bugs/rot-fails-sound-neighbours.md)
 - [Rot in a journal's last record lost fsynced changes silently](bugs/rot-in-last-record.md)
+- [A rotten inode is taken for a deleted one](bugs/rotten-inode-looks-deleted.md)
 - [One rotten record kept a crashed node's locks until a repair](bugs/rotten-journal-holds-locks.md)
+- [A rotten block in a slot's tree cripples each node that takes the slot](bugs/rotten-slot-tree-cripples-node.md)
+- [`fsck` refuses a volume whose superblock has rotted](bugs/rotten-superblock-blocks-repair.md)
 - [A running program could be written to after a fencing, or by a user with very many open files](bugs/running-program-can-be-written.md)
 - [A running program could be written to once its mode had changed](bugs/running-program-opened-for-writing.md)
 - [A device went back under running nodes, and nobody noticed](bugs/san-reverts-under-nodes.md)
 - [An allocation on a full volume gave `EIO` in place of `ENOSPC`](bugs/scraps-give-eio.md)
 - [Searches of the machine's threads waited for the table of mounts](bugs/searches-wait-for-mount-table.md)
 - [A second mount spared a machine the fence agent](bugs/second-mount-spares-fence-agent.md)
+- [The job of a script that locks itself goes on beside the lock's next holder](bugs/self-locking-script-outlives-lock.md)
+- [A node that must shed very many locks after a master's death is fenced](bugs/shedding-after-a-masters-death-fences-node.md)
 - [A call outlasted 30 s in a long queue of short waits](bugs/short-waits-make-long-queue.md)
 - [A slow data connection, a slow path and a slightly slow master were all kept](bugs/slow-data-connection-is-kept.md)
+- [On a slow disk, what a dead node deleted is not freed](bugs/slow-discards-keep-a-left-nodes-space.md)
 - [A rename, write or truncate outlasted 30 s on a slow disk](bugs/slow-disk-outlasts-deadline.md)
 - [A node without a lease kept its locks](bugs/slow-disk-path-freezes-farm.md)
 - [A late lookup brought old attributes in](bugs/slow-lookup-sees-old-attributes.md)
@@ -640,6 +747,11 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A fenced node's locks moved while its kernel was still dropping pages](bugs/slow-purge-stale-mapping.md)
 - [A node that was slow to open its files again gave their handles up for good](bugs/slow-reopen-breaks-handles.md)
 - [A small punch that wiped a later store](bugs/small-punch-wipes-later-store.md)
+- [An SMB flush of a lost write is never answered](bugs/smb-flush-is-never-answered.md)
+- [A hot directory in a snapshot can have another time at each mount](bugs/snapshot-has-times-from-its-future.md)
+- [`snapshot mount` reads another configuration than it was given](bugs/snapshot-mount-ignores-config-name.md)
+- [A snapshot on btrfs takes the store's reserve](bugs/snapshot-shares-stores-reserve.md)
+- [The store aborts when snapshots fill its host](bugs/snapshots-fill-store-aborts.md)
 - [A healthy node logs that a sound inode has gone back to an older copy](bugs/sound-inode-is-called-damaged.md)
 - [SQLite in WAL mode loses sight of a committed transaction](bugs/sqlite-wal-hides-commit.md)
 - [`cp` and `sendfile` fail while a broken handle has the file mapped](bugs/stale-mapping-fails-copies.md)
@@ -656,12 +768,15 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`status` said that all was well on a full store](bugs/status-misses-full-store.md)
 - [A rename was refused by a new sticky bit and an old name](bugs/sticky-bit-judges-an-old-name.md)
 - [Stopping a node while it joined cut its machine's power](bugs/stop-while-joining-cuts-power.md)
+- [A wait for a file lock never ends if all masters are stopped together](bugs/stopped-masters-leave-waiter.md)
+- [A machine is switched off if its mount is stopped while it waits to begin](bugs/stopped-mount-loses-power.md)
 - [The ends of open files were hidden late, or never](bugs/stopped-node-gives-old-end.md)
 - [Every node emptied its cache when the store was away](bugs/store-restart-empties-caches.md)
 - [The block store served rot](bugs/store-serves-rot.md)
 - [A store under a write lease failed the next sync](bugs/store-under-lease-fails-sync.md)
 - [A healthy node lost unsynced stores to a mapping](bugs/stores-lost-while-masters-away.md)
 - [A rename gave `ESTALE` beside a starved thread's old lookup](bugs/straggler-fails-second-pass.md)
+- [Any user can take the set-id bits off another's file](bugs/stranger-clears-set-id.md)
 - [A stranger with many addresses could displace a member's handshake](bugs/stranger-displaces-handshake.md)
 - [A stranger could fill the log](bugs/stranger-fills-log.md)
 - [A stranger could take every descriptor](bugs/stranger-takes-descriptors.md)
@@ -678,11 +793,13 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Cached names, attributes and mappings are briefly stale](bugs/suspend-gives-stale-reads.md)
 - [A daemon trusted its lease after suspend to RAM](bugs/suspended-daemon-trusts-lease.md)
 - [`symlink` of a name that existed gave `ESTALE`](bugs/symlink-gives-estale.md)
+- [`fsync` gave 0 though another node's crash had lost a change to that file](bugs/sync-hides-other-nodes-loss.md)
 - [`fsync` did not cover what another node had changed](bugs/sync-misses-other-nodes-changes.md)
 - [A mapper whose stores were safe was killed for a lost `touch`](bugs/synced-stores-kill-mapper.md)
 - [A `syncfs` failed once the mount point had gone](bugs/syncfs-after-lazy-umount-fails.md)
 - [`sync` and `syncfs` confirmed nothing before Linux 6.18, or without loop devices](bugs/syncfs-without-loop-device.md)
 - [systemd could suspend a machine that had a volume mounted](bugs/systemd-suspends-a-node.md)
+- [A hot directory's size changes after its last create, so `tar` fails](bugs/tar-fails-on-finished-directory.md)
 - [A directory stayed removed on one node after a fencing had brought it back](bugs/timed-out-rmdir-stays-removed.md)
 - [A node's trial lasted for its whole life](bugs/trial-never-ends.md)
 - [A truncate that kept what was set aside](bugs/truncate-keeps-preallocation.md)
@@ -695,18 +812,28 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [An etcd backup that is later than the disk gets every node fenced](bugs/undated-etcd-backup-fences-nodes.md): a refusal that is kept
 - [A removed directory came back, but stayed dead on its node](bugs/undone-rmdir-stays-dead.md)
 - [A lock was refused after a close that its holder's daemon could not wait for](bugs/unheard-close-refuses-lock.md)
+- [A holder that could not be examined went on](bugs/unjudged-holder-goes-on.md)
+- [A change that could not be listed in `/run` was accepted, and an unreadable list was taken for empty](bugs/unlisted-change-is-accepted.md)
+- [A lock that could not be listed was granted, and a list that could not be read was taken for empty](bugs/unlisted-holder-goes-on.md)
 - [A machine that the agent could not find was let in](bugs/unlisted-machine-is-never-fenced.md)
 - [An unlock after an append freed the wrong bytes, and two nodes held one range](bugs/unlock-after-append-frees-wrong-bytes.md)
 - [An unlock after an append and a relative seek freed the wrong bytes](bugs/unlock-after-relative-seek-frees-wrong-bytes.md)
 - [An unlock that a fencing cut short did not give the lock up](bugs/unlock-at-fencing-stays-lost.md)
 - [An unmount left a few blocks waiting to be freed](bugs/unmount-leaves-blocks-pending.md)
+- [After an unmount while etcd is away, `rmdir` and `chown` give `EIO` on other nodes](bugs/unmount-without-etcd-fails-rmdir.md)
+- [A reader's unmount while etcd is away freezes a shared log](bugs/unmount-without-etcd-freezes-log.md)
 - [A program whose file was out of reach runs new bytes before it is killed](bugs/unreachable-program-runs-new-bytes.md)
 - [A block that the disk cannot read stopped `fsck` and `grow` with no advice](bugs/unreadable-block-stops-repair.md)
 - [With one unreadable group header, a full volume stalled a mapped file](bugs/unreadable-header-stalls-full-volume.md)
 - [One block that the disk could not read stopped every recovery](bugs/unreadable-sector-stops-farm.md)
 - [A thread that could not be looked at was taken to have ended](bugs/unreadable-thread-taken-for-ended.md)
 - [A removal that was not recognised was refused by a new mode and an old name](bugs/unrecognised-removal-is-refused.md)
+- [A fencing never ends if its node missed the rescan of a grown device](bugs/unscanned-node-blocks-fencing.md)
+- [A store that is still getting its checksums could give a torn sector](bugs/unsummed-read-is-torn.md)
+- [Other users can read three files in the folder of `up`](bugs/up-leaves-readable-files.md)
+- [`glockworks up` fails after 90 s while a master is drained](bugs/up-waits-for-drained-master.md)
 - [`up` and `status` gave false reasons when another version had written the view](bugs/upgrade-is-misdiagnosed.md)
+- [`glockworks upgrade` turns lists on for a volume that was made with `--no-access-lists`](bugs/upgrade-turns-refused-lists-on.md)
 - [The wait for a dead node's purge could keep its locks for good](bugs/user-holds-up-fencing.md)
 - [A user could make a fencing skip the wait for a purge](bugs/user-skips-wait-for-purge.md)
 - [A user could hang a daemon or a supervisor that was starting a process](bugs/user-stalls-replacement.md)
@@ -715,6 +842,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A waiter could drop the state of an inode that had been locked since](bugs/waiter-drops-newer-state.md)
 - [Waiting for pinned pages let a user stall a node, and got healthy nodes fenced](bugs/waiting-for-pins-stalls-a-node.md)
 - [A node that woke during a repair stopped that repair](bugs/waking-node-stops-repair.md)
+- [SQLite's WAL mode lets a second node in beside a reader who cannot write, and a crash then loses commits](bugs/wal-viewer-lets-second-node-in.md)
 - [A walk found a name that another node had renamed, beside a starved thread](bugs/walk-passes-late-guard.md)
 - [A fenced node's write could land, and a failed agent was ignored](bugs/weak-reservations-late-write.md)
 - [A call waited for one writeback after another](bugs/writebacks-wait-in-turn.md)

@@ -113,11 +113,16 @@ Each tester was a model that had not written the code, and worked for under an h
 | The operator's tools and the servers | 7. The worst is [a rotten directory that lists as empty](bugs/rotten-inode-looks-deleted.md) | 106 forced shutdowns of the store's host. 12,732 appends through faults of three members of etcd. 46 killed repairs. Rot in 28 kinds of block |
 | The recorder, with a fence agent and on devices | 7. The worst is [a holder that outlives a detached node](bugs/holder-outlives-detached-node.md) | 82 runs with 329 faults |
 | The fixes up to b38a0147 | 5, of which a fix had caused [one](bugs/certify-signs-stand-in-address.md) | An upgrade from 0.5.0 under load, with rollbacks and failing agents: 17,168 confirmed calls. Eleven kinds of change by NFS through a fencing. Snapshots on Ceph. Two backups with lists |
+| The fixes of losses, lost locks and hot inodes | 7, of which a fix had caused [one](bugs/late-locker-is-killed-for-old-crash.md) | 12 kinds of change with 6 kinds of collector. 28 of 29 kinds of holder and bystander. 1,286 commits of LMDB through 14 faults. 140 long allocations |
+| The wait for proof | 3, of which the fix had caused two, both stuck locks | An upgrade from 0.5.0 under load, and its clean and crashed folders. 28 faults with no stale mapping |
+| Punches, pins and a holder's children | 4, of which fixes had caused two. [One lost data](bugs/polling-ring-loses-pinned-store.md) | Mappers' calls during 304 punches. Failed writes in the store. 24 cases of a failing holder's child |
 
 These leads were not followed.
 
 | Part | Lead |
 |---|---|
+| Proof | With no agent, a node that loses only the disk keeps its locks. A turn that is handed back does not prefer the victim's own machine. A machine that boots with another address gives no proof. No farm with an agent, a SAN or Ceph was tried with the wait for proof |
+| Not attacked | The fixes of rot, repair and `adopt`. The fencing of a node that lacks one OSD. Leaves without etcd. A full `/run`. The gateways' newer servers |
 | Claims | `has_room` grants up to 65,536 claims while 32 blocks are free. Many nodes on a small volume might outgrow the reserve |
 | Not run | Loop images on the volume. A writer's crash with files that have zones. Devices that stall. The sweep passing on in a new era. etcd losing its data during an upgrade |
 | Unmounting | By reading, `umount` exits with 0 even if the node gave up while leaving |

@@ -1,9 +1,5 @@
 +++
-status = "open"
-class = "lost-data"
-grave = true
-issue = "**What an `io_uring` reads into a mapping can be lost, though `msync` returns 0**, if the ring has also had a multishot request, and there is a flood of stores. Read into a private buffer, or through a ring of its own."
-scripts = ["polling-ring-loses-pinned-store"]
+status = "fixed"
 +++
 
 # A ring that also polls loses a pinned store
@@ -28,10 +24,14 @@ The read and `msync` succeed, and another node still reads the old bytes two sec
 It is no passing coincidence. After one extra completion, the ring looks idle whenever exactly one request is under way, and at work whenever none is.
 By reading, `IORING_OP_SEND_ZC` and `IORING_OP_MSG_RING` add completions too.
 
-## What is left to try
+## The fix
 
-Heed the reads in every ring's queue, as 0.5.0 does, and use the counts only for `can_hide_a_pin`.
+The reads in every ring's queue are heeded again. The counts decide only whether a ring can hide another pin.
+
+## The cost
+
+None beyond release 0.5.0's. The finder's control also saw a false `EIO` from `msync`, which is [a busy ring in a flood](suspect-flood-fails-sync.md).
 
 ## The test
 
-[`polling-ring-loses-pinned-store`](../../tests/bugs/lost/polling-ring-loses-pinned-store.py) is expected to fail.
+[`polling-ring-loses-pinned-store`](../../tests/bugs/lost/polling-ring-loses-pinned-store.py) showed it on release 0.5.0, and passes now.

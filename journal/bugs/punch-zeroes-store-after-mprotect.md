@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**A punch wipes a store to a partly punched page, and `msync` returns 0**, if the mapping is made writable by `mprotect` during the punch. Punch whole pages, or wait for the call to return."
-races = ["punch-zeroes-store-after-mprotect"]
+status = "fixed"
 +++
 
 # A punch zeroes a store that follows an `mprotect`
@@ -26,9 +23,13 @@ A new `mmap` in place of the `mprotect` lost nothing in over 300 punches.
 
 `mappers` in `crates/mount/src/linux/detention.rs` finds only the mappings that are writable at that moment. So nobody is detained, and `has_all_mappers` is true, which keeps `may_zero_stores` from failing the sync.
 
-## What is left to try
+## The fix
 
-Detain for every shared mapping that may become writable: any `s` in `maps`, or only those with `mw` among their `VmFlags`.
+A punch detains every process with a shared mapping of its range, writable or not.
+
+## The cost
+
+Programs that only read through such a mapping are stopped for the punch too, and [can get `EINTR`](punch-interrupts-mappers-wait.md).
 
 ## The test
 

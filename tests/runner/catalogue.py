@@ -62,14 +62,18 @@ def audit_runs(programs):
         yield Test(f"audit-short/{name}", [ISOLATED, programs / "audit", "short", name], needs)
 
 
+def by_status_unless_shown(status: int, output: str) -> tuple[bool, str]:
+    return by_verdict(must_show=False, may_show=True)(status, output) if status else by_status(status, output)
+
+
 def guests(programs):
     """Each runs on both of Debian 12's kernels, in an emulated machine."""
     folder = PROJECT / "tests/guest"
-    failing = {name for bug in journal.bugs() if bug.is_known_issue for name in bug.keys.get("guests", [])}
+    failing, racing = ({name for bug in journal.bugs() if bug.is_known_issue for name in bug.keys.get(key, [])} for key in ("guests", "races"))
     for path in sorted(folder.glob("*.sh")):
         for version in ["6.1", "6.12"]:
             name = f"{path.stem}/{version}"
-            judge = by_verdict(must_show=True, may_show=False) if name in failing else by_status
+            judge = by_verdict(must_show=True, may_show=False) if name in failing else by_status_unless_shown if name in racing else by_status
             yield Test(f"guest/{name}", [folder / "boot", version, programs / "glockworks", path], Place(path).needs(), judge=judge)
 
 

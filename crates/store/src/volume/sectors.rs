@@ -107,6 +107,12 @@ impl Sectors {
         self.unsummed.0.load(SeqCst)..self.unsummed.1
     }
 
+    /// Without them, nothing shows that a read has raced a change.
+    fn has_sums(&self, offset: u64, length: usize) -> bool {
+        let unsummed = self.unsummed();
+        unsummed.start.max(offset) >= unsummed.end.min(offset + length as u64)
+    }
+
     pub fn bad_block(&self) -> BadBlock {
         let is_lasting =
             self.failing_since.lock().is_some_and(|since| since.elapsed() >= BAD_BLOCK_PATIENCE);
@@ -133,7 +139,10 @@ impl Sectors {
                     self.sums.try_read(offset, sums) & self.stripes.try_read(offset, data);
                 if is_cached { Ok(()) } else { Err(io::ErrorKind::WouldBlock.into()) }
             };
-            self.read_part(pending, offset, part, fetch).is_ok_and(|rotten| rotten.is_empty())
+            self.has_sums(offset, part.len())
+                && self
+                    .read_part(pending, offset, part, fetch)
+                    .is_ok_and(|rotten| rotten.is_empty())
         })
     }
 
@@ -151,7 +160,9 @@ impl Sectors {
                 self.stripes.read(offset, data, direct)?;
                 self.sums.read(offset, sums)
             };
-            if !self.read_part(pending, offset, part, fetch)?.is_empty() {
+            if !self.has_sums(offset, part.len())
+                || !self.read_part(pending, offset, part, fetch)?.is_empty()
+            {
                 // It may only have raced a change.
                 let steady = self.steadiness(offset).write();
                 let found = self.read_part(pending, offset, part, fetch)?;
