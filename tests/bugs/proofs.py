@@ -8,10 +8,10 @@ def waits_for_proof():
 
 class Change:
     """Another node's work, which needs a failed node's lock. This returns once it is done, or has waited for proof for 3 s."""
-    def __init__(self, work, *words):
+    def __init__(self, work, *words, is_waiting=waits_for_proof):
         self.is_done = False
         threading.Thread(target=self.insist, args=(work, *words), daemon=True).start()
-        until(lambda: self.is_done or waits_for_proof(), 60), within(3, lambda: self.is_done)
+        until(lambda: self.is_done or is_waiting(), 60), within(3, lambda: self.is_done)
 
     def insist(self, *call):
         while (outcome := attempt(*call)) == "EIO": time.sleep(0.2)

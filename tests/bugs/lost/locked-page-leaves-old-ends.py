@@ -11,7 +11,9 @@ def main():
     # locked-page-keeps-old-end.py, which gives it. journal/bugs/locked-page-keeps-old-end.md covers the bug.
     assert os.pread(log if "own" in sys.argv else scene, 1, 0) and os.sendfile(out, log, 4, 100) == 0   # only that file has a page to drop
     is_locked.set(), os.kill(pid("node-0"), signal.SIGSTOP), until(lambda: held)
-    writer = os.open(M[1] + "/log", os.O_WRONLY | os.O_APPEND); change = Change(lambda: (os.write(writer, b"two\n"), os.fsync(writer)))
+    writer = os.open(M[1] + "/log", os.O_WRONLY | os.O_APPEND)
+    # Not by `status`: its process would wait to close our files, while this one could not answer the filter.
+    change = Change(lambda: (os.write(writer, b"two\n"), os.fsync(writer)), is_waiting=lambda: logged("locks wait for proof"))
     threading.Thread(target=lambda: os.write(told, str(attempt(os.sendfile, out, log, 4, 100)).encode()), daemon=True).start()
     seen = os.read(heard, 20).decode() if select.select([heard], [], [], 2)[0] else "nothing"
     print("another node's fsynced append has returned:", is_appended := change.is_done, "; sendfile at the old end gives", seen)
