@@ -2,7 +2,7 @@
 status = "open"
 class = "wrong-data"
 issue = "**`getcwd` gives `ENOENT` or tildes, and mounts beneath a directory are detached** in some races with another node's move of it. Do not mount on directories that move."
-races = ["getcwd-fails-beside-moves"]
+races = ["getcwd-fails-beside-moves", "getcwd-fails-in-a-ring-of-renames"]
 +++
 
 # `getcwd` gives `ENOENT` or tildes, and mounts beneath a directory are detached
@@ -44,3 +44,8 @@ a directory that two nodes renamed in turn, beside a walker, showed as deleted. 
 ## Attempts to break it
 
 A second reader read `lookup_fast` and `fuse_dentry_revalidate` in the kernel's source, and agrees. Only the errors `ENOMEM` and `EINTR` spare the entry, and those fail the caller's walk.
+
+## Plain renames have it too
+
+`getcwd-fails-in-a-ring-of-renames` was taken for cured, but gave `ENOENT` once in a whole run of the tests. With eight copies at once, it showed in 1 of 16 runs of release 0.5.0, and in none of 16 of c115f39e.
+That case is not traced, and its script is now listed as a race of this bug.
