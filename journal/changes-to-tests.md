@@ -1267,3 +1267,15 @@ But those in the first table now allow an error, a kill or a wait, or avoid one.
 ### Fixes that left a part
 
 Nineteen remainders and costs had no open bug. Each now has one, with `no_test_yet`, and the fixed bug's file links to it after "Still open".
+
+## From c115f39e to 881a722d
+
+Another model that had written none of these read them, and ran nothing.
+
+| Change | As strict? |
+|---|---|
+| `guest/sharing/6.12` is a race of `old-kernels-miss-a-page` | No, and the old test was not wrong. Beside that bug's `EIO` it also passes hung or missed tasks, and skips its later cases. It should reject those, and go on |
+| `fenced-gateway-fails-file-for-good` | Its verdict is the same. But Ganesha now closes its descriptors each second, so it would probably pass with the fix undone. It should run with the earlier `MDCACHE` line |
+| The other scripts of the gateways, and the two `locked-page` scripts | Yes. `ganesha-ignores-lists` is stricter. No test runs Samba 4.17 any more |
+
+`getcwd-fails-in-a-ring-of-renames` had to pass, and is now a race of an open bug. That is weaker, and the reader was not shown it.

@@ -20,3 +20,13 @@ Each pair ran in turn, three times, with 96 nodes on a 32-core machine that did 
 Only the job that maps files has slowed. The likely causes are that [`msync` covers other nodes' stores](bugs/fdatasync-skips-other-nodes-stores.md), and the commits of [the record of losses](a-record-of-losses.md). They were not timed apart.
 
 807012d2 had both, but none of the later fixes, and an unguided build. It did 1,227, 1,285 and 1,376 tasks a second at the peak, against 1,997, 2,003 and 1,993. With a node killed it did 1,265, 1,370 and 1,565, and every answer was right.
+
+## Through failures
+
+One process was killed at the peak, and started again after 2 s. Every answer was right in all 18 runs.
+
+| Killed | 0.5.0: tasks/s | Longest, s | 881a722d: tasks/s | Longest, s |
+|---|---|---|---|---|
+| A node | 1,895, 1,961, 1,971 | 5.3, 2.6, 0.7 | 1,489, 1,443, 1,628 | 19.6, 18.0, 16.4 |
+| A master | 1,996, 2,000, 1,982 | 1.1, 2.2, 0.5 | 1,543, 1,626, 1,564 | 17.4, 19.1, 18.5 |
+| The store | 1,986, 1,986, 2,002 | 8.8, 8.1, 7.4 | 1,158, 1,245, 1,199 | 19.1, 19.1, 19.6 |

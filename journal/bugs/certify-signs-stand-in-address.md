@@ -31,4 +31,4 @@ None.
 
 ## The test
 
-[`certify-signs-stand-in-address`](../../tests/bugs/answers/certify-signs-stand-in-address.py) showed it on release 0.5.0, and passes now.
+[`certify-signs-stand-in-address`](../../tests/bugs/answers/certify-signs-stand-in-address.py) showed it before the fix, and passes now.

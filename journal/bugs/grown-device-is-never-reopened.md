@@ -30,4 +30,4 @@ None.
 
 ## The test
 
-[`grown-device-is-never-reopened`](../../tests/bugs/stuck/grown-device-is-never-reopened.py) showed it on release 0.5.0, and passes now.
+[`grown-device-is-never-reopened`](../../tests/bugs/stuck/grown-device-is-never-reopened.py) showed it before the fix, and passes now.

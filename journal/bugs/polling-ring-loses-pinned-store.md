@@ -34,4 +34,4 @@ None beyond release 0.5.0's. The finder's control also saw a false `EIO` from `m
 
 ## The test
 
-[`polling-ring-loses-pinned-store`](../../tests/bugs/lost/polling-ring-loses-pinned-store.py) showed it on release 0.5.0, and passes now.
+[`polling-ring-loses-pinned-store`](../../tests/bugs/lost/polling-ring-loses-pinned-store.py) showed it before the fix, and passes now.

@@ -65,3 +65,5 @@ The cost is more of [another false error](suspect-flood-fails-sync.md). Writebac
 ## The test
 
 [`unseen-pin-loses-store`](../../tests/bugs/lost/unseen-pin-loses-store.py) and [`strangers-pin-loses-store`](../../tests/bugs/lost/strangers-pin-loses-store.py) guard what was cured. The other cases are by reading.
+
+An idle ring's entries [are heeded again](polling-ring-loses-pinned-store.md) now. By reading, a ring whose counts agree by chance, and whose read's entry has been used again, still hides its pin in a flood.
