@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use glockworks_cluster::{
-    ClusterStatus, CommandAgent, Environment, EtcdSettings, EtcdStore, EtcdTls, Hindsight,
-    MemberSettings, OpenDisk, Origin, RelayedStore, ViewStore, survey,
+    ClusterStatus, CommandAgent, Environment, EtcdSettings, EtcdStore, EtcdTls, MemberSettings,
+    OpenDisk, Origin, RelayedStore, ViewStore, survey,
 };
 use glockworks_disk::{DeviceClient, Disk, DiskError, StoreClient};
 use glockworks_format::{VolumeError, check_cluster, read_geometry};
@@ -165,10 +165,8 @@ impl Wiring {
             open_disk,
             Rc::new(JournalRecovery),
         );
-        environment.hindsight = match self.config.ceph {
-            Some(_) => Some(Rc::new(Hindsight::only_at_renewals())),
-            None => self.config.device.is_some().then(Rc::default),
-        };
+        environment.hindsight =
+            (self.config.ceph.is_some() || self.config.device.is_some()).then(Rc::default);
         let mut settings = MemberSettings::new(name, ip, slots);
         settings.timing = self.config.timing()?;
         if let Some(agent) = self.config.agent() {

@@ -21,7 +21,6 @@ use crate::ledger::{self, Ledger, Renewal};
 pub struct Hindsight {
     last: Cell<Option<Footprint>>,
     has_seen_it_go_back: Cell<bool>,
-    pub(super) trusts_reads: bool,
 }
 
 /// What the device had confirmed by the end of one renewal.
@@ -33,11 +32,6 @@ pub(super) struct Footprint {
 }
 
 impl Hindsight {
-    /// For a disk that only an operator can take back, and that never fails over under a read.
-    pub fn only_at_renewals() -> Self {
-        Self { trusts_reads: true, ..Self::default() }
-    }
-
     pub(super) fn remember(&self, footprint: Footprint) {
         self.last.set(Some(footprint));
     }

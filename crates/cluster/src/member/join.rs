@@ -52,7 +52,7 @@ pub struct Environment {
     pub neighbours: Option<Rc<dyn Neighbours>>,
     // This notices a device that has gone back to an old copy, whose data nodes would otherwise
     // believe. The gain was not measured. It is off because it makes a renewal two round trips, and
-    // the block store's client has a check of its own. It is turned on for every `[device]`. See
+    // the block store's client has a check of its own. It is on for a `[device]` and for Ceph. See
     // journal/bugs/san-reverts-under-nodes.md.
     /// For a disk whose every write is durable, and that can go back without a sign.
     pub hindsight: Option<Rc<Hindsight>>,

@@ -150,8 +150,7 @@ impl Member {
 
     pub fn disk(&self) -> Rc<dyn Disk> {
         let (core, disk) = (&self.core, Rc::clone(&self.core.owners_disk));
-        let hindsight = core.environment.hindsight.clone().filter(|it| !it.trusts_reads);
-        let Some(hindsight) = hindsight else { return disk };
+        let Some(hindsight) = core.environment.hindsight.clone() else { return disk };
         let (era, slots) = (core.view.borrow().era, core.candidate.volume_slots);
         Rc::new(DoubtedDisk { disk, hindsight, era, slots })
     }
