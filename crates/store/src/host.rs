@@ -3,6 +3,7 @@
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, IoSliceMut, Write};
 use std::ops::Range;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Once;
@@ -106,6 +107,31 @@ pub fn open_sparse(path: &Path, length: u64) -> Result<File, StoreError> {
 pub fn try_read(file: &File, offset: u64, buffer: &mut [u8]) -> bool {
     let length = buffer.len();
     preadv2(file, &mut [IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) == Ok(length)
+}
+
+/// Whether the file's first blocks belong to a snapshot or a copy too. False if the host does not say.
+#[allow(unsafe_code)]
+pub fn is_shared(file: &File) -> bool {
+    /// The kernel's request for a file's extents, with room for one.
+    #[repr(C)]
+    #[derive(Default)]
+    struct Map {
+        start: u64,
+        length: u64,
+        flags: u32,
+        found: u32,
+        room: u32,
+        unused: u32,
+        extent_place: [u64; 5],
+        extent_flags: u32,
+        extent_unused: [u32; 3],
+    }
+    const FIEMAP: u32 = 0xc020_660b;
+    const SHARED: u32 = 0x2000;
+    let mut map = Map { length: u64::MAX, room: 1, ..Map::default() };
+    // SAFETY: the call writes the header and at most `room` extents, all of which `map` holds.
+    let status = unsafe { libc::ioctl(file.as_raw_fd(), FIEMAP as _, &raw mut map) };
+    status == 0 && map.found == 1 && map.extent_flags & SHARED != 0
 }
 
 /// Does nothing on a host that cannot allocate ahead.

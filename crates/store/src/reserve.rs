@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate, fstatfs, fstatvfs};
 
 use super::error::{AtPath, StoreError};
+use super::host;
 
 /// Between tries at a change that cannot be refused.
 pub const FULL_HOST_PAUSE: Duration = Duration::from_millis(200);
@@ -130,6 +131,10 @@ impl Reserve {
     pub fn refill(&self) {
         self.look_for_copying();
         let _resizing = self.resizing.lock();
+        // Giving up blocks that a snapshot has too would make no room, so they are no reserve.
+        if host::is_shared(&self.file) && self.file.set_len(0).is_ok() {
+            self.held_bytes.store(0, SeqCst);
+        }
         let held = self.held_bytes.load(SeqCst);
         let Some(owed @ 1..) = self.wanted_bytes.checked_sub(held) else { return };
         let spare = host_space(&self.file).map_or(0, |host| host.free_bytes);

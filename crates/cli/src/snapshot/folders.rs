@@ -154,11 +154,8 @@ impl<'a> Folder<'a> {
         let held = while_held(self.config, copy).await?;
         let disk = self.path.join(DISK);
         ensure!(disk.symlink_metadata().is_ok(), "`{script}` did not make $TARGET");
-        // While the copy shared its blocks, the store would gain nothing by giving them up.
-        let reserve = disk.join(glockworks_store::RESERVE_FILE);
-        if reserve.exists() {
-            fs::remove_file(reserve)?;
-        }
+        // It only takes room. If it is shared and stays, the store makes itself another.
+        let _may_be_read_only = fs::remove_file(disk.join(glockworks_store::RESERVE_FILE));
         sync_tree(&self.path)?;
         File::create(self.path.join(WHOLE))?.sync_all()?;
         self.lock.sync_all()?;
