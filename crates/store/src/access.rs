@@ -37,7 +37,7 @@ pub struct Gate {
     /// How often its changes have begun or ended.
     steps: AtomicU64,
     /// The same for everybody's, when it was opened.
-    steps_before: u64,
+    pub steps_before: u64,
     has_been_warned: AtomicBool,
 }
 
@@ -48,6 +48,10 @@ impl Gate {
 
     pub fn check(&self) -> Result<(), u32> {
         if self.barred.load(SeqCst) { Err(nbd::error::FENCED) } else { Ok(()) }
+    }
+
+    pub fn has_been_refused(&self) -> bool {
+        self.has_been_warned.load(SeqCst)
     }
 
     pub async fn hung_up(&self) {

@@ -60,6 +60,8 @@ struct History {
     /// The log position that covers every change that this client has been told is complete.
     written_until: Cell<u64>,
     burst: Burst,
+    /// Whether a standard client may read, as its first read has decided.
+    admission: Cell<Option<Result<(), u32>>>,
 }
 
 impl Host {
@@ -183,6 +185,15 @@ impl Connection {
                 return Ok(request);
             }
             if request.command == command::DISCONNECT {
+                // After a refusal, a tool may be hanging up only to try again.
+                if self.history.admission.get().is_some() && !self.gate.has_been_refused() {
+                    let (export, gate) = (Arc::clone(&self.host.export), Arc::clone(&self.gate));
+                    // A task, since the client need not wait before it closes the socket.
+                    spawn(async move {
+                        let _admitted = export.holds.admit_change().await;
+                        export.copiers.release(&gate).await;
+                    });
+                }
                 self.wait_until(|| self.open_bytes.get() == 0).await;
                 self.outbox.finish();
                 return std::future::pending().await;
@@ -195,10 +206,14 @@ impl Connection {
                     Payload::Data(data) => data.len(),
                 };
             self.open_bytes.set(self.open_bytes.get() + cost);
+            let is_first_read = request.command == command::READ
+                && !self.gate.is_attached()
+                && self.history.admission.get().is_none();
             // The task outlives the socket: a change must never be abandoned half way.
             spawn(Rc::clone(self).answer(request, payload, cost));
-            if request.command == command::REGISTER {
-                // The requests behind it count on the key.
+            if request.command == command::REGISTER || is_first_read {
+                // The requests behind it count on the key. And a tool must get the disk's start before
+                // anything else, or it could resume a copy there.
                 self.wait_until(|| self.open_bytes.get() == 0).await;
             }
 
@@ -295,10 +310,14 @@ impl Connection {
         let range = offset..offset.saturating_add(length.into());
         let inside = self.is_inside(&range);
         match request.command {
+            command::READ if inside && gate.is_attached() => {
+                return export
+                    .read(gate, offset, length as usize, command_flag::on_rot(flags))
+                    .await;
+            }
             command::READ if inside => {
-                let on_rot =
-                    if gate.is_attached() { command_flag::on_rot(flags) } else { OnRot::Fail };
-                return export.read(gate, offset, length as usize, on_rot).await;
+                self.admit_reader(offset).await?;
+                return export.read(gate, offset, length as usize, OnRot::Fail).await;
             }
             command::WRITE if inside => self.change(offset, Content::Data(payload), flags).await?,
             command::WRITE_ZEROES if inside && flags & command_flag::NO_HOLE != 0 => {
@@ -353,6 +372,16 @@ impl Connection {
             _ => return Err(nbd::error::INVALID),
         }
         Ok(Bytes::new())
+    }
+
+    async fn admit_reader(&self, offset: u64) -> Result<(), u32> {
+        if let Some(verdict) = self.history.admission.get() {
+            return verdict;
+        }
+        let _admitted = self.host.export.holds.admit_change().await;
+        let verdict = self.host.export.copiers.admit(&self.gate, offset).await;
+        self.history.admission.set(Some(verdict));
+        verdict
     }
 
     fn is_inside(&self, range: &Range<u64>) -> bool {

@@ -14,6 +14,7 @@ use glockworks_runtime::yield_now;
 use rustix::time::{ClockId, clock_gettime};
 
 use super::access::{Access, Gate};
+use super::copiers::Copiers;
 use super::error::{AtPath, StoreError};
 use super::hold::Holds;
 use super::reserve::MayBeLackOfSpace;
@@ -38,6 +39,7 @@ pub struct Export {
     pub transport: Transport,
     pub volume: Arc<Volume>,
     pub access: Access,
+    pub copiers: Copiers,
     pub holds: Holds,
     pub meters: Meters,
     volatile: Option<VolatileCache>,
@@ -61,6 +63,7 @@ impl Export {
         Ok(Self {
             transport: settings.transport,
             access: Access::open(directory, Arc::clone(volume.reserve()))?,
+            copiers: Copiers::open(directory, Arc::clone(volume.reserve())),
             holds: Holds::default(),
             meters: Meters::default(),
             volatile: settings

@@ -8,6 +8,7 @@ mod access;
 mod buffer;
 mod burst;
 mod connection;
+mod copiers;
 mod error;
 mod export;
 mod hold;

@@ -126,16 +126,25 @@ fn a_reader_is_refused_once_another_has_changed_the_disk_and_while_a_writer_is_c
 }
 
 #[test]
-#[should_panic(expected = "the copy has parts of two moments")]
 fn a_reader_that_reconnects_after_a_whole_mount_is_refused() {
     run(async {
-        let rig = Rig::with(8 * MIB, |settings| settings.transport.tls = None);
+        let mut rig = Rig::with(8 * MIB, |settings| settings.transport.tls = None);
         assert_eq!(Plain::connect(&rig).ask(command::READ, 0), 0);
+        assert_eq!(Plain::connect(&rig).ask(command::READ, 512), 0, "nothing has changed yet");
         let node = rig.join(1).await;
         node.write(0, filled(1, 1024)).await.unwrap();
         node.preempt(glockworks_disk::Key(1)).await.unwrap();
         let rest = Plain::connect(&rig).ask(command::READ, 512);
         assert_eq!(rest, error::RESERVED, "the copy has parts of two moments");
+
+        drop(node);
+        rig.restart();
+        let mut resumed = Plain::connect(&rig);
+        assert_eq!([512, 0].map(|at| resumed.ask(command::READ, at)), [error::RESERVED; 2]);
+        succeed(&format!("nbdcopy nbd://{} null:", rig.settings.address));
+        assert_eq!(Plain::connect(&rig).ask(command::READ, 512), error::RESERVED);
+        fs::remove_file(rig.settings.directory.join("unfinished-copy")).unwrap();
+        assert_eq!(Plain::connect(&rig).ask(command::READ, 512), 0);
     });
 }
 
