@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use glockworks_disk::hearsay::{Milestone, Sighting};
 use glockworks_lock::{Incarnation, MasterId};
 use glockworks_net::MAX_FRAME_BYTES;
 use serde::{Deserialize, Serialize};
@@ -67,6 +68,8 @@ pub enum ToMaster {
     CannotReach(u64),
     /// Answers [`ToMember::TryToReach`].
     Reached(u64),
+    /// From level 15. If it has changed, it comes before each pulse and each message about a lock.
+    Saw(Sighting),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -101,6 +104,9 @@ pub enum ToMember {
     Left(Incarnation),
     /// From level 15. Another member cannot reach this address of the disk.
     TryToReach(u64),
+    /// What another member saw of the store. It comes before each echo and each message about a
+    /// lock, but only to a member that has sent [`ToMaster::Saw`].
+    StoreReached(Milestone),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

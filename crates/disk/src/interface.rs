@@ -9,6 +9,7 @@ use futures::future::LocalBoxFuture;
 use glockworks_net::Reading;
 use serde::{Deserialize, Serialize};
 
+use crate::hearsay::{Milestone, Sighting};
 use crate::{DiskError, Steps};
 
 pub type DiskFuture<T> = LocalBoxFuture<'static, Result<T, DiskError>>;
@@ -141,6 +142,13 @@ pub trait Disk {
     fn learn_of_snapshots(&self) -> DiskFuture<()> {
         Box::pin(futures::future::ready(Ok(())))
     }
+
+    /// For a disk that says how far it has come. It covers all that this process has seen to be durable.
+    fn sighting(&self) -> Option<Sighting> {
+        None
+    }
+    /// Takes another process's word. From now on nothing is believed of a disk that falls short of it.
+    fn hear_of(&self, _reached: Milestone) {}
 
     /// Whether several handles may have the same key, and then do not queue behind each other.
     fn can_share_key(&self) -> bool {

@@ -10,6 +10,7 @@ mod client;
 pub mod device;
 mod error;
 pub mod extents;
+pub mod hearsay;
 mod holdable;
 mod interface;
 mod memory;

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::Key;
+use crate::hearsay::RunEnds;
 
 pub const SECTOR_BYTES: usize = 512;
 /// The longest read or write that NBD clients may assume a server takes.
@@ -161,6 +162,8 @@ pub struct Attached {
     pub writes_in_steps: bool,
     /// Zeros, from a store before 0.5.0.
     pub build: glockworks_net::Build,
+    /// None, from a store before 0.6.0.
+    pub ends: RunEnds,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, thiserror::Error)]

@@ -23,14 +23,14 @@ pub enum StoreError {
     Damaged(PathBuf),
     #[error(
         "{path} is damaged at byte {at}, and confirmed writes lie beyond that; restore the store's \
-         folder, or to accept their loss, stop every node, create {consent} and run fsck"
+         folder, or to accept their loss, stop every node and master, create {consent} and run fsck"
     )]
     DamagedLog { path: PathBuf, at: u64, consent: PathBuf },
     #[error("{0} was written by a later release; run that one")]
     TooNew(PathBuf),
     #[error(
         "a client has seen a later state of this disk, so this is an old copy; start the store on \
-         the current one, or to accept the loss, stop every node, remove {0} and run fsck"
+         the current one, or to accept the loss, stop every node and master, remove {0} and run fsck"
     )]
     OldCopy(PathBuf),
     #[error("cannot use {path}: {source}")]

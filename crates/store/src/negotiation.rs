@@ -123,6 +123,7 @@ pub async fn answer_attach(
         size_bytes: export.volume.size_bytes(),
         witness: export.volume.witness(),
         writes_in_steps: true,
+        ends: export.volume.run_ends(),
     };
     let answer = nbd::padded(&gate.as_ref().map(|_| attached));
     nbd::write_option_reply(stream, option::ATTACH, option_reply::ATTACH, &answer).await?;

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
+use glockworks_disk::hearsay::{Hearsay, Sighting};
 use glockworks_lock::{Incarnation, MasterId};
 use glockworks_runtime::Instant;
 
@@ -59,6 +60,7 @@ pub struct Witness {
     /// Where its last connection came from.
     source: Option<IpAddr>,
     pub pulse: Pulse,
+    sighting: Option<Sighting>,
     pub handed_back: BTreeMap<Duty, HandBack>,
     /// An operator wants it fenced.
     pub is_condemned: bool,
@@ -193,6 +195,8 @@ pub struct Evidence {
     pub compared_places: Vec<u64>,
     /// This master has a charge against a live member, and cannot write it in the view.
     pub wants_relief: bool,
+    /// What members have seen of the block store.
+    pub hearsay: Hearsay,
 }
 
 impl Evidence {
@@ -210,6 +214,7 @@ impl Evidence {
             wants_flush: false,
             compared_places: Vec::new(),
             wants_relief: false,
+            hearsay: Hearsay::default(),
         };
         evidence.follow(view, now);
         evidence
@@ -280,6 +285,25 @@ impl Evidence {
         }
         let before = std::mem::replace(&mut witness.pulse, pulse);
         witness.pulse.is_news_after(&before) || witness.is_heard(now) != was_heard
+    }
+
+    pub fn saw(&mut self, member: Incarnation, sighting: Sighting) {
+        self.hearsay.add(sighting.latest);
+        self.witnesses.entry(member).or_default().sighting = Some(sighting);
+    }
+
+    /// Whether the store that `member` uses is an old copy, or may yet be shown to be one, by a member
+    /// that has not seen it. A serial from there would make the right disk look old.
+    pub fn doubts_store_of(&self, member: Incarnation, now: Instant) -> bool {
+        let Some(own) = self.witnesses.get(&member).and_then(|it| it.sighting) else {
+            return false;
+        };
+        let is_behind = |other: &Witness| {
+            other.is_member
+                && other.is_heard(now)
+                && other.sighting.is_some_and(|it| it.latest.run_number < own.latest.run_number)
+        };
+        self.hearsay.beyond(&own.ends).is_some() || self.witnesses.values().any(is_behind)
     }
 
     pub fn cannot_reach(&mut self, member: Incarnation, place: u64, now: Instant) {

@@ -230,7 +230,9 @@ impl Hearing<'_> {
             if pulse.swept && self.view().holder_of(Duty::Sweep) == Some(member) {
                 self.draft.push(Change::Swept);
             }
-            if pulse.disk_serial > self.view().disk_serial {
+            if pulse.disk_serial > self.view().disk_serial
+                && !self.evidence.doubts_store_of(member, self.now)
+            {
                 self.draft.push(Change::DiskSerial(pulse.disk_serial));
             }
             let dead = |cause| Change::MarkDead { member, cause };

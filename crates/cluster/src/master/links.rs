@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use bytes::Bytes;
+use glockworks_disk::hearsay::Hearsay;
 use glockworks_lock::Incarnation;
 use glockworks_net::{Connection, LEVEL_OF_0_6, Revoked, Sender, Serial, full_size_padding};
 use glockworks_runtime::{now, random, sleep, timeout, yield_now};
@@ -33,6 +34,8 @@ pub struct Link {
     /// Those that it has exchanged calls with through this master.
     relay_peers: BTreeSet<Incarnation>,
     revocations_sent: usize,
+    /// What the member knows of the store. `None` until it has spoken of one.
+    hearsay: Option<Hearsay>,
 }
 
 impl Link {
@@ -44,6 +47,13 @@ impl Link {
         if let Some(update) = view.update_from(self.epoch) {
             self.epoch = view.epoch;
             self.send(&ToMember::View(update));
+        }
+    }
+
+    pub fn pass_on(&mut self, hearsay: &Hearsay) {
+        let Some(known) = &mut self.hearsay else { return };
+        for milestone in hearsay.milestones().filter(|&it| known.add(it)) {
+            self.sender.send(&ToMember::StoreReached(milestone));
         }
     }
 
@@ -94,6 +104,7 @@ pub async fn serve(server: Rc<Server>, connection: Connection) {
         confirm: None,
         relay_peers: BTreeSet::new(),
         revocations_sent: 0,
+        hearsay: None,
     };
     {
         let state = &mut *server.state.borrow_mut();
@@ -190,6 +201,12 @@ fn handle(server: &Server, state: &mut State, member: Incarnation, message: ToMa
             state.evidence.cannot_reach(member, place, server.clock.now())
         }
         ToMaster::Reached(place) => state.evidence.reached(member, place, server.clock.now()),
+        ToMaster::Saw(sighting) => {
+            state.evidence.saw(member, sighting);
+            if let Some(link) = state.links.get_mut(&member) {
+                link.hearsay.get_or_insert_default().add(sighting.latest);
+            }
+        }
         ToMaster::Confirm(number) => {
             state.links.entry(member).and_modify(|link| link.confirm = Some(number));
             server.news.notify_one();
@@ -222,6 +239,7 @@ fn echo(state: &mut State, member: Incarnation) {
     let grade = evidence.gauge(member).grade();
     let Evidence { wants_comparison, wants_flush, wants_relief, .. } = *evidence;
     let echo = Echo { epoch: view.epoch, grade, wants_comparison, wants_flush, wants_relief };
+    links.entry(member).and_modify(|link| link.pass_on(&evidence.hearsay));
     links[&member].send(&ToMember::Echo(echo));
     for &place in evidence.compared_places.iter().filter(|_| view.level >= LEVEL_OF_0_6) {
         links[&member].send(&ToMember::TryToReach(place));

@@ -221,7 +221,8 @@ impl Server {
         while let Some(action) = state.locks.poll_action() {
             match action {
                 MasterAction::Send { to, message } => {
-                    if let Some(link) = state.links.get(&to) {
+                    if let Some(link) = state.links.get_mut(&to) {
+                        link.pass_on(&state.evidence.hearsay);
                         link.send(&ToMember::Lock(message));
                     }
                 }

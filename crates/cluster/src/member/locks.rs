@@ -293,6 +293,7 @@ impl Locking {
         while let Some(action) = client.poll_action() {
             match action {
                 ClientAction::Send { to, message } => {
+                    self.tell_of_store(Some(to));
                     self.masters.send(to, &ToMaster::Lock(message))
                 }
                 ClientAction::Granted { ticket, mode, .. } => locks.settle(ticket, Ok(mode)),

@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{AbortHandle, abortable};
+use glockworks_disk::hearsay::Sighting;
 use glockworks_lock::{DEFAULT_WAIT, LockId, MasterId, ShardId, ToClient};
-use glockworks_net::{Connection, NetError, Sender, Service};
+use glockworks_net::{Connection, LEVEL_OF_0_6, NetError, Sender, Service};
 use glockworks_runtime::{Instant, beat, next_beat, random, timeout, timeout_at};
 
 use super::{Core, Life};
@@ -45,6 +46,8 @@ struct Link {
     way_back: Grade,
     wants_relief: bool,
     said_farewell: bool,
+    /// The last that was sent on this connection.
+    sighting: Option<Sighting>,
     task: AbortHandle,
 }
 
@@ -220,6 +223,7 @@ impl Core {
                     way_back: Grade::Good,
                     wants_relief: false,
                     said_farewell: false,
+                    sighting: None,
                     task,
                 }
             });
@@ -305,7 +309,7 @@ impl Core {
         let view = self.view().mark();
         let is_on_trial = self.health.is_on_trial && self.slot().is_none();
         sender.send(&Opening::Member { to: master, member, candidate, view, is_on_trial });
-        self.masters.edit(master, |link| link.sender = Some(sender));
+        self.masters.edit(master, |link| (link.sender, link.sighting) = (Some(sender), None));
         // These wait for the anchor, and only as long as this connection lasts.
         let held_back = glockworks_runtime::Tasks::default();
 
@@ -330,6 +334,7 @@ impl Core {
                 },
                 ToMember::Echo(echo) => self.note_echo(master, echo),
                 ToMember::Probe(_) => {}
+                ToMember::StoreReached(milestone) => self.disk.hear_of(milestone),
                 ToMember::TryToReach(place) => self.probe_for_comparison(place),
                 ToMember::RevokedCertificates(serials) => {
                     if let Some(revoked) = self.environment.network.revoked() {
@@ -422,6 +427,20 @@ impl Core {
 }
 
 impl Life {
+    /// So that whoever has a lock next, or fences this member, refuses a store that lacks what this
+    /// one has written. `None` is for every master.
+    pub(super) fn tell_of_store(&self, to: Option<MasterId>) {
+        let sighting = self.disk.sighting().filter(|_| self.view.borrow().level >= LEVEL_OF_0_6);
+        let Some(sighting) = sighting else { return };
+        for (&master, link) in self.masters.links.borrow_mut().iter_mut() {
+            if let Some(sender) = link.sender.as_ref().filter(|_| to.is_none_or(|to| to == master))
+                && link.sighting.replace(sighting) != Some(sighting)
+            {
+                sender.send(&ToMaster::Saw(sighting));
+            }
+        }
+    }
+
     /// Passes the view on to the masters that may not have it.
     pub(super) fn gossip(&self) {
         let view = self.view.borrow();

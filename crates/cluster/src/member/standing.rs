@@ -65,6 +65,7 @@ impl Standing {
             Wish::Nothing if self.is_ready_to_join(&view) => Wish::Join,
             wish => wish,
         };
+        self.tell_of_store(None);
         self.masters.broadcast(&ToMaster::Pulse(Pulse {
             epoch: view.epoch,
             wish,

@@ -1,6 +1,7 @@
 //! The [`Disk`] that a block store provides.
 
 mod handshake;
+mod memory;
 mod requests;
 #[cfg(test)]
 mod requests_tests;
@@ -8,7 +9,6 @@ mod session;
 mod sideline;
 mod wire;
 
-use std::cell::Cell;
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
@@ -19,11 +19,13 @@ use futures::{FutureExt, TryFutureExt};
 use glockworks_net::{Reading, Transport};
 use glockworks_runtime::Tasks;
 
+use self::memory::Memory;
 use self::requests::Operation;
 use self::session::Session;
 use crate::extents::{Content, split};
+use crate::hearsay::{Milestone, Sighting};
 use crate::interface::check_range;
-use crate::nbd::{Attached, SECTOR_BYTES, Witness};
+use crate::nbd::{Attached, SECTOR_BYTES};
 use crate::{Disk, DiskError, DiskFuture, Headroom, Key, OnRot, Steps};
 
 /// Longer transfers are cut up, so that small requests can pass between the pieces.
@@ -36,13 +38,12 @@ const DISCARD_LIMIT_BYTES: u64 = 1 << 30;
 pub struct StoreClient {
     transport: Transport,
     address: SocketAddr,
-    witness: Rc<Cell<Option<Witness>>>,
-    has_written: Rc<Cell<bool>>,
+    memory: Rc<Memory>,
 }
 
 impl StoreClient {
     pub fn new(transport: Transport, address: SocketAddr) -> Self {
-        Self { transport, address, witness: Rc::default(), has_written: Rc::default() }
+        Self { transport, address, memory: Rc::default() }
     }
 
     /// A new handle, without a key. Waits for as long as the store is away, but fails if what
@@ -74,13 +75,6 @@ impl StoreClient {
         tasks.spawn(Rc::clone(&session).run(stream, attached.witness));
         let Attached { size_bytes, writes_in_steps, .. } = attached;
         Ok(StoreDisk { session, size_bytes, writes_in_steps, _tasks: tasks })
-    }
-
-    fn observe(&self, seen: Witness) {
-        let age = |witness: Witness| (witness.run_number, witness.position);
-        if self.witness.get().is_none_or(|known| age(known) < age(seen)) {
-            self.witness.set(Some(seen));
-        }
     }
 }
 
@@ -214,6 +208,14 @@ impl Disk for StoreDisk {
     fn keys(&self) -> DiskFuture<Vec<Key>> {
         let decode = |list: Bytes| list.chunks_exact(8).map(|mut key| Key(key.get_u64())).collect();
         Box::pin(self.session.submit(Operation::ListKeys).map_ok(decode))
+    }
+
+    fn sighting(&self) -> Option<Sighting> {
+        self.session.memory().sighting()
+    }
+
+    fn hear_of(&self, reached: Milestone) {
+        self.session.memory().hear_of(reached);
     }
 
     fn can_share_key(&self) -> bool {

@@ -17,11 +17,12 @@ use tokio::sync::{Notify, oneshot};
 
 use super::StoreClient;
 use super::handshake::{self, HandshakeError};
+use super::memory::Memory;
 use super::requests::{Action, Operation, Requests};
 use super::sideline::Sideline;
 use super::wire::{self, Signs};
 use crate::extents::Content;
-use crate::nbd::{self, Attach, Attached, Reply, Request, Witness, command, command_flag};
+use crate::nbd::{self, Attach, Attached, Refusal, Reply, Request, Witness, command, command_flag};
 use crate::{DiskError, Key, MOST_OPEN_PROBES};
 
 /// Short enough that calls work within five seconds of the end of whatever held an attempt up.
@@ -83,6 +84,10 @@ impl Session {
         }
     }
 
+    pub fn memory(&self) -> &Memory {
+        &self.client.memory
+    }
+
     pub fn adopt(&self, key: Key) {
         assert_eq!(self.key.replace(Some(key)).unwrap_or(key), key, "a handle has one key");
     }
@@ -96,7 +101,7 @@ impl Session {
             self.signs.streaming.fetch_or(self.bulk_bytes.get() >= STREAM_BYTES, Relaxed);
         }
         if operation.is_change() {
-            self.client.has_written.set(true);
+            self.memory().has_written.set(true);
         }
         let (caller, answer) = oneshot::channel();
         self.step(|requests| requests.submit(operation, caller, now()));
@@ -170,14 +175,15 @@ impl Session {
 
     /// Under the latest connection's number. `None` if it takes too long.
     async fn attach(&self) -> Option<Result<(Stream, Attached), HandshakeError>> {
-        let StoreClient { transport, address, witness, has_written } = &self.client;
+        let StoreClient { transport, address, memory } = &self.client;
+        let (witness, has_written) = memory.testimony();
         let attach = Attach {
             cluster_id: transport.cluster_id,
             session: self.id,
             connection_number: self.connections_made.get(),
             key: self.key.get(),
-            witness: witness.get(),
-            has_written: has_written.get(),
+            witness,
+            has_written,
         };
         timeout(HANDSHAKE_TIMEOUT, handshake::attach(transport, *address, attach)).await.ok()
     }
@@ -188,10 +194,19 @@ impl Session {
         let mut next_complaint = now() + COMPLAINT_INTERVAL / 5;
         loop {
             self.connections_made.set(self.connections_made.get() + 1);
+            let accuses = self.memory().knows_of_old_copy();
             let error = match self.attach().await {
+                // The right disk is back, but what this process has done was done on the copy.
+                Some(Ok(_)) if accuses => {
+                    return Err(DiskError::Replaced(Refusal::DifferentDisk.to_string()));
+                }
                 Some(Ok((mut stream, attached))) => {
                     self.meter.replace(Some(stream.socket().meter().clone()));
-                    self.client.observe(attached.witness);
+                    self.memory().note_attached(&attached);
+                    if self.memory().knows_of_old_copy() {
+                        // The next attempt shows the store that it is one.
+                        continue;
+                    }
                     return Ok((stream, attached));
                 }
                 // The address and the settings have worked before, so this is a stranger, and anyone
@@ -276,6 +291,9 @@ impl Session {
 
     /// Fails if the connection is of no further use.
     fn take_reply(&self, reply: Reply, payload: Bytes, run: Witness) -> io::Result<()> {
+        if self.memory().knows_of_old_copy() {
+            return Err(io::Error::other("another node has seen a later state of the disk"));
+        }
         if reply.cookie == PING_COOKIE {
             self.open_pings.update(|open| open.saturating_sub(1));
             self.reading_back.set(self.decode_reading(&payload));
@@ -298,7 +316,7 @@ impl Session {
             }
             code => Err(DiskError::Failed(format!("error {code}; see the block store's log"))),
         };
-        self.client.observe(Witness { position: reply.position, ..run });
+        self.memory().observe(Witness { position: reply.position, ..run });
         self.step(|requests| requests.handle_reply(reply.cookie, result, now()));
         self.requests
             .borrow()

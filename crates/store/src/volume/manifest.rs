@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::AtPath;
 use crate::{StoreError, host};
+use glockworks_disk::hearsay::{Milestone, RunEnds};
 use glockworks_disk::nbd::{Refusal, SECTOR_BYTES, Witness};
 
 const FILE: &str = "manifest";
@@ -148,6 +149,14 @@ impl Manifest {
         let last = self.runs.len() - 1;
         let run_id = self.runs[last].id;
         Witness { store_id: self.store_id, run_number: last as u64, run_id, position }
+    }
+
+    pub fn run_ends(&self) -> RunEnds {
+        std::array::from_fn(|age| {
+            let number = self.runs.len().checked_sub(age + 2)?;
+            let (run_id, position) = (self.runs[number].id, self.runs[number + 1].inherited);
+            Some(Milestone { run_number: number as u64, run_id, position })
+        })
     }
 
     /// Checks that all that a client has seen lies in this disk's past.

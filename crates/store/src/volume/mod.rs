@@ -39,6 +39,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use glockworks_disk::Headroom;
 use glockworks_disk::extents::{Content, Extent, split};
+use glockworks_disk::hearsay::RunEnds;
 use glockworks_disk::nbd::{Refusal, Witness};
 use parking_lot::Mutex;
 use tokio::sync::{RwLock, RwLockWriteGuard, Semaphore};
@@ -215,6 +216,8 @@ impl Volume {
     fn checkpoint(&self, hurry: bool) -> io::Result<bool> {
         let position = self.regions.limit_checkpoint(self.log.durable());
         if position <= self.log.checkpoint() {
+            // A snapshot of an idle disk shares the reserve too.
+            self.reserve.refill();
             return Ok(false);
         }
         let applied = self.sectors.apply(&self.pending.until(position), hurry, |_| false);
@@ -358,6 +361,10 @@ impl Volume {
 
     pub fn witness(&self) -> Witness {
         self.manifest.witness(self.log.durable())
+    }
+
+    pub fn run_ends(&self) -> RunEnds {
+        self.manifest.run_ends()
     }
 
     pub fn account_for(&self, seen: Witness) -> Result<(), Refusal> {
