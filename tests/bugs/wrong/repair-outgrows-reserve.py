@@ -1,8 +1,8 @@
 # needs: kind=busy cores=4 seconds=18
-"""A block rots in each of several large trees on a full volume. Their new trees fit neither in the reserve nor in the journals, so the repair is not safe
+"""A block rots in a very large tree on a full volume. Its new tree fits neither in the reserve nor in the journals, so the repair is not safe
 to interrupt. Right: it is refused with nothing written, and names the way out, which then mends the volume."""
 from tools import *
-FILES, MARK = 8, b"rots in file %d"
+FILES, MARK = 1, b"rots in file %d"
 def main():
     journal_bytes, slots = struct.unpack_from("<QI", peek(0), 24)
     for number in range(FILES):

@@ -9,7 +9,8 @@
 //! inode's one sector switches to it. So a repair that is cut short has lost nothing that the next
 //! one needs, and until that has finished the superblock keeps nodes out. Only on a volume with no
 //! free block is a tree written over another. It then goes through the journals, which the next
-//! repair would replay, and if it is too large for all of them together, the plan says so.
+//! repair would replay, in passes of as many trees as they hold. If one tree is too large for all of
+//! them together, the plan says so.
 
 mod census;
 mod contents;
@@ -19,6 +20,7 @@ mod space;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display};
+use std::ops::Range;
 
 use bytes::Bytes;
 use glockworks_disk::salvage::renew;
@@ -126,14 +128,41 @@ struct Writes {
     /// What can be derived again: bitmaps and the group map.
     blocks: Vec<(u64, Bytes)>,
     slots: Option<(u64, Bytes)>,
-    /// Headers and records of the `nodes` and `inodes`, if they overwrite old trees.
-    journal: Vec<Write>,
-    nodes: Vec<(u64, Bytes)>,
-    inodes: Vec<(u64, Bytes)>,
-    /// The addresses of those `inodes` that had no name, and get one.
+    /// In order. None overwrites the old tree of a later one.
+    trees: Vec<NewTree>,
+    passes: Vec<Pass>,
+    /// The addresses of the inodes that had no name, and get one.
     rescued: BTreeSet<u64>,
-    /// They overwrite old trees, and are too large for the journals.
+    /// A tree overwrites old ones, and cannot go through the journals.
     are_unprotected: bool,
+}
+
+struct NewTree {
+    turn: Turn,
+    nodes: Vec<(u64, Bytes)>,
+    inode: (u64, Bytes),
+}
+
+impl NewTree {
+    fn blocks(&self) -> impl Iterator<Item = &(u64, Bytes)> {
+        self.nodes.iter().chain([&self.inode])
+    }
+}
+
+/// The next repair does not rescue or close an inode that has a name, so those go first. And the
+/// root goes before a new lost+found, which that repair would otherwise find lost.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Turn {
+    Rescued,
+    Root,
+    Other,
+}
+
+/// Trees that are written together.
+struct Pass {
+    trees: Range<usize>,
+    /// Headers and records of them, if any tree overwrites an old one.
+    journal: Vec<Write>,
 }
 
 /// The state that the passes share.
@@ -324,27 +353,25 @@ impl Repair {
         write_durably(disk, self.writes.freed.iter().cloned()).await?;
         // Then the bitmaps: an inode that only a name led to must be marked before it loses it.
         write_durably(disk, self.writes.blocks.iter().cloned()).await?;
-        if !self.writes.journal.is_empty() {
-            set(Condition::Staging).await?;
-            let records = self.writes.journal.iter().cloned();
-            write_durably(disk, records.map(|Write { address, bytes }| (address, bytes))).await?;
-            set(Condition::UnderRepair).await?;
-        }
-        write_durably(disk, self.writes.nodes.iter().cloned()).await?;
-        // The next repair does not rescue or close an inode that has a name, so those go first. And
-        // the root goes before a new lost+found, which that repair would otherwise find lost.
-        let root = self.geometry.inode_address(self.geometry.root_inode());
-        let (rescued, others): (Vec<_>, Vec<_>) =
-            self.writes.inodes.iter().cloned().partition(|it| self.writes.rescued.contains(&it.0));
-        let (root, others) = others.into_iter().partition(|it| it.0 == root);
-        for inodes in [rescued, root, others] {
-            write_durably(disk, inodes).await?;
+        for Pass { trees, journal } in &self.writes.passes {
+            let trees = &self.writes.trees[trees.clone()];
+            if !journal.is_empty() {
+                set(Condition::Staging).await?;
+                let records = journal.iter().cloned();
+                write_durably(disk, records.map(|Write { address, bytes }| (address, bytes)))
+                    .await?;
+                set(Condition::UnderRepair).await?;
+            }
+            write_durably(disk, trees.iter().flat_map(|tree| tree.nodes.iter().cloned())).await?;
+            for alike in trees.chunk_by(|one, next| one.turn == next.turn) {
+                write_durably(disk, alike.iter().map(|tree| tree.inode.clone())).await?;
+            }
+            if !journal.is_empty() {
+                empty_journals(disk, &self.geometry).await?;
+            }
         }
         // The slots go last, since they hold intents until the directories have them.
         write_durably(disk, self.writes.slots.clone()).await?;
-        if !self.writes.journal.is_empty() {
-            empty_journals(disk, &self.geometry).await?;
-        }
         Ok(set(Condition::Usable).await?)
     }
 }
@@ -370,7 +397,8 @@ async fn work_out(
     };
     let mut mended = volume.overlay.clone();
     let derived = writes.blocks.iter().chain(&writes.slots);
-    for (address, bytes) in derived.chain(&writes.freed).chain(&writes.nodes).chain(&writes.inodes)
+    for (address, bytes) in
+        derived.chain(&writes.freed).chain(writes.trees.iter().flat_map(NewTree::blocks))
     {
         mended.add(volume.geometry, *address, bytes);
     }

@@ -1,14 +1,15 @@
 //! Turns the changed inodes into writes, building a new tree for each one that needs it.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::Bytes;
 use glockworks_runtime::random;
 
-use super::{Contents, Mender, RepairError, Space};
+use super::{Contents, Mender, NewTree, Pass, RepairError, Space, Turn};
 use crate::extents::{self, Extent};
 use crate::items::Collision;
-use crate::journal::{RecordBuilder, Ring};
+use crate::journal::{RecordBuilder, Ring, Write};
 use crate::{
     BLOCK_BYTES, Blocks, BlocksMut, Damage, Geometry, Inode, Place, Run, directory,
     extended_attributes, inline, seal,
@@ -74,45 +75,49 @@ impl From<Collision> for RepairError {
 
 impl Mender<'_> {
     pub(super) fn rebuild_changed(&mut self) -> Result<(), RepairError> {
-        for (id, mut contents) in std::mem::take(&mut self.changed) {
+        let turn_of = |id| match self.writes.rescued.contains(&self.geometry.inode_address(id)) {
+            true => Turn::Rescued,
+            false if id == self.geometry.root_inode() => Turn::Root,
+            false => Turn::Other,
+        };
+        let changed = std::mem::take(&mut self.changed).into_iter();
+        let changed = BTreeMap::from_iter(changed.map(|(id, it)| ((turn_of(id), id), it)));
+        for ((turn, id), mut contents) in changed {
             self.copy_shared(&mut contents);
             self.actions.extend(contents.take_actions());
+            let mut nodes = Vec::new();
             let mut sector = if contents.needs_new_tree {
                 contents.nodes.iter().for_each(|&run| self.space.release(run));
-                contents.build_tree(self.geometry, &mut self.space, &mut self.writes.nodes)?
+                contents.build_tree(self.geometry, &mut self.space, &mut nodes)?
             } else {
                 contents.sector
             };
             seal(&mut sector);
-            self.writes.inodes.push((self.geometry.inode_address(id), sector.into()));
+            let inode = (self.geometry.inode_address(id), sector.into());
+            self.writes.trees.push(NewTree { turn, nodes, inode });
         }
-        if self.space.has_reused {
-            self.journal_new_trees();
+        self.divide_into_passes(0..self.writes.trees.len());
+        if self.writes.are_unprotected {
+            self.mend(
+                "write new trees over old ones, for lack of room: DO NOT INTERRUPT this repair",
+            );
         }
         Ok(())
     }
 
-    /// Trees that go over old ones must all take effect at once. So they are first written to the
-    /// journals, which are empty by then, and the superblock says when all of them are there.
-    fn journal_new_trees(&mut self) {
-        let mut blocks = self.writes.nodes.iter().chain(&self.writes.inodes).peekable();
-        for slot in 0..self.geometry.slots() {
-            let (mut ring, mut record) =
-                (Ring::empty(self.geometry, slot, random()), RecordBuilder::new());
-            let room =
-                ring.free_bytes() as usize - RecordBuilder::change_bytes_max(BLOCK_BYTES as usize);
-            while let Some((address, block)) = blocks.next_if(|_| record.len() <= room) {
-                record.change(*address, None, block);
-            }
-            self.writes.journal.extend(ring.header(ring.tail()));
-            self.writes.journal.extend(ring.place(&record).expect("it was made to fit"));
-            if blocks.peek().is_none() {
-                return;
-            }
+    fn divide_into_passes(&mut self, trees: Range<usize>) {
+        let journal = match self.space.has_reused {
+            true => journal_of(self.geometry, &self.writes.trees[trees.clone()]),
+            false => Some(Vec::new()),
+        };
+        // A block that had two owners is still the later one's when the earlier has released it.
+        if journal.is_none() && trees.len() > 1 && !self.space.has_met_sharing {
+            let middle = trees.start + trees.len() / 2;
+            self.divide_into_passes(trees.start..middle);
+            return self.divide_into_passes(middle..trees.end);
         }
-        self.writes.journal.clear();
-        self.writes.are_unprotected = true;
-        self.mend("write new trees over old ones, for lack of room: DO NOT INTERRUPT this repair");
+        self.writes.are_unprotected |= journal.is_none();
+        self.writes.passes.push(Pass { trees, journal: journal.unwrap_or_default() });
     }
 
     fn copy_shared(&mut self, contents: &mut Contents) {
@@ -132,6 +137,26 @@ impl Mender<'_> {
             }
         }
     }
+}
+
+/// Trees that go over old ones must take effect at once. So they are first written to the journals,
+/// which are empty by then, and the superblock says when all of them are there. `None` if they do not fit.
+fn journal_of(geometry: &Geometry, trees: &[NewTree]) -> Option<Vec<Write>> {
+    let (mut blocks, mut writes) = (trees.iter().flat_map(NewTree::blocks).peekable(), Vec::new());
+    for slot in 0..geometry.slots() {
+        let (mut ring, mut record) = (Ring::empty(geometry, slot, random()), RecordBuilder::new());
+        let room =
+            ring.free_bytes() as usize - RecordBuilder::change_bytes_max(BLOCK_BYTES as usize);
+        while let Some((address, block)) = blocks.next_if(|_| record.len() <= room) {
+            record.change(*address, None, block);
+        }
+        writes.extend(ring.header(ring.tail()));
+        writes.extend(ring.place(&record).expect("it was made to fit"));
+        if blocks.peek().is_none() {
+            return Some(writes);
+        }
+    }
+    None
 }
 
 impl Contents {

@@ -328,6 +328,27 @@ fn a_repair_with_no_free_block_can_be_cut_short_if_its_trees_need_several_journa
 }
 
 #[test]
+fn a_repair_with_no_free_block_can_be_cut_short_if_its_trees_need_several_passes() {
+    let (sample, _) = damaged(|it| {
+        for name in ["a", "b", "c"] {
+            let file = it.volume.create(it.root, name, FileType::Regular);
+            for note in 0..20 {
+                let (name, value) = (format!("user.{note}"), [note + 1; 3000]);
+                extended_attributes::set(&mut it.volume, file, name.as_bytes(), &value)
+                    .unwrap()
+                    .unwrap();
+            }
+            it.make_unsure(file, it.root, name);
+        }
+        fill(it);
+        vec![]
+    });
+    let before = list(&sample.volume.disk);
+    assert!(plan(&*sample.volume.disk).can_be_interrupted());
+    can_be_cut_short(&sample, |loses, after| assert_eq!((loses, &after), (false, &before)));
+}
+
+#[test]
 fn a_repair_with_no_free_block_names_a_lost_directorys_files_in_the_blocks_that_it_had() {
     let (sample, before) = damaged(|it| {
         fill(it);
@@ -346,6 +367,12 @@ fn a_repair_with_no_free_block_warns_if_its_trees_are_too_large_for_all_journals
     assert!(actions.iter().any(|action| action.description.contains("DO NOT INTERRUPT")));
     repair(&sample.volume.disk);
     assert_eq!(list(&sample.volume.disk), before);
+}
+
+#[test]
+#[should_panic(expected = "it must not be interrupted")]
+fn a_repair_with_no_free_block_can_be_cut_short_however_large_one_tree_is() {
+    assert!(plan(&*full(60).0.volume.disk).can_be_interrupted(), "it must not be interrupted");
 }
 
 #[test]
