@@ -276,7 +276,7 @@ impl Operations for Filesystem {
     }
 
     fn is_snapshot(&self) -> bool {
-        self.node().settings.is_snapshot
+        self.node().settings.snapshot_time.is_some()
     }
 
     fn volume_id(&self) -> u64 {

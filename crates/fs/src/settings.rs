@@ -14,8 +14,8 @@ pub struct Settings {
     /// How many clean pages a node loses when another changes one byte of a large file. Every node
     /// must have the same, so only the simulator changes it.
     pub zone_pages: u64,
-    /// The disk is a snapshot's, so nothing that is written to it lasts.
-    pub is_snapshot: bool,
+    /// If the disk is a snapshot's, when that was taken, since 1970. Nothing that is written to it lasts.
+    pub snapshot_time: Option<Duration>,
 }
 
 impl Default for Settings {
@@ -24,7 +24,7 @@ impl Default for Settings {
             memory_bytes: 256 << 20,
             far_round_trip: Duration::from_micros(250),
             zone_pages: 1 << 14,
-            is_snapshot: false,
+            snapshot_time: None,
         }
     }
 }

@@ -38,17 +38,18 @@ pub async fn list(config: &Config, client: &CephClient) -> Result<Vec<Listed>> {
     Ok(listed.collect())
 }
 
-async fn is_whole(config: &Config, client: &CephClient, name: &str) -> Result<bool> {
+async fn find(config: &Config, client: &CephClient, name: &str) -> Result<Listed> {
     let named = list(config, client).await?.into_iter().filter(|snapshot| snapshot.name == name);
-    Ok(named.map(|snapshot| snapshot.is_whole).max().ok_or(Refusal::Missing(name.to_owned()))?)
+    Ok(named.max_by_key(|snapshot| snapshot.is_whole).ok_or(Refusal::Missing(name.to_owned()))?)
 }
 
 pub async fn delete(config: &Config, client: &CephClient, name: &str) -> Result<()> {
-    let ending = if is_whole(config, client, name).await? { "" } else { UNFINISHED };
+    let ending = if find(config, client, name).await?.is_whole { "" } else { UNFINISHED };
     Ok(client.delete_snapshot(&format!("{name}{ending}")).await?)
 }
 
 pub async fn open(config: &Config, client: &CephClient, name: &str) -> Result<Opened> {
-    ensure!(is_whole(config, client, name).await?, Refusal::Unfinished(name.to_owned()));
-    Ok(Opened { disk: client.open_snapshot(name).await?, _keepers: Box::new(()) })
+    let Listed { is_whole, time, .. } = find(config, client, name).await?;
+    ensure!(is_whole, Refusal::Unfinished(name.to_owned()));
+    Ok(Opened { disk: client.open_snapshot(name).await?, time, _keepers: Box::new(()) })
 }

@@ -91,9 +91,10 @@ pub async fn delete(config: &Config, name: &str) -> Result<()> {
 pub async fn open(config: &Config, name: &str) -> Result<Opened> {
     let Folder { path, lock, .. } = Folder::lock(config, name).await?;
     ensure!(path.join(WHOLE).exists(), Refusal::Unfinished(name.to_owned()));
+    let time = path.join(WHOLE).metadata()?.modified()?;
     if config.store.is_none() {
         let disk = DeviceClient::for_image(path.join(DISK)).open().await?;
-        return Ok(Opened { disk, _keepers: Box::new(lock) });
+        return Ok(Opened { disk, time, _keepers: Box::new(lock) });
     }
     let mut settings = StoreSettings {
         directory: path.join(DISK),
@@ -105,7 +106,7 @@ pub async fn open(config: &Config, name: &str) -> Result<Opened> {
     let transport = settings.transport.clone();
     let store = roles::store::start(settings)?;
     let disk = StoreClient::new(transport, store.address()).open().await?;
-    Ok(Opened { disk, _keepers: Box::new((store, lock)) })
+    Ok(Opened { disk, time, _keepers: Box::new((store, lock)) })
 }
 
 struct Folder<'a> {

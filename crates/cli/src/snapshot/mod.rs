@@ -61,6 +61,8 @@ struct Listed {
 /// A snapshot that is open for reading.
 pub struct Opened {
     pub disk: Rc<dyn Disk>,
+    /// As it is listed. No change that it holds is later.
+    time: SystemTime,
     /// What serves it, and keeps it from being deleted.
     _keepers: Box<dyn Any>,
 }

@@ -9,6 +9,7 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::rc::Rc;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, bail};
 use futures::future::ready;
@@ -109,7 +110,7 @@ async fn serve(config: &Config, name: &str, mount_point: &Path) -> Result<()> {
         member,
         filesystem: glockworks_fs::Settings {
             memory_bytes: config.nodes.memory.0,
-            is_snapshot: true,
+            snapshot_time: Some(snapshot.time.duration_since(UNIX_EPOCH).unwrap_or_default()),
             ..Default::default()
         },
         mount: MountSettings {

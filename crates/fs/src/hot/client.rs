@@ -68,8 +68,8 @@ impl Seat for Rc<Hosts> {
         &self.claims
     }
 
-    fn is_snapshot(&self) -> bool {
-        self.settings.is_snapshot
+    fn snapshot_time(&self) -> Option<Duration> {
+        self.settings.snapshot_time
     }
 
     fn is_only_here(&self, inode: InodeId) -> bool {

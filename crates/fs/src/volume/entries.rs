@@ -154,17 +154,19 @@ pub(crate) fn take_in(
     change: &mut Transaction,
     parent: InodeId,
     intent: &NameChange,
-    is_snapshot: bool,
+    snapshot_time: Option<Duration>,
 ) -> Step<()> {
     for (name, child) in intent.names().into_iter().zip([None, Some(intent.child)]) {
         name.map(|name| store(change, parent, name, child)).transpose()?;
     }
-    match intent.stamp {
-        Stamp::Granted(count) if count <= change.inode(parent)?.claims_granted() => Ok(()),
+    match (intent.stamp, snapshot_time) {
+        (Stamp::Granted(count), _) if count <= change.inode(parent)?.claims_granted() => Ok(()),
         // Each mount of a snapshot takes them in afresh, so neither the clock nor their order may count.
-        _ if is_snapshot => change.inode_mut(parent).map(|stored| stamp(stored, next_time(stored))),
-        Stamp::Granted(count) => stamp_grant(change, parent, count),
-        Stamp::Due(made) => {
+        (_, Some(taken)) => {
+            change.inode_mut(parent).map(|stored| stamp(stored, next_time(stored).max(taken)))
+        }
+        (Stamp::Granted(count), None) => stamp_grant(change, parent, count),
+        (Stamp::Due(made), None) => {
             change.inode_mut(parent).map(|stored| stamp_late(stored, Duration::from_nanos(made)))
         }
     }

@@ -46,7 +46,7 @@ pub(crate) trait Seat: Clone + 'static {
     fn storage(&self) -> &Storage;
     fn space(&self) -> &Space;
     fn claims(&self) -> &Claims;
-    fn is_snapshot(&self) -> bool;
+    fn snapshot_time(&self) -> Option<std::time::Duration>;
     fn is_only_here(&self, inode: InodeId) -> bool;
     async fn read_tree<T>(&self, body: impl FnMut(&mut Transaction) -> Step<T>) -> Attempt<T>;
     async fn change_tree<T>(&self, body: impl FnMut(&mut Transaction) -> Step<T>) -> Attempt<T>;

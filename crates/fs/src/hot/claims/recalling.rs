@@ -232,7 +232,7 @@ async fn take_in(
         }
         let (before, mut due) = (listed, delivery.due(term, listed.applied));
         for intent in due.by_ref().take(batch_size(change)) {
-            entries::take_in(change, directory, &intent.change, node.is_snapshot())?;
+            entries::take_in(change, directory, &intent.change, node.snapshot_time())?;
             listed.applied = intent.number;
         }
         let is_all = due.next().is_none();
