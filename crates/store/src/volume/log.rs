@@ -226,13 +226,17 @@ impl Log {
             let blocks = &mut batch[..length + ALIGNMENT];
             parity::fill(blocks);
             let began = Instant::now();
-            if !self.insist(|| self.ring.write(start, blocks)) {
+            let end = Cursor { run_id: self.run_id, position: start + length as u64 };
+            // Without the receipt, rot in a batch that was confirmed would pass for a torn write.
+            if !self.insist(|| self.ring.write(start, blocks))
+                || !self.insist(|| self.ring.save_receipt(end))
+            {
                 return;
             }
             self.waits.note(began.elapsed());
 
             let mut state = self.state.lock();
-            self.durable.store(start + length as u64, Ordering::Release);
+            self.durable.store(end.position, Ordering::Release);
             let waiters = mem::take(&mut state.waiting_for_write);
             state.withheld_bytes += bulk_bytes;
             self.give_back_room(&mut state);

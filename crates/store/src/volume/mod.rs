@@ -60,7 +60,7 @@ use super::host::{Workers, blocking};
 use super::reserve::{MayBeLackOfSpace, Need, Reserve, Space};
 use super::waits::Waits;
 
-const LOG_FILE: &str = "log";
+pub const LOG_FILE: &str = "log";
 /// Transfers this long are taken to be parts of a stream.
 pub const STREAMING_BYTES: usize = 256 << 10;
 /// The log's writes queue behind these at the device, so allow only enough to keep it busy.
@@ -167,6 +167,8 @@ impl Volume {
         let position = end.next_multiple_of(ALIGNMENT as u64);
         let start = Cursor { run_id: manifest.witness(position).run_id, position };
         reserve.cover(Need::Vital, || ring.save_checkpoint(start)).at(&log_path)?;
+        // Now, so that no commit has to lengthen an earlier release's file.
+        reserve.cover(Need::Vital, || ring.save_receipt(start)).at(&log_path)?;
         recovery::withdraw_consent(directory)?;
         Ok(Self {
             size_bytes: AtomicU64::new(manifest.size_bytes),

@@ -31,7 +31,7 @@ pub fn replay(
 ) -> Result<u64, StoreError> {
     loop {
         let is_last_try = sectors.bad_block() == BadBlock::Replace;
-        let outcome = try_replay(ring, log_path, start, sectors, false);
+        let outcome = try_replay(ring, log_path, start, sectors, false, start.position);
         sectors.note_attempt(outcome.as_ref().err());
         match outcome {
             Err(error @ StoreError::File { .. }) if !is_last_try && !error.is_lack_of_space() => {
@@ -43,15 +43,17 @@ pub fn replay(
     }
 }
 
+/// A bad record before `known_end` has rotted, even if it is in the last batch.
 fn try_replay(
     ring: &Ring,
     log_path: &Path,
     start: Cursor,
     sectors: &Sectors,
     was_mended: bool,
+    known_end: u64,
 ) -> Result<u64, StoreError> {
     ring.sync().at(log_path)?;
-    let durable = ring.last_batch_start(start);
+    let durable = ring.last_batch_start(start).max(known_end);
     let (mut changes, mut unfinished) =
         (ExtentMap::default(), FxHashMap::<u64, Vec<Vec<u8>>>::default());
     let mut open_batch = start;
@@ -96,7 +98,12 @@ fn try_replay(
             at = end % ring.capacity,
             "rebuilt a block of the log that was torn or rotten"
         );
-        return try_replay(ring, log_path, start, sectors, true);
+        return try_replay(ring, log_path, start, sectors, true, known_end);
+    }
+    // Only now, since the parity would have brought back what this gives up as rotten.
+    let receipted = ring.receipted_end(start);
+    if end.max(durable) < receipted {
+        return try_replay(ring, log_path, start, sectors, was_mended, receipted);
     }
     let consent = log_path.with_file_name(CONSENT_FILE);
     if end < durable || is_mended {

@@ -3,7 +3,8 @@
 //! One block says where replay starts. The rest is a ring of records, addressed by a position that
 //! only grows. A record names its position and its run, so that neither an earlier lap nor the torn
 //! tail of an earlier run can be mistaken for it. Batches are written one after another, so a record
-//! that is bad although a later batch exists has rotted, and was not torn.
+//! that is bad although a later batch exists has rotted, and was not torn. Nor was one before the
+//! *receipt*, a last block that says where the latest batch ended.
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -17,7 +18,7 @@ use crate::buffer::{ALIGNMENT, Buffer};
 use crate::host::{self, checksum};
 
 pub const HEADER_BYTES: usize = 40;
-const CHECKPOINT_BYTES: usize = 20;
+const CURSOR_BYTES: usize = 20;
 const CHUNK_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -147,28 +148,50 @@ impl Ring {
         for _ in 0..capacity / CHUNK_BYTES as u64 {
             file.write_all(&zeros)?;
         }
-        Self { file, capacity }.save_checkpoint(Cursor { run_id, position: 0 })
+        let (ring, start) = (Self { file, capacity }, Cursor { run_id, position: 0 });
+        ring.save_checkpoint(start)?;
+        ring.save_receipt(start)
     }
 
     pub fn open(path: &Path, capacity: u64) -> io::Result<Self> {
         Ok(Self { file: host::open_direct(path)?, capacity })
     }
 
-    /// It fits in a sector, so it cannot be torn.
     pub fn save_checkpoint(&self, start: Cursor) -> io::Result<()> {
-        let mut block = Buffer::new(ALIGNMENT);
-        block.fill(0);
-        let mut fields = &mut block[..];
-        fields.put_u64_le(start.run_id);
-        fields.put_u64_le(start.position);
-        seal(&mut block[..CHECKPOINT_BYTES]);
-        host::write(&self.file, self.capacity, &block)
+        self.save_cursor(self.capacity, start)
     }
 
     pub fn load_checkpoint(&self) -> io::Result<Option<Cursor>> {
+        self.load_cursor(self.capacity)
+    }
+
+    /// All before `end` must be durable already.
+    pub fn save_receipt(&self, end: Cursor) -> io::Result<()> {
+        self.save_cursor(self.capacity + ALIGNMENT as u64, end)
+    }
+
+    /// How far the run of `start` is known to have been durable. Earlier releases wrote no receipt,
+    /// and one that is damaged shows nothing.
+    pub fn receipted_end(&self, start: Cursor) -> u64 {
+        let receipt = self.load_cursor(self.capacity + ALIGNMENT as u64).ok().flatten();
+        receipt.filter(|it| it.run_id == start.run_id).unwrap_or(start).position
+    }
+
+    /// It fits in a sector, so it cannot be torn.
+    fn save_cursor(&self, offset: u64, cursor: Cursor) -> io::Result<()> {
         let mut block = Buffer::new(ALIGNMENT);
-        self.file.read_exact_at(&mut block, self.capacity)?;
-        let fields = unseal(&block[..CHECKPOINT_BYTES]);
+        block.fill(0);
+        let mut fields = &mut block[..];
+        fields.put_u64_le(cursor.run_id);
+        fields.put_u64_le(cursor.position);
+        seal(&mut block[..CURSOR_BYTES]);
+        host::write(&self.file, offset, &block)
+    }
+
+    fn load_cursor(&self, offset: u64) -> io::Result<Option<Cursor>> {
+        let mut block = Buffer::new(ALIGNMENT);
+        self.file.read_exact_at(&mut block, offset)?;
+        let fields = unseal(&block[..CURSOR_BYTES]);
         Ok(fields.map(|mut at| Cursor { run_id: at.get_u64_le(), position: at.get_u64_le() }))
     }
 

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use tempfile::TempDir;
 
-use super::tests::{MIB, SIZE, new_disk, overwrite, read_all, run, write, write_long};
+use super::tests::{
+    MIB, SIZE, drop_receipt, new_disk, overwrite, read_all, run, write, write_long,
+};
 use super::{Content, LOG_FILE, Lane, Route, Volume};
 use crate::tape::Tape;
 use crate::{StoreError, host};
@@ -198,10 +200,30 @@ fn rot_in_any_one_block_of_the_last_batch_loses_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "a confirmed write has gone, and nothing says so")]
 fn rot_in_two_blocks_of_the_last_batch_is_noticed() {
     let (is_kept, rotten) = after_rot_in_the_last_batch(4000..4200);
     assert!(is_kept || !rotten.is_empty(), "a confirmed write has gone, and nothing says so");
+}
+
+#[test]
+fn a_last_batch_that_has_gone_without_a_trace_stops_the_store() {
+    let directory = used_disk();
+    let start = run(&directory, async |volume| {
+        let start = volume.witness().position as usize;
+        write(volume, 0, 512, 7, Lane::Bulk).await;
+        start
+    });
+    overwrite(&file(&directory, LOG_FILE), start, &[0; 2 * 4096]);
+    assert!(matches!(Volume::open(directory.path()), Err(StoreError::DamagedLog { .. })));
+}
+
+#[test]
+fn a_log_from_before_receipts_is_replayed() {
+    let directory = used_disk();
+    run(&directory, async |volume| write(volume, 0, 512, 7, Lane::Bulk).await);
+    drop_receipt(&directory);
+    let (bytes, rotten) = run(&directory, read_all);
+    assert_eq!((bytes[0], rotten), (7, vec![]));
 }
 
 #[test]

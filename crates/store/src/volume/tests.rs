@@ -84,6 +84,12 @@ pub(super) fn overwrite(path: &Path, offset: usize, data: &[u8]) {
     OpenOptions::new().write(true).open(path).unwrap().write_all_at(data, offset as u64).unwrap();
 }
 
+/// Leaves the log as long as an earlier release made it.
+pub(super) fn drop_receipt(directory: &TempDir) {
+    let log = OpenOptions::new().write(true).open(directory.path().join(LOG_FILE)).unwrap();
+    log.set_len((32 * MIB + 4096) as u64).unwrap();
+}
+
 /// All of the disk, and the offsets of its rotten sectors.
 pub(super) async fn read_all(volume: &Arc<Volume>) -> (Vec<u8>, Vec<u64>) {
     let (mut bytes, mut rotten) = (Vec::new(), Vec::new());
@@ -236,7 +242,8 @@ fn records_after_a_torn_one_are_never_replayed_even_by_a_later_run() {
         torn
     });
     overwrite(&directory.path().join(LOG_FILE), torn as usize - 1, &[0]);
-    // Its parity has not landed either.
+    // Its parity has not landed either, and so it has no receipt.
+    drop_receipt(&directory);
     overwrite(&directory.path().join(LOG_FILE), 3 * 4096, &[0; 4096]);
     // The next run's batch ends exactly where the stale record starts.
     write_before_stale_record(&directory);

@@ -1,4 +1,4 @@
-//! Mends one bad block in the log's last batch, where rot cannot be told from a torn write.
+//! Mends one bad block in the log's last batch, whether it has rotted or was torn.
 //!
 //! A batch is written with one more block behind it, the XOR of its own. The next batch overwrites
 //! that, and is then the proof that this one was whole. So it takes no room in the ring.
