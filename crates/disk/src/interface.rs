@@ -143,6 +143,11 @@ pub trait Disk {
         Box::pin(futures::future::ready(Ok(())))
     }
 
+    /// Whether, when the handle was opened, the disk knew itself for a copy that was taken while it
+    /// was in use, and nobody had had a key on the copy.
+    fn is_unproven_copy(&self) -> bool {
+        false
+    }
     /// For a disk that says how far it has come. It covers all that this process has seen to be durable.
     fn sighting(&self) -> Option<Sighting> {
         None

@@ -125,6 +125,8 @@ pub mod error {
     pub const FENCED: u32 = 13;
     pub const INVALID: u32 = 22;
     pub const NO_SPACE: u32 = 28;
+    /// Ours, for a growth.
+    pub const TOO_LARGE: u32 = 27;
     /// Ours.
     pub const HOLD_RAN_OUT: u32 = 110;
 }
@@ -164,6 +166,8 @@ pub struct Attached {
     pub build: glockworks_net::Build,
     /// None, from a store before 0.6.0.
     pub ends: RunEnds,
+    /// See [`Disk::is_unproven_copy`](crate::Disk::is_unproven_copy).
+    pub is_unproven_copy: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, thiserror::Error)]

@@ -17,6 +17,7 @@ use super::access::{Access, Gate};
 use super::copiers::Copiers;
 use super::error::{AtPath, StoreError};
 use super::hold::Holds;
+use super::provenance::Provenance;
 use super::reserve::MayBeLackOfSpace;
 use super::traffic::Meters;
 use super::volatile::VolatileCache;
@@ -42,6 +43,7 @@ pub struct Export {
     pub copiers: Copiers,
     pub holds: Holds,
     pub meters: Meters,
+    pub provenance: Provenance,
     volatile: Option<VolatileCache>,
     trace: Option<File>,
     old_copy_marker: PathBuf,
@@ -60,9 +62,13 @@ impl Export {
         let volume = Arc::new(Volume::open(directory)?);
         let append =
             |path: PathBuf| OpenOptions::new().create(true).append(true).open(&path).at(&path);
+        let access = Access::open(directory, Arc::clone(volume.reserve()))?;
+        let provenance =
+            Provenance::open(directory, access.is_reserved(), Arc::clone(volume.reserve()))?;
         Ok(Self {
             transport: settings.transport,
-            access: Access::open(directory, Arc::clone(volume.reserve()))?,
+            access,
+            provenance,
             copiers: Copiers::open(directory, Arc::clone(volume.reserve())),
             holds: Holds::default(),
             meters: Meters::default(),
@@ -100,6 +106,7 @@ impl Export {
                 nbd::error::FENCED => Refusal::Fenced,
                 _ => Refusal::Failed,
             })?;
+            self.provenance.settle();
         }
         Ok(gate)
     }
@@ -230,6 +237,7 @@ impl Export {
 
     pub async fn register(&self, gate: &Gate, key: Key) -> Result<(), u32> {
         self.access.register(gate, key).await?;
+        self.provenance.settle();
         self.volume.commit(self.volume.mark().await).await;
         Ok(())
     }
@@ -252,7 +260,13 @@ impl Export {
         let volume = Arc::clone(&self.volume);
         host::blocking(move || volume.grow(size_bytes)).await.map_err(|error| {
             tracing::error!(%error, "cannot grow the disk");
-            nbd::error::IO
+            match error {
+                StoreError::TooLarge(_) => nbd::error::TOO_LARGE,
+                StoreError::File { source, .. } if source.kind() == io::ErrorKind::FileTooLarge => {
+                    nbd::error::TOO_LARGE
+                }
+                _ => nbd::error::IO,
+            }
         })?;
         self.volume.commit(self.volume.mark().await).await;
         Ok(())

@@ -15,6 +15,7 @@ mod hold;
 mod host;
 mod loops;
 mod negotiation;
+mod provenance;
 mod reserve;
 #[cfg(test)]
 mod tape;

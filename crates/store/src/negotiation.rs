@@ -124,6 +124,7 @@ pub async fn answer_attach(
         witness: export.volume.witness(),
         writes_in_steps: true,
         ends: export.volume.run_ends(),
+        is_unproven_copy: export.provenance.is_in_doubt(),
     };
     let answer = nbd::padded(&gate.as_ref().map(|_| attached));
     nbd::write_option_reply(stream, option::ATTACH, option_reply::ATTACH, &answer).await?;

@@ -1,6 +1,6 @@
 # needs: kind=waits cores=2 seconds=4
 """After a power cut the store is started on a copy that is a moment old. No process that saw the later state is left, and etcd had not yet heard of it.
-So the copy is believed, and an fsynced file is gone. Right: the copy is refused."""
+So the copy was believed, and an fsynced file was gone. Right: the copy is refused."""
 from tools import *
 STORE, ROLES = DIR + "/store", [f"node-{n}" for n in range(4)] + [f"master-{n}" for n in range(3)] + ["store"]
 def main():

@@ -37,6 +37,9 @@ const LEAVE_PATIENCE: Duration = Duration::from_secs(20);
 /// For masters that are still reading its releases. When a thousand leave at once, that has taken 26 s.
 const FAREWELL_PATIENCE: Duration = Duration::from_secs(60);
 
+const UNPROVEN_COPY: &str = "its folder was copied while the volume was mounted, and may be an old \
+    copy; start the store on the current one, or if this is that, remove the file `provenance` from it";
+
 /// Opens a handle that has no key yet.
 pub type OpenDisk = Rc<dyn Fn() -> DiskFuture<Rc<dyn Disk>>>;
 
@@ -425,6 +428,10 @@ async fn refuse_old_disk(
         && hindsight.has_gone_back(disk, view.era, slots).await?
     {
         return Err(JoinError::DiskWentBack);
+    }
+    // It only waits, since a member that has outlived the store may yet vouch for the copy.
+    if disk.is_unproven_copy() && view.swept && !view.members.is_empty() {
+        return Err(DiskError::Unreachable(UNPROVEN_COPY.to_owned()).into());
     }
     Ok(())
 }

@@ -73,8 +73,8 @@ impl StoreClient {
         let (stream, attached) = session.connect().await?;
         let tasks = Tasks::default();
         tasks.spawn(Rc::clone(&session).run(stream, attached.witness));
-        let Attached { size_bytes, writes_in_steps, .. } = attached;
-        Ok(StoreDisk { session, size_bytes, writes_in_steps, _tasks: tasks })
+        let Attached { size_bytes, writes_in_steps, is_unproven_copy, .. } = attached;
+        Ok(StoreDisk { session, size_bytes, writes_in_steps, is_unproven_copy, _tasks: tasks })
     }
 }
 
@@ -91,6 +91,7 @@ struct StoreDisk {
     session: Rc<Session>,
     size_bytes: u64,
     writes_in_steps: bool,
+    is_unproven_copy: bool,
     _tasks: Tasks,
 }
 
@@ -208,6 +209,10 @@ impl Disk for StoreDisk {
     fn keys(&self) -> DiskFuture<Vec<Key>> {
         let decode = |list: Bytes| list.chunks_exact(8).map(|mut key| Key(key.get_u64())).collect();
         Box::pin(self.session.submit(Operation::ListKeys).map_ok(decode))
+    }
+
+    fn is_unproven_copy(&self) -> bool {
+        self.is_unproven_copy
     }
 
     fn sighting(&self) -> Option<Sighting> {

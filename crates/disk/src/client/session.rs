@@ -311,6 +311,11 @@ impl Session {
             nbd::error::RESERVED => Err(DiskError::Reserved),
             nbd::error::HOLD_RAN_OUT => Err(DiskError::HoldRanOut),
             nbd::error::NO_SPACE => Err(DiskError::NoSpace),
+            nbd::error::TOO_LARGE => Err(DiskError::Unfit(
+                "the store's files cannot be that long, so nothing has grown; give a smaller size, \
+                 or if its folder is on ext4, move that to XFS"
+                    .to_owned(),
+            )),
             nbd::error::INVALID if !range.is_empty() => {
                 Err(DiskError::OutOfRange { offset: range.start, length: range.end - range.start })
             }

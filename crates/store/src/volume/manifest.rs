@@ -6,6 +6,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
+use super::sums;
 use crate::error::AtPath;
 use crate::{StoreError, host};
 use glockworks_disk::hearsay::{Milestone, RunEnds};
@@ -21,7 +22,7 @@ const FORMAT_VERSION: u32 = 2;
 /// file at a time; both go better with many.
 const MANY_FILES: u64 = 64;
 const SMALLEST_FILE_BYTES: u64 = 64 << 20;
-/// Half of ext4's limit.
+/// In a new disk. It is half of ext4's limit.
 const LARGEST_FILE_BYTES: u64 = 8 << 40;
 const SMALLEST_LOG_BYTES: u64 = 32 << 20;
 const LARGEST_LOG_BYTES: u64 = 256 << 20;
@@ -119,13 +120,14 @@ impl Manifest {
         self.store_id as u64
     }
 
-    pub fn most_bytes(&self) -> u64 {
-        self.file_count.saturating_mul(LARGEST_FILE_BYTES)
+    /// There are as many files of sums as it takes for this much.
+    pub fn summable_bytes(&self) -> u64 {
+        self.file_count.saturating_mul(LARGEST_FILE_BYTES).next_multiple_of(sums::BYTES_PER_FILE)
     }
 
-    /// The number of files decides where each byte lives, so it stays.
+    /// The number of files decides where each byte lives, so it stays. The host may find them too long.
     pub fn grown_to(&self, size_bytes: u64) -> Result<Self, StoreError> {
-        let limit = self.most_bytes();
+        let limit = self.summable_bytes();
         if size_bytes > limit {
             Err(StoreError::TooLarge(limit))
         } else if !size_bytes.is_multiple_of(SECTOR_BYTES as u64) {

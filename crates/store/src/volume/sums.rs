@@ -25,7 +25,7 @@ const BYTES_PER_SUM_BYTE: u64 = (SECTOR_BYTES / SUM_BYTES) as u64;
 /// How much of the disk one of the host's blocks has the sums of.
 pub const BYTES_PER_PAGE: u64 = ALIGNMENT as u64 * BYTES_PER_SUM_BYTE;
 /// Which makes a file 8 TiB long, half of ext4's limit.
-const BYTES_PER_FILE: u64 = 1 << 50;
+pub const BYTES_PER_FILE: u64 = 1 << 50;
 
 pub struct Sums {
     salt: u64,
@@ -147,7 +147,7 @@ impl Sums {
 
 /// There are enough from the start for the most that the disk can grow to.
 fn shapes(directory: &Path, manifest: &Manifest) -> impl Iterator<Item = (PathBuf, u64)> {
-    (0..manifest.most_bytes().div_ceil(BYTES_PER_FILE))
+    (0..manifest.summable_bytes() / BYTES_PER_FILE)
         .map(move |index| (directory.join(format!("sums-{index:03}")), file_bytes(manifest, index)))
 }
 

@@ -41,3 +41,17 @@ fn a_crash_after_only_some_files_have_grown_leaves_the_old_size() {
         assert_eq!(rig.open().await.read(399 * MIB, 512).await.unwrap(), filled(0, 512));
     });
 }
+
+/// Its 64 files are then as long as ext4 allows.
+#[test]
+fn a_disk_grows_to_nearly_a_pebibyte_and_a_refusal_says_why() {
+    run(async {
+        let (mut rig, size) = (Rig::new(4096 * MIB), (1 << 50) - 64 * MIB);
+        rig.client().grow(size).await.unwrap();
+        rig.join(1).await.write_forced(size - MIB, filled(1, 512)).await.unwrap();
+        let refusal = rig.client().grow(2 << 50).await.unwrap_err().to_string();
+        assert!(refusal.contains("give a smaller size"), "{refusal}");
+        rig.restart();
+        assert_eq!(rig.open().await.read(size - MIB, 512).await.unwrap(), filled(1, 512));
+    });
+}
