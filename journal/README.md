@@ -213,16 +213,15 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A SAN device that has gone back by a moment is believed](bugs/device-goes-back-unnoticed.md)
 - [A read-only remount that bypasses the helper hides a loss from `syncfs`](bugs/direct-remount-hides-loss.md)
 - [A handle that outlives a fencing is not told of a loss from meanwhile](bugs/fenced-collector-misses-loss.md)
+- [A repair of one very large tree on a full volume is refused, or is unsafe to interrupt](bugs/huge-tree-repair-is-unsafe.md)
 - [A node that opens a file after another's loss is not told](bugs/later-opener-misses-loss.md)
 - [Writable pages from before `raise-level` are in no record](bugs/mapper-from-before-raise-hides-loss.md)
-- [A slightly old copy of the store can be believed, and the right disk then refused](bugs/old-copy-displaces-right-disk.md)
 - [A dead mount fails one `syncfs` for each handle](bugs/old-kernels-dead-handle.md)
 - [A page can be missed by its catch](bugs/old-kernels-miss-a-page.md)
 - [A reader's page lets a store into a hole go without room](bugs/reader-lets-store-skip-its-room.md)
-- [An old copy of the disk is believed](bugs/recent-copy-of-disk-believed.md)
-- [A large repair of a full volume is refused, or is unsafe to interrupt](bugs/repair-unsafe-to-interrupt.md)
+- [A replica of the disk that lags by a moment is believed after a crash of everything](bugs/recent-replica-of-disk-believed.md)
 - [An SMB close deletes the farm's new frame](bugs/smb-close-deletes-new-frame.md)
-- [The block store misses two kinds of double damage](bugs/store-misses-paired-rot.md)
+- [The block store misses a sector that goes back with its checksum](bugs/store-misses-paired-rot.md)
 - [A fault just after another node's large `fallocate` sets no room aside](bugs/sudden-fill-loses-store.md)
 - [A mapper with no lock is not stopped, and a partial `msync` does not tell it](bugs/tile-mapper-misses-loss.md)
 - [A sync misses a lost append if its node and the log's host die together](bugs/two-deaths-hide-lost-append.md)
@@ -237,7 +236,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 
 **Stale or wrong data**
 - [Another node's truncate or write comes between the pieces of a long write](bugs/long-write-is-split.md)
-- [After `rbd snap rollback`, nodes read old data until their next renewal](bugs/ceph-rollback-gives-old-data.md)
 - [A hot file grows after an append has given `EIO`](bugs/failed-write-is-seen-late.md)
 - [A fenced node's kernel goes by a false size](bugs/fenced-node-shows-false-size.md)
 - [`FIONREAD` on two nodes disagrees during a third's append](bugs/fionread-beside-growth.md)
@@ -253,9 +251,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [The proof on one machine can miss a reader](bugs/proof-misses-a-reader.md)
 - [The file position is wrong after appends that race](bugs/racing-append-position-is-wrong.md)
 - [A write through an `io_uring` that races a growth is in doubt](bugs/racing-ring-write-is-in-doubt.md)
-- [A tool that reconnects across a whole mount makes a damaged copy](bugs/reconnecting-copy-is-damaged.md)
 - [SMB gives an open file's old time](bugs/smb-shows-old-time.md)
-- [A hot directory in a snapshot can have times from before its last change](bugs/snapshot-has-old-directory-times.md)
 - [`FIONREAD` is old on the dead mount of a machine that was spared](bugs/spared-machine-gives-old-fionread.md)
 - [A reader that the daemon does not know sees zeros in place of an append](bugs/unknown-reader-sees-zeros.md)
 - [A new inode that the disk wipes can look deleted](bugs/wiped-young-inode-looks-deleted.md)
@@ -345,7 +341,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A write gives `ENOSPC` though it has room](bugs/full-store-refuses-allocated-space.md)
 - [Filling the volume gave other nodes `EIO` and `SIGBUS`](bugs/full-volume-gives-eio.md)
 - [NFS-Ganesha keeps a file open for a second too long](bugs/ganesha-closes-a-second-late.md)
-- [`grow` can fail past 512 TiB, with only `error 5`](bugs/grow-fails-past-512-tib.md)
 - [After a crash, `fsync` fails for a hot file whose store another node has just synced](bugs/hot-file-fails-fsync.md)
 - [An unused `O_RDWR` handle keeps a file from being cached on two nodes](bugs/idle-writer-empties-readers-caches.md)
 - [A launcher's other jobs are killed](bugs/launchers-other-jobs-are-killed.md)
@@ -366,7 +361,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A punch is said to have wiped stores that nobody made](bugs/punch-raises-false-alarm.md)
 - [`msync` has given `EIO` in races with no fault](bugs/races-fail-msync.md)
 - [After a rack is lost, calls on the survivors can fail](bugs/rack-loss-fails-calls.md)
-- [`snapshot create` fails if its command makes a read-only copy](bugs/read-only-snapshot-is-refused.md)
 - [An `exec` gives `ETXTBSY`](bugs/refused-writer-refuses-exec.md)
 - [A call in a removed directory can give another error than `ENOENT`](bugs/removed-directory-wrong-error.md)
 - [A removed inode behind `O_PATH` or a working directory gives `ESTALE`](bugs/removed-inode-gives-estale.md)
@@ -422,6 +416,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [On Ceph, fast overwrites make their node's new data wait and give `EIO`](bugs/ceph-overwriter-starves-new-data.md)
 - [Overwrites under snapshots can fill a Ceph until every OSD aborts](bugs/ceph-overwrites-kill-every-osd.md)
 - [Deleting small files makes no room under a Ceph pool's quota](bugs/ceph-quota-outlasts-deletion.md)
+- [After `rbd snap rollback`, nodes read old data until their next renewal](bugs/ceph-rollback-gives-old-data.md)
 - [`certify --server` signs the stand-in for an unknown name](bugs/certify-signs-stand-in-address.md)
 - [A call gave `EIO` as the store came back from a pause of 12 s](bugs/chmod-in-outage-gives-eio.md)
 - [A `chown` that names neither owner nor group keeps the set-id bits](bugs/chown-of-nothing-keeps-set-id.md)
@@ -529,6 +524,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A healthy node was fenced while its write gathered busy pages](bugs/gathering-pages-fences-writer.md)
 - [`getcwd` kept the path of a removed directory](bugs/getcwd-keeps-removed-path.md)
 - [`getcwd` keeps a removed or old path on a node that is fenced](bugs/getcwd-on-fenced-node.md)
+- [`grow` can fail past 512 TiB, with only `error 5`](bugs/grow-fails-past-512-tib.md)
 - [`grow` spared a dead mount's machine the fence agent](bugs/grow-spares-agent.md)
 - [`grow` wipes live files if both superblocks have gone back and the group map is damaged](bugs/grow-still-wipes-live-groups.md)
 - [`grow` wiped live groups if both superblocks had gone back](bugs/grow-wipes-live-groups.md)
@@ -633,6 +629,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Some calls gave false errors on a kernel that shows no stacks](bugs/no-stacks-give-false-errors.md)
 - [A short pause while the disk's flushes stalled got a node fenced](bugs/notice-in-a-stall-fences-node.md)
 - [A lock that outlived its close when a node was slow](bugs/ofd-lock-outlives-close.md)
+- [A slightly old copy of the store can be believed, and the right disk then refused](bugs/old-copy-displaces-right-disk.md)
 - [An old copy of an inode showed another file's data](bugs/old-inode-shows-other-file.md)
 - [On old kernels, a recall went on without waiting for writeback](bugs/old-kernel-recall-goes-on.md)
 - [Overlapping `syncfs` calls shared an error on a detached mount](bugs/old-kernels-detached-syncfs.md)
@@ -678,6 +675,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Silent nodes kept dead masters in office](bugs/rack-loss-stops-farm.md)
 - [A read after a punch gave the old bytes](bugs/read-ahead-outlives-punch.md)
 - [A read gave `EIO` beside a `chown` that had waited out a lapse](bugs/read-behind-chown-gives-eio.md)
+- [`snapshot create` fails if its command makes a read-only copy](bugs/read-only-snapshot-is-refused.md)
 - [A passing failure of reads left a node giving `ENOSPC`](bugs/read-outage-leaves-enospc.md)
 - [A passing failure of reads made a healthy node call the right disk old](bugs/read-outage-makes-disk-look-old.md)
 - [A user who could only read made other users' calls give `EIO`](bugs/reader-fails-others-calls.md)
@@ -685,6 +683,8 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A reader had another node's mapping emptied every 2 s](bugs/reader-keeps-emptying-mapping.md)
 - [A starved thread held up appends though it was in no read](bugs/reader-outside-a-read-holds-up-appends.md)
 - [A file's readers passed its host lock round for ever, and were fenced](bugs/readers-pass-host-lock-round.md)
+- [An old copy of the disk is believed](bugs/recent-copy-of-disk-believed.md)
+- [A tool that reconnects across a whole mount makes a damaged copy](bugs/reconnecting-copy-is-damaged.md)
 - [A zeroing that is refused has still extended the file](bugs/refused-zeroing-grows-file.md)
 - [Growing a restored volume brought back the groups that it had abandoned](bugs/regrown-volume-revives-groups.md)
 - [A second mount spared its machine the fence agent by joining again](bugs/rejoined-sibling-spares-agent.md)
@@ -703,6 +703,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A very large repair of a full volume went ahead though it was unsafe to interrupt](bugs/repair-outgrows-reserve.md)
 - [A repair after a crash can put removed empty folders in `lost+found`](bugs/repair-revives-deleted-file.md)
 - [Masters kept inodes from before a repair](bugs/repair-undone-by-master.md)
+- [A large repair of a full volume is refused, or is unsafe to interrupt](bugs/repair-unsafe-to-interrupt.md)
 - [`grow` brought back groups that a repair had given up after both superblocks had gone back](bugs/repaired-volume-revives-groups.md)
 - [Replay took a bad record header for the end of the journal](bugs/replay-stops-at-bad-header.md)
 - [A SAN's reservation ended when its holder was retired](bugs/reservation-ends-with-its-holder.md)
@@ -748,6 +749,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A node that was slow to open its files again gave their handles up for good](bugs/slow-reopen-breaks-handles.md)
 - [A small punch that wiped a later store](bugs/small-punch-wipes-later-store.md)
 - [An SMB flush of a lost write is never answered](bugs/smb-flush-is-never-answered.md)
+- [A hot directory in a snapshot can have times from before its last change](bugs/snapshot-has-old-directory-times.md)
 - [A hot directory in a snapshot can have another time at each mount](bugs/snapshot-has-times-from-its-future.md)
 - [`snapshot mount` reads another configuration than it was given](bugs/snapshot-mount-ignores-config-name.md)
 - [A snapshot on btrfs takes the store's reserve](bugs/snapshot-shares-stores-reserve.md)

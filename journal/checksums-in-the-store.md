@@ -56,7 +56,7 @@ Rot in the very last batch cannot be told from a torn write, so it must be mende
 | **A block of parity that the next batch overwrites** | One more block in the same write, and no room. The next batch is then the proof that this one was whole |
 
 A forced write to the host took a median of 153 to 154 µs with 4 KiB, and 146 to 162 with 8 KiB, in three alternated pairs of 1,500 on a busy VM. The store itself was not timed again.
-A start tries the parity on each block in turn, and the records' checksums decide. So a torn batch may be made whole too, which is harmless. [Two bad blocks still pass for a tear](bugs/store-misses-paired-rot.md).
+A start tries the parity on each block in turn, and the records' checksums decide. So a torn batch may be made whole too, which is harmless. Two bad blocks still passed for a tear, so [the second write was added after all](bugs/store-misses-paired-rot.md#the-part-that-is-fixed).
 
 ## What reads metadata
 

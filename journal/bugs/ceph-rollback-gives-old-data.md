@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "wrong-data"
-issue = "**After `rbd snap rollback`, nodes read old data until their next renewal.**"
-no_test_yet = "It needs a rollback just after a renewal, and a read of a page that is not cached."
+status = "fixed"
 +++
 
 # After `rbd snap rollback`, nodes read old data until their next renewal
@@ -11,9 +8,23 @@ no_test_yet = "It needs a rollback just after a renewal, and a read of a page th
 
 Nodes read old data until their next renewal.
 
-An independent reader of the journal and the documents found that it had no entry. It is told in [docs/ceph.md](../../docs/ceph.md).
-It takes a disk that lies. The promises: P3, P83; P224 allows it.
+An independent reader of the journal and the documents found that it had no entry.
+It takes a disk that lies. The promises: P3, P83.
 
-## What is left to try
+## The cause
 
-Check after each read, as on a SAN: drop `Hindsight::only_at_renewals` in `crates/cli/src/wiring.rs`.
+A node looked for its last renewal only before the next one. The check after each read, which a SAN has, had been turned off for Ceph to save its cost.
+
+## The fix
+
+Ceph has that check too, and the switch is gone. Ceph rolls an image back from its first object on, so the leases go back before any file does.
+
+## The cost
+
+By reading, each read from Ceph takes a second round trip, for two sectors. So it also waits while the OSD that has those is away, as the lease does. It was not measured.
+
+A rollback that falls between a renewal's check and its write, or whose first objects lag behind a file's, is [a device that goes back unnoticed](device-goes-back-unnoticed.md).
+
+## The test
+
+[`ceph-rollback-gives-old-data`](../../tests/bugs/wrong/ceph-rollback-gives-old-data.py) showed it in its one run before the fix.

@@ -34,9 +34,17 @@ and each read from the device checks all the marks. That is about 70 lines.
 | It goes back while the writer still has the lock | Old data in 5 of 5 | Old data in 5 of 5 |
 
 In the second case the mark is written on the old copy, and vouches for nothing. A mark after every commit, read back before the next, would close that. It would still miss a writer that crashes after its `fsync`,
-unless each `fsync` also waited for a master, and [then a crash of everything](recent-copy-of-disk-believed.md). By reading, the trial already cost a write for each demote, a message to every member from every master, and a sector for each writer after every read.
+unless each `fsync` also waited for a master, and [then a crash of everything](recent-replica-of-disk-believed.md). By reading, the trial already cost a write for each demote, a message to every member from every master, and a sector for each writer after every read.
 
-So this stays as a limit. The device has dropped writes that it confirmed, and it can do so just after any check.
+## Why no check can end it
+
+Let a node's `fsync` return, the device drop that one commit, and the node crash. Compare that with a crash just before the commit. The device is the same in both, and in the second the others must replay the journal and go on.
+So they can be told apart only if each `fsync` waits until another machine knows of it. If that is a master, the same holds for a crash of both. It ends only with [a durable write elsewhere for each sync](recent-replica-of-disk-believed.md#why-no-fix-is-possible).
+
+While the writer lives, no mark helps either. A device can go back to just after any mark, and lose only what follows, so only reading each block again can show it. That takes [a checksum for each block of data](silent-damage-is-believed.md), kept off the device.
+
+The block store has marks that cost no write, since it numbers its runs, and [they do go with each lock](old-copy-displaces-right-disk.md).
+Ceph is checked as a SAN is, so [a rollback](ceph-rollback-gives-old-data.md) that falls between a renewal's check and its write is covered by that write. The ledger's serial exposes it within 5 s, if it goes back further than that.
 
 ## The test
 

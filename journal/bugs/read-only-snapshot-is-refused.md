@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**`snapshot create` fails if its `create` command makes a read-only copy**, as `btrfs subvolume snapshot -r` does. Make a writable one, as the manual does."
-no_test_yet = "It needs `snapshot-shares-stores-reserve` with a subvolume, and `-r` in the command."
+status = "fixed"
 +++
 
 # `snapshot create` fails if its command makes a read-only copy
@@ -14,8 +11,19 @@ It came with [the fix for a shared reserve](snapshot-shares-stores-reserve.md).
 
 ## The cause
 
-The copy's reserve is removed (`crates/cli/src/snapshot/folders.rs`), and any error in that fails the command.
+The copy's reserve was removed (`crates/cli/src/snapshot/folders.rs`), and any error in that failed the command.
 
-## What is left to try
+## The fix
 
-Have the store make its reserve anew after each snapshot. That would also cure snapshots of earlier releases, which still share it.
+The store no longer counts on that removal. About once a second it asks its host whether the reserve's first blocks are shared, and if so it drops the reserve and takes another (`Reserve::refill`).
+That also covers snapshots of earlier releases, and those that an operator takes by other means. The command still removes the copy's reserve if it can, since that only takes room.
+
+Emptying the reserve before the copy was considered. A plain `cp` could then have used that room up.
+
+## The cost
+
+A read-only snapshot keeps a reserve's worth of the host until it is deleted. If the host has no room for a second reserve, the store has less of one until it does.
+
+## The test
+
+[`read-only-snapshot-is-refused`](../../tests/bugs/answers/read-only-snapshot-is-refused.py) showed it before the fix.

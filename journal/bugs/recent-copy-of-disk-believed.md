@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**An old copy of the disk is believed** if all processes crash at once and the copy is under 5 s older, or, rarely, is from the moments in which over 256 nodes left together. Keep copies where the store cannot be started on them by mistake."
-races = ["recent-copy-of-disk-believed"]
+status = "fixed"
 +++
 
 # An old copy of the disk is believed
@@ -32,12 +29,21 @@ It needs nothing new in the view. The first draft asked only that the newest mar
 
 A second reader tried to make it refuse a good disk, in 137 rounds that each stopped four nodes. Within 0.4 s the store, the servers or everything lost power, or afterwards etcd was emptied or put back to an earlier round. None was refused.
 
+## The fix
+
+The argument above overlooked that a copy of the store's folder is made of other files. The store records its log's inode number and time of birth (`store::provenance`).
+If they have changed, and the folder has keys, it was copied while in use. No node then joins a view that still has members, until somebody has had a key on the copy: a node that outlived the store and has checked it, a repair, an adoption or a new era.
+
+## The cost
+
+If a folder is moved to another disk after a crash of everything, nodes wait, and their log says to remove the file `provenance`. A host whose inode numbers do not last would have that after each such crash.
+
 ## What is left
 
-The crash, for which no fix keeps the other promises. And, by reading, a copy from a stop of over 256 nodes is still believed if one of them crashed in it, or if the view has changed over 256 times since the copy's newest record.
+[A replica that keeps the files' identity, or a device](recent-replica-of-disk-believed.md).
 
 ## The test
 
-[`recent-copy-of-disk-believed`](../../tests/bugs/lost/recent-copy-of-disk-believed.py) is expected to fail.
+[`recent-copy-of-disk-believed`](../../tests/bugs/lost/recent-copy-of-disk-believed.py) was expected to fail, and passes unchanged.
 
-What was kept is tested by `a_copy_of_the_disk_that_has_the_last_serial_but_lacks_a_leave_is_refused`, in `crates/cluster/tests/processes/leaving.rs`. It builds that ledger with two members, and not with 257.
+The rule about vacant slots is tested by `a_copy_of_the_disk_that_has_the_last_serial_but_lacks_a_leave_is_refused`, in `crates/cluster/tests/processes/leaving.rs`. It builds that ledger with two members, and not with 257.

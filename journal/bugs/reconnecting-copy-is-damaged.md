@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "wrong-data"
-issue = "**A copy of the block store's disk is damaged, with no error, if the tool reconnects by itself and the volume was mounted and unmounted in between.** Leave reconnecting off, as `nbdcopy` and `qemu-img` do by default."
-stories = ["a_reader_that_reconnects_after_a_whole_mount_is_refused"]
+status = "fixed"
 +++
 
 # A tool that reconnects across a whole mount makes a damaged copy
@@ -15,7 +12,19 @@ A standard NBD client reads part of the disk, and loses its connection. A node m
 
 The store [refuses a reader once the disk has changed under its connection](live-image-is-damaged.md). NBD gives a client no identity, so one that comes back sends the same bytes as a new one, which must be served.
 
-## The options
+## The fix
+
+They do differ in one thing: a new copy begins at the disk's first byte, and a resumed one does not. The store notes each standard reader that has not said goodbye (`store::copiers`).
+Once the disk has changed since such a reader came, a new connection is served only if its first read is of the start. A connection's first read is answered before its second is looked at, so a tool that has any of the disk has the start.
+
+The file `unfinished-copy` carries that over a restart, after which the disk is taken to have changed.
+
+## The cost
+
+After a copy that was killed or refused, a tool that first reads elsewhere, such as `qemu-io`, gets `EPERM` until that file is removed. The store's log says so. `nbdcopy` and `qemu-img` go on working.
+A tool that hangs up cleanly between pieces, or reads the start again at each connection, cannot be told from several tools.
+
+## The other options
 
 | Option | Why not |
 |---|---|
@@ -26,4 +35,4 @@ The store [refuses a reader once the disk has changed under its connection](live
 
 ## The test
 
-It is in `crates/store/tests/store/standard_tools.rs`, and is expected to fail.
+`a_reader_that_reconnects_after_a_whole_mount_is_refused`, in `crates/store/tests/store/standard_tools.rs`, was expected to fail. It passes, and now also restarts the store.

@@ -19,7 +19,7 @@ It is refused with nothing written, and says to copy the disk and add `--risk-in
 The refusal comes before `--json` prints its plan, so that needs `--risk-interruption` too, which changes nothing without `--yes`.
 If the names for `/lost+found` need more blocks than the reserve and the lost directories have, the repair is refused too, and says to delete some files first.
 
-The trees could be replaced in several passes, each of which frees room for the next. That was not built: it is a second way to write a repair, for a case that a copy of the disk already makes safe.
+The trees [now go in several passes](repair-unsafe-to-interrupt.md), so the refusal is nearly always for one very large tree.
 
 ## The test
 

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "wrong-data"
-issue = "**A hot directory's times in a snapshot can be a second or two older than its last change.** Compare names, and not only times."
-no_test_yet = "It needs `snapshot-has-times-from-its-future` to compare the directory's times with its newest file's."
+status = "fixed"
 +++
 
 # A hot directory in a snapshot can have times from before its last change
@@ -14,8 +11,17 @@ It is what [the fix for changing times](snapshot-has-times-from-its-future.md) h
 
 ## The cause
 
-An intent that the times do not yet account for moves them on by only a nanosecond.
+An intent that the times did not yet account for moved them on by only a nanosecond.
 
-## What is left to try
+## The fix
 
-Record the time in each intent.
+It moves them to the time at which the snapshot was taken, as `snapshot list` gives it, or on by a nanosecond if they are there already. That is the same at every mount and in any order, and no change in the snapshot is later.
+Recording a time in each intent would have needed a new format.
+
+## The cost
+
+Such a directory's times can be later than its last change, by as long as the snapshot took and a second or two. A backup that goes by a time then looks into it once too often.
+
+## The test
+
+[`snapshot-has-old-directory-times`](../../tests/bugs/wrong/snapshot-has-old-directory-times.py). It was a race.

@@ -19,9 +19,7 @@ Each mount of a snapshot takes in the intents that the copy holds. For one whose
 ## The fix
 
 In a snapshot, each intent that the directory's times do not yet account for moves them on by one nanosecond. So they still change with the names, and depend on neither the clock nor any order.
-They can be a second or two older than the directory's last change.
-
-Still open: [a hot directory in a snapshot can have times from before its last change](snapshot-has-old-directory-times.md).
+That left them [up to two seconds too old](snapshot-has-old-directory-times.md), so they now move at least to the snapshot's own time.
 
 ## The test
 

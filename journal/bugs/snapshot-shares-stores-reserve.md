@@ -29,9 +29,7 @@ XFS shares no unwritten blocks. But it has the bug too once the folder has been 
 
 ## The cost
 
-None. A snapshot of an earlier release shares it until that is deleted.
-
-Still open: [`snapshot create` fails if its command makes a read-only copy](read-only-snapshot-is-refused.md).
+That [failed for a read-only copy](read-only-snapshot-is-refused.md), so the store now also replaces a reserve that is shared.
 
 ## The test
 
