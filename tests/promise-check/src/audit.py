@@ -30,7 +30,7 @@ def make_plan(a):
     for g in groups:
         g["user"] = r.random() < .3 and g["kind"] not in ("rights", "lists", "sweep", "handles", "heirs")
     size = "1T" if "fill_store" in (a.faults or "") else r.choice(["1G", "1G", "1G" if "fill" in (a.faults or "") else "1T"])
-    size = "2G" if a.ceph else "16G" if {"streams", "sweep"} & {*mix} else size
+    size = "2G" if a.ceph else "16G" if a.tight or {"streams", "sweep"} & {*mix} else size
     [g.update(period=1000) for g in groups if g["kind"] == "holders"]
     [g.update(period=8) for g in groups if g["kind"] == "streams"]
     return dict(size=size, small_store=size == "1T" and ("fill_store" in (a.faults or "") or r.random() < .5) and not a.disk, trace=r.random() < .6, etcds=r.choice([1, 1, 1, 3]),
@@ -43,7 +43,7 @@ class Run:
     def __init__(s, a):
         s.a, s.plan, s.dir, s.r = a, make_plan(a), a.folder, random.Random(f"faults/{a.seed}")
         s.c, s.procs, s.cid, s.tables = f"{s.dir}/cluster", {}, 0, itertools.count(1)
-        s.facts = dict(episodes=[], losses=[], trouble=[], ended={}, notes=[], deaths=[], kills=[], pids={}, snapshots=[], unmounts=[], members=[], spots=[], wall=time.time() - now())
+        s.facts = dict(episodes=[], losses=[], trouble=[], ended={}, notes=[], deaths=[], kills=[], pids={}, snapshots=[], unmounts=[], members=[], sweeps=[], spots=[], wall=time.time() - now())
         s.plan.update(record=f"{s.dir}/record", stop=f"{s.dir}/stop",
                       mounts=[f"{s.c}/local" if a.binary == "local" else f"{s.c}/mnt/{i}" for i in range(s.plan["nodes"])])
         s.config, s.current = s.c, dict(kinds=[], victims=[], what=[], single=True, chaos=False)  # for commands, and the latest episode
@@ -628,6 +628,7 @@ class Run:
             if any(g["kind"] == "handles" for g in p["groups"]):
                 os.setxattr(f"{top}/w/h{i}", "system.posix_acl_default", clients.Handles.DEFAULT)
         os.umask(mask)
+        s.a.tight and sp.run(["fallocate", "-l", str(shutil.disk_usage(top).free - (3 << 29)), f"{top}/w/ballast"], check=True)
         sp.run(["sync", top, f"{top}/w", *(f"{top}/w/h{i}" for i in range(clients.SHARED))], check=True)
         s.a.disk and sp.run(["sync", "-f", s.a.disk])
         p["start"], p["end"] = now(), now() + s.a.seconds + 300
@@ -674,6 +675,8 @@ class Run:
                 if found := re.search(r": (joined|fencing a dead member|fencing step done|fencing done) (node=.*)", line):
                     t = datetime.datetime.fromisoformat(line[:26] + "+00:00").timestamp() - s.facts["wall"]
                     s.facts["members"].append(dict(x.split("=", 1) for x in shlex.split(found[2])) | dict(t=t, event=found[1]))
+                if "the disk holds nothing from earlier eras" in line:
+                    s.facts["sweeps"].append(datetime.datetime.fromisoformat(line[:26] + "+00:00").timestamp() - s.facts["wall"])
                 if "killed a program" in line:
                     t = datetime.datetime.fromisoformat(line[:26] + "+00:00").timestamp() - s.facts["wall"]
                     s.facts["kills"].append([int(name[5:-4]), t, int(re.search(r"process=(\d+)", line)[1]), line.split("killed a program: ")[1].strip()])
@@ -726,6 +729,7 @@ if __name__ == "__main__":
         ap.add_argument("--disk", help="keep the cluster here, and wait for a real power cut; after it, run again with the same $WORK")
         ap.add_argument("--ceph", action="store_true")
         ap.add_argument("--far", action="store_true", help="the store is 8 ms away, so that the shared cache is used")
+        ap.add_argument("--tight", action="store_true", help="a tenth of the volume is free, so that each fault on a hole takes its room at once")
         ap.add_argument("--agent", action="store_true", help="nodes are mounted by the helper, on machines whose power a mock fence agent cuts")
         ap.add_argument("--device", type=int, choices=[512, 4096], help="as --agent, on loop devices with sectors of this size")
         a = ap.parse_args()

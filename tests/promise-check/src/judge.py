@@ -71,7 +71,7 @@ class Judge:
         j.record, j.f = record, json.load(open(f"{record}/facts.json"))
         j.plan, j.episodes, j.zero = j.f["plan"], j.f["episodes"], j.f["plan"]["start"]
         j.found, j.count = collections.defaultdict(list), collections.Counter()
-        j.clients = []
+        j.clients, j.alarms = [], []
         for name in os.listdir(record):
             if name[0] == "c":
                 (cid, node), lines, calls = map(int, name[1:].split(".n")), [x for x in open(f"{record}/{name}") if x[-1] == "\n"], []
@@ -136,6 +136,10 @@ class Judge:
             calls, text = by_cid.get(j.f["pids"].get(str(pid))), f"c{j.f['pids'].get(str(pid))} by node-{node} at {t - j.zero:.3f}: {why}"
             if any(e.get("twice") == node and e["start"] < t < e["end"] and not any(e["start"] <= at <= e["end"] for at, *_ in j.losses[node]) for e in j.episodes):
                 j.flag("a new mount kills a holder on the detached one", text)
+            elif calls and "stores" in why and not any(what == "fenced" and began < t < at + 3 for at, began, what in j.losses[node]) and \
+                    any(x.op in ("mswap", "mload") for *_, some in j.dead_writers(calls[-1]) for x in some) and \
+                    any(x.op == "lockend" and x.node == node and x.t0 < t for x in j.keys[calls[-1].key]):
+                j.flag("a mapper of a locked file is killed for another node's death", text)
             elif not calls or calls[0].node != node or not any(began < t < max([at] + [e["end"] for e in j.episodes if e["start"] == began]) + 3 for at, began, _ in j.losses[node]):
                 j.flag("a kill of a stranger, or outside a fault", text)
             elif "lock" in why:
@@ -304,6 +308,8 @@ class Judge:
                         pass
                     elif o.op in SYNCS and lost and told[(once := (o.cid, o.op == "syncfs" or o.key, lost[-1]))] < 2:
                         told[once] += 1  # a loss is reported once through a handle and once to a thread, however late
+                    elif o.err == "EIO" and (o.op in ("fsync", "msync") or "sync" in o.args) and j.dead_writers(o):
+                        j.alarms.append((o, where))
                     elif o.err == "EIO" and (o.op in SYNCS or "sync" in o.args) and any(e.get("twice") == o.node and e["start"] < o.since for e in j.episodes):
                         j.flag("a new mount reports a loss of the detached one's changes", where)
                     elif o.err == "EIO" and (o.op in ("fsync", "msync", "close") or "sync" in o.args) and j.raced(o, "fallocate"):
@@ -339,6 +345,27 @@ class Judge:
                     fenced = any(what == "fenced" and began < o.t1 and o.t0 < t + 10 for t, began, what in j.losses[o.node])
                     j.flag(f"{j.detached(o)}impossible error: {o.op} {o.err} ({'its node was fenced' if fenced else 'fault' if es else 'no fault'})", where)
 
+    def dead_writers(j, o: Call) -> list[tuple[int, float, list[Call]]]:
+        """Each death before the end of this sync, with the calls by which that node had changed the file, or got a writable page of it."""
+        def writes(x: Call) -> bool:
+            return x.op in ("write", "append", "truncate", "fallocate", "mswap", "dirty", "fill", "put") or x.op == "mload" and "rw" in x.args
+        deaths = [(node, began, [x for x in j.keys[o.key] if x.node == node and x.t0 < t + 1 and writes(x) and (x.op in ("mswap", "mload", "dirty") or x.t1 > began - WINDOW)])
+                  for node, losses in j.losses.items() for t, began, what in losses if node != o.node and began < o.t1 and what != "outage"]
+        return [death for death in deaths if death[2]]
+
+    def others_losses(j) -> None:
+        """A sync may fail once through each handle for each other node that may have lost changes to its file. Call once those are marked."""
+        told: collections.Counter[tuple[int, str, object]] = collections.Counter()
+        for o, where in j.alarms:
+            deaths = j.dead_writers(o)
+            told[handle := (o.cid, o.key, o.args[-1])] += 1
+            if told[handle] > len(deaths):
+                j.flag("a loss is reported twice through one handle", where)
+            elif any(x.loss for *_, calls in deaths for x in calls):
+                j.count["losses of another node"] += 1
+            else:
+                j.flag("a survivor's fsync fails though the dead writer lost nothing", where)
+
     def fencings(j) -> None:
         """Each must take its steps in order. With an agent, its machine must have lost its power, or joined again, before the replay."""
         log = sorted(j.f["members"], key=lambda x: x["t"])
@@ -346,7 +373,7 @@ class Judge:
             j.ops.add("fencing")
             own = [x for x in log if x["member"] == done["member"] and x["t"] <= done["t"]]
             steps = [x.get("step", x["event"]) for x in own]
-            if [x for x in steps if x in ("preempt", "replay")][-2:] != ["preempt", "replay"] or steps[-4:-1] != ["lease", "replay", "free"]:
+            if [x for x in steps if x in ("preempt", "replay")][-2:] != ["preempt", "replay"] or [x for x in steps if x != "proof"][-4:-1] != ["lease", "replay", "free"]:  # a farewell needs no other proof
                 j.flag("a fencing skips a step", f"{done}: {steps}")
             if {"by", "cause", "preempt_ms", "lease_ms", "replay_ms"} - {*done}:
                 j.flag("a fencing is not logged in full", str(done))
@@ -366,6 +393,7 @@ class Judge:
             events += [json.loads(x) | dict(who=name) for x in open(f"{j.record}/trace/{name}") if x.endswith("}\n")]
         if "device" in j.plan.get("farm", []):  # no trace has a device's fences, so the log must do
             events += [dict(ns=x["t"] * 1e9, event="fence", incarnation=int(x["member"])) for x in j.f["members"] if x.get("step") == "preempt"]
+            events += [dict(ns=t * 1e9, event="fence", incarnation=int(x["member"])) for t in j.f.get("sweeps", []) for x in j.f["members"] if x["event"] == "joined" and x["t"] < t]
         for x in sorted(events, key=lambda x: x["ns"]):
             if x["event"] == "fence":
                 gone.add(x["incarnation"])
@@ -930,7 +958,7 @@ class Judge:
         os.path.exists(f"{j.record}/trace") and j.trace()
         for key, calls in j.keys.items():
             key == "-" or getattr(j, key.split(".")[0])(key, calls)
-        j.deaths(), j.fencings()
+        j.deaths(), j.fencings(), j.others_losses()
         j.ops |= {*j.plan.get("farm", []), *j.f["spots"]}
         with open(f"{j.record}/../violations.txt", "w") as out:
             print({k: v for k, v in j.plan.items() if k in ("seed", "nodes", "size", "policy", "memory", "faults")}, file=out)

@@ -1,6 +1,7 @@
 """Ties verdicts to the numbered promises of docs/numbered-promises.md."""
 import re
 from spots import SPOTS
+from trials import TRIALS
 
 NODE = "power_off power_off_all umount_fencer storm kill_node kill_three kill_all kill_node_and_store fence freeze pause_node cut_node cut_disk cut_masters new_era kill_two kill_node_and_master lost_on_bridge"
 CUT, ANY = "freeze pause_node cut_node cut_disk cut_masters node_gone node_stuck", "connect"
@@ -43,6 +44,7 @@ PROMISES = {
     140: ("a read-only mount", "agent", "remount"), 260: ("holders of lost locks die", "holders", NODE), 264: ("proof spares a machine", "agent", "fence kill_node"), 267: ("what the agent is told", "agent", "power_off freeze kill_three"),
     269: ("a failed agent is tried again", "agent", "failing_agent"), 352: ("each fencing is logged", "fencing", "")}
 PROMISES |= {number: (check.__name__.replace("_", " "), f"spot{number}", "") for number, check in SPOTS.items()}
+PROMISES |= {number: (trial.__name__.replace("_", " "), f"trial{number}", "") for number, trial in TRIALS.items()}
 
 # These are about one kind of fault. An error, a long wait or a fencing that the fault does not excuse breaks them too.
 ABOUT_A_FAULT, SERVICE = [17, 46, 49, 50, 51, 52, 53, 63, 64, 70, 74, 76, 78, 79, 80, 82, 84, 85, 86, 87, 88, 104, 112, 115, 139, 171, 220, 269], \
@@ -54,30 +56,27 @@ LOST = [2, 3, 6, 16, 38, 40, 41, 42, 45, 48, 255]  # The judge cannot tell which
 BREAKS = [
     ("^harness", [], "the recorder failed"),
     ("through /proc/PID/mem", [3, 25], "late-store-is-merged-late"),
+    ("though the dead writer lost nothing", [17, 19], "dead-mapper-fails-others-sync"),
+    ("killed for another node's death", [17, 19, 262], "crash-kills-other-nodes-mappers"),
+    ("an append that several deaths lost", [38, 48], "two-deaths-hide-lost-append"),
     ("^a sync fails after a pinned", [14, 19], "overwritten-late-store-gives-eio"),
     ("^a sync fails after a punch", [19, 25, 37], "punch-beside-faults-gives-ebusy"),
     ("FIONREAD", [19, 37], "fionread-beside-truncate or -growth"),
     ("^locks on a directory: two", [30], "directory-lock-two-holders"),
     ("^ETXTBSY: refused because", [34, 37], "refused-writer-refuses-exec"),
     ("undertaker killed too", [13, 49], "killed-node-leaves-unkillable-programs"),
-    ("its undertaker were killed", [3, 6, 49], "no-fence-agent"),
-    ("frozen machine woke", [3, 6], "no-fence-agent"),
     ("^EAGAIN through an io_uring", [19, 37], "racing-ring-write-is-in-doubt"),
     ("^a punch gives EBUSY", [19, 37, 275], "punch-beside-faults-gives-ebusy"),
     ("^a zeroing gives EBUSY", [19, 37, 275], "zeroing-beside-truncate-gives-ebusy"),
-    ("^a ring's append gives EAGAIN after", [19, 60], "lapse-fails-ring-append"),
-    ("^an append leaves the position at 2", [19, 45], "lapse-throws-position-to-far-end"),
     ("^the handle of a directory.*after 3 s, beside a rename", [162], "pause-makes-directorys-handle-stale"),
-    ("^the handle of a directory.*at once, beside a rename", [162], "moving-directorys-handle-is-stale"),
-    ("^impossible error: inherited E(NOENT|STALE) .its node was fenced", [19, 27], "freed-directorys-descriptor-gives-estale"),
     ("^healthy node fenced, as faults overlapped", [73], "overlapping-faults-fence-nodes"),
-    ("^a handle is stale where any other call would give EIO", [45, 162], "outage-makes-handle-stale"),
-    ("^(10 s|error on a healthy).*[(]umount_without_etcd", [84, 112], "unmount-without-etcd-fails-rmdir"),
-    ("^a new mount kills", [139, 262], "new-mount-kills-live-holders"),
-    ("^a new mount reports", [37, 139], "new-mount-raises-false-alarm"),
     ("^a handle is stale on a dead mount", [49, 162], "dead-mount-makes-handle-stale"),
 ] + [(pattern, numbers, None) for pattern, numbers in [
-    *((f"^the spot check of P{number} ", [number]) for number in SPOTS),
+    *((f"^the spot check of P{number} ", [number]) for number in SPOTS), *((f"^the trial of P{number} ", [number]) for number in TRIALS),
+    ("its undertaker were killed", [3, 6, 49]), ("frozen machine woke", [3, 6]), ("^a ring's append gives EAGAIN after", [19, 60]), ("^an append leaves the position at 2", [19, 45]),
+    ("^the handle of a directory.*at once, beside a rename", [162]), ("^impossible error: inherited E(NOENT|STALE) .its node was fenced", [19, 27]), ("^a handle is stale where any other call would give EIO", [45, 162]),
+    ("^(10 s|error on a healthy).*[(]umount_without_etcd", [84, 112]), ("^a new mount kills", [139, 262]), ("^a new mount reports", [37, 139]),
+    ("misses another node's loss", [38, 48]), ("reported twice", [19, 48]),
     ("^a fencing skips", [69]), ("^a fencing is not logged", [352]), ("^locks leave a machine", [5, 71, 132]), ("^a healthy machine loses", [73]),
     ("could bring proof", [264]), ("^the agent is told", [267]), ("^(re)?mount fails", [111]), ("^umount (fails|returns)", [112]), ("^umount -|^a detached node", [139]),
     ("^a read-only mount", [140]), ("is not started again", [138]), ("^a holder outlives", [30, 260]),
