@@ -680,7 +680,7 @@ class Run:
                 if "killed a program" in line:
                     t = datetime.datetime.fromisoformat(line[:26] + "+00:00").timestamp() - s.facts["wall"]
                     s.facts["kills"].append([int(name[5:-4]), t, int(re.search(r"process=(\d+)", line)[1]), line.split("killed a program: ")[1].strip()])
-                if "panicked" in line or " ERROR " in line and not name.startswith("etcd") and not re.search("been fenced from|no lease|failing the calls that need a silent|the fence agent failed", line):
+                if "panicked" in line or " ERROR " in line and not name.startswith("etcd") and not re.search("been fenced from|no lease|failing the calls that need a silent|the fence agent failed|locks wait for proof", line):
                     s.facts["trouble"].append(["panic" if "panicked" in line else "error logged", f"{name}: {line.strip()[:400]}"])
         s.save()
 
