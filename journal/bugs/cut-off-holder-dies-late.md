@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "two-holders"
-issue = "**With no fence agent, a program on a paused or cut-off node can run for some 20 s after another has got its file lock.** It cannot change the volume meanwhile. Configure an agent if locks guard anything else."
-no_test_yet = "`holder-outlives-absent-node` allows the holder 45 s. A test would look for it as soon as the other node has the lock."
+status = "fixed"
 +++
 
 # A lock moves some 20 s before its holder on a cut-off node is killed

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "two-holders"
-issue = "**A change from a write lock to a read lock that gives an error may have taken effect**, so other nodes can lock the range for reading. After such an error, take the write lock again."
-no_test_yet = "It needs an outage that begins between the master's grant and the reply, as in `failed-wait-keeps-lock`."
+status = "fixed"
 +++
 
 # A failed change from a write lock to a read lock can take effect

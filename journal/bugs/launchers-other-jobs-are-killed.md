@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**A launcher's later jobs are killed with the one to which it handed a `flock`**, when their node is fenced, crashes or is stopped, though the launcher had closed its descriptor. Take the lock in the job."
-scripts = ["launchers-other-jobs-are-killed"]
+status = "fixed"
 +++
 
 # A launcher's other jobs are killed

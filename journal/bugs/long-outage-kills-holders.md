@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**If the disk and all masters are away for 25 s, every program that holds a file lock is killed**, though nobody is fenced. End such jobs before you stop the servers."
-no_test_yet = "It needs a lock's holder, and a pause of the store and every master for 30 s."
+status = "fixed"
 +++
 
 # An outage of every server kills programs whose locks were never lost

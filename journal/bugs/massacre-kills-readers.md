@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**A process that holds no lock is killed with those that lose a `flock` or an open file description's lock,** if it has that file open in the same mode, is of the same user or the lock was root's, and the daemon, the supervisor and the undertaker were all killed. Open a lock file in another mode to read it."
-scripts = ["massacre-kills-readers"]
+status = "fixed"
 +++
 
 # A reader is killed with a lock's holders, after all of its node's processes were

@@ -30,6 +30,11 @@ def was_killed(process, reason):
     return bool(lines) and until(lambda: is_dead(process), 10) is None
 
 
+def cut_off(node):
+    address = open(f"{DIR}/run/{node}.ip").read().strip()
+    for side in "-s", "-d": subprocess.run(["iptables", "-A", "INPUT", side, address, "-j", "DROP"], check=True)
+
+
 def lose_locks(fault="fence", meanwhile=lambda: None, processes=()):
     """Returns once the first node serves calls again. A `massacre` needs that node's `processes`."""
     joins, removals, daemon = len(logged("joined", "node-0")), len(logged("fencing done")), pid("node-0")

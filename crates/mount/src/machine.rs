@@ -191,6 +191,11 @@ pub trait Worker {
     /// Empty if it cannot be had.
     fn family_tree(&self) -> Blocking<'_, Tree>;
 
+    /// False only if the lock's taker is seen not to have its description. Any program can block this.
+    fn may_taker_hold(&self, _lock: Stake) -> Blocking<'_, bool> {
+        Box::pin(async { true })
+    }
+
     /// Kills the programs that have lost one of these.
     fn kill_losers(&self, stakes: Vec<Stake>, earlier: Tree) -> Blocking<'_, Barred>;
 

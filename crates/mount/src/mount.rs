@@ -34,7 +34,7 @@ use crate::old_kernels::syncers;
 use crate::requirements::{self, Fit, Unfit};
 use crate::service::{Ended, Membership, Service};
 use crate::session::identify;
-use crate::supervisor::{self, Board, Link};
+use crate::supervisor::{self, Board, Link, Word};
 use crate::{MountError, Restrictions};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(20);
@@ -218,8 +218,12 @@ impl Mount {
         let ended = self.service.serve(filesystem, membership, stop, detach).await?;
         // The supervisor's purge has done nothing if the mount was aborted first.
         self.device.look_for_cut();
-        if ended == Ended::Fenced && !self.service.are_old_holders_dead() {
-            self.leftovers.note_living_holders();
+        if ended == Ended::Fenced {
+            let proof = &self.leftovers.proof;
+            proof.get(Word::Member).inspect(|&member| proof.note_clean(member));
+            if !self.service.are_old_holders_dead() {
+                self.leftovers.note_living_holders();
+            }
         }
         Ok(ended)
     }

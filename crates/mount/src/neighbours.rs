@@ -1,6 +1,6 @@
 //! Asking the other mounts on this machine for proof, through their [`Proof`] files.
 //!
-//! This is what `glockworks up` has in place of a fence agent. It needs no network, and kills nothing.
+//! This is what `glockworks up` has in place of a fence agent. It needs no network, and kills no node.
 
 use std::ffi::OsStr;
 use std::fs::{DirBuilder, File};
@@ -17,6 +17,7 @@ use rustix::fs::{Dir, Mode, OFlags, openat};
 use rustix::io::Errno;
 
 use crate::durability::exposure::path_of;
+use crate::handles::locked_files::LockedFiles;
 use crate::linux::procfs::{self, Unseen};
 use crate::linux::regions::Region;
 use crate::linux::{abort_switch, blocking};
@@ -103,7 +104,7 @@ impl LocalMounts {
             |it: Tenancy| it.connection == connection && it.mounted_at > mounted_at;
         abort_switch::open(connection).is_err_and(|it| it.kind() == io::ErrorKind::NotFound)
             || self.has_proof(|it| it.tenancy().is_some_and(has_its_number)).unwrap_or(false)
-            || (*is_in_sight && proof.is_given_up() && !may_have_readers(connection))
+            || (*is_in_sight && proof.is_given_up() && !may_have_users(connection))
     }
 
     fn list(self) -> io::Result<Vec<Neighbour>> {
@@ -169,21 +170,25 @@ fn open_folder() -> io::Result<File> {
     File::open(folder)
 }
 
-/// Whether a program may have a file of the mount mapped, or open for reading.
-fn may_have_readers(connection: u64) -> bool {
-    let may_read = |thread| reads(thread, connection).unwrap_or_else(|it| it != Unseen::Ended);
+/// Whether a program may have a file of the mount mapped, or open for reading, or may hold a lock there.
+fn may_have_users(connection: u64) -> bool {
+    let mut harmless = libc::O_PATH | libc::O_DIRECTORY;
+    if !LockedFiles::may_list_any(connection) {
+        harmless |= libc::O_WRONLY;
+    }
+    let may_use = |it| uses(it, connection, harmless).unwrap_or_else(|it| it != Unseen::Ended);
     // A main thread that has ended shows no files.
     let threads = |process| [process].into_iter().chain(procfs::threads_of(process).pop());
-    procfs::processes().map_or(true, |all| all.into_iter().flat_map(threads).any(may_read))
+    procfs::processes().map_or(true, |all| all.into_iter().flat_map(threads).any(may_use))
 }
 
-fn reads(thread: u32, connection: u64) -> Result<bool, Unseen> {
+fn uses(thread: u32, connection: u64, harmless_flags: i32) -> Result<bool, Unseen> {
     let is_on_it = |&it: &u32| procfs::device_behind(thread, it).is_ok_and(|it| it == connection);
     for descriptor in procfs::descriptors_of(thread).into_iter().filter(is_on_it) {
         let about = procfs::read_about_thread(thread, &format!("fdinfo/{descriptor}"));
         let flags =
             about.ok().and_then(|it| i32::from_str_radix(procfs::field_of(&it, "flags:")?, 8).ok());
-        if flags.is_none_or(|it| it & (libc::O_WRONLY | libc::O_PATH | libc::O_DIRECTORY) == 0) {
+        if flags.is_none_or(|it| it & harmless_flags == 0) {
             return Ok(true);
         }
     }

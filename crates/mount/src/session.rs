@@ -135,8 +135,7 @@ impl<F: Operations> Session<F> {
         {
             return call.fail(Errno::EROFS);
         }
-        // It may have been asked for under a lock that has since gone to another node.
-        if (opens || changed != [None; 2]) && self.handles.borrow().barred.has(call.thread()) {
+        if self.handles.borrow().barred.forbids(&call.request) {
             return call.fail(Errno::EIO);
         }
         if changed != [None; 2]

@@ -7,15 +7,12 @@ def program(top, name, holds):
     file = os.open(f"{top}/{name}", os.O_RDWR)
     if holds: fcntl.flock(file, fcntl.LOCK_EX)
     idle(f"{name}.{holds}")
-def cut_off():
-    address = open(DIR + "/run/node-3.ip").read().strip()
-    for side in "-s", "-d": subprocess.run(["iptables", "-A", "INPUT", side, address, "-j", "DROP"], check=True)
 def main():
     command = lambda *words: subprocess.run([BIN, *words], cwd=DIR, check=True, capture_output=True, umask=0o22)
     command("certify", "revoked", REVOKED), os.mkdir(REVOKED + "/mnt")
     subprocess.Popen([BIN, "mount", "mnt", "--name", "revoked"], cwd=REVOKED, stderr=open(DIR + "/log/revoked.log", "w")), until(lambda: os.path.ismount(REVOKED + "/mnt"))
     faults = {"stopped": lambda: stop("node-0"), "killed": lambda: os.kill(pid("node-1"), signal.SIGKILL), "frozen": lambda: os.kill(pid("node-2"), signal.SIGSTOP),
-              "cut": cut_off, "revoked": lambda: command("revoke", "revoked")}
+              "cut": lambda: cut_off("node-3"), "revoked": lambda: command("revoke", "revoked")}
     for name, top in zip(faults, [*M[:4], REVOKED + "/mnt"]):
         save(f"{M[4]}/{name}", b"")
         for holds in True, False: fork(lambda: program(top, name, holds)), marker(f"{name}.{holds}")

@@ -111,7 +111,7 @@ impl RecordLocks {
     }
 }
 
-/// A set that fails, or is dropped before it has ended, leaves its owner no more than it had.
+/// A set that fails, or is dropped before it has ended, leaves its owner what it had.
 /// An unlock always takes effect.
 #[must_use]
 pub struct RecordCall {

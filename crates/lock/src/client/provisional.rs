@@ -2,6 +2,7 @@
 //!
 //! A caller that is told of an error will not unlock, so its grant must be undone. But the owner
 //! must keep what it had before, and what its other threads have been granted meanwhile.
+//! So a grant only raises. A write lock becomes a read lock once its owner has heard of that.
 
 use std::collections::BTreeMap;
 
@@ -18,28 +19,42 @@ struct Grant {
     mode: RecordMode,
     /// What the owner knows that it has of the range.
     known: Holding,
+    /// The range, less what has since been unlocked or confirmed to another thread.
+    to_set: Holding,
 }
 
 impl Provisional {
-    /// Call before the grant is added to `held`.
-    pub fn add(&mut self, id: (Key, Ticket), range: Range, mode: RecordMode, held: &Holding) {
-        let mut known = Holding::default();
+    /// Raises `held`.
+    pub fn add(&mut self, id: (Key, Ticket), range: Range, mode: RecordMode, held: &mut Holding) {
+        let (mut known, mut to_set) = (Holding::default(), Holding::default());
+        to_set.set(range, mode);
         known.copy(held, range);
         for other in self.overlapping(id.0, range) {
             known.copy(&other.known, other.range.intersection(range));
         }
-        self.0.insert(id, Grant { range, mode, known });
+        self.0.insert(id, Grant { range, mode, known, to_set });
+        held.raise(range, mode);
     }
 
     pub fn note_unlock(&mut self, key: Key, range: Range) {
-        self.overlapping(key, range).for_each(|grant| grant.known.clear(range));
+        for grant in self.overlapping(key, range) {
+            grant.known.clear(range);
+            grant.to_set.clear(range);
+        }
     }
 
-    pub fn confirm(&mut self, id: (Key, Ticket)) {
-        let Some(Grant { range, mode, .. }) = self.0.remove(&id) else { return };
+    /// Returns the grant's range if this has lowered `held`.
+    pub fn confirm(&mut self, id: (Key, Ticket), held: &mut Holding) -> Option<Range> {
+        let Grant { range, mode, to_set, .. } = self.0.remove(&id)?;
         for other in self.overlapping(id.0, range) {
             other.known.set(other.range.intersection(range), mode);
+            other.to_set.clear(range);
         }
+        let to_read = to_set.within(range).filter(|_| mode == RecordMode::Read);
+        let written = to_read.flat_map(|(part, _)| held.within(part)).filter(|it| it.1 != mode);
+        let lowered = Vec::from_iter(written);
+        lowered.iter().for_each(|&(part, _)| held.set(part, mode));
+        (!lowered.is_empty()).then_some(range)
     }
 
     /// Lowers `held`, and returns the grant's range. Nothing is raised, since others may have it by now.
@@ -75,13 +90,12 @@ mod tests {
 
     impl Owner {
         fn grant(mut self, ticket: u64, mode: RecordMode, first: u64, last: u64) -> Self {
-            self.0.add((KEY, Ticket(ticket)), Range { first, last }, mode, &self.1);
-            self.1.set(Range { first, last }, mode);
+            self.0.add((KEY, Ticket(ticket)), Range { first, last }, mode, &mut self.1);
             self
         }
 
         fn confirm(mut self, ticket: u64) -> Self {
-            self.0.confirm((KEY, Ticket(ticket)));
+            self.0.confirm((KEY, Ticket(ticket)), &mut self.1);
             self
         }
 
@@ -115,8 +129,17 @@ mod tests {
     #[test]
     fn an_undo_restores_what_was_held_but_raises_nothing() {
         with_two_locks().grant(3, Write, 1, 5).has("rwwwww").undo(3).has("rr.w..");
-        with_two_locks().grant(3, Read, 0, 5).undo(3).has("rr.r..");
+        with_two_locks().grant(3, Read, 0, 5).undo(3).has("rr.w..");
         with_two_locks().grant(3, Write, 0, 5).unlock(1, 3).undo(3).has("r.....");
+    }
+
+    #[test]
+    fn a_write_lock_is_lowered_only_once_its_owner_has_heard() {
+        let asked = || with_two_locks().grant(3, Read, 0, 5).has("rrrwrr");
+        asked().confirm(3).has("rrrrrr");
+        asked().grant(4, Write, 3, 4).undo(4).confirm(3).has("rrrrrr");
+        asked().grant(4, Write, 4, 5).confirm(4).confirm(3).has("rrrrww");
+        asked().unlock(3, 4).grant(4, Write, 4, 4).confirm(3).confirm(4).has("rrr.wr");
     }
 
     #[test]

@@ -92,12 +92,9 @@ impl Client {
     }
 
     /// Says whether the caller of a set has heard that it succeeded. If not, any grant is undone.
+    /// If so, this is when a write lock becomes a read lock, which the master learns a moment later.
     pub fn conclude_record(&mut self, key: (Target, u64), ticket: Ticket, has_heard: bool) {
-        if has_heard {
-            self.records.provisional.confirm((key, ticket));
-        } else {
-            self.records.undo(key, ticket, &mut self.context);
-        }
+        self.records.conclude(key, ticket, has_heard, &mut self.context);
     }
 
     /// These shards have had no master for a whole wait. Those who queue there have no deadline, but
@@ -287,19 +284,12 @@ impl Records {
             return self.ask(id, Question { repeated: true, ..question }, context);
         }
         let holding = self.held.entry((target, owner.id)).or_default();
-        let downgrades =
-            mode == RecordMode::Read && holding.conflicts(range, mode).next().is_some();
         if holding.is_empty() {
             holding.user = user;
         }
         holding.pid = owner.pid;
         self.provisional.add((question.key(), Ticket(id.0)), range, mode, holding);
-        holding.set(range, mode);
-        if downgrades {
-            self.lower(question.lowering(Some(Ticket(id.0))), context);
-        } else {
-            self.finish(Ticket(id.0), Ok(None), context);
-        }
+        self.finish(Ticket(id.0), Ok(None), context);
     }
 
     fn ask(&mut self, id: RequestId, question: Question, context: &mut Context) {
@@ -334,13 +324,16 @@ impl Records {
         true
     }
 
-    fn undo(&mut self, key @ (target, owner): Key, ticket: Ticket, context: &mut Context) {
-        let holding = self.held.entry(key).or_default();
-        let undone = self.provisional.undo((key, ticket), holding);
+    fn conclude(&mut self, key: Key, ticket: Ticket, has_heard: bool, context: &mut Context) {
+        let ((target, owner), holding) = (key, self.held.entry(key).or_default());
+        let lowered = match has_heard {
+            true => self.provisional.confirm((key, ticket), holding),
+            false => self.provisional.undo((key, ticket), holding),
+        };
         if holding.is_empty() {
             self.held.remove(&key);
         }
-        if let Some(range) = undone {
+        if let Some(range) = lowered {
             self.lower(Lowering { target, owner, range, caller: None }, context);
             self.settle(key);
         }

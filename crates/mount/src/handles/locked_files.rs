@@ -19,7 +19,7 @@ use zerocopy::IntoBytes;
 
 use super::lockers::Locker;
 use crate::durability::exposure::{FOLDER, make_anew, path_of};
-use crate::linux::stakes::Stake;
+use crate::linux::stakes::{Kind, Stake};
 
 const SLOT_BYTES: usize = size_of::<Stake>();
 /// So many locks can be listed however full something else makes the folder.
@@ -64,13 +64,19 @@ impl LockedFiles {
             let is_abandoned = list.try_lock().is_ok() || began.elapsed() > PREDECESSOR_PATIENCE;
             let stakes = Stake::listed_in(&list).map_err(|error| explain(&path, &error))?;
             if stakes.is_empty() || is_abandoned {
-                return Ok(stakes.into_iter().map(|stake| Stake { tag: 0, ..stake }).collect());
+                return Ok(stakes.into_iter().map(Stake::inherited).collect());
             }
             if !has_dead_mount && lock_as_daemon(&list) == Err(rustix::io::Errno::AGAIN) {
                 return Ok(Vec::new());
             }
             sleep(PREDECESSOR_PATIENCE / 500).await;
         }
+    }
+
+    /// For the mount that has this number, whoever's it is.
+    pub fn may_list_any(connection: u64) -> bool {
+        let stakes = File::open(second_name(connection)).and_then(|it| Stake::listed_in(&it));
+        !stakes.is_ok_and(|it| it.is_empty())
     }
 
     pub fn keep_for(&mut self, mount_point: &Path, connection: u64) {
@@ -104,6 +110,20 @@ impl LockedFiles {
             self.stakes[slot] = stake;
         }
         Ok(())
+    }
+
+    /// None unless the locker is a description.
+    pub fn of_description(&self, inode: InodeId, locker: Locker) -> impl Iterator<Item = Stake> {
+        let accounts = self.slots.range((inode, locker, 0)..=(inode, locker, u32::MAX));
+        accounts.map(|(_, &slot)| self.stakes[slot]).filter(|it| it.kind == Kind::DescriptionLock)
+    }
+
+    /// For a taker that has no more of the description. During a stop, that may be for an error.
+    pub fn note_letting_go(&mut self, locker: Locker, stake: Stake, time: u64) {
+        let slot = self.slots.get(&(InodeId(stake.inode), locker, stake.account));
+        if slot.is_some_and(|&it| self.stakes[it] == stake) && !self.keeps_ended_locks {
+            let _or_its_children_die = self.add(locker, stake.let_go_at(time));
+        }
     }
 
     pub fn keep_ended_locks(&mut self) {
@@ -165,7 +185,6 @@ fn explain(list: &Path, error: &io::Error) -> io::Error {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::linux::stakes::Kind;
 
     #[test]
     fn a_list_is_void_once_another_mount_has_its_number() {

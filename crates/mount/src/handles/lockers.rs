@@ -41,11 +41,14 @@ impl Lockers {
 
     /// Forgets the handle, and returns those who have locked through no other.
     pub fn close(&mut self, handle: u64) -> Vec<Locker> {
-        let pairs = self.by_handle.range((handle, None)..(handle + 1, None));
-        let mut lockers: Vec<_> = pairs.filter_map(|&(_, locker)| locker).collect();
+        let mut lockers = Vec::from_iter(self.through(handle));
         lockers.iter().for_each(|&locker| self.forget(handle, locker));
         lockers.retain(|&locker| self.handles_of(locker).next().is_none());
         lockers
+    }
+
+    pub fn through(&self, handle: u64) -> impl Iterator<Item = Locker> {
+        self.by_handle.range((handle, None)..(handle + 1, None)).filter_map(|&(_, locker)| locker)
     }
 
     pub fn handles(&self) -> impl Iterator<Item = u64> {

@@ -1,6 +1,7 @@
 //! Open files, and the locks and claims that programs hold through them.
 
 pub(crate) mod closes;
+mod handing_on;
 pub(crate) mod locked_files;
 pub(crate) mod lockers;
 mod locks;
@@ -39,6 +40,8 @@ pub struct OpenFiles<F> {
     lock_waiters: RefCell<FxHashMap<u64, oneshot::Sender<()>>>,
     lock_calls: Cell<usize>,
     killing_mappers: Mutex<()>,
+    /// By handle and taker, while that is being looked at: when it last closed a descriptor.
+    takers_closes: RefCell<FxHashMap<(u64, u32), u64>>,
 }
 
 rests_on!(OpenFiles<F>, serving: Rc<Serving<F>>);
@@ -51,7 +54,7 @@ impl<F: Operations> OpenFiles<F> {
         unsent_claims: UnsentClaims,
         upper: Rc<dyn UpperCache>,
     ) -> Rc<Self> {
-        let (lock_waiters, lock_calls, killing_mappers) = Default::default();
+        let (lock_waiters, lock_calls, killing_mappers, takers_closes) = Default::default();
         Rc::new(Self {
             serving,
             handles,
@@ -61,6 +64,7 @@ impl<F: Operations> OpenFiles<F> {
             lock_waiters,
             lock_calls,
             killing_mappers,
+            takers_closes,
         })
     }
 

@@ -256,8 +256,18 @@ impl Handles {
             false => (Kind::RecordLock, 0),
         };
         let (bare, access) = (Stake::new(kind, inode.0, taker.account), *access as u16);
-        self.locked
-            .add(locker, Stake { handle, since: now, tag, taker: taker.process, access, ..bare })
+        self.locked.add(locker, Stake { since: now, tag, taker: taker.process, access, ..bare })
+    }
+
+    /// Those of the handle's description whose takers may still have it.
+    pub fn locks_with_takers(&self, number: u64) -> Vec<(Locker, Stake)> {
+        let Some(Handle { inode, tag: Some(_), .. }) = self.handles.get(&number) else {
+            return Vec::new();
+        };
+        let locks = self.files[inode].lockers.through(number).flat_map(|locker| {
+            self.locked.of_description(*inode, locker).map(move |stake| (locker, stake))
+        });
+        locks.filter(|(_, stake)| stake.taker_let_go_at().is_none()).collect()
     }
 
     pub fn note_fill(&mut self, handle: u64, pages: &Range<u64>) {

@@ -205,6 +205,10 @@ impl Worker for Linux {
         Box::pin(async { Tree::at_present().unwrap_or_default() })
     }
 
+    fn may_taker_hold(&self, lock: Stake) -> Blocking<'_, bool> {
+        Box::pin(async move { killer::may_taker_hold(lock) })
+    }
+
     fn kill_losers(&self, stakes: Vec<Stake>, earlier: Tree) -> Blocking<'_, Barred> {
         Box::pin(async move { killer::kill_losers(stakes, earlier, std::process::id()) })
     }

@@ -9,6 +9,11 @@ use std::time::Duration;
 
 use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
+use super::tags;
+
+/// Release 0.5.0 had a handle's number in that word, and a thread's in the tag's.
+const OF_THIS_RELEASE: u64 = 1 << 63;
+
 /// The lists of release 0.5.0 also have the kinds 1 and 6, which are no losses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, TryFromBytes, IntoBytes, Immutable)]
 #[repr(u16)]
@@ -36,7 +41,8 @@ impl Kind {
 pub struct Stake {
     pub device: u64,
     pub inode: u64,
-    pub handle: u64,
+    /// [`OF_THIS_RELEASE`], and below that bit what [`Self::taker_let_go_at`] gives.
+    pub until: u64,
     /// When the lock was taken, in [`ticks`]. What its holders have started since then ends with them.
     pub since: u64,
     /// That of the locked description, or zero if it has none.
@@ -79,8 +85,25 @@ pub struct Suspect {
 impl Stake {
     /// It names no process, and ends no descendants.
     pub fn new(kind: Kind, inode: u64, account: u32) -> Self {
-        let (device, handle, tag, taker, access) = Default::default();
-        Self { device, inode, handle, since: u64::MAX, tag, taker, account, access, kind }
+        let ((device, tag, taker, access), since, until) = (Default::default(), u64::MAX, u64::MAX);
+        Self { device, inode, until, since, tag, taker, account, access, kind }
+    }
+
+    /// For a process that does not have the set of tags of the node that listed it.
+    pub fn inherited(self) -> Self {
+        match self.until & OF_THIS_RELEASE {
+            0 => Self { until: u64::MAX, tag: 0, ..self },
+            _ => Self { tag: if self.tag == 0 { 0 } else { tags::ANY }, ..self },
+        }
+    }
+
+    /// When its taker handed the description on, in [`ticks`]. Its later children are spared.
+    pub fn taker_let_go_at(&self) -> Option<u64> {
+        (self.until != u64::MAX).then_some(self.until & !OF_THIS_RELEASE)
+    }
+
+    pub fn let_go_at(self, time: u64) -> Self {
+        Self { until: OF_THIS_RELEASE | time, ..self }
     }
 
     pub fn listed_in(mut list: &File) -> io::Result<Vec<Self>> {
@@ -170,6 +193,14 @@ mod tests {
             let uses = [mapping(stores, runs), mapping(!stores, !runs), HOLDER];
             assert_eq!(uses.map(|how| verdict(kind, 6, 3, how)), [Lost, Clear, Clear]);
         }
+    }
+
+    #[test]
+    fn an_older_releases_handle_and_opener_spare_nobody() {
+        let lock = Stake::new(Kind::DescriptionLock, 7, 5);
+        assert_eq!(Stake { until: 3, tag: 4, ..lock }.inherited(), lock);
+        let own = Stake { tag: 4, ..lock }.let_go_at(3).inherited();
+        assert_eq!((own.taker_let_go_at(), own.tag), (Some(3), tags::ANY));
     }
 
     #[test]

@@ -4,6 +4,9 @@
 //! keeping it open, and `kcmp` compares any process's descriptor with an entry of a set. So each
 //! description is put into one set before it is locked. An entry is named by the number that our copy
 //! had, its *tag*. The node's three processes share the set, and nobody ever waits on it.
+//!
+//! The set ends with them. So a tagged description also gets a *mark*, which lasts as long as it does:
+//! the owner of its signals, if it is still nobody, changes from no thread to no process group.
 
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
@@ -24,6 +27,15 @@ use super::mount_table::device_number;
 
 const KCMP_FILES: u32 = 2;
 const KCMP_EPOLL_TFD: u32 = 7;
+
+const F_SETOWN_EX: i32 = 15;
+const F_GETOWN_EX: i32 = 16;
+/// The kind and the number of an owner, as every description begins.
+const UNMARKED: [i32; 2] = [0, 0];
+const MARKED: [i32; 2] = [2, 0];
+
+/// Stands for any tag of a set that has ended. Only the marks are left of it.
+pub const ANY: u32 = u32::MAX;
 
 static SET: OnceLock<OwnedFd> = OnceLock::new();
 /// It lies above the numbers of the daemon's own descriptors.
@@ -82,9 +94,7 @@ impl Tag {
     /// Each close of a copy sends a flush from this thread. The daemon must answer that at once,
     /// and with an error unless it names the handle that is being locked.
     pub(super) fn attach(&self, lead: Lead) -> io::Result<()> {
-        let process = Pid::from_raw(lead.process as i32).ok_or(Errno::ESRCH)?;
-        let process = pidfd_open(process, PidfdFlags::empty())?;
-        let copy = pidfd_getfd(process, lead.descriptor, PidfdGetfdFlags::empty())?;
+        let copy = copy_of(lead.process, lead.descriptor)?;
         let file =
             statx(&copy, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::INO)?;
         let device = device_number(file.stx_dev_major.into(), file.stx_dev_minor.into());
@@ -97,6 +107,9 @@ impl Tag {
             return Err(Errno::EMFILE.into());
         }
         nix::unistd::close(copy)?;
+        if owner(&numbered, F_GETOWN_EX, UNMARKED)? == UNMARKED {
+            owner(&numbered, F_SETOWN_EX, MARKED)?;
+        }
         epoll::add(set()?, &numbered, epoll::EventData::new_u64(0), epoll::EventFlags::empty())?;
         self.is_attached.store(true, SeqCst);
         Ok(())
@@ -111,13 +124,41 @@ impl Drop for Tag {
 
 /// False only if the kernel says that the thread's descriptor is not of the tagged description.
 pub(super) fn may_be_tagged(thread: u32, descriptor: u32, tag: u32) -> bool {
+    if tag == ANY {
+        return !is_unmarked(thread, descriptor);
+    }
     let answer = compare(thread, descriptor, tag);
     !matches!(answer, Ok(false) | Err(Errno::ENOENT | Errno::EBADF | Errno::ESRCH))
+}
+
+/// Only a process's first thread can be asked. To close the copy sends a flush, so its mount should be dead.
+fn is_unmarked(thread: u32, descriptor: u32) -> bool {
+    let copy = copy_of(thread, descriptor as i32);
+    copy.is_ok_and(|copy| owner(&copy, F_GETOWN_EX, MARKED) == Ok(UNMARKED))
+}
+
+fn copy_of(process: u32, descriptor: i32) -> io::Result<OwnedFd> {
+    let process = Pid::from_raw(process as i32).ok_or(Errno::ESRCH)?;
+    let process = pidfd_open(process, PidfdFlags::empty())?;
+    Ok(pidfd_getfd(process, descriptor, PidfdGetfdFlags::empty())?)
+}
+
+/// Gets or sets the owner of a description's signals.
+#[expect(unsafe_code, reason = "there is no safe wrapper for these commands")]
+fn owner(file: &OwnedFd, command: i32, mut owner: [i32; 2]) -> Result<[i32; 2], Errno> {
+    // SAFETY: both commands take a pointer to two words, and touch nothing else.
+    let outcome = unsafe { libc::fcntl(file.as_raw_fd(), command, owner.as_mut_ptr()) };
+    Errno::result(outcome).map(|_| owner)
 }
 
 /// True only if the kernel says that two threads have one table of descriptors.
 pub(super) fn share_descriptors(threads: [u32; 2]) -> bool {
     kcmp(threads, KCMP_FILES, 0, &[0; 3]) == Ok(true)
+}
+
+/// Whether [`is_closed`] can ever be true of it.
+pub(super) fn can_close(tag: u32) -> bool {
+    tag != 0 && tag != ANY
 }
 
 /// True only if the kernel says that nothing refers to the tagged description any more.
@@ -128,7 +169,7 @@ pub(super) fn is_closed(tag: u32) -> bool {
 
 /// Gives `ENOENT` if the set has no such entry, and `EBADF` if the thread has no such descriptor.
 fn compare(thread: u32, descriptor: u32, tag: u32) -> Result<bool, Errno> {
-    let set = SET.get().filter(|_| tag != 0).ok_or(Errno::EINVAL)?;
+    let set = SET.get().filter(|_| can_close(tag)).ok_or(Errno::EINVAL)?;
     // The last is for choosing among entries that have the same number.
     let entry = [set.as_raw_fd() as u32, tag, 0];
     kcmp([thread, std::process::id()], KCMP_EPOLL_TFD, descriptor, &entry)

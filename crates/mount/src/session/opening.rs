@@ -258,8 +258,9 @@ impl<F: Operations> Session<F> {
         call.deliver(&[], &[]);
     }
 
-    pub(crate) async fn flush(&self, call: &mut Call) -> Outcome {
+    pub(crate) async fn flush(self: &Rc<Self>, call: &mut Call) -> Outcome {
         let FlushIn { handle, owner, .. } = call.request.take()?;
+        self.note_close(handle, call.thread());
         let locker = Locker { family: Family::Fcntl, owner };
         let locker = self.handles.borrow_mut().remove_locker(call.inode, locker);
         let _the_unlock_goes_on = in_time(self.drop_locks(call.inode, locker)).await;

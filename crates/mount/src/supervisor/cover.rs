@@ -16,7 +16,7 @@ use super::kept::Kept;
 use super::purge::Purge;
 use crate::fuse::abi::{self, TransferIn, opcode};
 use crate::fuse::request::Request;
-use crate::linux::killer::has_been_killed;
+use crate::linux::killer::{Barred, has_been_killed};
 use crate::machine::Machine;
 
 /// How long a truncate may hold up the writeback, and so the purge, of its file.
@@ -37,6 +37,8 @@ pub struct Cover {
     unlocks: FxHashSet<(u64, Bytes)>,
     /// Once set, calls fail at once, so that those queued behind them in the kernel end too.
     refusal: Option<Errno>,
+    /// The daemon's search comes later, and cannot tell who was started by a holder that has ended.
+    barred: Barred,
 }
 
 impl Cover {
@@ -52,6 +54,7 @@ impl Cover {
             kept: board.kept.clone(),
             unlocks: FxHashSet::default(),
             refusal: None,
+            barred: Barred::default(),
         }
     }
 
@@ -78,7 +81,8 @@ impl Cover {
                 .machine
                 .glance(request.header.thread, "status")
                 .is_ok_and(|it| has_been_killed(&it));
-        match (opcode, self.refusal.or(is_of_the_killed.then_some(Errno::EIO))) {
+        let must_fail = is_of_the_killed || self.barred.forbids(&request);
+        match (opcode, self.refusal.or(must_fail.then_some(Errno::EIO))) {
             (opcode::FORGET | opcode::BATCH_FORGET, _) | (opcode::INTERRUPT, Some(_)) => {}
             // An unmount waits for this, and has nothing to gain from that.
             (opcode::DESTROY, _) => self.machine.fail(unique, Errno::ENOSYS),
@@ -127,6 +131,13 @@ impl Cover {
         };
         for request in self.held.extract_if(.., in_the_way) {
             self.machine.fail(request.header.unique, Errno::EIO);
+        }
+    }
+
+    pub fn bar(&mut self, barred: Barred) {
+        self.barred.add(barred);
+        for request in self.held.extract_if(.., |request| self.barred.forbids(request)) {
+            self.machine.fail(request.header.unique, request.passing_error().unwrap_or(Errno::EIO));
         }
     }
 

@@ -73,6 +73,8 @@ const SHORTEST_HOLD: Duration = Duration::from_secs(3);
 const REPLACEMENT_PAUSE: Duration = Duration::from_millis(100);
 /// For the question of a node that is fencing this one.
 const LOOK_INTERVAL: Duration = Duration::from_millis(10);
+/// A daemon that knows that it is fenced kills the holders itself, unless it freezes first.
+const DAEMONS_TURN: Duration = Duration::from_secs(15);
 const NAME: &str = "glock-supervise";
 
 /// A thread that starts a process. It waits for as long as a user holds the lock of `/proc`, so no
@@ -136,7 +138,7 @@ async fn supervise_over(
     let ([device, board, post, proof, tag_set], bell) = channel::receive_descriptors(&socket)?;
     let (reports, mut orders) = channel::open(socket)?;
     let Some(Order::Watch(mut charge)) = orders.recv().await else { return Ok(()) };
-    let holders = Holders::of(&charge);
+    let holders = Rc::new(Holders::of(&charge));
     // No signal tells of a death before we asked for one. The last undertaker is still there for that.
     let daemon = charge.processes[0];
     if life_of(daemon) != Life::Running {
@@ -158,7 +160,7 @@ async fn supervise_over(
     let machine: Rc<dyn Machine> = Rc::new(Linux::new(device.clone()));
     let board = Board::open(&file, Rc::clone(&machine))?;
     // It stays open, and so locked, after the switch has been used.
-    let proof = Some(Proof::from(proof));
+    let proof = Rc::new(Proof::from(proof));
     let switch = AbortSwitch::of(&device, mount_point, connection, bell.clone());
     let switch = Some((switch, device.clone()));
     sentry.map(|it| sentry::post(it, &post, &device, &file, daemon)).transpose()?;
@@ -190,15 +192,17 @@ async fn supervise_over(
         reports,
         forced: forced.fuse(),
         switch,
-        proof,
+        proof: Some(Rc::clone(&proof)),
+        holders: Rc::clone(&holders),
     };
+    let is_guarded = || proof.member_if(Word::Guarded).is_some();
     supervisor.report(Report::Watching);
     tokio::select! {
         biased;
         () = died => {}
         outcome = supervisor.watch() => outcome?,
         never = replace_undertakers => never,
-        never = holders.kill_when_left_out(&holders_board) => match never {},
+        never = holders.kill_when_left_out(&holders_board, is_guarded) => match never {},
     }
     supervisor.background.widen();
     let cover = holders.end_with_the_mount(&supervisor.machine, &supervisor.board).await;
@@ -228,6 +232,7 @@ pub fn in_this_process(
         forced: Fuse::terminated(),
         switch: None,
         proof: None,
+        holders: Rc::default(),
     };
     let live = async move |died| {
         if let Some(Order::Watch(_)) = supervisor.orders.recv().await {
@@ -254,7 +259,8 @@ struct Supervisor {
     /// Until it has been used. The simulator has none.
     switch: Option<(AbortSwitch, Device)>,
     /// Nor has it this.
-    proof: Option<Proof>,
+    proof: Option<Rc<Proof>>,
+    holders: Rc<Holders>,
 }
 
 impl Supervisor {
@@ -290,7 +296,8 @@ impl Supervisor {
         let mut refuse_at = now() + time_left.max(SHORTEST_HOLD);
         let (mut purges_owed, mut is_handing_back, mut is_aborting) = (0, false, false);
         let (stats_end, mut hide_at) = (now() + ends::TIME_FOR_STATS, None);
-        let (mut must_hide, mut fenced) = (false, None);
+        let (mut must_hide, mut daemons_turn_ends) = (false, None);
+        let (mut killing, mut has_searched) = (Fuse::terminated(), false);
         let (mut hiding, mut hidden_early) = (Fuse::terminated(), FxHashSet::default());
         self.report(Report::Covering);
         loop {
@@ -303,28 +310,39 @@ impl Supervisor {
                     hidden_early.clear();
                     // A node can learn that it is fenced just after it has served a `stat`.
                     hide_at = Some(stats_end);
-                    fenced = self.member_if(Word::Member);
+                    daemons_turn_ends = Some(now() + DAEMONS_TURN);
                 }
                 Some(Order::Refuse) => refuse_at = now(),
                 Some(Order::HandBack) => is_handing_back = true,
                 Some(Order::Abort) => {
-                    cover.refuse(Errno::ENOTCONN, &self.board);
-                    self.report(Report::Refused);
+                    self.refuse(&mut cover, Errno::ENOTCONN).await;
                     is_aborting = true;
                 }
             }
             cover.purge.publish(&self.board);
-            let is_asked = self.member_if(Word::Fenced).inspect(|&it| fenced = Some(it)).is_some();
+            let asked_about = self.member_if(Word::Fenced);
+            let (is_asked, is_told) = (asked_about.is_some(), daemons_turn_ends.is_some());
+            // No lock is granted during a cover, so one search serves for all of it.
+            if !has_searched
+                && (is_aborting
+                    || is_asked && daemons_turn_ends.is_none_or(|end| now() >= end)
+                    || is_told && self.holders.knows_families())
+            {
+                (killing, has_searched) = (self.holders.kill().boxed_local().fuse(), true);
+            }
             // A hidden end misleads programs, and is needed only once the locks can move.
             if !must_hide
-                && (fenced.is_some() || is_aborting || self.member_if(Word::Guarded).is_none())
+                && (is_asked || is_told || is_aborting || self.member_if(Word::Guarded).is_none())
             {
                 (must_hide, hide_at) = (true, Some(stats_end));
             }
-            let is_clean =
-                must_hide && cover.purge.is_done() && hide_at.is_none() && hiding.is_terminated();
-            if let Some((proof, member)) = self.proof.as_ref().zip(fenced.take_if(|_| is_clean)) {
-                let _proves_less = proof.set(Word::Clean, member);
+            let is_idle = hiding.is_terminated() && killing.is_terminated();
+            let is_clean = must_hide && cover.purge.is_done() && hide_at.is_none() && is_idle;
+            if let Some((proof, member)) = self.proof.as_ref().zip(asked_about)
+                && is_clean
+                && has_searched
+            {
+                proof.note_clean(member);
             }
             // The farm is waiting, perhaps for a page that one of a frozen daemon's calls has locked.
             if is_asked && cover.purge.is_stuck() {
@@ -338,7 +356,8 @@ impl Supervisor {
                 (0..std::mem::take(&mut purges_owed)).for_each(|_| self.report(Report::Purged));
             }
             // A node can be fenced just after it has asked, and then waits to hear of its purge.
-            if is_handing_back && !is_aborting && purges_owed == 0 && hiding.is_terminated() {
+            if is_handing_back && !is_aborting && purges_owed == 0 && is_idle {
+                self.holders.forget_families();
                 self.board.set_covering(false);
                 cover.into_reports().for_each(|report| self.report(report));
                 self.report(Report::HandedBack);
@@ -356,8 +375,7 @@ impl Supervisor {
                 () = &mut self.forced => order = Some(Order::Abort),
                 () = sleep_until(refuse_at), if !cover.is_refusing() => {
                     tracing::error!("the node still has no lease; failing calls until it has");
-                    cover.refuse(Errno::EIO, &self.board);
-                    self.report(Report::Refused);
+                    self.refuse(&mut cover, Errno::EIO).await;
                 }
                 () = sleep_until(hide_at.unwrap_or(refuse_at)), if may_hide => {
                     let mut files = ends::watched_files(&self.board);
@@ -371,6 +389,7 @@ impl Supervisor {
                     hiding = ends::hide(&self.machine, files).boxed_local().fuse();
                 }
                 () = &mut hiding, if !hiding.is_terminated() => {}
+                barred = &mut killing, if !killing.is_terminated() => cover.bar(barred.unwrap_or_default()),
                 () = cover.purge.advance(), if !cover.purge.is_done() => {
                     cover.fail_truncates_in_the_way();
                     cover.acknowledge_unlisted(&self.board);
@@ -381,6 +400,14 @@ impl Supervisor {
                 () = sleep(LOOK_INTERVAL), if self.proof.is_some() && cover.purge.is_done() => {}
             }
         }
+    }
+
+    async fn refuse(&self, cover: &mut Cover, error: Errno) {
+        if !cover.is_refusing() {
+            self.holders.note_families().await;
+        }
+        cover.refuse(error, &self.board);
+        self.report(Report::Refused);
     }
 
     fn member_if(&self, word: Word) -> Option<Incarnation> {

@@ -5,7 +5,7 @@
 //! in a file. They share one lock on it, which is free only when all three have gone.
 //!
 //! Through the same file, a node that fences this one from the same machine asks the supervisor to make
-//! the kernel *clean*: to drop every page, and hide the end of every file.
+//! the kernel *clean*: to drop every page, hide the end of every file, and kill the holders of locks.
 
 use std::fs::File;
 use std::io;
@@ -112,6 +112,12 @@ impl Proof {
     /// The last member to be served, if `word` names it.
     pub fn member_if(&self, word: Word) -> Option<Incarnation> {
         self.get(word).filter(|&it| self.get(Word::Member) == Some(it))
+    }
+
+    pub fn note_clean(&self, member: Incarnation) {
+        if self.get(Word::Clean) != Some(member) {
+            let _proves_less = self.set(Word::Clean, member);
+        }
     }
 
     pub fn is_empty(&self) -> bool {

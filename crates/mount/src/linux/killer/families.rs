@@ -8,16 +8,18 @@ use std::collections::VecDeque;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::sync::mpsc::channel;
+use std::time::Duration;
 
+use nix::time::ClockId;
 use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, Signal, kill_process, pidfd_open, pidfd_send_signal};
 
 use super::looks::unless_ended;
-use super::{LONGEST_LOOK, MOST_ROUNDS};
+use super::{LONGEST_LOOK, MOST_ROUNDS, has_kill};
 use crate::linux::blocking::Lane;
 use crate::linux::procfs::{self, Unseen};
-use crate::linux::stakes::Stake;
+use crate::linux::stakes::{Stake, ticks};
 use crate::linux::tags;
 
 const MOST_GENERATIONS: usize = 256;
@@ -60,6 +62,8 @@ struct Kin {
     parent: u32,
     group: u32,
     session: u32,
+    /// When it had that parent, in [`ticks`].
+    seen_at: u64,
 }
 
 /// All the living processes at one moment. Take one before calls begin to fail, since a holder that
@@ -80,10 +84,39 @@ impl Tree {
                 // The first is the number in our namespace.
                 let first = |it: String| it.split_whitespace().next()?.parse().ok();
                 let [parent, group, session] = kin.map(|it| first(it).unwrap_or(0));
-                tree.0.insert(process, Kin { parent, group, session });
+                tree.0.insert(process, Kin { parent, group, session, seen_at: ticks(uptime()) });
             }
         }
         Ok(tree)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Gives each orphan its earlier parent back. A process born since then has only reused a number.
+    pub fn recall(&mut self, earlier: Self) {
+        let has_moved = |(process, kin): &(&u32, &Kin)| {
+            self.0.get(process).is_some_and(|now| now.parent != kin.parent)
+        };
+        let births = births_of(earlier.0.iter().filter(has_moved).map(|(&process, _)| process));
+        for (process, kin) in earlier.0 {
+            if births.get(&process).is_none_or(|&born| born <= kin.seen_at) {
+                let now = self.0.entry(process).or_insert(kin);
+                if now.parent != kin.parent {
+                    (now.parent, now.seen_at) = (kin.parent, kin.seen_at);
+                }
+            }
+        }
+    }
+
+    /// The taker, or if that has handed the lock on, all below it but the children that came later.
+    fn heirs_of(&self, taker: u32, cause: Cause) -> Vec<(u32, Cause)> {
+        let Some(end) = cause.stake.taker_let_go_at() else { return vec![(taker, cause)] };
+        let mut heirs = self.children().remove(&taker).unwrap_or_default();
+        let births = births_of(heirs.iter().copied().filter(|it| self.0[it].parent == taker));
+        heirs.retain(|it| births.get(it).is_none_or(|&born| born <= end));
+        heirs.into_iter().map(|it| (it, cause)).collect()
     }
 
     /// A process has its parent's session, unless it has made its own or has been adopted.
@@ -166,13 +199,10 @@ impl Families {
         let own = |(it, stake): Loser| (it.process, (Cause { loser: it.process, stake }, it));
         let mut doomed = FxHashMap::from_iter(losers.into_iter().map(own));
         let mut tree = self.list();
-        // A process only ever gets a new parent by losing its own.
         let living = FxHashSet::from_iter(tree.0.keys().copied());
-        for (process, kin) in std::mem::take(&mut self.earlier).0 {
-            tree.0.entry(process).or_insert(kin).parent = kin.parent;
-        }
-        let elders =
-            doomed.iter().map(|(&it, &(cause, _))| (it, cause)).chain(self.takers.drain(..));
+        tree.recall(std::mem::take(&mut self.earlier));
+        let takers = self.takers.drain(..).flat_map(|(taker, cause)| tree.heirs_of(taker, cause));
+        let elders = doomed.iter().map(|(&it, &(cause, _))| (it, cause)).chain(takers);
         let mut family = tree.below(elders.collect(), &self.spared);
         family.retain(|process, cause| living.contains(process) && *process != cause.loser);
         let births = births_of(family.keys().copied().filter(|it| !doomed.contains_key(it)));
@@ -223,8 +253,10 @@ impl Families {
             return;
         }
         let mut threads = Some(procfs::threads_of(process));
-        let [name] = procfs::status_of(process, ["Name:"]).unwrap_or_default();
+        let [name, pending] = procfs::status_of(process, ["Name:", "ShdPnd:"]).unwrap_or_default();
         match identity.kill() {
+            // Another of the node's processes may have said so.
+            Ok(()) if has_kill(&pending) => {}
             Ok(()) if loser == process => {
                 tracing::warn!(process, name, inode, "killed a program: {reason}")
             }
@@ -244,6 +276,10 @@ impl Families {
         }
         self.condemned.insert(process, threads);
     }
+}
+
+fn uptime() -> Duration {
+    ClockId::CLOCK_BOOTTIME.now().expect("Linux has this clock").into()
 }
 
 /// In ticks since boot. It leaves out those that do not say in time, as in the middle of an `exec`.

@@ -8,6 +8,7 @@
 mod families;
 mod looks;
 
+use std::cell::Cell;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -20,6 +21,8 @@ use super::blocking::Lane;
 use super::procfs::{self, Unseen, field_of};
 use super::stakes::{Stake, Suspect, Verdict};
 use super::tags;
+use crate::fuse::abi::opcode;
+use crate::fuse::request::Request;
 
 /// The node serves no call meanwhile.
 const LONGEST_SEARCH: Duration = Duration::from_secs(5);
@@ -72,11 +75,15 @@ impl Barred {
         self.has_missed_some |= more.has_missed_some;
     }
 
+    /// An open or a change may have been asked for under a lock that has since gone to another node.
+    pub fn forbids(&self, request: &Request) -> bool {
+        !self.cases.is_empty()
+            && (request.header.opcode == opcode::OPEN || request.nodes_to_change() != [None; 2])
+            && self.has(request.header.thread)
+    }
+
     /// A killed process is known by its pending signal, which a later owner of its number lacks.
-    pub fn has(&self, thread: u32) -> bool {
-        if self.cases.is_empty() {
-            return false;
-        }
+    fn has(&self, thread: u32) -> bool {
         match procfs::status_of(thread, ["Tgid:"]) {
             Ok([process]) => self.cases.iter().any(|case| {
                 process.parse() == Ok(case.process)
@@ -106,9 +113,11 @@ enum Fate {
 /// Linux drops a signal to a process that is already ending, as after Ctrl-C or another thread's
 /// `exit`. But each thread that still waits in a call then has a `SIGKILL` of its own.
 pub fn has_been_killed(status: &[u8]) -> bool {
-    let has_kill =
-        |set: &str| u64::from_str_radix(set, 16).is_ok_and(|it| it & 1 << (libc::SIGKILL - 1) != 0);
     ["SigPnd:", "ShdPnd:"].into_iter().filter_map(|name| field_of(status, name)).any(has_kill)
+}
+
+fn has_kill(signals: &str) -> bool {
+    u64::from_str_radix(signals, 16).is_ok_and(|it| it & 1 << (libc::SIGKILL - 1) != 0)
 }
 
 fn fate_of(thread: u32) -> Result<Fate, Unseen> {
@@ -126,6 +135,14 @@ fn is_alive(thread: u32) -> bool {
 
 fn is_dying(process: u32) -> bool {
     procfs::threads_of(process).into_iter().any(|thread| fate_of(thread) == Ok(Fate::Dying))
+}
+
+/// False only if the lock's taker is running, and is seen not to have its description.
+pub fn may_taker_hold(lock: Stake) -> bool {
+    let (losses, is_clear) = (Losses::new(vec![lock]), Cell::new(true));
+    let Ok(Some((taker, threads))) = losses.suspect(lock.taker) else { return true };
+    let note = |_, verdict| is_clear.update(|so_far| so_far && verdict == Verdict::Clear);
+    losses.examine(&taker, &threads, note).is_err() || !is_clear.get()
 }
 
 /// A process that is not judged within [`LONGEST_SEARCH`] still will be. `daemon` is the node's.
@@ -276,7 +293,9 @@ impl Search {
         families.kill(findings().filter_map(|(_, it)| it.as_loser_of(it.loss)).collect());
         let mut others =
             findings().filter(|(process, _)| !families.condemned.contains_key(process));
-        if others.any(|(_, it)| !it.is_complete || it.doubts.iter().any(|stake| stake.tag != 0)) {
+        if others
+            .any(|(_, it)| !it.is_complete || it.doubts.iter().any(|it| tags::can_close(it.tag)))
+        {
             let mut dying = Vec::from_iter(families.condemned.keys().copied());
             self.wait_while(LONGEST_DEATH, || {
                 while dying.pop_if(|process| !is_dying(*process)).is_some() {}
