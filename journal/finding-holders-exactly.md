@@ -28,6 +28,7 @@ Instead each copy is first moved to a number that no other entry has, its *tag*.
 ## Descendants
 
 A holder's descendants die with it if they were born after the lock was taken, to the nearest 10 ms. That goes for every holder and not only the taker, since in `exec 9>lock; flock 9` the taker ends at once.
+A taker that has [handed the description on](bugs/launchers-other-jobs-are-killed.md) keeps its later children.
 An orphan counts as a child of its session's leader and of its group's. [One that has left both](bugs/detached-job-outlives-lock.md) is not found.
 
 The first plan was to stop the family, so that none could fork between the listing and the kill. But `su` stops itself when its child stops, and nobody would wake it. So the family is killed eldest first, and the machine is listed again.
@@ -49,10 +50,10 @@ The search counts its own naps and not the clock, so that a paused daemon takes 
 | Learns that it is fenced | The daemon | After the purge, before it joins again |
 | Is stopped | The daemon | Before it gives its locks back |
 | Loses its daemon | The supervisor, or else the undertaker | During the last purge |
-| Is frozen, cut off or revoked | The supervisor | After 25 s with no lease and no word from the masters |
-| Loses all three processes | The next daemon, with no tags | Before it mounts |
+| Is frozen, cut off or revoked | The supervisor | Before it [gives proof](bugs/cut-off-holder-dies-late.md). If its locks can move without that, after 25 s with no lease and no word from the masters |
+| Loses all three processes | The next daemon, by [marks](bugs/massacre-kills-readers.md) in place of tags | Before it mounts |
 
-An outage of the disk alone, or of the masters alone, kills nobody.
+From level 15 no outage of the servers kills anybody.
 
 ## The cost
 

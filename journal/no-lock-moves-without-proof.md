@@ -18,8 +18,8 @@ Unless an agent cuts the power, a fencing has one more step, after the lease. It
 | The daemon is dead, and the kernel has nothing left | The sentry says so |
 | A later member there has cleaned up, or has a new boot | The view records that as it admits the member, so it counts even if that leaves again |
 | The member was stopped before it had served anything | It tells the masters |
-| The fencer is on the same machine, as under `up` | It asks through the proof file in `/run`. The supervisor then hides the ends, and answers. One that a signal has stopped is woken |
-| The same, but all three processes are dead | The connection is gone, or no program has a file of the mount mapped or open for reading |
+| The fencer is on the same machine, as under `up` | It asks through the proof file in `/run`. The supervisor then hides the ends, kills the holders of locks, and answers. One that a signal has stopped is woken |
+| The same, but all three processes are dead | The connection is gone, or no program has a file of the mount mapped or open for reading, or open at all if a lock is listed |
 | An operator says that the machine has been off | `glockworks fence NODE --is-off` |
 
 A new era waits likewise, if any slot was in use. On one machine it asks every mount of the cluster. Otherwise it needs an agent with a list of the machines, or an operator.

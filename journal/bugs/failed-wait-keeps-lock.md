@@ -26,9 +26,7 @@ That also covers `F_SETLK`, an owner that held other ranges, a reply that the su
 
 ## The cost
 
-A change from a write lock to a read lock that fails may still have taken effect, as a failed unlock does: other nodes may have the range by then.
-
-Still open: [a failed change from a write lock to a read lock can take effect](failed-downgrade-takes-effect.md).
+A change from a write lock to a read lock that fails could still take effect, which [has since been fixed](failed-downgrade-takes-effect.md).
 
 ## The test
 

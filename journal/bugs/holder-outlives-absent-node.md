@@ -15,16 +15,11 @@ Holders were killed only by a daemon that knew that it had been fenced, or by th
 
 ## The fix
 
-[The node kills them as it goes](../finding-holders-exactly.md#when): at a stop, at its daemon's death, and after 25 s with neither a lease nor a word from its masters.
+[The node kills them as it goes](../finding-holders-exactly.md#when): at a stop, at its daemon's death, and when it is asked for proof.
 
 ## The cost
 
-A node cannot tell a cut from the loss of every server. So if the disk and the masters are all away for 25 s, holders are killed though their locks would have lasted. Their calls are failing by then.
-Without a fence agent, a frozen or cut-off node's locks move some 20 s before its holders die.
-
-Still open: [a lock moves some 20 s before its holder on a cut-off node is killed](cut-off-holder-dies-late.md).
-
-Still open: [an outage of every server kills programs whose locks were never lost](long-outage-kills-holders.md).
+At first a timer of 25 s stood in for that question. It [came too late](cut-off-holder-dies-late.md) for a fencing, and [killed for nothing](long-outage-kills-holders.md) in an outage of every server.
 
 ## The test
 

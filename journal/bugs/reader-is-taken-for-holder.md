@@ -18,7 +18,7 @@ FUSE says through which handle a lock is taken, but not who shares that handle. 
 
 ## The cost
 
-Where it cannot be asked, [a reader still dies](massacre-kills-readers.md).
+Where it cannot be asked, [some readers still die](massacre-kills-former-holders.md).
 
 ## The test
 
