@@ -21,9 +21,7 @@ After a signal the wait is withdrawn, and the lock is tried once without waiting
 
 ## The cost
 
-An interrupted wait takes a few more round trips, and up to a second if its master or the holder's node is silent. A free lock whose master is silent for that long still gives `EINTR`.
-
-Still open: [a free lock gives `EINTR` while its master is silent](silent-master-gives-eintr.md).
+An interrupted wait takes a few more round trips, and up to a second if its master or the holder's node is silent. A free lock whose master was silent for that long still gave `EINTR`, which [has since been fixed](silent-master-gives-eintr.md).
 
 ## The test
 

@@ -1,21 +1,27 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**A signal makes a wait for a free file lock give `EINTR`, if its master is silent for a second.** Try again."
-no_test_yet = "It needs `free-lock-gives-eintr` with a paused master."
+status = "fixed"
 +++
 
 # A free lock gives `EINTR` while its master is silent
 
-## How it shows
+## How it showed
 
 A model that had not written the fix found this by reading, and ran nothing.
 It is what [the fix for free locks](free-lock-gives-eintr.md) has left. A local disk grants a free lock whatever signal comes (P19).
+A script then showed it, with the masters paused for 3 s.
 
 ## The cause
 
-After a signal the lock is tried once, for a second.
+After a signal the lock was tried once, for a second.
 
-## What is left to try
+## The fix
 
-Wait for the call's whole deadline. That would delay the signal's handler as long.
+That second now applies only to a caller that the master had told to wait, or that has been killed. For any other the try lasts until the call's deadline, and gives `EINTR` only if the lock is taken.
+
+## The cost
+
+The signal's handler is put off for as long as the master is silent, up to 25 s, as it is in any other call. The call then gives `ENOLCK`.
+
+## The test
+
+[`silent-master-gives-eintr`](../../tests/bugs/answers/silent-master-gives-eintr.py) fails without the fix.

@@ -1,13 +1,10 @@
 +++
-status = "open"
-class = "two-holders"
-issue = "**With no fence agent, a process of root's that has inherited a lost `flock` lives on while the look at it hangs.** Its own calls fail, but not its new children's. Take the lock in the process that does the work."
-no_test_yet = "It needs the holder of `stuck-look-stalls-rejoin` to fork a writer while it is barred."
+status = "fixed"
 +++
 
 # A process of root's that inherited a lost lock goes on while it cannot be examined
 
-## How it shows
+## How it showed
 
 A model that had not written the fix found this by reading, and ran nothing.
 It is what [the fix for unexamined holders](unjudged-holder-goes-on.md) has left, and breaks P30 and P260.
@@ -16,6 +13,15 @@ It is what [the fix for unexamined holders](unjudged-holder-goes-on.md) has left
 
 [Doubt does not count against root's processes](../finding-holders-exactly.md#doubt), since the machine's services are among them.
 
-## What is left to try
+## The fix
 
-Bar the descendants of a barred process too.
+While a process that may hold a lost lock has not been examined, the opens and changes of all its descendants fail too. Each such call follows its caller's parents up.
+That needs a lost lock of root's whose description has outlasted its known holders, so one that is not examined for lost stores alone bars nobody else.
+
+## The cost
+
+If that process is an innocent service, its jobs get `EIO` until it has been seen. It still lives until then, and a child that [detaches itself](detached-job-outlives-lock.md) escapes.
+
+## The test
+
+[`unexamined-root-heir-goes-on`](../../tests/bugs/lost/unexamined-root-heir-goes-on.py) fails without the fix.

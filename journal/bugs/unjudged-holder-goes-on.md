@@ -21,7 +21,7 @@ A look that fails is tried again, and counts as one that hangs. [After a second,
 
 A process of the same user that holds nothing can be killed if it cannot be examined. One of root's that did not take the lock is only barred, as before, since the machine's services are root's. The node then has no proof, so a fence agent cuts its power.
 
-Still open: [a process of root's that inherited a lost lock goes on while it cannot be examined](unexamined-root-heir-goes-on.md).
+That left [the children of a process of root's](unexamined-root-heir-goes-on.md), which has since been fixed.
 
 ## The test
 

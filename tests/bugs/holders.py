@@ -30,6 +30,10 @@ def was_killed(process, reason):
     return bool(lines) and until(lambda: is_dead(process), 10) is None
 
 
+def masters():
+    return [pid(os.path.basename(path)[:-4]) for path in glob.glob(DIR + "/run/master*.pid")]
+
+
 def cut_off(node):
     address = open(f"{DIR}/run/{node}.ip").read().strip()
     for side in "-s", "-d": subprocess.run(["iptables", "-A", "INPUT", side, address, "-j", "DROP"], check=True)

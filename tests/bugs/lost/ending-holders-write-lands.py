@@ -18,10 +18,9 @@ def main():
     def meanwhile():
         for way in WAYS: fcntl.flock(os.open(f"{M[1]}/{way.__name__}.lock", os.O_RDWR), fcntl.LOCK_EX), save(f"{M[1]}/{way.__name__}", b"new")
     # The masters wait, since the holders are killed as soon as the locks are to move.
-    masters = [pid(os.path.basename(path)[:-4]) for path in glob.glob(DIR + "/run/master*.pid")]
-    signal_all([*masters, pid("node-0")], signal.SIGSTOP), until(lambda: logged("the node has no lease", "node-0"))
+    signal_all([*masters(), pid("node-0")], signal.SIGSTOP), until(lambda: logged("the node has no lease", "node-0"))
     mark("out"), time.sleep(2), os.kill(holders[interrupted], signal.SIGINT), os.kill(holders[terminated], signal.SIGTERM), time.sleep(0.5)
-    assert not any(is_dead(holders[way]) for way in WAYS); signal_all(masters, signal.SIGCONT)
+    assert not any(is_dead(holders[way]) for way in WAYS); signal_all(masters(), signal.SIGCONT)
     lose_locks("pause", meanwhile), until(lambda: all(map(is_dead, holders.values())))
     found = {way.__name__: open(f"{M[1]}/{way.__name__}").read() for way in WAYS}; print(found)
     return set(found.values()) != {"new"}

@@ -13,11 +13,10 @@ def start_as(number):
 def main():
     libc.prctl(36, 1, 0, 0, 0)   # PR_SET_CHILD_SUBREAPER
     holder = fork(hold); child, brief = marker("child"), marker("brief")
-    masters = [pid(os.path.basename(path)[:-4]) for path in glob.glob(DIR + "/run/master*.pid")]
-    signal_all([*masters, pid("node-0")], signal.SIGSTOP), until(lambda: logged("the node has no lease", "node-0")), mark("out")
+    signal_all([*masters(), pid("node-0")], signal.SIGSTOP), until(lambda: logged("the node has no lease", "node-0")), mark("out")
     assert wait(holder) == 0
     os.kill(brief, signal.SIGKILL), wait(brief), time.sleep(0.05); stranger = start_as(brief)
-    signal_all(masters, signal.SIGCONT), until(lambda: logged("fencing done"))
+    signal_all(masters(), signal.SIGCONT), until(lambda: logged("fencing done"))
     with contextlib.suppress(TimeoutError): until(lambda: is_dead(child), 10)
     print("the child lives:", not is_dead(child), "and so does the stranger:", not is_dead(stranger))
     return not is_dead(child) or is_dead(stranger)

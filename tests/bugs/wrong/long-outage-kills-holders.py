@@ -5,7 +5,7 @@ from holders import *
 def hold(): fcntl.flock(os.open(M[0] + "/lock", os.O_RDWR), fcntl.LOCK_EX), idle("holder")
 def main():
     save(M[1] + "/lock", b""); holder = fork(hold); marker("holder")
-    servers = [pid(os.path.basename(path)[:-4]) for kind in ("store", "master") for path in glob.glob(f"{DIR}/run/{kind}*.pid")]
+    servers = [pid("store"), *masters()]
     signal_all(servers, signal.SIGSTOP), until(lambda: logged("the node has no lease", "node-0")), time.sleep(28)
     signal_all(servers, signal.SIGCONT), until(lambda: all(logged("serving calls again", f"node-{it}") for it in (0, 1)))
     assert not logged("this incarnation is over")

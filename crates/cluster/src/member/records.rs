@@ -76,6 +76,10 @@ impl RecordLocks {
         !self.core.is_over() && self.core.locks.client.borrow().holds_records(target, owner)
     }
 
+    pub fn is_queuing(&self, target: Target, owner: u64) -> bool {
+        self.core.locks.client.borrow().queues_for_records((target, owner))
+    }
+
     pub fn own(&self, target: Target, owner: u64, range: Range) -> Option<(Range, RecordMode)> {
         self.core
             .locks

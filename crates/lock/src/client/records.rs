@@ -101,14 +101,16 @@ impl Client {
     /// the lock may have been free all along.
     pub fn give_up_records_in(&mut self, is_silent: impl Fn(ShardId) -> bool) {
         let (records, context) = (&mut self.records, &mut self.context);
-        let queued = records.questions.iter().filter(|&(id, question)| {
-            is_silent(question.target.shard())
-                && !records.deadlines.contains(&(records.callers[&Ticket(id.0)], Ticket(id.0)))
-        });
+        let queued = records.queued().filter(|(_, question)| is_silent(question.target.shard()));
         for id in queued.map(|(&id, _)| id).collect::<Vec<_>>() {
             records.withdraw(id, context);
             records.finish(Ticket(id.0), Err(RecordError::TimedOut), context);
         }
+    }
+
+    /// Whether the master has told the owner to wait for another's lock.
+    pub fn queues_for_records(&self, key: (Target, u64)) -> bool {
+        self.records.queued().any(|(_, question)| question.key() == key)
     }
 
     pub fn holds_records(&self, target: Target, owner: u64) -> bool {
@@ -172,6 +174,11 @@ impl Records {
         let question = Question { target, owner, mode, range, purpose, repeated: false };
         self.ask(RequestId(ticket.0), question, context);
         ticket
+    }
+
+    fn queued(&self) -> impl Iterator<Item = (&RequestId, &Question)> {
+        let has_deadline = |ticket| self.deadlines.contains(&(self.callers[&ticket], ticket));
+        self.questions.iter().filter(move |(id, _)| !has_deadline(Ticket(id.0)))
     }
 
     fn admits(&mut self, key: Key, operation: Operation) -> bool {

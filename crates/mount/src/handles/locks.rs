@@ -25,15 +25,16 @@ use super::lockers::Locker;
 use super::table::Taker;
 use crate::admission::deadlines::in_time;
 use crate::barriers::own_calls::Purpose;
-use crate::callers::call::{Call, Outcome};
+use crate::callers::call::{Call, Failure, Outcome};
 use crate::callers::intents::LockIntent;
 use crate::fuse::abi::{self, FileLock, LockIn, opcode};
+use crate::linux::killer::has_been_killed;
 use crate::linux::stakes::ticks;
 use crate::linux::tags::Lead;
 
 /// The last offset that a file can have, where a range that has no end ends.
 const LAST_BYTE: u64 = i64::MAX as u64;
-/// How long a signal is put off to learn whether a lock is free, if no answer comes.
+/// How long a signal is put off to learn whether a lock that was taken has become free.
 const SIGNAL_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
@@ -277,7 +278,10 @@ impl<F: Operations> OpenFiles<F> {
     ) -> Outcome<Granted> {
         let (unique, (signal, signalled)) = (call.request.header.unique, oneshot::channel());
         self.lock_waiters.borrow_mut().insert(unique, signal);
-        tokio::select! {
+        let Wanted { target, owner, .. } = Wanted::new(call.inode, request);
+        let signalled =
+            async { signalled.await.map(|()| self.records.is_queuing(target, owner.id)) };
+        let has_waited = tokio::select! {
             biased;
             // The kernel takes `EINTR` to mean that a signal is pending, and restarts the call when
             // it has been handled. With no signal, the program would get the kernel's inner code.
@@ -286,10 +290,16 @@ impl<F: Operations> OpenFiles<F> {
                 self.lock_waiters.borrow_mut().remove(&unique);
                 return outcome;
             }
+        };
+        let once = Box::pin(self.obtain(call, request, false));
+        let status = || self.cache.machine.glance(call.thread(), "status");
+        if has_waited || status().is_ok_and(|it| has_been_killed(&it)) {
+            let granted = timeout(SIGNAL_PATIENCE, once).await.ok().and_then(Result::ok);
+            return granted.ok_or(Errno::EINTR.into());
         }
-        match timeout(SIGNAL_PATIENCE, Box::pin(self.obtain(call, request, false))).await {
-            Ok(Ok(granted)) => Ok(granted),
-            _ => Err(Errno::EINTR.into()),
+        match in_time(once).await.or(Err(Errno::ENOLCK))? {
+            Err(Failure::Errno(Errno::EAGAIN)) => Err(Errno::EINTR.into()),
+            outcome => outcome,
         }
     }
 

@@ -16,13 +16,11 @@ use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, Signal, kill_process, pidfd_open, pidfd_send_signal};
 
 use super::looks::unless_ended;
-use super::{LONGEST_LOOK, MOST_ROUNDS, has_kill};
+use super::{LONGEST_LOOK, MOST_GENERATIONS, MOST_ROUNDS, has_kill};
 use crate::linux::blocking::Lane;
 use crate::linux::procfs::{self, Unseen};
 use crate::linux::stakes::{Stake, ticks};
 use crate::linux::tags;
-
-const MOST_GENERATIONS: usize = 256;
 
 /// Made before a process is judged, so that no later owner of its number is killed.
 pub struct Identity {

@@ -34,6 +34,7 @@ const LONGEST_DEATH: Duration = Duration::from_secs(1);
 const NAP: Duration = Duration::from_millis(1);
 /// A program can keep forking, and the later rounds look only at new processes.
 const MOST_ROUNDS: usize = 20;
+const MOST_GENERATIONS: usize = 256;
 
 struct Case {
     process: u32,
@@ -55,6 +56,8 @@ struct Findings {
     is_complete: bool,
     /// The search has gone on, so the look must act by itself.
     is_late: bool,
+    /// Meanwhile it may hold a lock, so all below it are barred too, but for these and theirs.
+    bars_all_but: Option<[u32; 3]>,
 }
 
 /// The processes that were killed and may still have a request waiting, and those yet to be judged.
@@ -79,7 +82,28 @@ impl Barred {
     pub fn forbids(&self, request: &Request) -> bool {
         !self.cases.is_empty()
             && (request.header.opcode == opcode::OPEN || request.nodes_to_change() != [None; 2])
-            && self.has(request.header.thread)
+            && (self.has(request.header.thread) || self.has_ancestor_of(request.header.thread))
+    }
+
+    /// One who cannot be traced counts as a descendant.
+    fn has_ancestor_of(&self, thread: u32) -> bool {
+        let unjudged = self.cases.iter().filter(|case| case.killed.get().is_none());
+        let mut elders = unjudged.filter_map(|it| Some((it.process, it.findings().bars_all_but?)));
+        let Some((first, spared)) = elders.next().filter(|_| thread != 0) else { return false };
+        let (elders, mut next) = (Vec::from_iter(elders.map(|it| it.0).chain([first])), thread);
+        for _ in 0..MOST_GENERATIONS {
+            let numbers =
+                procfs::status_of(next, ["Tgid:", "PPid:"]).map(|it| it.map(|it| it.parse()));
+            match numbers {
+                Ok([Ok(process), _]) if elders.contains(&process) => break,
+                Ok([Ok(process), Ok(parent)]) if parent == 0 || spared.contains(&process) => {
+                    return false;
+                }
+                Ok([_, Ok(parent)]) => next = parent,
+                _ => break,
+            }
+        }
+        true
     }
 
     /// A killed process is known by its pending signal, which a later owner of its number lacks.
@@ -225,7 +249,9 @@ enum Ruling {
     Kill(Loser),
     Clear,
     /// It is barred until its look ends.
-    Wait,
+    Wait {
+        may_hold_a_lock: bool,
+    },
 }
 
 impl Search {
@@ -312,7 +338,10 @@ impl Search {
             match self.rule_on(&findings) {
                 Ruling::Kill(loser) => losers.push(loser),
                 Ruling::Clear => _ = case.killed.set(Vec::new()),
-                Ruling::Wait => findings.is_late = true,
+                Ruling::Wait { may_hold_a_lock } => {
+                    findings.is_late = true;
+                    findings.bars_all_but = may_hold_a_lock.then_some(self.spared);
+                }
             }
         }
         families.kill(losers);
@@ -326,7 +355,8 @@ impl Search {
 
     fn rule_on(&self, findings: &Findings) -> Ruling {
         let Some((suspect, _)) = &findings.suspect else {
-            return if findings.is_complete { Ruling::Clear } else { Ruling::Wait };
+            let wait = Ruling::Wait { may_hold_a_lock: false };
+            return if findings.is_complete { Ruling::Clear } else { wait };
         };
         let is_open = |stake: &Stake| !tags::is_closed(stake.tag);
         let unseen =
@@ -338,7 +368,7 @@ impl Search {
         match findings.as_loser_of(lost.min_by_key(|stake| stake.since)) {
             Some(loser) => Ruling::Kill(loser),
             None if unseen.is_empty() => Ruling::Clear,
-            None => Ruling::Wait,
+            None => Ruling::Wait { may_hold_a_lock: unseen.iter().any(|it| it.since != u64::MAX) },
         }
     }
 }
