@@ -275,11 +275,6 @@ pub trait Worker {
 
 /// A file that a [`Worker`] has opened through our own mount.
 pub trait OwnFile {
-    /// A descriptor that outlasts this.
-    fn keep(&self) -> io::Result<std::os::fd::OwnedFd> {
-        Err(io::ErrorKind::Unsupported.into())
-    }
-
     /// The size that `stat` shows when it is forced to ask us.
     fn fresh_size(&self) -> Blocking<'_, io::Result<u64>>;
 

@@ -1,9 +1,7 @@
 //! Open files, and the locks and claims that programs hold through them.
 
 pub(crate) mod closes;
-mod directory_turns;
 mod handing_on;
-mod lease_guards;
 pub(crate) mod locked_files;
 pub(crate) mod lockers;
 mod locks;
@@ -42,8 +40,6 @@ pub struct OpenFiles<F> {
     lock_waiters: RefCell<FxHashMap<u64, oneshot::Sender<()>>>,
     lock_calls: Cell<usize>,
     killing_mappers: Mutex<()>,
-    turns: RefCell<FxHashMap<InodeId, Rc<directory_turns::Turn>>>,
-    lease_guards: RefCell<FxHashMap<InodeId, std::os::fd::OwnedFd>>,
     /// By handle and taker, while that is being looked at: when it last closed a descriptor.
     takers_closes: RefCell<FxHashMap<(u64, u32), u64>>,
 }
@@ -68,8 +64,6 @@ impl<F: Operations> OpenFiles<F> {
             lock_waiters,
             lock_calls,
             killing_mappers,
-            turns: RefCell::default(),
-            lease_guards: RefCell::default(),
             takers_closes,
         })
     }

@@ -385,10 +385,6 @@ impl AsFd for Opened {
 }
 
 impl OwnFile for Opened {
-    fn keep(&self) -> io::Result<OwnedFd> {
-        self.file.try_clone()
-    }
-
     fn fresh_size(&self) -> Blocking<'_, io::Result<u64>> {
         Box::pin(async { size_of_file(self, AtFlags::STATX_FORCE_SYNC) })
     }

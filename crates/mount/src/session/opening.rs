@@ -56,7 +56,6 @@ impl<F: Operations> Session<F> {
         let handle = self.make_handle(call, call.inode, flags, opened, watch).await?;
         self.claim_for(handle.handle).await.inspect_err(|_| self.drop_handle(handle.handle))?;
         self.end_claim_of_a_loader(call, handle.handle).await;
-        self.guard_against_leases(call.inode, flags).await;
         if !call.deliver(handle.as_bytes(), &[]) {
             self.drop_handle(handle.handle);
         }
@@ -236,7 +235,7 @@ impl<F: Operations> Session<F> {
 
     /// Declining this request would save it, but would make the kernel cache listings for as long
     /// as the directory's modification time stays the same, and programs can set that time.
-    pub(crate) async fn open_directory(self: &Rc<Self>, call: &mut Call) -> Outcome {
+    pub(crate) async fn open_directory(&self, call: &mut Call) -> Outcome {
         self.cache.names.renew_decoy().await;
         // Root is spared the lock, because threads of our own open the mount point on their way.
         if call.request.header.user != 0 {
@@ -246,8 +245,6 @@ impl<F: Operations> Session<F> {
             };
             self.on_behalf_of(call, &[call.inode], may_list).await?;
         }
-        let OpenIn { flags, .. } = call.request.take()?;
-        self.guard_directory(call.inode, flags).await?;
         let handle = self.handles.borrow_mut().next_number();
         self.cache.protections.borrow_mut().count_directory_opens(call.inode, 1);
         call.reply(&OpenOut { handle, ..OpenOut::default() })
@@ -257,7 +254,6 @@ impl<F: Operations> Session<F> {
         // Those that our own threads open were not counted.
         if call.request.peek().is_ok_and(|handle| !self.cache.closes.markers.note_release(handle)) {
             self.cache.protections.borrow_mut().count_directory_opens(call.inode, -1);
-            self.unguard_directory(call.inode);
         }
         call.deliver(&[], &[]);
     }
@@ -286,7 +282,6 @@ impl<F: Operations> Session<F> {
         self.drop_unused_claim(call.inode, Claim::Wal);
         if !self.handles.borrow().is_open(call.inode) {
             self.cache.ends().forget(call.inode);
-            self.drop_lease_guard(call.inode).await;
         } else if let Some((done, in_use)) = faulted {
             self.filesystem.give_back_pages(call.inode, &done, &in_use);
         }
