@@ -207,6 +207,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 They are in the order of the [known issues](../docs/known-issues.md).
 
 **Lost data**
+- [A backup of the files misses renames among files of one size and time](bugs/backup-keeps-renamed-files-old-bytes.md)
 - [Damage that a SAN does not report is believed](bugs/silent-damage-is-believed.md)
 - [A store to a pinned page of a mapping is lost, though `msync` returns 0](bugs/unseen-pin-loses-store.md)
 - [A hole that was mapped while there was room has none set aside](bugs/cached-hole-loses-store.md)
@@ -237,7 +238,9 @@ They are in the order of the [known issues](../docs/known-issues.md).
 
 **Stale or wrong data**
 - [Another node's truncate or write comes between the pieces of a long write](bugs/long-write-is-split.md)
+- [An upgrade that stops the farm leaves it at the old level](bugs/stopped-upgrade-keeps-old-level.md)
 - [After `rbd snap rollback`, nodes read old data until their next renewal](bugs/ceph-rollback-gives-old-data.md)
+- [A backup of etcd lowers the protocol's level](bugs/etcd-backup-lowers-level.md)
 - [A hot file grows after an append has given `EIO`](bugs/failed-write-is-seen-late.md)
 - [A fenced node's kernel goes by a false size](bugs/fenced-node-shows-false-size.md)
 - [`FIONREAD` on two nodes disagrees during a third's append](bugs/fionread-beside-growth.md)
