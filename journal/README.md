@@ -191,6 +191,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Racing every pair of calls](racing-every-pair-of-calls.md)
 - [The simulator: how it judges, and what it has run](simulator-runs.md)
 - [The soak runs](soak-runs.md)
+- [A tester of the gateways' clients](testers-clients.md): NFS and SMB with Linux's own clients: the finds, which settings cure them, and the leads
 - [Independent testers](testers.md): what they found, and the leads that are left
 - [Two gaps in the audit: syncs of names, and slow runs](two-gaps-in-the-audit.md)
 
@@ -208,7 +209,10 @@ They are in the order of the [known issues](../docs/known-issues.md).
 
 **Lost data**
 - [Damage that a SAN does not report is believed](bugs/silent-damage-is-believed.md)
+- [A gateway's crash undoes a rename that SMB had answered](bugs/smb-change-is-undone.md)
+- [Removing a folder by SMB empties the folders that it links to](bugs/smb-removal-follows-link.md)
 - [A store to a pinned page of a mapping is lost, though `msync` returns 0](bugs/unseen-pin-loses-store.md)
+- [A workstation's append overwrites the farm's line](bugs/workstations-append-overwrites-line.md)
 - [A hole that was mapped while there was room has none set aside](bugs/cached-hole-loses-store.md)
 - [A SAN device that has gone back by a moment is believed](bugs/device-goes-back-unnoticed.md)
 - [A read-only remount that bypasses the helper hides a loss from `syncfs`](bugs/direct-remount-hides-loss.md)
@@ -222,21 +226,35 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [An old copy of the disk is believed](bugs/recent-copy-of-disk-believed.md)
 - [A large repair of a full volume is refused, or is unsafe to interrupt](bugs/repair-unsafe-to-interrupt.md)
 - [An SMB close deletes the farm's new frame](bugs/smb-close-deletes-new-frame.md)
+- [An SMB close deletes a frame that the farm has rewritten](bugs/smb-close-deletes-rewritten-frame.md)
+- [After an SMB reconnection, a descriptor writes to another file](bugs/smb-reconnection-opens-other-file.md)
+- [A rename by SMB replaces what a link points to](bugs/smb-rename-follows-link.md)
+- [A rename by SMB replaces a file that the farm has just made](bugs/smb-rename-replaces-new-file.md)
+- [A save by SMB overwrites a name that differs in case](bugs/smb-save-overwrites-other-case.md)
 - [The block store misses two kinds of double damage](bugs/store-misses-paired-rot.md)
 - [A fault just after another node's large `fallocate` sets no room aside](bugs/sudden-fill-loses-store.md)
 - [A mapper with no lock is not stopped, and a partial `msync` does not tell it](bugs/tile-mapper-misses-loss.md)
 - [A sync misses a lost append if its node and the log's host die together](bugs/two-deaths-hide-lost-append.md)
+- [A workstation's append brings an old page back](bugs/workstations-append-brings-old-page-back.md)
 
 **Two holders of one lock**
 - [A `flock` on a directory holds only within one node](bugs/directory-lock-two-holders.md)
+- [A workstation's `flock` does not exclude the farm's](bugs/workstations-flock-two-holders.md)
 - [A lock moves some 20 s before its holder on a cut-off node is killed](bugs/cut-off-holder-dies-late.md)
 - [A job that has detached itself from a lock's holder outlives the lock](bugs/detached-job-outlives-lock.md)
 - [A failed change from a write lock to a read lock can take effect](bugs/failed-downgrade-takes-effect.md)
 - [A lease (`F_SETLEASE`) can have a holder on each node](bugs/lease-two-holders.md)
+- [A workstation's job goes on after it has lost its NFS lock](bugs/nfs-job-outlives-lock.md)
+- [One program's SMB close frees another's shared lock](bugs/smb-close-frees-others-lock.md)
+- [An exclusive lock by SMB is only shared, if the file is open for reading](bugs/smb-exclusive-lock-is-shared.md)
+- [`F_GETLK` by SMB turns its caller's exclusive lock into a shared one](bugs/smb-lock-test-weakens-lock.md)
+- [An SMB client takes its lock again after another holder has had it](bugs/smb-reconnection-takes-lock-again.md)
 - [A process of root's that inherited a lost lock goes on while it cannot be examined](bugs/unexamined-root-heir-goes-on.md)
 
 **Stale or wrong data**
 - [Another node's truncate or write comes between the pieces of a long write](bugs/long-write-is-split.md)
+- [NFS 4.2 gives Linux 6.12 zeros for a file's bytes](bugs/nfs-4-2-reads-zeros.md)
+- [A listing by NFS ends early, with no error](bugs/nfs-listing-ends-early.md)
 - [After `rbd snap rollback`, nodes read old data until their next renewal](bugs/ceph-rollback-gives-old-data.md)
 - [A hot file grows after an append has given `EIO`](bugs/failed-write-is-seen-late.md)
 - [A fenced node's kernel goes by a false size](bugs/fenced-node-shows-false-size.md)

@@ -15,7 +15,7 @@ def serve(port, *command):
     until(lambda: socket.socket().connect_ex(("127.0.0.1", port)) == 0)
     return server
 def start_ganesha():
-    write(HERE + "/ganesha.conf", settings("ganesha").replace("NFSV4 {", f"NFSV4 {{ RecoveryRoot = {HERE};").encode())
+    write(HERE + "/ganesha.conf", settings("ganesha").replace("NFSV4 {", f"NFSV4 {{ RecoveryRoot = {HERE}; " + os.environ.get("NFSV4", "")).encode())
     return serve(2049, "ganesha.nfsd", "-F", "-f", HERE + "/ganesha.conf", "-L", HERE + "/ganesha.log", "-p", HERE + "/ganesha.pid")
 def url(name, version): return f"nfs://127.0.0.1/farm/{name}?version={version}"
 def use_backports():
@@ -38,6 +38,17 @@ class Remote:
         buffer = ctypes.create_string_buffer(99)
         return length if (length := nfs.nfs_pread(*self.both, WIDE(0), WIDE(99), buffer)) < 0 else buffer[:length]
 def make(name, data, mode=0o666): save(M[1] + name, data), os.chmod(M[1] + name, mode)
+def contents(name):
+    with open(M[1] + name, "rb") as file: return file.read()
+def farm_may_lock(name, mode=fcntl.LOCK_EX):
+    """Whether another node is granted a record lock on the whole file, which it gives back."""
+    with open(M[1] + name, "r+b") as file:
+        try: return not fcntl.lockf(file, mode | fcntl.LOCK_NB)
+        except BlockingIOError: return False
+def add_one(counter, lock=None):
+    """A job on the farm adds to a counter, under a lock on it or on another file."""
+    with open(M[1] + (lock or counter), "r+b") as guard, open(M[1] + counter, "r+b") as file:
+        fcntl.lockf(guard, fcntl.LOCK_EX), os.pwrite(file.fileno(), b"%d" % (int(file.read()) + 1), 0), os.fsync(file)
 def fence_gateway():
     joins = len(logged("joined", "node-0"))
     os.kill(pid("node-0"), signal.SIGSTOP), time.sleep(10), os.kill(pid("node-0"), signal.SIGCONT)

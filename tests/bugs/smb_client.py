@@ -3,16 +3,31 @@ from gateway import *
 import hmac
 
 SECRET = bytes.fromhex("878d8014606cda29677a44efa1353fc7")       # the NT hash of "secret"
-READ, WRITE, PENDING = 0x80000000, 0x40000000, 0x103
+READ, WRITE, DELETE, PENDING = 0x80000000, 0x40000000, 0x10000, 0x103
+EXISTING, NEW, OVERWRITE = 1, 2, 5                               # what an open expects of its name
+SHARED, EXCLUSIVE, UNLOCK = 0x11, 0x12, 4                        # no lock waits
 wide = lambda text: text.encode("utf-16-le")
 
 
 def start_samba(edit=lambda text: text):
     os.chmod(M[0], 0o777)
     places = "".join(f"{place} = {HERE}\n" for place in ["private dir", "lock directory", "state directory", "cache directory", "pid directory", "ncalrpc dir"])
-    write(HERE + "/smb.conf", edit(settings("samba")).replace("[global]\n", "[global]\n" + places).encode())
+    write(HERE + "/smb.conf", edit(settings("samba") + os.environ.get("SHARE", "")).replace("[global]\n", "[global]\n" + places).encode())
     sh("smbpasswd", "-c", HERE + "/smb.conf", "-s", "-a", "nobody", input=b"secret\nsecret\n", check=True)
     return serve(445, "smbd", "-F", "--no-process-group", "-s", HERE + "/smb.conf")
+
+
+def start_second_samba():
+    """Node 1 is a gateway too, at port 446."""
+    os.mkdir(there := HERE + "/second")
+    write(there + "/smb.conf", open(HERE + "/smb.conf").read().replace(HERE, there).replace(M[0], M[1]).replace("[global]\n", "[global]\nsmb ports = 446\n").encode())
+    sh("smbpasswd", "-c", there + "/smb.conf", "-s", "-a", "nobody", input=b"secret\nsecret\n", check=True)
+    return serve(446, "smbd", "-F", "--no-process-group", "-s", there + "/smb.conf")
+
+
+def end_sessions(samba):
+    """Kills the process that serves each connection, as a restart of Samba does."""
+    for server in set(re.findall(r"pid=(\d+)", sh("ss", "-Htnp", "sport", "445").stdout.decode())) - {str(samba.pid)}: os.kill(int(server), signal.SIGKILL)
 
 
 def smbclient(command):
@@ -21,8 +36,8 @@ def smbclient(command):
 
 
 class Station:
-    def __init__(self):
-        self.link, self.sent, self.session, self.tree = socket.create_connection(("127.0.0.1", 445), 35), 0, 0, 0
+    def __init__(self, port=445):
+        self.link, self.sent, self.session, self.tree = socket.create_connection(("127.0.0.1", port), 35), 0, 0, 0
         self.answers = self.link.makefile("rb")
         self.must(0, struct.pack("<HHHHI16sQH", 36, 1, 1, 0, 0, os.urandom(16), 0, 0x210))
         setup, flags = lambda token: struct.pack("<HBBIIHHQ", 25, 0, 1, 0, 0, 88, len(token), 0) + token, 0x80205
@@ -51,11 +66,19 @@ class Station:
         status, answer = self.ask(command, body); assert status == 0, (command, hex(status))
         return answer
 
-    def open(self, name, access): return self.create(name, access)[64:80]
-
-    def create(self, name, access):
-        return self.must(5, struct.pack("<HxxI16x5IHH8x", 57, 2, access, 0x80, 7, 1, 0x40, 120, 2 * len(name)) + wide(name))
-
-    def write(self, file, data): self.must(9, struct.pack("<HHIQ16s16x", 49, 112, len(data), 0, file) + data)
+    def open(self, name, access, **more): return self.create(name, access, **more)[64:80]
+    def create(self, name, access, **more): return self.must(5, opening(name, access, **more))
+    def write(self, file, data, at=0): self.must(9, struct.pack("<HHIQ16s16x", 49, 112, len(data), at, file) + data)
+    def read(self, file, length=99): return self.must(8, struct.pack("<HxxIQ16s17x", 49, length, 0, file))[16:]
+    def size(self, file): return struct.unpack_from("<16xQ", self.must(16, struct.pack("<HBBI16x16sx", 41, 1, 5, 24, file)))[0]
     def flush(self, file): return self.ask(7, struct.pack("<H6x16s", 24, file))[0]
     def close(self, file): self.must(6, struct.pack("<H6x16s", 24, file))
+    def lock(self, file, mode, length=1): return self.ask(10, struct.pack("<HH4x16sQQI4x", 48, 1, file, 0, length, mode))[0]
+
+    def rename(self, file, name, replace=False):
+        wish = struct.pack("<?15xI", replace, 2 * len(name)) + wide(name)
+        return self.ask(17, struct.pack("<HBBIH6x16s", 33, 1, 10, len(wish), 96, file) + wish)[0]
+
+
+def opening(name, access, expect=EXISTING, sharing=7, options=0x40):
+    return struct.pack("<HxxI16x5IHH8x", 57, 2, access, 0x80, sharing, expect, options, 120, 2 * len(name)) + wide(name)

@@ -1,0 +1,36 @@
+"""Just enough of an NFS 4 client for what libnfs cannot send."""
+from gateway import *
+
+FARM, ANYBODY = [struct.pack(">I", 24), struct.pack(">II4s", 15, 4, b"farm")], bytes(16)   # PUTROOTFH and LOOKUP; the state of no open file
+
+
+def xdr(*items):
+    return b"".join(struct.pack(">I", it) if isinstance(it, int) else xdr(len(it)) + it.encode() + bytes(-len(it) % 4) if isinstance(it, str) else it for it in items)
+
+
+class Refused(Exception): pass
+
+
+class Desk:
+    """A client of version 4.0, or one of 4.1 or 4.2 with a session."""
+    def __init__(self, minor):
+        until(lambda: "SERVER INITIALIZED" in open(HERE + "/ganesha.log").read())
+        self.link, self.minor, self.session, self.sent = socket.create_connection(("127.0.0.1", 2049), 60).makefile("rwb"), minor, None, 0
+        if minor:
+            client = self.call(xdr(42, os.urandom(8), os.urandom(8).hex(), 0x10000, 0, 0))                  # EXCHANGE_ID
+            channel = xdr(0, 1 << 20, 1 << 20, 4096, 16, 1, 0)
+            self.session = self.call(xdr(43, client[:12], 0, channel, channel, 0x40000000, 1, 0))[:16]      # CREATE_SESSION
+            self.client = client[:8]; self.call(xdr(58, 0))                                                 # RECLAIM_COMPLETE
+
+    def call(self, *steps):
+        """Returns the last step's result. The others must have none."""
+        if self.session: self.sent += 1; steps = xdr(53, self.session, self.sent, 0, 0, 0), *steps           # SEQUENCE
+        body = xdr(os.urandom(4), 0, 2, 100003, 4, 1, 1, 24, 0, "desk", ARTIST, ARTIST, 0, 0, 0, "", self.minor, len(steps), *steps)
+        self.link.write(xdr(1 << 31 | len(body), body)), self.link.flush()
+        reply = self.link.read(int.from_bytes(self.link.read(4), "big") % 2**31)
+        if status := int.from_bytes(reply[24:28], "big"): raise Refused(status)
+        return reply[36 + 8 * len(steps) + (36 if self.session else 0):]
+
+    def on(self, name, step): return self.call(*FARM, xdr(15, name), step)
+    def read(self, name): answer = self.on(name, xdr(25, ANYBODY, bytes(8), 99)); return answer[8:8 + int.from_bytes(answer[4:8], "big")]
+    def write(self, name, text, at=0): self.on(name, xdr(38, ANYBODY, 0, at, 2, text))
