@@ -208,6 +208,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 They are in the order of the [known issues](../docs/known-issues.md).
 
 **Lost data**
+- [A backup of the files misses renames among files of one size and time](bugs/backup-keeps-renamed-files-old-bytes.md)
 - [Damage that a SAN does not report is believed](bugs/silent-damage-is-believed.md)
 - [A gateway's crash undoes a rename that SMB had answered](bugs/smb-change-is-undone.md)
 - [Removing a folder by SMB empties the folders that it links to](bugs/smb-removal-follows-link.md)
@@ -255,7 +256,9 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Another node's truncate or write comes between the pieces of a long write](bugs/long-write-is-split.md)
 - [NFS 4.2 gives Linux 6.12 zeros for a file's bytes](bugs/nfs-4-2-reads-zeros.md)
 - [A listing by NFS ends early, with no error](bugs/nfs-listing-ends-early.md)
+- [An upgrade that stops the farm leaves it at the old level](bugs/stopped-upgrade-keeps-old-level.md)
 - [After `rbd snap rollback`, nodes read old data until their next renewal](bugs/ceph-rollback-gives-old-data.md)
+- [A backup of etcd lowers the protocol's level](bugs/etcd-backup-lowers-level.md)
 - [A hot file grows after an append has given `EIO`](bugs/failed-write-is-seen-late.md)
 - [A fenced node's kernel goes by a false size](bugs/fenced-node-shows-false-size.md)
 - [`FIONREAD` on two nodes disagrees during a third's append](bugs/fionread-beside-growth.md)
@@ -369,6 +372,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A launcher's other jobs are killed](bugs/launchers-other-jobs-are-killed.md)
 - [`link` can give `ENOENT` if its node stalls for a second](bugs/link-count-still-too-low.md)
 - [An outage of every server kills programs whose locks were never lost](bugs/long-outage-kills-holders.md)
+- [Records of losses use up the room that is kept for deletions](bugs/loss-records-use-up-reserve.md)
 - [A lost lock kills processes that never worked under it](bugs/lost-lock-kills-bystanders.md)
 - [On a full volume a mapped hole cannot be read](bugs/mapped-hole-cannot-be-read.md)
 - [A reader is killed with a lock's holders, after all of its node's processes were](bugs/massacre-kills-readers.md)
