@@ -232,6 +232,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A rename by SMB replaces what a link points to](bugs/smb-rename-follows-link.md)
 - [A rename by SMB replaces a file that the farm has just made](bugs/smb-rename-replaces-new-file.md)
 - [A save by SMB overwrites a name that differs in case](bugs/smb-save-overwrites-other-case.md)
+- [A second open by SMB gets the file that the farm has replaced](bugs/smb-second-open-gets-old-file.md)
 - [The block store misses two kinds of double damage](bugs/store-misses-paired-rot.md)
 - [A fault just after another node's large `fallocate` sets no room aside](bugs/sudden-fill-loses-store.md)
 - [A mapper with no lock is not stopped, and a partial `msync` does not tell it](bugs/tile-mapper-misses-loss.md)

@@ -103,6 +103,13 @@ def close_frees_others_lock(desk, at):
     return other, before, farm_may_lock(at + "lock"), desk("p.communicate()")
 
 
+@case("smb", "4.2")
+def second_open(desk, at):
+    make(at + "cache", b"old old"); desk("f = os.open('cache', os.O_RDWR)"); CONTROL and desk("os.close(f)")
+    make(at + "draft", b"new new"), os.rename(M[1] + at + "draft", M[1] + at + "cache"), time.sleep(10)
+    return desk("g = os.open('cache', os.O_RDWR);; os.pread(g, 9, 0), os.pwrite(g, b'DESK', 0), os.fsync(g), os.close(g)"), CONTROL or desk("os.close(f)"), contents(at + "cache")
+
+
 @case("smb")
 def other_case(desk, at):
     make(at + "Take", b"the farm's")
