@@ -330,6 +330,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A mutex that inherits priority wakes no waiter on another node](bugs/priority-mutex-stays-on-its-node.md)
 - [A queued call that is woken over 32 times can outlast 30 s](bugs/queued-call-looks-young.md)
 - [A brief firewall that resets TCP and stops UDP gets a healthy node fenced](bugs/rejecting-firewall-fences-node.md)
+- [A repair takes running nodes for crashed ones if the store is down](bugs/repair-without-store-fences-live-nodes.md)
 - [A very fast scan can take a node past its memory budget, and a rebuild a master](bugs/scan-exceeds-memory-budget.md)
 - [One bad sector can make the right disk look old, past 224 slots](bugs/shared-ledger-copy-goes-back.md)
 - [A copy between two contended pages may never end if a page takes 0.5 s to come](bugs/slow-copy-between-pages-never-ends.md)
@@ -397,6 +398,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Retained pages get a job killed in its cgroup](bugs/retained-pages-kill-job.md)
 - [A rename is refused for two files that were never there together](bugs/returning-name-gives-eexist.md)
 - [A ring's read into a mapping is refused](bugs/ring-read-into-mapping-is-refused.md)
+- [A rotten sector cannot be written again by itself](bugs/rotten-sector-cannot-be-rewritten.md)
 - [A lock gives `ENOLCK` if its `struct flock` is in secret memory](bugs/secret-range-gives-enolck.md)
 - [A 32-bit program's `mkdir` gives `ESTALE`](bugs/short-pointers-mkdir-gives-estale.md)
 - [A free lock gives `EINTR` while its master is silent](bugs/silent-master-gives-eintr.md)
