@@ -242,16 +242,13 @@ They are in the order of the [known issues](../docs/known-issues.md).
 **Two holders of one lock**
 - [A `flock` on a directory holds only within one node](bugs/directory-lock-two-holders.md)
 - [A workstation's `flock` does not exclude the farm's](bugs/workstations-flock-two-holders.md)
-- [A lock moves some 20 s before its holder on a cut-off node is killed](bugs/cut-off-holder-dies-late.md)
 - [A job that has detached itself from a lock's holder outlives the lock](bugs/detached-job-outlives-lock.md)
-- [A failed change from a write lock to a read lock can take effect](bugs/failed-downgrade-takes-effect.md)
 - [A lease (`F_SETLEASE`) can have a holder on each node](bugs/lease-two-holders.md)
 - [A workstation's job goes on after it has lost its NFS lock](bugs/nfs-job-outlives-lock.md)
 - [One program's SMB close frees another's shared lock](bugs/smb-close-frees-others-lock.md)
 - [An exclusive lock by SMB is only shared, if the file is open for reading](bugs/smb-exclusive-lock-is-shared.md)
 - [`F_GETLK` by SMB turns its caller's exclusive lock into a shared one](bugs/smb-lock-test-weakens-lock.md)
 - [An SMB client takes its lock again after another holder has had it](bugs/smb-reconnection-takes-lock-again.md)
-- [A process of root's that inherited a lost lock goes on while it cannot be examined](bugs/unexamined-root-heir-goes-on.md)
 
 **Stale or wrong data**
 - [Another node's truncate or write comes between the pieces of a long write](bugs/long-write-is-split.md)
@@ -371,13 +368,11 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`grow` can fail past 512 TiB, with only `error 5`](bugs/grow-fails-past-512-tib.md)
 - [After a crash, `fsync` fails for a hot file whose store another node has just synced](bugs/hot-file-fails-fsync.md)
 - [An unused `O_RDWR` handle keeps a file from being cached on two nodes](bugs/idle-writer-empties-readers-caches.md)
-- [A launcher's other jobs are killed](bugs/launchers-other-jobs-are-killed.md)
 - [`link` can give `ENOENT` if its node stalls for a second](bugs/link-count-still-too-low.md)
-- [An outage of every server kills programs whose locks were never lost](bugs/long-outage-kills-holders.md)
 - [Records of losses use up the room that is kept for deletions](bugs/loss-records-use-up-reserve.md)
 - [A lost lock kills processes that never worked under it](bugs/lost-lock-kills-bystanders.md)
 - [On a full volume a mapped hole cannot be read](bugs/mapped-hole-cannot-be-read.md)
-- [A reader is killed with a lock's holders, after all of its node's processes were](bugs/massacre-kills-readers.md)
+- [A former holder is killed with a lock's holders, after all of its node's processes were](bugs/massacre-kills-former-holders.md)
 - [A directory's move gives `ESTALE` beside a cut](bugs/move-beside-cut-gives-estale.md)
 - [Before Linux 6.18, a detached mount with only read-only users is still ended](bugs/old-kernels-end-read-only-detached-mount.md)
 - [A long cached write is cut short](bugs/old-kernels-long-write-is-cut.md)
@@ -401,7 +396,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A rotten sector cannot be written again by itself](bugs/rotten-sector-cannot-be-rewritten.md)
 - [A lock gives `ENOLCK` if its `struct flock` is in secret memory](bugs/secret-range-gives-enolck.md)
 - [A 32-bit program's `mkdir` gives `ESTALE`](bugs/short-pointers-mkdir-gives-estale.md)
-- [A free lock gives `EINTR` while its master is silent](bugs/silent-master-gives-eintr.md)
 - [A slot that rots while its node has it](bugs/slot-rots-under-its-node.md)
 - [SQLite's WAL mode is refused to a second node](bugs/sqlite-wal-is-refused.md)
 - [A program's store to a mapping breaks its own write lease](bugs/store-breaks-own-lease.md)
@@ -470,6 +464,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`O_CREAT` with `O_TRUNC` emptied a file and gave `EIO`](bugs/create-empties-and-fails.md)
 - [Many nodes on one machine spent it on searching its threads](bugs/crowded-machine-collapses.md)
 - [`grow` blanked the map that guards live groups, so a second `grow` wiped them](bugs/cut-growth-wipes-live-groups.md)
+- [A lock moves some 20 s before its holder on a cut-off node is killed](bugs/cut-off-holder-dies-late.md)
 - [A daemon that has given up root goes on after it has lost its lock](bugs/daemon-escapes-lost-lock.md)
 - [A backup with a damaged journal can be neither adopted nor repaired](bugs/damaged-backup-cannot-be-adopted.md)
 - [A damaged journal header kept a dead member from being recovered](bugs/damaged-header-stops-replay.md)
@@ -495,6 +490,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [The runbook's cure for a majority of etcd that had lost its data did not work](bugs/etcd-majority-does-not-start-empty.md)
 - [Closes that each had a deadline of their own](bugs/exit-outlasts-deadline.md)
 - [A `chown` or truncate that failed late was not announced](bugs/failed-change-is-not-announced.md)
+- [A failed change from a write lock to a read lock can take effect](bugs/failed-downgrade-takes-effect.md)
 - [A load from a page that was kept from its node never ended](bugs/failed-page-faults-for-ever.md)
 - [One failed write on the store's own disk fences a node](bugs/failed-store-write-fences-node.md)
 - [An unlock gave `ENOLCK`, and the lock stayed held](bugs/failed-unlock-keeps-lock.md)
@@ -600,6 +596,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A store to a pinned page undid a later change that had been synced](bugs/late-store-undoes-synced-change.md)
 - [Late threads overflowed the daemon's stack](bugs/late-threads-abort-daemon.md)
 - [A range of user numbers that was given out after the mount could deny everybody record locks](bugs/late-user-numbers-deny-locks.md)
+- [A launcher's other jobs are killed](bugs/launchers-other-jobs-are-killed.md)
 - [A node that unmounted while flushes stalled was fenced](bugs/leaving-node-is-fenced.md)
 - [One bad bit in the ledger ended every daemon, or fenced every node](bugs/ledger-bit-ends-every-node.md)
 - [After a hot log is truncated or renamed, `sendfile` and mappings can miss its growth](bugs/leftover-host-lock-hides-growth.md)
@@ -621,6 +618,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [An append of over 1 MiB or 256 segments was torn](bugs/long-append-is-torn.md)
 - [A user with no right to a file made others' mappings of it give `SIGBUS`](bugs/long-maps-deny-others-pages.md)
 - [A store outage of ten minutes fenced a node](bugs/long-outage-fences-holder.md)
+- [An outage of every server kills programs whose locks were never lost](bugs/long-outage-kills-holders.md)
 - [A longer entry of an `io_uring` was believed for a shorter write](bugs/longer-ring-entry-misplaces-write.md)
 - [A healthy node was fenced six seconds after the store's link had stopped losing packets](bugs/loss-leaves-connection-crawling.md)
 - [A link that lost a quarter of the store's answers could take 8 s to be found out](bugs/lossy-link-is-graded-late.md)
@@ -635,6 +633,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A mapped dynamic loader gave writers `ETXTBSY`](bugs/mapped-loader-gives-etxtbsy.md)
 - [On a full volume, stores into a mapping's holes were dropped with no `SIGBUS`](bugs/mapped-store-lost-on-full-volume.md)
 - [A mapper whose stores were durable got `SIGBUS` for a lost `touch`](bugs/mapper-broken-by-lost-touch.md)
+- [A reader is killed with a lock's holders, after all of its node's processes were](bugs/massacre-kills-readers.md)
 - [A master that cannot reach etcd can keep a dead node from being fenced](bugs/master-without-etcd-vetoes-fencing.md)
 - [Another member's message could abort a node](bugs/members-message-aborts-node.md)
 - [A mistyped fence agent passed in silence](bugs/mistyped-fence-agent-stops-farm.md)
@@ -762,6 +761,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [The job of a script that locks itself goes on beside the lock's next holder](bugs/self-locking-script-outlives-lock.md)
 - [A node that must shed very many locks after a master's death is fenced](bugs/shedding-after-a-masters-death-fences-node.md)
 - [A call outlasted 30 s in a long queue of short waits](bugs/short-waits-make-long-queue.md)
+- [A free lock gives `EINTR` while its master is silent](bugs/silent-master-gives-eintr.md)
 - [A slow data connection, a slow path and a slightly slow master were all kept](bugs/slow-data-connection-is-kept.md)
 - [On a slow disk, what a dead node deleted is not freed](bugs/slow-discards-keep-a-left-nodes-space.md)
 - [A rename, write or truncate outlasted 30 s on a slow disk](bugs/slow-disk-outlasts-deadline.md)
@@ -836,6 +836,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [An asynchronous append whose pieces cannot be counted is torn](bugs/uncounted-append-is-torn.md)
 - [An etcd backup that is later than the disk gets every node fenced](bugs/undated-etcd-backup-fences-nodes.md): a refusal that is kept
 - [A removed directory came back, but stayed dead on its node](bugs/undone-rmdir-stays-dead.md)
+- [A process of root's that inherited a lost lock goes on while it cannot be examined](bugs/unexamined-root-heir-goes-on.md)
 - [A lock was refused after a close that its holder's daemon could not wait for](bugs/unheard-close-refuses-lock.md)
 - [A holder that could not be examined went on](bugs/unjudged-holder-goes-on.md)
 - [A change that could not be listed in `/run` was accepted, and an unreadable list was taken for empty](bugs/unlisted-change-is-accepted.md)
