@@ -191,6 +191,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Racing every pair of calls](racing-every-pair-of-calls.md)
 - [The simulator: how it judges, and what it has run](simulator-runs.md)
 - [The soak runs](soak-runs.md)
+- [A tester of the gateways' clients](testers-clients.md): NFS and SMB with Linux's own clients: the finds, which settings cure them, and the leads
 - [Independent testers](testers.md): what they found, and the leads that are left
 - [Two gaps in the audit: syncs of names, and slow runs](two-gaps-in-the-audit.md)
 
@@ -207,8 +208,12 @@ An entry tells how things stood when it was written, and its figures are of the 
 They are in the order of the [known issues](../docs/known-issues.md).
 
 **Lost data**
+- [A backup of the files misses renames among files of one size and time](bugs/backup-keeps-renamed-files-old-bytes.md)
 - [Damage that a SAN does not report is believed](bugs/silent-damage-is-believed.md)
+- [A gateway's crash undoes a rename that SMB had answered](bugs/smb-change-is-undone.md)
+- [Removing a folder by SMB empties the folders that it links to](bugs/smb-removal-follows-link.md)
 - [A store to a pinned page of a mapping is lost, though `msync` returns 0](bugs/unseen-pin-loses-store.md)
+- [A workstation's append overwrites the farm's line](bugs/workstations-append-overwrites-line.md)
 - [A hole that was mapped while there was room has none set aside](bugs/cached-hole-loses-store.md)
 - [A SAN device that has gone back by a moment is believed](bugs/device-goes-back-unnoticed.md)
 - [A read-only remount that bypasses the helper hides a loss from `syncfs`](bugs/direct-remount-hides-loss.md)
@@ -221,21 +226,35 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A reader's page lets a store into a hole go without room](bugs/reader-lets-store-skip-its-room.md)
 - [A replica of the disk that lags by a moment is believed after a crash of everything](bugs/recent-replica-of-disk-believed.md)
 - [An SMB close deletes the farm's new frame](bugs/smb-close-deletes-new-frame.md)
+- [An SMB close deletes a frame that the farm has rewritten](bugs/smb-close-deletes-rewritten-frame.md)
+- [After an SMB reconnection, a descriptor writes to another file](bugs/smb-reconnection-opens-other-file.md)
+- [A rename by SMB replaces what a link points to](bugs/smb-rename-follows-link.md)
+- [A rename by SMB replaces a file that the farm has just made](bugs/smb-rename-replaces-new-file.md)
+- [A save by SMB overwrites a name that differs in case](bugs/smb-save-overwrites-other-case.md)
+- [A second open by SMB gets the file that the farm has replaced](bugs/smb-second-open-gets-old-file.md)
 - [The block store misses a sector that goes back with its checksum](bugs/store-misses-paired-rot.md)
 - [A fault just after another node's large `fallocate` sets no room aside](bugs/sudden-fill-loses-store.md)
 - [A mapper with no lock is not stopped, and a partial `msync` does not tell it](bugs/tile-mapper-misses-loss.md)
 - [A sync misses a lost append if its node and the log's host die together](bugs/two-deaths-hide-lost-append.md)
+- [A workstation's append brings an old page back](bugs/workstations-append-brings-old-page-back.md)
 
 **Two holders of one lock**
 - [A `flock` on a directory holds only within one node](bugs/directory-lock-two-holders.md)
-- [A lock moves some 20 s before its holder on a cut-off node is killed](bugs/cut-off-holder-dies-late.md)
+- [A workstation's `flock` does not exclude the farm's](bugs/workstations-flock-two-holders.md)
 - [A job that has detached itself from a lock's holder outlives the lock](bugs/detached-job-outlives-lock.md)
-- [A failed change from a write lock to a read lock can take effect](bugs/failed-downgrade-takes-effect.md)
 - [A lease (`F_SETLEASE`) can have a holder on each node](bugs/lease-two-holders.md)
-- [A process of root's that inherited a lost lock goes on while it cannot be examined](bugs/unexamined-root-heir-goes-on.md)
+- [A workstation's job goes on after it has lost its NFS lock](bugs/nfs-job-outlives-lock.md)
+- [One program's SMB close frees another's shared lock](bugs/smb-close-frees-others-lock.md)
+- [An exclusive lock by SMB is only shared, if the file is open for reading](bugs/smb-exclusive-lock-is-shared.md)
+- [`F_GETLK` by SMB turns its caller's exclusive lock into a shared one](bugs/smb-lock-test-weakens-lock.md)
+- [An SMB client takes its lock again after another holder has had it](bugs/smb-reconnection-takes-lock-again.md)
 
 **Stale or wrong data**
 - [Another node's truncate or write comes between the pieces of a long write](bugs/long-write-is-split.md)
+- [NFS 4.2 gives Linux 6.12 zeros for a file's bytes](bugs/nfs-4-2-reads-zeros.md)
+- [A listing by NFS ends early, with no error](bugs/nfs-listing-ends-early.md)
+- [An upgrade that stops the farm leaves it at the old level](bugs/stopped-upgrade-keeps-old-level.md)
+- [A backup of etcd lowers the protocol's level](bugs/etcd-backup-lowers-level.md)
 - [A hot file grows after an append has given `EIO`](bugs/failed-write-is-seen-late.md)
 - [A fenced node's kernel goes by a false size](bugs/fenced-node-shows-false-size.md)
 - [`FIONREAD` on two nodes disagrees during a third's append](bugs/fionread-beside-growth.md)
@@ -304,6 +323,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A mutex that inherits priority wakes no waiter on another node](bugs/priority-mutex-stays-on-its-node.md)
 - [A queued call that is woken over 32 times can outlast 30 s](bugs/queued-call-looks-young.md)
 - [A brief firewall that resets TCP and stops UDP gets a healthy node fenced](bugs/rejecting-firewall-fences-node.md)
+- [A repair takes running nodes for crashed ones if the store is down](bugs/repair-without-store-fences-live-nodes.md)
 - [A very fast scan can take a node past its memory budget, and a rebuild a master](bugs/scan-exceeds-memory-budget.md)
 - [One bad sector can make the right disk look old, past 224 slots](bugs/shared-ledger-copy-goes-back.md)
 - [A copy between two contended pages may never end if a page takes 0.5 s to come](bugs/slow-copy-between-pages-never-ends.md)
@@ -343,13 +363,11 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [NFS-Ganesha keeps a file open for a second too long](bugs/ganesha-closes-a-second-late.md)
 - [After a crash, `fsync` fails for a hot file whose store another node has just synced](bugs/hot-file-fails-fsync.md)
 - [An unused `O_RDWR` handle keeps a file from being cached on two nodes](bugs/idle-writer-empties-readers-caches.md)
-- [A launcher's other jobs are killed](bugs/launchers-other-jobs-are-killed.md)
 - [`link` can give `ENOENT` if its node stalls for a second](bugs/link-count-still-too-low.md)
-- [An outage of every server kills programs whose locks were never lost](bugs/long-outage-kills-holders.md)
 - [Records of losses use up the room that is kept for deletions](bugs/loss-records-use-up-reserve.md)
 - [A lost lock kills processes that never worked under it](bugs/lost-lock-kills-bystanders.md)
 - [On a full volume a mapped hole cannot be read](bugs/mapped-hole-cannot-be-read.md)
-- [A reader is killed with a lock's holders, after all of its node's processes were](bugs/massacre-kills-readers.md)
+- [A former holder is killed with a lock's holders, after all of its node's processes were](bugs/massacre-kills-former-holders.md)
 - [A directory's move gives `ESTALE` beside a cut](bugs/move-beside-cut-gives-estale.md)
 - [Before Linux 6.18, a detached mount with only read-only users is still ended](bugs/old-kernels-end-read-only-detached-mount.md)
 - [A long cached write is cut short](bugs/old-kernels-long-write-is-cut.md)
@@ -369,9 +387,9 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Retained pages get a job killed in its cgroup](bugs/retained-pages-kill-job.md)
 - [A rename is refused for two files that were never there together](bugs/returning-name-gives-eexist.md)
 - [A ring's read into a mapping is refused](bugs/ring-read-into-mapping-is-refused.md)
+- [A rotten sector cannot be written again by itself](bugs/rotten-sector-cannot-be-rewritten.md)
 - [A lock gives `ENOLCK` if its `struct flock` is in secret memory](bugs/secret-range-gives-enolck.md)
 - [A 32-bit program's `mkdir` gives `ESTALE`](bugs/short-pointers-mkdir-gives-estale.md)
-- [A free lock gives `EINTR` while its master is silent](bugs/silent-master-gives-eintr.md)
 - [A slot that rots while its node has it](bugs/slot-rots-under-its-node.md)
 - [SQLite's WAL mode is refused to a second node](bugs/sqlite-wal-is-refused.md)
 - [A program's store to a mapping breaks its own write lease](bugs/store-breaks-own-lease.md)
@@ -441,6 +459,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`O_CREAT` with `O_TRUNC` emptied a file and gave `EIO`](bugs/create-empties-and-fails.md)
 - [Many nodes on one machine spent it on searching its threads](bugs/crowded-machine-collapses.md)
 - [`grow` blanked the map that guards live groups, so a second `grow` wiped them](bugs/cut-growth-wipes-live-groups.md)
+- [A lock moves some 20 s before its holder on a cut-off node is killed](bugs/cut-off-holder-dies-late.md)
 - [A daemon that has given up root goes on after it has lost its lock](bugs/daemon-escapes-lost-lock.md)
 - [A backup with a damaged journal can be neither adopted nor repaired](bugs/damaged-backup-cannot-be-adopted.md)
 - [A damaged journal header kept a dead member from being recovered](bugs/damaged-header-stops-replay.md)
@@ -466,6 +485,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [The runbook's cure for a majority of etcd that had lost its data did not work](bugs/etcd-majority-does-not-start-empty.md)
 - [Closes that each had a deadline of their own](bugs/exit-outlasts-deadline.md)
 - [A `chown` or truncate that failed late was not announced](bugs/failed-change-is-not-announced.md)
+- [A failed change from a write lock to a read lock can take effect](bugs/failed-downgrade-takes-effect.md)
 - [A load from a page that was kept from its node never ended](bugs/failed-page-faults-for-ever.md)
 - [One failed write on the store's own disk fences a node](bugs/failed-store-write-fences-node.md)
 - [An unlock gave `ENOLCK`, and the lock stayed held](bugs/failed-unlock-keeps-lock.md)
@@ -572,6 +592,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A store to a pinned page undid a later change that had been synced](bugs/late-store-undoes-synced-change.md)
 - [Late threads overflowed the daemon's stack](bugs/late-threads-abort-daemon.md)
 - [A range of user numbers that was given out after the mount could deny everybody record locks](bugs/late-user-numbers-deny-locks.md)
+- [A launcher's other jobs are killed](bugs/launchers-other-jobs-are-killed.md)
 - [A node that unmounted while flushes stalled was fenced](bugs/leaving-node-is-fenced.md)
 - [One bad bit in the ledger ended every daemon, or fenced every node](bugs/ledger-bit-ends-every-node.md)
 - [After a hot log is truncated or renamed, `sendfile` and mappings can miss its growth](bugs/leftover-host-lock-hides-growth.md)
@@ -593,6 +614,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [An append of over 1 MiB or 256 segments was torn](bugs/long-append-is-torn.md)
 - [A user with no right to a file made others' mappings of it give `SIGBUS`](bugs/long-maps-deny-others-pages.md)
 - [A store outage of ten minutes fenced a node](bugs/long-outage-fences-holder.md)
+- [An outage of every server kills programs whose locks were never lost](bugs/long-outage-kills-holders.md)
 - [A longer entry of an `io_uring` was believed for a shorter write](bugs/longer-ring-entry-misplaces-write.md)
 - [A healthy node was fenced six seconds after the store's link had stopped losing packets](bugs/loss-leaves-connection-crawling.md)
 - [A link that lost a quarter of the store's answers could take 8 s to be found out](bugs/lossy-link-is-graded-late.md)
@@ -607,6 +629,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A mapped dynamic loader gave writers `ETXTBSY`](bugs/mapped-loader-gives-etxtbsy.md)
 - [On a full volume, stores into a mapping's holes were dropped with no `SIGBUS`](bugs/mapped-store-lost-on-full-volume.md)
 - [A mapper whose stores were durable got `SIGBUS` for a lost `touch`](bugs/mapper-broken-by-lost-touch.md)
+- [A reader is killed with a lock's holders, after all of its node's processes were](bugs/massacre-kills-readers.md)
 - [A master that cannot reach etcd can keep a dead node from being fenced](bugs/master-without-etcd-vetoes-fencing.md)
 - [Another member's message could abort a node](bugs/members-message-aborts-node.md)
 - [A mistyped fence agent passed in silence](bugs/mistyped-fence-agent-stops-farm.md)
@@ -739,6 +762,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [The job of a script that locks itself goes on beside the lock's next holder](bugs/self-locking-script-outlives-lock.md)
 - [A node that must shed very many locks after a master's death is fenced](bugs/shedding-after-a-masters-death-fences-node.md)
 - [A call outlasted 30 s in a long queue of short waits](bugs/short-waits-make-long-queue.md)
+- [A free lock gives `EINTR` while its master is silent](bugs/silent-master-gives-eintr.md)
 - [A slow data connection, a slow path and a slightly slow master were all kept](bugs/slow-data-connection-is-kept.md)
 - [On a slow disk, what a dead node deleted is not freed](bugs/slow-discards-keep-a-left-nodes-space.md)
 - [A rename, write or truncate outlasted 30 s on a slow disk](bugs/slow-disk-outlasts-deadline.md)
@@ -814,6 +838,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [An asynchronous append whose pieces cannot be counted is torn](bugs/uncounted-append-is-torn.md)
 - [An etcd backup that is later than the disk gets every node fenced](bugs/undated-etcd-backup-fences-nodes.md): a refusal that is kept
 - [A removed directory came back, but stayed dead on its node](bugs/undone-rmdir-stays-dead.md)
+- [A process of root's that inherited a lost lock goes on while it cannot be examined](bugs/unexamined-root-heir-goes-on.md)
 - [A lock was refused after a close that its holder's daemon could not wait for](bugs/unheard-close-refuses-lock.md)
 - [A holder that could not be examined went on](bugs/unjudged-holder-goes-on.md)
 - [A change that could not be listed in `/run` was accepted, and an unreadable list was taken for empty](bugs/unlisted-change-is-accepted.md)

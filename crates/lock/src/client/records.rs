@@ -92,26 +92,25 @@ impl Client {
     }
 
     /// Says whether the caller of a set has heard that it succeeded. If not, any grant is undone.
+    /// If so, this is when a write lock becomes a read lock, which the master learns a moment later.
     pub fn conclude_record(&mut self, key: (Target, u64), ticket: Ticket, has_heard: bool) {
-        if has_heard {
-            self.records.provisional.confirm((key, ticket));
-        } else {
-            self.records.undo(key, ticket, &mut self.context);
-        }
+        self.records.conclude(key, ticket, has_heard, &mut self.context);
     }
 
     /// These shards have had no master for a whole wait. Those who queue there have no deadline, but
     /// the lock may have been free all along.
     pub fn give_up_records_in(&mut self, is_silent: impl Fn(ShardId) -> bool) {
         let (records, context) = (&mut self.records, &mut self.context);
-        let queued = records.questions.iter().filter(|&(id, question)| {
-            is_silent(question.target.shard())
-                && !records.deadlines.contains(&(records.callers[&Ticket(id.0)], Ticket(id.0)))
-        });
+        let queued = records.queued().filter(|(_, question)| is_silent(question.target.shard()));
         for id in queued.map(|(&id, _)| id).collect::<Vec<_>>() {
             records.withdraw(id, context);
             records.finish(Ticket(id.0), Err(RecordError::TimedOut), context);
         }
+    }
+
+    /// Whether the master has told the owner to wait for another's lock.
+    pub fn queues_for_records(&self, key: (Target, u64)) -> bool {
+        self.records.queued().any(|(_, question)| question.key() == key)
     }
 
     pub fn holds_records(&self, target: Target, owner: u64) -> bool {
@@ -175,6 +174,11 @@ impl Records {
         let question = Question { target, owner, mode, range, purpose, repeated: false };
         self.ask(RequestId(ticket.0), question, context);
         ticket
+    }
+
+    fn queued(&self) -> impl Iterator<Item = (&RequestId, &Question)> {
+        let has_deadline = |ticket| self.deadlines.contains(&(self.callers[&ticket], ticket));
+        self.questions.iter().filter(move |(id, _)| !has_deadline(Ticket(id.0)))
     }
 
     fn admits(&mut self, key: Key, operation: Operation) -> bool {
@@ -287,19 +291,12 @@ impl Records {
             return self.ask(id, Question { repeated: true, ..question }, context);
         }
         let holding = self.held.entry((target, owner.id)).or_default();
-        let downgrades =
-            mode == RecordMode::Read && holding.conflicts(range, mode).next().is_some();
         if holding.is_empty() {
             holding.user = user;
         }
         holding.pid = owner.pid;
         self.provisional.add((question.key(), Ticket(id.0)), range, mode, holding);
-        holding.set(range, mode);
-        if downgrades {
-            self.lower(question.lowering(Some(Ticket(id.0))), context);
-        } else {
-            self.finish(Ticket(id.0), Ok(None), context);
-        }
+        self.finish(Ticket(id.0), Ok(None), context);
     }
 
     fn ask(&mut self, id: RequestId, question: Question, context: &mut Context) {
@@ -334,13 +331,16 @@ impl Records {
         true
     }
 
-    fn undo(&mut self, key @ (target, owner): Key, ticket: Ticket, context: &mut Context) {
-        let holding = self.held.entry(key).or_default();
-        let undone = self.provisional.undo((key, ticket), holding);
+    fn conclude(&mut self, key: Key, ticket: Ticket, has_heard: bool, context: &mut Context) {
+        let ((target, owner), holding) = (key, self.held.entry(key).or_default());
+        let lowered = match has_heard {
+            true => self.provisional.confirm((key, ticket), holding),
+            false => self.provisional.undo((key, ticket), holding),
+        };
         if holding.is_empty() {
             self.held.remove(&key);
         }
-        if let Some(range) = undone {
+        if let Some(range) = lowered {
             self.lower(Lowering { target, owner, range, caller: None }, context);
             self.settle(key);
         }
