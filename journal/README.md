@@ -323,7 +323,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A mutex that inherits priority wakes no waiter on another node](bugs/priority-mutex-stays-on-its-node.md)
 - [A queued call that is woken over 32 times can outlast 30 s](bugs/queued-call-looks-young.md)
 - [A brief firewall that resets TCP and stops UDP gets a healthy node fenced](bugs/rejecting-firewall-fences-node.md)
-- [A repair takes running nodes for crashed ones if the store is down](bugs/repair-without-store-fences-live-nodes.md)
 - [A very fast scan can take a node past its memory budget, and a rebuild a master](bugs/scan-exceeds-memory-budget.md)
 - [One bad sector can make the right disk look old, past 224 slots](bugs/shared-ledger-copy-goes-back.md)
 - [A copy between two contended pages may never end if a page takes 0.5 s to come](bugs/slow-copy-between-pages-never-ends.md)
@@ -387,7 +386,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Retained pages get a job killed in its cgroup](bugs/retained-pages-kill-job.md)
 - [A rename is refused for two files that were never there together](bugs/returning-name-gives-eexist.md)
 - [A ring's read into a mapping is refused](bugs/ring-read-into-mapping-is-refused.md)
-- [A rotten sector cannot be written again by itself](bugs/rotten-sector-cannot-be-rewritten.md)
+- [A rotten sector cannot be mended by writing only that sector](bugs/rotten-sector-cannot-be-rewritten.md)
 - [A lock gives `ENOLCK` if its `struct flock` is in secret memory](bugs/secret-range-gives-enolck.md)
 - [A 32-bit program's `mkdir` gives `ESTALE`](bugs/short-pointers-mkdir-gives-estale.md)
 - [A slot that rots while its node has it](bugs/slot-rots-under-its-node.md)
@@ -395,7 +394,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A program's store to a mapping breaks its own write lease](bugs/store-breaks-own-lease.md)
 - [A mapper was killed though its last store survived](bugs/surviving-stores-kill-mapper.md)
 - [`msync` gives `EIO` though nothing is lost](bugs/suspect-flood-fails-sync.md)
-- [`fsck` and `grow` stop at a block that cannot be read](bugs/tools-stop-at-bad-block.md)
 - [The handle of a file that a crash undid can give `EIO` for `ESTALE`](bugs/undone-files-handle-gives-eio.md)
 - [The simulator has seen refusals that no order of calls explains](bugs/unexplained-refusals.md)
 - [A range of user numbers that a node does not know of can deny everybody record locks](bugs/unknown-user-numbers-deny-locks.md)
@@ -728,6 +726,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A repair after a crash can put removed empty folders in `lost+found`](bugs/repair-revives-deleted-file.md)
 - [Masters kept inodes from before a repair](bugs/repair-undone-by-master.md)
 - [A large repair of a full volume is refused, or is unsafe to interrupt](bugs/repair-unsafe-to-interrupt.md)
+- [A repair fenced running nodes while the block store was down](bugs/repair-without-store-fences-live-nodes.md)
 - [`grow` brought back groups that a repair had given up after both superblocks had gone back](bugs/repaired-volume-revives-groups.md)
 - [Replay took a bad record header for the end of the journal](bugs/replay-stops-at-bad-header.md)
 - [A SAN's reservation ended when its holder was retired](bugs/reservation-ends-with-its-holder.md)
@@ -828,6 +827,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [systemd could suspend a machine that had a volume mounted](bugs/systemd-suspends-a-node.md)
 - [A hot directory's size changes after its last create, so `tar` fails](bugs/tar-fails-on-finished-directory.md)
 - [A directory stayed removed on one node after a fencing had brought it back](bugs/timed-out-rmdir-stays-removed.md)
+- [`fsck` and `grow` stop at a block that cannot be read](bugs/tools-stop-at-bad-block.md)
 - [A node's trial lasted for its whole life](bugs/trial-never-ends.md)
 - [A truncate that kept what was set aside](bugs/truncate-keeps-preallocation.md)
 - [`syncfs` and `umount` succeeded after a crashed node had lost files](bugs/umount-hides-crash.md)

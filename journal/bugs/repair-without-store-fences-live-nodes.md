@@ -1,23 +1,22 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**While the block store is down, `fsck --repair --fence-crashed` fences nodes that are still running.** They lose what they had not synced. Start the store first, or see that `status` lists no node."
-scripts = ["repair-without-store-fences-live-nodes"]
+status = "fixed"
 +++
 
-# A repair takes running nodes for crashed ones if the store is down
+# A repair fenced running nodes while the block store was down
 
 ## How it shows
 
-An independent tester of the operator's tools found it, at 64a21240.
-
-The store is killed under four working nodes, and `fsck --repair --fence-crashed --yes` is run on its machine. It says "fence the 4 nodes that crashed" and "Repaired".
-When the store is back, every node has been fenced: syncs and writes give `EIO`, and the holders of locks are killed. Nothing that was confirmed was lost.
-P347 says that a repair changes nothing if a node is alive. With the store running, it does refuse.
+An independent tester of the operator's tools found it. With the store down, `fsck --repair --fence-crashed` on its machine called four working nodes crashed, and fenced them. They lost what they had not synced.
+Right: if a node is alive, a repair says that the volume is in use, and changes nothing (P347).
 
 ## The cause
 
-The repair starts a store of its own, on a port that no node knows. It [looks for life](repair-condemns-live-volume.md) only in the ledger, where no node can then renew its lease. It does not ask the masters, which are bridging those leases.
+The command starts a store of its own, and looked for life only in the ledger, where no node can then renew its lease.
+
+## The fix
+
+It then asks the masters too, and refuses if any of them hears a node. So does `upgrade --fence-crashed`. That takes up to 4 s more if they are silent.
+A node that reaches no master and no disk cannot be told from a crashed one, as a paused one never could.
 
 ## The test
 

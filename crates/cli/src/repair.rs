@@ -16,6 +16,7 @@ use serde::Serialize;
 use crate::claim;
 use crate::config::Config;
 use crate::progress::Stages;
+use crate::wiring::Wiring;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -47,6 +48,12 @@ pub struct Arguments {
     /// Make a repair even if an interruption of it would do more damage
     #[arg(long, requires = "repair")]
     risk_interruption: bool,
+    // This lets a repair end on a disk with bad sectors. No gain was measured. It is off because the
+    // disk may give such a sector later, and the repair writes over it. Turn it on when a rescue tool
+    // cannot read it either. See journal/bugs/tools-stop-at-bad-block.md.
+    /// Take sectors that the disk cannot read for damaged, and write over them
+    #[arg(long, requires = "repair")]
+    pub give_up_unreadable: bool,
 }
 
 #[derive(Serialize)]
@@ -57,6 +64,7 @@ struct Outcome<'a> {
     found: &'a Report,
     actions: &'a [Action],
     rotten_sectors: &'a [u64],
+    unreadable_sectors: &'a [u64],
 }
 
 pub async fn run(
@@ -83,20 +91,24 @@ pub async fn run(
     let stages = Stages::new();
     let repair = Repair::plan(disk, |progress| stages.show(progress)).await;
     drop(stages);
-    let (planned, rotten) = (now(), disk.salvaged());
+    let (planned, rotten, unreadable) = (now(), disk.rotten(), disk.unreadable());
+    let has_bad_sectors = !disk.salvaged().is_empty();
     // A node may have woken or joined just before the plan, and not have renewed its lease since.
-    if !repair.as_ref().is_ok_and(|repair| repair.actions.is_empty() && rotten.is_empty()) {
+    if !repair.as_ref().is_ok_and(|repair| repair.actions.is_empty() && !has_bad_sectors) {
         refuse_live_nodes(disk, &cluster_area).await?;
     }
     let repair = repair?;
     if !json {
         println!("{}", repair.found);
-        print_rotten(&rotten);
+        print_bad_sectors(disk);
         repair.actions.iter().for_each(|action| println!("{action}"));
         if !rotten.is_empty() {
             println!(
                 "mend: keep the rotten sectors that pass their own checksums, though they may be out of date"
             );
+        }
+        if !unreadable.is_empty() {
+            println!("loss: write over the sectors that cannot be read");
         }
     }
 
@@ -112,7 +124,7 @@ pub async fn run(
          make sure that it has ended or its machine is off, and add --fence-crashed"
     );
 
-    let is_needed = !repair.actions.is_empty() || !rotten.is_empty();
+    let is_needed = !repair.actions.is_empty() || has_bad_sectors;
     // A node that was killed while it joined leaves a key that no member will ever preempt.
     let keys = if arguments.fence_crashed { disk.keys().await? } else { Vec::new() };
     let follows_tool = claimant.is_some() || keys.iter().copied().any(is_tool_key);
@@ -148,6 +160,7 @@ pub async fn run(
             found: &repair.found,
             actions: &repair.actions,
             rotten_sectors: &rotten,
+            unreadable_sectors: &unreadable,
         };
         println!("{}", serde_json::to_string(&outcome)?);
     } else if goes_ahead {
@@ -158,8 +171,14 @@ pub async fn run(
     if clean { Ok(()) } else { Err(crate::AlreadyReported.into()) }
 }
 
-pub fn print_rotten(sectors: &[u64]) {
-    if let [first, ..] = sectors {
+pub fn print_bad_sectors(disk: &SalvagingDisk) {
+    if let sectors @ [first, ..] = &disk.unreadable()[..] {
+        println!(
+            "Sectors of metadata that the disk cannot read: {}, the first at byte {first}. They count as damaged here, and a repair needs --give-up-unreadable.",
+            sectors.len()
+        );
+    }
+    if let sectors @ [first, ..] = &disk.rotten()[..] {
         println!(
             "Sectors of metadata that fail the block store's checksums: {}, the first at byte {first}. Its log names their files.",
             sectors.len()
@@ -171,6 +190,14 @@ pub fn print_rotten(sectors: &[u64]) {
 pub async fn refuse_live_nodes(disk: &dyn Disk, before: &[u8]) -> Result<()> {
     sleep(LEASE).await;
     ensure!(read_cluster_area(disk).await? == before, RepairError::InUse);
+    Ok(())
+}
+
+/// For a command that has started a store of its own, where no node can renew a lease.
+pub async fn refuse_nodes_that_masters_hear(config: &Config) -> Result<()> {
+    let masters = Wiring::new(config, None)?.survey(0).await?.masters;
+    let mut reports = masters.into_iter().filter_map(|(_, report)| report.ok());
+    ensure!(reports.all(|report| report.members_heard.is_empty()), RepairError::InUse);
     Ok(())
 }
 

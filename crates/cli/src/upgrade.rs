@@ -132,6 +132,9 @@ async fn upgrade_volume(arguments: &Arguments, config: &Config) -> Result<usize>
         Ok(geometry) => {
             let users = users(config, &*disk).await?;
             if arguments.fence_crashed {
+                if users > 0 && own_store.is_some() {
+                    repair::refuse_nodes_that_masters_hear(config).await?;
+                }
                 refuse_live_nodes(config, &*disk, users).await?;
             }
             renew_features(arguments, config, &*disk, geometry.features(), users).await?;

@@ -225,12 +225,14 @@ struct Verdict {
     in_use_by: usize,
     /// The addresses of those that fail the block store's checksums. File data is not read.
     rotten_sectors: Vec<u64>,
+    /// Likewise, of those that the disk cannot read.
+    unreadable_sectors: Vec<u64>,
     #[serde(flatten)]
     report: Report,
 }
 
 /// Adds the way out to a failure of the disk. A tool cannot know that a sector will never be read
-/// again, so it does not take one for damage, and discard it.
+/// again, so it does not discard one unasked.
 pub fn advise_on_failure(error: anyhow::Error) -> anyhow::Error {
     let cause = match (error.downcast_ref(), error.downcast_ref()) {
         (Some(VolumeError::Disk(cause)), _)
@@ -240,7 +242,8 @@ pub fn advise_on_failure(error: anyhow::Error) -> anyhow::Error {
     match cause {
         Some(DiskError::Failed(_)) => anyhow!(
             "{error:#}; if that lasts, copy the disk with a tool that skips bad sectors, and run \
-             `glockworks fsck --repair` on the copy"
+             `glockworks fsck --repair` on the copy; or to lose what those sectors hold, repair this \
+             disk with --give-up-unreadable"
         ),
         _ => error,
     }
@@ -251,13 +254,24 @@ pub fn fsck(arguments: &FsckArguments) -> Result<()> {
     block_on(async {
         if let Some(name) = &arguments.snapshot {
             let snapshot = snapshot::open(&config, name).await?;
-            return check(&SalvagingDisk::new(Rc::clone(&snapshot.disk)), 0, arguments.json).await;
+            return check(
+                &SalvagingDisk::past_bad_sectors(Rc::clone(&snapshot.disk)),
+                0,
+                arguments.json,
+            )
+            .await;
         }
         let (disk, own_store) = open_offline(&config, None).await?;
-        let disk = Rc::new(SalvagingDisk::new(disk));
+        let disk = Rc::new(match arguments.repair.repair && !arguments.repair.give_up_unreadable {
+            true => SalvagingDisk::new(disk),
+            false => SalvagingDisk::past_bad_sectors(disk),
+        });
         check_cluster(&*disk, config.cluster_id).await?;
         let users = users(&config, &*disk).await?;
         if arguments.repair.repair {
+            if users > 0 && own_store.is_some() {
+                repair::refuse_nodes_that_masters_hear(&config).await?;
+            }
             repair::run(&arguments.repair, arguments.json, &config, &disk, users).await
         } else {
             if config.disk_has_keys() {
@@ -295,16 +309,22 @@ async fn check(disk: &SalvagingDisk, in_use_by: usize, json: bool) -> Result<()>
     drop(stages);
     // No check needs it, but nodes do.
     read_cluster_area(disk).await?;
-    let rotten_sectors = disk.salvaged();
-    let clean = report.is_clean() && rotten_sectors.is_empty();
+    let (rotten_sectors, unreadable_sectors) = (disk.rotten(), disk.unreadable());
+    let clean = report.is_clean() && disk.salvaged().is_empty();
     if json {
         println!(
             "{}",
-            serde_json::to_string(&Verdict { clean, in_use_by, rotten_sectors, report })?
+            serde_json::to_string(&Verdict {
+                clean,
+                in_use_by,
+                rotten_sectors,
+                unreadable_sectors,
+                report
+            })?
         );
     } else {
         println!("{report}");
-        repair::print_rotten(&rotten_sectors);
+        repair::print_bad_sectors(disk);
         match (clean, in_use_by) {
             (true, _) => {}
             (false, 0) => {
