@@ -30,7 +30,7 @@ Two nodes then both had `LOCK_EX`. Only `flock` can give two winners, since a di
 | Refuse the call with a BPF security hook | It cannot wait for other nodes, so it would refuse programs that use one node too. Many kernels do not have it turned on. |
 | Let only one node at a time lock a directory. On the others, the daemon holds a `flock` of its own while the directory is open. | There would never be two winners, and one node alone would notice nothing. But see below. |
 
-The last is a real way, and was not built. The daemon cannot tell an open that will lock from one that will only list, so every open of a directory
+The last is a real way, which was [built and not kept](bugs/directory-lock-two-holders.md#what-was-tried). The daemon cannot tell an open that will lock from one that will only list, so every open of a directory
 would need a cluster lock. A refused `LOCK_NB` leaves no trace, so it would fail whenever another node merely had the directory open.
 We would not know which mode is wanted, so shared locks on two nodes, which work today, would wait for each other.
 That trades a rare fault for wrong errors and endless waits in common cases.

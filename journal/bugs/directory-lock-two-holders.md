@@ -50,8 +50,23 @@ In the second, an open with `O_NONBLOCK`, as `opendir` makes, is guarded but mov
 | `flock -s` for 1 s on three nodes | 3 s | 3 s |
 | The guard's process dies | Two holders | Two holders |
 
-So listings need cause no refusal. But a free lock is still refused, and shared holders on two nodes, which work today, would hang if they waited for each other. It was not built into the daemon.
-That would need a guard at every open of a directory, shared with the supervisor, and a cluster lock for the turn. Only a change to Linux gives right answers throughout.
+So listings need cause no refusal. But a free lock is still refused, and shared holders on two nodes, which work today, would hang if they waited for each other.
+
+**Turns, in the daemon.** 044e067d built them, with a guard at every open of a directory and a cluster lock for the turn. The next commit undid it. One run of each, on three real mounts of a very busy machine, in a build that is not optimised in full:
+
+| Use | Without turns | With them |
+|---|---|---|
+| `flock DIRECTORY command`, 180 times on three nodes | 72 overlaps, in 0.9 s | No overlap, in 2.5 s |
+| `flock -n`, while two other nodes run `ls` | None of 100 refused | None refused |
+| `LOCK_NB` on an old descriptor, after another node has only opened the directory | None of 20 refused | **All refused** |
+| `LOCK_NB` on a descriptor that was opened as `opendir` does, with no rival | Granted | **Refused** |
+| `flock -s` for 1 s on three nodes | 1 s | 3 s |
+| A waiter's daemon is killed | | **Two holders** |
+| An open and a close, median of 200 | 254 µs | 1,902 µs |
+
+The last second holder could be cured by sharing the guards with the supervisor, and by killing the waiters. The refusals cannot be.
+`LOCK_NB` is answered from what the kernel already has. So of two nodes that have the directory open, either both would grant it, or one refuses a free lock.
+We did not keep the turns, since programs that work today on one node would get those refusals, and shared holders that wait for each other would hang. Only a change to Linux gives right answers throughout.
 
 A second reader of `fuse_dir_operations` agrees that it has no such operation.
 

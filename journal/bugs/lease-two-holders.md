@@ -35,6 +35,19 @@ So only a guard that writes ends the bug, and it brings wrong answers to program
 Nor can it guard a new file in time, since the kernel has no inode to open until the reply to the create, which also lets the caller go on.
 A guard that reads would end only the two write leases, on files that are not new, and would cost every open a call through the daemon's own mount, and a descriptor.
 
+**The guard that writes, in the daemon.** 044e067d built it: one for each open file, which is dropped for an `execve`. The next commit undid it. One run of each, on real mounts of a very busy machine:
+
+| Use | Without the guard | With it |
+|---|---|---|
+| A write lease, or a read lease, on two nodes | Granted on both | `EAGAIN` on both |
+| A write lease on a file that has just been made | Granted, and not broken by another node's open | **The same** |
+| A read lease on a file that has been run since it was opened | Granted | **Granted** |
+| 200 runs of a program that another process keeps reading | No error | **40 gave `ETXTBSY`** |
+| `inotify` reports a writer's close of a file that was only read | No | **Yes** |
+| An open and a close, median of 200 | 765 µs | 1,318 µs |
+
+So it would pass this bug's script, and leave the bug. At best it refuses every lease, which `fs.leases-enable = 0` does without harm.
+
 No fix is left to try on a kernel that refuses BPF. It needs a change to Linux.
 
 A second reader of `fuse_notify` and `fuse_file_operations` agrees. A capability that refuses leases was proposed for Linux in 2024, but Linux 7.3 does not have it.
