@@ -33,6 +33,7 @@ An attempt whose code was not kept followed forks with perf events. It did catch
 
 Two ways are left to try. The kernel's connector reports each fork, but only to a process in the machine's first namespaces, and it drops reports under load.
 A value in the taker's unused `RLIMIT_LOCKS` would be inherited through any fork. To set it for another user's process needs `CAP_SYS_RESOURCE`, which a node need not have, and which the test machine withholds.
+By reasoning, any inherited mark would also doom a service that a holder happens to start, and would miss `flock 9`, whose taker starts nobody.
 
 ## The test
 
