@@ -3,10 +3,11 @@ topic = "running"
 about = "why each is committed before its reply, and how the node knows the server"
 +++
 
-# An NFS server's changes
+# An NFS or SMB server's changes
 
 An NFS server counts on dying with its disk's cache. It syncs no change of names, and its clients send their writes again only when it has restarted.
 A fencing loses a node's unsynced changes and leaves its programs alive. So [renames were undone](bugs/nfs-rename-is-undone.md), [COMMITs hid lost writes](bugs/nfs-commit-hides-lost-writes.md), and [a shared descriptor stayed broken](bugs/fenced-gateway-fails-file-for-good.md).
+Samba [syncs no change of names either](bugs/smb-change-is-undone.md), and is treated alike.
 
 | Option | Verdict |
 |---|---|
@@ -21,6 +22,6 @@ The node must know whose calls these are.
 |---|---|
 | A mount option | A gateway that lacks it loses data in silence, and every other program there would pay |
 | Whoever calls `open_by_handle_at` | The kernel sends nothing for that if it has the inode |
-| **The process's name, `ganesha.nfsd` or `nfsd`** | Chosen. It is read once a second for each thread that changes anything. A thread that cannot be seen counts as a server, and a program that takes the name only slows itself |
+| **The process's name, `ganesha.nfsd`, `nfsd`, `smbd` or `smbd[ADDRESS]`** | Chosen. It is read once a second for each thread that changes anything. A thread that cannot be seen counts as a server, and a program that takes the name only slows itself |
 
-Another NFS server, or one that is renamed, is not recognised. The kernel's own has not been run.
+Another server, or one that is renamed, is not recognised. The kernel's own has not been run.

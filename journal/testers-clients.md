@@ -21,11 +21,11 @@ Each bug but the second open also has a light script with a control. Nearly all 
 | [A second open by SMB gets a replaced file](bugs/smb-second-open-gets-old-file.md) | None | |
 | [A `flock` has two holders](bugs/workstations-flock-two-holders.md) | None | |
 | An SMB lock is [freed by another's close](bugs/smb-close-frees-others-lock.md), [weakened by a question](bugs/smb-lock-test-weakens-lock.md), or [only shared](bugs/smb-exclusive-lock-is-shared.md) | None | |
-| [A rename by SMB is undone](bugs/smb-change-is-undone.md) | The gateway's daemon dies | Not `syncops`, though it passes in the top folder |
+| [A rename by SMB is undone](bugs/smb-change-is-undone.md) | The gateway's daemon dies | None is needed: the node commits Samba's changes |
 | A reconnection [opens another file](bugs/smb-reconnection-opens-other-file.md), or [takes a lock again](bugs/smb-reconnection-takes-lock-again.md) | Samba's process dies | |
 | [A job outlives its NFS lock](bugs/nfs-job-outlives-lock.md) | Ganesha dies | |
 
-Five of the older scripts of the gateways gave their usual verdicts with all three cures together. The manual does not have them yet.
+Five of the older scripts of the gateways gave their usual verdicts with all three cures together. The manual has them.
 
 ## What held
 

@@ -1,14 +1,10 @@
 +++
-status = "open"
-class = "wrong-data"
-grave = true
-issue = "**A workstation with Linux 6.12 that mounts by NFS 4.2, which is its default, reads zeros or `EIO` in place of every file's bytes**, and an append writes those zeros over the file. Put `Minor_Versions = 0, 1;` in Ganesha's `NFSV4` block, or mount with `vers=4.1`."
-scripts = ["nfs-4-2-reads-zeros"]
+status = "fixed"
 +++
 
 # NFS 4.2 gives Linux 6.12 zeros for a file's bytes
 
-Found by an independent tester of the gateways, with [the manual's settings](../../docs/gateways.md).
+Found by an independent tester of the gateways, with [the manual's earlier settings](../../docs/gateways.md).
 
 ## How it shows
 
@@ -19,10 +15,14 @@ Linux 6.1 under 4.2, and Linux 6.12 under 3, 4.0 and 4.1, read the right bytes. 
 
 Ganesha 5.9 and 4.3 answer READ_PLUS with success, the end of the file, and one piece of data of length zero. A plain READ of the same file is right. That Linux 6.12 sends READ_PLUS is inferred, and its traffic was not read.
 
-## What was tried
+## The fix
 
-`Minor_Versions = 0, 1;` in the `NFSV4` block **cures it**: 4.2 is refused, and the script reads the right bytes by 4.1. Clients lose `SEEK_HOLE` and punching. `NFSV4=` in the script's environment adds such a line.
+The manual has `Minor_Versions = 0, 1;`, and the changelog has that as a step of the upgrade. The node is asked for no bytes, so it can do nothing.
+
+## The cost
+
+[Version 4.2 is refused](nfs-4-2-is-refused.md).
 
 ## The test
 
-[`nfs-4-2-reads-zeros`](../../tests/bugs/wrong/nfs-4-2-reads-zeros.py) is expected to fail, and passes with `CONTROL=1`.
+[`nfs-4-2-reads-zeros`](../../tests/bugs/wrong/nfs-4-2-reads-zeros.py) showed it with the earlier settings, and passes now.

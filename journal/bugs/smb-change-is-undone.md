@@ -1,14 +1,10 @@
 +++
-status = "open"
-class = "lost-data"
-grave = true
-issue = "**A gateway's crash can undo a rename by SMB in its last seconds, though the workstation has synced the folder.** Use NFS for what must last, or run `sync -f` on the gateway."
-races = ["smb-change-is-undone"]
+status = "fixed"
 +++
 
 # A gateway's crash undoes a rename that SMB had answered
 
-Found by an independent tester of the gateways, with [the manual's settings](../../docs/gateways.md).
+Found by an independent tester of the gateways, with [the manual's earlier settings](../../docs/gateways.md).
 
 ## How it shows
 
@@ -17,13 +13,22 @@ Samba 4.17 and 4.22 both show it. Linux 6.1's own client did in 3 of 3 runs. Its
 
 ## The cause
 
-Samba syncs no change of names, and Linux's client seems to send nothing for a folder's `fsync`. [`is_nfs_server`](../../crates/mount/src/callers/nfs_servers.rs) does not know Samba, whose processes are named `smbd` or `smbd[ADDRESS]`.
+Samba syncs no change of names, and Linux's client seems to send nothing for a folder's `fsync`. The node did not know Samba, whose processes are named `smbd` or `smbd[ADDRESS]`.
 
-## What was tried
+## The fix
 
-`vfs objects = syncops` seemed to cure it, but does so only in the share's top folder. In another, the script and Linux 6.1 each lost the rename in 3 of 3 runs. `sync always = yes` does not cure it.
-Committing Samba's changes of names [as an NFS server's are](../an-nfs-servers-changes.md) was not tried.
+[`is_file_server`](../../crates/mount/src/callers/file_servers.rs) knows Samba too, so each of its changes is committed before its reply, [as an NFS server's is](../an-nfs-servers-changes.md).
+
+| Other option | Verdict |
+|---|---|
+| `vfs objects = syncops` | It cures only the share's top folder. In another, the script and Linux 6.1 each lost the rename in 3 of 3 runs |
+| `sync always = yes` | No cure |
+| Commit names, but not writes | Not built. Linux's client [opens its files again](smb-reconnection-opens-other-file.md) after a restart of Samba, so its flush would succeed though earlier writes were lost |
+
+## The cost
+
+A commit for each change by SMB, writes included.
 
 ## The test
 
-[`smb-change-is-undone`](../../tests/bugs/lost/smb-change-is-undone.py) is expected to fail, and passes with `CONTROL=1`. It is a race with the node's next commit.
+[`smb-change-is-undone`](../../tests/bugs/lost/smb-change-is-undone.py) showed it before the fix, and passes now.

@@ -1,14 +1,10 @@
 +++
-status = "open"
-class = "lost-data"
-grave = true
-issue = "**`rm -r` by SMB deletes the files behind a symbolic link**, such as a shot's link to the library. Put `follow symlinks = no` in the share."
-scripts = ["smb-removal-follows-link"]
+status = "fixed"
 +++
 
 # Removing a folder by SMB empties the folders that it links to
 
-Found by an independent tester of the gateways, with [the manual's settings](../../docs/gateways.md).
+Found by an independent tester of the gateways, with [the manual's earlier settings](../../docs/gateways.md).
 
 ## How it shows
 
@@ -18,10 +14,14 @@ It takes no fault. Samba 4.17 and 4.22 both show it. Linux's own clients, 6.1 an
 
 Samba follows links itself, so its client sees a folder, and empties it.
 
-## What was tried
+## The fix
 
-`follow symlinks = no` **cures it**. Workstations then cannot use links at all, nor remove a folder that has one.
+The manual has `follow symlinks = no`, and the changelog has that as a step of the upgrade. The node sees only ordinary calls on the link's target.
+
+## The cost
+
+[Workstations cannot use links](smb-links-are-refused.md).
 
 ## The test
 
-[`smb-removal-follows-link`](../../tests/bugs/lost/smb-removal-follows-link.py) is expected to fail, and passes with `CONTROL=1`.
+[`smb-removal-follows-link`](../../tests/bugs/lost/smb-removal-follows-link.py) showed it with the earlier settings, and passes now.

@@ -1,13 +1,10 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**With Samba 4.22, a rename onto a symbolic link replaces the file that it points to,** and a rename of a link moves that file. Editors save in this way. Put `follow symlinks = no` in the share."
-scripts = ["smb-rename-follows-link"]
+status = "fixed"
 +++
 
 # A rename by SMB replaces what a link points to
 
-Found by an independent tester of the gateways, with [the manual's settings](../../docs/gateways.md).
+Found by an independent tester of the gateways, with [the manual's earlier settings](../../docs/gateways.md).
 
 ## How it shows
 
@@ -17,10 +14,14 @@ It takes no fault. A draft that is renamed over `latest` replaces `v1`, and the 
 
 Samba 4.22 resolves the last part of each of a rename's names. This is inferred from its behaviour.
 
-## What was tried
+## The fix
 
-`follow symlinks = no` **cures it**: the rename is refused. Workstations then cannot use links at all.
+The manual has `follow symlinks = no`, and the changelog has that as a step of the upgrade. The node sees only ordinary calls on the link's target.
+
+## The cost
+
+[Workstations cannot use links](smb-links-are-refused.md).
 
 ## The test
 
-[`smb-rename-follows-link`](../../tests/bugs/lost/smb-rename-follows-link.py) is expected to fail, and passes with `CONTROL=1`.
+[`smb-rename-follows-link`](../../tests/bugs/lost/smb-rename-follows-link.py) showed it with the earlier settings, and passes now.

@@ -1,13 +1,10 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**Saving `take` by SMB overwrites the farm's `Take`.** Put `case sensitive = yes` in the share, unless Windows programs depend on the opposite."
-scripts = ["smb-save-overwrites-other-case"]
+status = "fixed"
 +++
 
 # A save by SMB overwrites a name that differs in case
 
-Found by an independent tester of the gateways, with [the manual's settings](../../docs/gateways.md).
+Found by an independent tester of the gateways, with [the manual's earlier settings](../../docs/gateways.md).
 
 ## How it shows
 
@@ -17,10 +14,14 @@ It takes no fault. Samba 4.17 and 4.22 both show it. Linux's own clients, 6.1 an
 
 Samba ignores case by default, for Linux's client too.
 
-## What was tried
+## The fix
 
-`case sensitive = yes` **cures it**, for Linux 6.12's own client too. Windows and macOS were not tried with it.
+The manual has `case sensitive = yes`, and the changelog has that as a step of the upgrade. It works for Linux 6.12's own client too. Windows and macOS were not tried with it.
+
+## The cost
+
+[A name in another case is not found](smb-other-case-is-refused.md).
 
 ## The test
 
-[`smb-save-overwrites-other-case`](../../tests/bugs/lost/smb-save-overwrites-other-case.py) is expected to fail, and passes with `CONTROL=1`.
+[`smb-save-overwrites-other-case`](../../tests/bugs/lost/smb-save-overwrites-other-case.py) showed it with the earlier settings, and passes now.

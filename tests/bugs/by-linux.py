@@ -5,7 +5,7 @@ from workstation import *
 
 CASES, OPTIONS = {}, os.environ.get("OPTIONS", "")
 case = lambda *kinds: lambda work: CASES.setdefault(work.__name__, (work, kinds))
-ALL = "smb", "3", "4.0", "4.2"
+ALL = "smb", "3", "4.0", "4.1"
 
 
 def append(name, data):
@@ -61,7 +61,7 @@ def listing(desk, at):
     return "of 1000 frames", counts
 
 
-@case("smb", "4.2")
+@case("smb", "4.1")
 def links(desk, at):
     for folder in "library", "shot": os.mkdir(M[1] + at + folder)
     make(at + "library/tree", b"tree"), os.symlink("../library", M[1] + at + "shot/assets")
@@ -69,13 +69,13 @@ def links(desk, at):
     return desk("os.system('/usr/bin/rm -r shot'), os.rename('draft', 'latest')"), os.path.exists(M[1] + at + "library/tree"), contents(at + "v1")
 
 
-@case("smb", "4.2")
+@case("smb", "4.1")
 def read_only_flock(desk, at):
     make(at + "lock", b"")
     return desk("f = os.open('lock', os.O_RDONLY);; fcntl.flock(f, fcntl.LOCK_EX)"), farm_may_lock(at + "lock", fcntl.LOCK_SH), desk("os.close(f)")
 
 
-@case("smb", "4.0", "4.2")
+@case("smb", "4.0", "4.1")
 def flock(desk, at):
     make(at + "lock", b""); farm = os.open(M[1] + at + "lock", os.O_RDWR); fcntl.flock(farm, fcntl.LOCK_EX)
     seen = desk("f = os.open('lock', os.O_RDWR);; fcntl.flock(f, fcntl.LOCK_EX | fcntl.LOCK_NB) or 'granted'"); os.close(farm), desk("os.close(f)")
@@ -88,14 +88,14 @@ def record_lock(desk, at):
     return taken, farm_may_lock(at + "lock"), desk("os.close(f)"), farm_may_lock(at + "lock")
 
 
-@case("smb", "4.2")
+@case("smb", "4.1")
 def lock_test(desk, at):
     make(at + "lock", b"x"); desk("f = os.open('lock', os.O_RDWR);; fcntl.lockf(f, fcntl.LOCK_EX, 1)"); before = farm_may_lock(at + "lock", fcntl.LOCK_SH)
     told = desk("struct.unpack('hhqqi4x', fcntl.fcntl(f, fcntl.F_GETLK, struct.pack('hhqqi4x', fcntl.F_RDLCK, 0, 0, 1, 0)))")
     return before, told, farm_may_lock(at + "lock", fcntl.LOCK_SH), desk("os.close(f)")
 
 
-@case("smb", "4.2")
+@case("smb", "4.1")
 def close_frees_others_lock(desk, at):
     make(at + "lock", b"x"); desk("f = os.open('lock', os.O_RDONLY);; fcntl.flock(f, fcntl.LOCK_SH)")
     other = desk("import subprocess;; p = subprocess.Popen(['/usr/bin/flock', '-s', 'lock', 'cat'], stdin=-1, stdout=-1, bufsize=0);; p.stdin.write(b'x');; p.stdout.read(1)")
@@ -103,7 +103,7 @@ def close_frees_others_lock(desk, at):
     return other, before, farm_may_lock(at + "lock"), desk("p.communicate()")
 
 
-@case("smb", "4.2")
+@case("smb", "4.1")
 def second_open(desk, at):
     make(at + "cache", b"old old"); desk("f = os.open('cache', os.O_RDWR)"); CONTROL and desk("os.close(f)")
     make(at + "draft", b"new new"), os.rename(M[1] + at + "draft", M[1] + at + "cache"), time.sleep(10)
@@ -130,7 +130,7 @@ def reconnection_takes_lock_again(desk, at):
     return desk("os.pwrite(f, b'%d' % (n + 1), 0), os.fsync(f), fcntl.lockf(f, fcntl.LOCK_UN), os.close(f)"), contents(at + "count")
 
 
-@case("4.0", "4.2")
+@case("4.0", "4.1")
 def job_outlives_lock(desk, at):
     global ganesha
     make(at + "count", b"0"), make(at + "lock", b""); desk("f = os.open('lock', os.O_RDWR);; fcntl.lockf(f, fcntl.LOCK_EX);; n = int(open('count').read())")

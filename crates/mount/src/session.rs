@@ -127,7 +127,7 @@ impl<F: Operations> Session<F> {
 
         let changed = call.request.nodes_to_change();
         call.never_syncs =
-            changed != [None; 2] && !is_ours && self.cache.callers.is_nfs_server(call.thread());
+            changed != [None; 2] && !is_ours && self.cache.callers.is_file_server(call.thread());
         // Root can take the mount's own flag away.
         if self.filesystem.is_snapshot()
             && !is_ours

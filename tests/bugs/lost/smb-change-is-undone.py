@@ -3,7 +3,7 @@
 
 Right: the change stays. Linux's client sends nothing for the `fsync` of a folder and returns 0, so a program there has done all that it can (P2, P39).
 
-Cause: Samba syncs no change of names, and `is_nfs_server` in crates/mount/src/callers/nfs_servers.rs does not know `smbd`.
+Cause: Samba syncs no change of names, and `is_file_server` in crates/mount/src/callers/file_servers.rs did not know `smbd`.
 
 With CONTROL=1 a program on the gateway syncs the folder first."""
 from smb_client import *

@@ -4,7 +4,7 @@ Ganesha answers that the file has no bytes there, so the program is given zeros,
 
 Right: the workstation is given the file's bytes (P3, P163).
 
-Cause: Ganesha's VFS module does not fill READ_PLUS's answer in, and the manual's settings offer 4.2.
+Cause: Ganesha's VFS module does not fill READ_PLUS's answer in, and the manual's settings offered 4.2.
 
 With CONTROL=1 the workstation mounts by 4.1."""
 from nfs_client import *

@@ -25,7 +25,7 @@ pub struct Call {
     pub before_reply: Option<Box<dyn FnOnce() -> Result<(), Errno>>>,
     /// Where the supervisor has no other way to fail it.
     pub listing: Option<Box<Listing>>,
-    /// It is a change, from [an NFS server](super::nfs_servers).
+    /// It is a change, from [an NFS or SMB server](super::file_servers).
     pub never_syncs: bool,
     passing_error: Option<Errno>,
     is_owed: bool,

@@ -4,9 +4,9 @@ pub(crate) mod ages;
 pub(crate) mod call;
 mod credentials;
 pub(crate) mod detentions;
+mod file_servers;
 pub(crate) mod glances;
 pub(crate) mod intents;
-mod nfs_servers;
 pub(crate) mod stacks;
 mod system_calls;
 mod turns;
@@ -29,13 +29,13 @@ pub struct Callers {
     looks: Turns,
     detentions: Detentions,
     /// Whether each thread is part of one, until the next sweep.
-    nfs_servers: RefCell<FxHashMap<u32, bool>>,
+    file_servers: RefCell<FxHashMap<u32, bool>>,
 }
 
 impl Callers {
     pub fn new(machine: Rc<dyn Machine>) -> Self {
-        let (answered, late, looks, detentions, nfs_servers) = Default::default();
-        Self { machine, answered, late, looks, detentions, nfs_servers }
+        let (answered, late, looks, detentions, file_servers) = Default::default();
+        Self { machine, answered, late, looks, detentions, file_servers }
     }
 
     pub fn note_answer(&self, thread: u32) {
@@ -54,6 +54,6 @@ impl Callers {
 
     pub fn sweep(&self) {
         self.looks.sweep();
-        self.nfs_servers.take();
+        self.file_servers.take();
     }
 }

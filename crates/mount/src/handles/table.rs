@@ -79,7 +79,7 @@ pub struct Handles {
 #[derive(Clone, Copy)]
 pub struct Opener {
     /// Nothing that was answered through its handle can be lost.
-    pub is_nfs_server: bool,
+    pub is_file_server: bool,
     pub account: u32,
     pub thread: u32,
 }
@@ -639,7 +639,7 @@ impl Handles {
 
     fn break_intact_writers(&mut self, inode: InodeId) -> usize {
         let is_intact_writer =
-            |it: &Handle| it.access != Access::Read && !it.broken && !it.opener.is_nfs_server;
+            |it: &Handle| it.access != Access::Read && !it.broken && !it.opener.is_file_server;
         let all = self.files.get(&inode).into_iter().flat_map(|file| file.handles.iter().copied());
         let writers = Vec::from_iter(all.filter(|number| is_intact_writer(&self.handles[number])));
         let open = writers.iter().filter(|number| !self.to_reopen.contains(number)).count();

@@ -195,9 +195,9 @@ impl<F: Operations> Session<F> {
         watch: SizeWatch,
     ) -> Outcome<OpenOut> {
         let access = Access::of(flags);
-        let is_nfs_server =
-            access != Access::Read && self.cache.callers.is_nfs_server(call.thread());
-        let opener = Opener { is_nfs_server, account: call.account(), thread: call.thread() };
+        let is_file_server =
+            access != Access::Read && self.cache.callers.is_file_server(call.thread());
+        let opener = Opener { is_file_server, account: call.account(), thread: call.thread() };
         let handle =
             self.handles.borrow_mut().add(inode, flags, opener, Box::new(watch.hand_over()));
         self.handles.borrow_mut().note_earlier_losses(handle, file.losses);
