@@ -8,6 +8,7 @@
 mod families;
 mod looks;
 
+use std::cell::Cell;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -20,6 +21,8 @@ use super::blocking::Lane;
 use super::procfs::{self, Unseen, field_of};
 use super::stakes::{Stake, Suspect, Verdict};
 use super::tags;
+use crate::fuse::abi::opcode;
+use crate::fuse::request::Request;
 
 /// The node serves no call meanwhile.
 const LONGEST_SEARCH: Duration = Duration::from_secs(5);
@@ -31,6 +34,7 @@ const LONGEST_DEATH: Duration = Duration::from_secs(1);
 const NAP: Duration = Duration::from_millis(1);
 /// A program can keep forking, and the later rounds look only at new processes.
 const MOST_ROUNDS: usize = 20;
+const MOST_GENERATIONS: usize = 256;
 
 struct Case {
     process: u32,
@@ -52,6 +56,8 @@ struct Findings {
     is_complete: bool,
     /// The search has gone on, so the look must act by itself.
     is_late: bool,
+    /// Meanwhile it may hold a lock, so all below it are barred too, but for these and theirs.
+    bars_all_but: Option<[u32; 3]>,
 }
 
 /// The processes that were killed and may still have a request waiting, and those yet to be judged.
@@ -72,11 +78,36 @@ impl Barred {
         self.has_missed_some |= more.has_missed_some;
     }
 
-    /// A killed process is known by its pending signal, which a later owner of its number lacks.
-    pub fn has(&self, thread: u32) -> bool {
-        if self.cases.is_empty() {
-            return false;
+    /// An open or a change may have been asked for under a lock that has since gone to another node.
+    pub fn forbids(&self, request: &Request) -> bool {
+        !self.cases.is_empty()
+            && (request.header.opcode == opcode::OPEN || request.nodes_to_change() != [None; 2])
+            && (self.has(request.header.thread) || self.has_ancestor_of(request.header.thread))
+    }
+
+    /// One who cannot be traced counts as a descendant.
+    fn has_ancestor_of(&self, thread: u32) -> bool {
+        let unjudged = self.cases.iter().filter(|case| case.killed.get().is_none());
+        let mut elders = unjudged.filter_map(|it| Some((it.process, it.findings().bars_all_but?)));
+        let Some((first, spared)) = elders.next().filter(|_| thread != 0) else { return false };
+        let (elders, mut next) = (Vec::from_iter(elders.map(|it| it.0).chain([first])), thread);
+        for _ in 0..MOST_GENERATIONS {
+            let numbers =
+                procfs::status_of(next, ["Tgid:", "PPid:"]).map(|it| it.map(|it| it.parse()));
+            match numbers {
+                Ok([Ok(process), _]) if elders.contains(&process) => break,
+                Ok([Ok(process), Ok(parent)]) if parent == 0 || spared.contains(&process) => {
+                    return false;
+                }
+                Ok([_, Ok(parent)]) => next = parent,
+                _ => break,
+            }
         }
+        true
+    }
+
+    /// A killed process is known by its pending signal, which a later owner of its number lacks.
+    fn has(&self, thread: u32) -> bool {
         match procfs::status_of(thread, ["Tgid:"]) {
             Ok([process]) => self.cases.iter().any(|case| {
                 process.parse() == Ok(case.process)
@@ -106,9 +137,11 @@ enum Fate {
 /// Linux drops a signal to a process that is already ending, as after Ctrl-C or another thread's
 /// `exit`. But each thread that still waits in a call then has a `SIGKILL` of its own.
 pub fn has_been_killed(status: &[u8]) -> bool {
-    let has_kill =
-        |set: &str| u64::from_str_radix(set, 16).is_ok_and(|it| it & 1 << (libc::SIGKILL - 1) != 0);
     ["SigPnd:", "ShdPnd:"].into_iter().filter_map(|name| field_of(status, name)).any(has_kill)
+}
+
+fn has_kill(signals: &str) -> bool {
+    u64::from_str_radix(signals, 16).is_ok_and(|it| it & 1 << (libc::SIGKILL - 1) != 0)
 }
 
 fn fate_of(thread: u32) -> Result<Fate, Unseen> {
@@ -126,6 +159,14 @@ fn is_alive(thread: u32) -> bool {
 
 fn is_dying(process: u32) -> bool {
     procfs::threads_of(process).into_iter().any(|thread| fate_of(thread) == Ok(Fate::Dying))
+}
+
+/// False only if the lock's taker is running, and is seen not to have its description.
+pub fn may_taker_hold(lock: Stake) -> bool {
+    let (losses, is_clear) = (Losses::new(vec![lock]), Cell::new(true));
+    let Ok(Some((taker, threads))) = losses.suspect(lock.taker) else { return true };
+    let note = |_, verdict| is_clear.update(|so_far| so_far && verdict == Verdict::Clear);
+    losses.examine(&taker, &threads, note).is_err() || !is_clear.get()
 }
 
 /// A process that is not judged within [`LONGEST_SEARCH`] still will be. `daemon` is the node's.
@@ -208,7 +249,9 @@ enum Ruling {
     Kill(Loser),
     Clear,
     /// It is barred until its look ends.
-    Wait,
+    Wait {
+        may_hold_a_lock: bool,
+    },
 }
 
 impl Search {
@@ -276,7 +319,9 @@ impl Search {
         families.kill(findings().filter_map(|(_, it)| it.as_loser_of(it.loss)).collect());
         let mut others =
             findings().filter(|(process, _)| !families.condemned.contains_key(process));
-        if others.any(|(_, it)| !it.is_complete || it.doubts.iter().any(|stake| stake.tag != 0)) {
+        if others
+            .any(|(_, it)| !it.is_complete || it.doubts.iter().any(|it| tags::can_close(it.tag)))
+        {
             let mut dying = Vec::from_iter(families.condemned.keys().copied());
             self.wait_while(LONGEST_DEATH, || {
                 while dying.pop_if(|process| !is_dying(*process)).is_some() {}
@@ -293,7 +338,10 @@ impl Search {
             match self.rule_on(&findings) {
                 Ruling::Kill(loser) => losers.push(loser),
                 Ruling::Clear => _ = case.killed.set(Vec::new()),
-                Ruling::Wait => findings.is_late = true,
+                Ruling::Wait { may_hold_a_lock } => {
+                    findings.is_late = true;
+                    findings.bars_all_but = may_hold_a_lock.then_some(self.spared);
+                }
             }
         }
         families.kill(losers);
@@ -307,7 +355,8 @@ impl Search {
 
     fn rule_on(&self, findings: &Findings) -> Ruling {
         let Some((suspect, _)) = &findings.suspect else {
-            return if findings.is_complete { Ruling::Clear } else { Ruling::Wait };
+            let wait = Ruling::Wait { may_hold_a_lock: false };
+            return if findings.is_complete { Ruling::Clear } else { wait };
         };
         let is_open = |stake: &Stake| !tags::is_closed(stake.tag);
         let unseen =
@@ -319,7 +368,7 @@ impl Search {
         match findings.as_loser_of(lost.min_by_key(|stake| stake.since)) {
             Some(loser) => Ruling::Kill(loser),
             None if unseen.is_empty() => Ruling::Clear,
-            None => Ruling::Wait,
+            None => Ruling::Wait { may_hold_a_lock: unseen.iter().any(|it| it.since != u64::MAX) },
         }
     }
 }
