@@ -109,6 +109,7 @@ pub struct Relay {
     /// The first that is held up, and the first after those.
     held: Rc<Cell<(u32, u32)>>,
     latest_bytes: Rc<Cell<u64>>,
+    has_held_data: Rc<Cell<bool>>,
     _tasks: Tasks,
 }
 
@@ -121,12 +122,14 @@ impl Relay {
             (Rc::new(Cell::new(0)), Rc::new(Cell::new((0, 0))), Tasks::default());
         let (count, limit, store) = (Rc::clone(&accepted), Rc::clone(&held), rig.settings.address);
         let latest_bytes = Rc::new(Cell::new(0));
-        let carried = Rc::clone(&latest_bytes);
+        let has_held_data = Rc::new(Cell::new(false));
+        let (carried, held_data) = (Rc::clone(&latest_bytes), Rc::clone(&has_held_data));
         tasks.spawn(async move {
             let relays = Tasks::default();
             while let Ok((near, _)) = listener.accept().await {
                 let (number, limit) = (count.replace(count.get() + 1), Rc::clone(&limit));
                 let (count, carried) = (Rc::clone(&count), Rc::clone(&carried));
+                let held_data = Rc::clone(&held_data);
                 carried.set(0);
                 relays.spawn(async move {
                     let (near_in, near_out) = near.into_split();
@@ -137,14 +140,18 @@ impl Relay {
                             carried.update(|all| all + bytes)
                         }
                     };
+                    let holds_request = |bytes| {
+                        held_data.update(|has| has || is_held() && bytes >= 4096);
+                        is_held()
+                    };
                     futures::join!(
-                        pump(near_in, far_out, is_held, note),
-                        pump(far_in, near_out, is_held, note)
+                        pump(near_in, far_out, holds_request, note),
+                        pump(far_in, near_out, |_| is_held(), note)
                     );
                 });
             }
         });
-        Self { client, accepted, held, latest_bytes, _tasks: tasks }
+        Self { client, accepted, held, latest_bytes, has_held_data, _tasks: tasks }
     }
 
     pub fn connections_made(&self) -> u32 {
@@ -153,6 +160,11 @@ impl Relay {
 
     pub fn bytes_of_the_latest(&self) -> u64 {
         self.latest_bytes.get()
+    }
+
+    /// Whether more than a header or a farewell was held up on its way to the store.
+    pub fn has_held_data(&self) -> bool {
+        self.has_held_data.get()
     }
 
     pub fn hold(&self) {
@@ -173,12 +185,12 @@ impl Relay {
 async fn pump(
     mut from: impl AsyncRead + Unpin,
     mut to: impl AsyncWrite + Unpin,
-    is_held: impl Fn() -> bool,
+    is_held: impl Fn(usize) -> bool,
     note: impl Fn(u64),
 ) {
     let mut buffer = vec![0; 1 << 16];
     while let Ok(length @ 1..) = from.read(&mut buffer).await {
-        while is_held() {
+        while is_held(length) {
             sleep(Duration::from_millis(10)).await;
         }
         note(length as u64);

@@ -106,13 +106,19 @@ async fn widened(relay: &Relay) -> Rc<dyn Disk> {
 #[test]
 fn a_streams_second_connection_is_replaced_if_it_falls_silent_and_nothing_of_it_lands_later() {
     run(async {
-        let rig = Rig::new(64 * MIB);
-        let relay = Relay::to(&rig).await;
-        let disk = widened(&relay).await;
-        let made = relay.connections_made();
-        relay.hold_only_the_latest();
-        commit_all(&*disk, 1).await.unwrap();
-        assert!(relay.connections_made() > made);
+        // A second connection closes once it is idle for a tick, and then there is nothing to silence.
+        let (_rig, relay, disk) = loop {
+            let rig = Rig::new(64 * MIB);
+            let relay = Relay::to(&rig).await;
+            let disk = widened(&relay).await;
+            let made = relay.connections_made();
+            relay.hold_only_the_latest();
+            commit_all(&*disk, 1).await.unwrap();
+            if relay.connections_made() > made {
+                break (rig, relay, disk);
+            }
+            assert!(!relay.has_held_data(), "commits ended though their data was held up");
+        };
         commit_all(&*disk, 2).await.unwrap();
         relay.release().await;
         read_back(&*disk, 2).await;
