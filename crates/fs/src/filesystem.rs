@@ -29,8 +29,8 @@ use crate::hot::sizes::Sizes;
 use crate::hot::{Demotions, Hosts};
 use crate::interface::{
     AttributeChanges, Attributes, Cacheable, Entry, Error, Expected, ExtendedAttributeMode,
-    InodeId, Kept, Listed, Loss, LossCounts, NewInode, Opened, Operations, RenameMode, Renamed,
-    Result, Seek, SizeHold, SpaceChange, Unlinked, UpperCache, Usage, WriteAt,
+    InodeId, Kept, Listed, Loss, LossCounts, LossTally, NewInode, Opened, Operations, RenameMode,
+    Renamed, Result, Seek, SizeHold, SpaceChange, Unlinked, UpperCache, Usage, WriteAt,
 };
 use crate::node::backing::fit_journal_to_backing;
 use crate::node::{Node, lock_of, patient};
@@ -277,6 +277,10 @@ impl Operations for Filesystem {
 
     fn is_snapshot(&self) -> bool {
         self.node().settings.is_snapshot
+    }
+
+    fn incarnation(&self) -> Incarnation {
+        self.node().member.incarnation()
     }
 
     fn volume_id(&self) -> u64 {
@@ -533,11 +537,23 @@ impl Operations for Filesystem {
         self.node().take_losses()
     }
 
-    async fn count_losses(&self, file: InodeId) -> Result<LossCounts> {
+    async fn count_losses(&self, file: InodeId) -> Result<LossTally> {
         call!(self.node.count_losses(file))
     }
 
-    fn losses_at_hand(&self, file: InodeId) -> Option<LossCounts> {
+    async fn note_losses_told(&self, file: InodeId, told: LossCounts) -> Result<()> {
+        call!(self.node.note_losses_told(file, told))
+    }
+
+    async fn expect_stores(&self, file: InodeId) -> Result<()> {
+        call!(self.node.expect_stores(file))
+    }
+
+    fn expect_no_stores(&self, file: InodeId) {
+        self.node().expect_no_stores(file);
+    }
+
+    fn losses_at_hand(&self, file: InodeId) -> Option<LossTally> {
         self.node().losses_at_hand(file)
     }
 

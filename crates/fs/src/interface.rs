@@ -209,7 +209,7 @@ pub struct Opened {
     /// cache is told of later growth.
     pub size: u64,
     /// Those that came before this opening.
-    pub losses: LossCounts,
+    pub losses: LossTally,
 }
 
 /// How a file can lose changes that were accepted. They are in the order in which the disk counts them.
@@ -223,13 +223,18 @@ pub enum Loss {
     DeadStorer,
 }
 
+impl Loss {
+    pub const DEATHS: [Self; 2] = [Self::DeadWriter, Self::DeadStorer];
+    pub const ALL: [Self; 4] = [Self::Dropped, Self::NoSpace, Self::DeadWriter, Self::DeadStorer];
+}
+
 impl From<&Error> for Loss {
     fn from(refusal: &Error) -> Self {
         if *refusal == Error::NoSpace { Self::NoSpace } else { Self::Dropped }
     }
 }
 
-/// How often a file has had each kind of [`Loss`] that concerned more than one node.
+/// How often a file has had each kind of [`Loss`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LossCounts(pub(crate) [u32; 4]);
 
@@ -245,9 +250,23 @@ impl LossCounts {
         known < later.of(loss)
     }
 
-    pub(crate) fn add(&mut self, loss: Loss) {
+    pub fn has_more_than(self, other: Self) -> bool {
+        Loss::ALL.into_iter().any(|loss| self.of(loss) > other.of(loss))
+    }
+
+    pub fn add(&mut self, loss: Loss) {
         self.0[loss as usize] = self.of(loss).saturating_add(1);
     }
+}
+
+/// What a file's record says of its past.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LossTally {
+    pub counts: LossCounts,
+    /// Those that a sync has reported, on any node.
+    pub told: LossCounts,
+    /// Whose the last of each of [`Loss::DEATHS`] was, if that is known.
+    pub last_dead: [Option<Incarnation>; 2],
 }
 
 /// How closely an upper cache must follow a file's growth, since some calls go by a size of its own.
@@ -498,6 +517,10 @@ pub trait Operations: 'static {
         false
     }
 
+    fn incarnation(&self) -> Incarnation {
+        Incarnation(0)
+    }
+
     /// Differs between volumes.
     fn volume_id(&self) -> u64 {
         0
@@ -721,13 +744,26 @@ pub trait Operations: 'static {
     fn take_losses(&self) -> Vec<(InodeId, Error)>;
 
     /// Call after [`Operations::gather_stores`]. It then includes all that any node had lost by then.
-    async fn count_losses(&self, _file: InodeId) -> Result<LossCounts> {
-        Ok(LossCounts::default())
+    async fn count_losses(&self, _file: InodeId) -> Result<LossTally> {
+        Ok(LossTally::default())
     }
 
+    /// Spares those who open the file from now on these losses.
+    async fn note_losses_told(&self, _file: InodeId, _told: LossCounts) -> Result<()> {
+        Ok(())
+    }
+
+    /// Call before writable pages that are still cached can be mapped again.
+    async fn expect_stores(&self, _file: InodeId) -> Result<()> {
+        Ok(())
+    }
+
+    /// The file can no longer be mapped writable, and all its stores have been written back.
+    fn expect_no_stores(&self, _file: InodeId) {}
+
     /// Counts that include every death that this node knows of, if they can be had without waiting.
-    fn losses_at_hand(&self, _file: InodeId) -> Option<LossCounts> {
-        Some(LossCounts::default())
+    fn losses_at_hand(&self, _file: InodeId) -> Option<LossTally> {
+        Some(LossTally::default())
     }
 
     /// The upper cache has dropped a store, of which the other nodes' syncs must hear too.

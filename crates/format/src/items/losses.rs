@@ -3,7 +3,7 @@
 //! It is an extended attribute that no program can name, so earlier releases keep it and ignore it.
 //! These functions keep the inode's [`Inode::HAS_LOSS_RECORD`] flag.
 
-use zerocopy::little_endian::{U32, U64};
+use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use super::extended_attributes;
@@ -15,6 +15,10 @@ pub const NAME: &[u8] = b"losses";
 pub struct LossRecord {
     /// Of refusals for lack of space, of other dropped changes, of dead writers and of dead storers.
     pub counts: [u32; 4],
+    /// How many of each some sync has reported.
+    pub told: [u32; 4],
+    /// The incarnations of the last dead writer and storer, or zero.
+    pub last_dead: [u64; 2],
     pub exposed: Vec<Exposed>,
 }
 
@@ -32,11 +36,26 @@ struct Stored {
     stores: u8,
 }
 
+/// It is left out until the first loss, so that most records fit in the inode's own sector.
+#[derive(Clone, Copy, Default, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
+#[repr(C)]
+struct Past {
+    counts: [U32; 4],
+    told: [U32; 4],
+    last_dead: [U64; 2],
+}
+
 fn decode(value: &[u8]) -> Option<LossRecord> {
-    let (counts, rest) = <[U32; 4]>::ref_from_prefix(value).ok()?;
-    let exposed = (<[Stored]>::ref_from_bytes(rest).ok()?.iter())
-        .map(|it| Exposed { incarnation: it.incarnation.get(), stores: it.stores != 0 });
-    Some(LossRecord { counts: counts.map(U32::get), exposed: exposed.collect() })
+    let (count, rest) = U16::ref_from_prefix(value).ok()?;
+    let (exposed, rest) = <[Stored]>::ref_from_prefix_with_elems(rest, count.get().into()).ok()?;
+    let past = if rest.is_empty() { Past::default() } else { *Past::ref_from_bytes(rest).ok()? };
+    let entry = |it: &Stored| Exposed { incarnation: it.incarnation.get(), stores: it.stores != 0 };
+    Some(LossRecord {
+        counts: past.counts.map(U32::get),
+        told: past.told.map(U32::get),
+        last_dead: past.last_dead.map(U64::get),
+        exposed: exposed.iter().map(entry).collect(),
+    })
 }
 
 pub fn get<B: Blocks>(blocks: &mut B, tree: Tree) -> Result<LossRecord, B::Error> {
@@ -53,9 +72,13 @@ pub fn put<B: BlocksMut>(blocks: &mut B, tree: Tree, record: &LossRecord) -> Res
     if is_empty {
         return extended_attributes::remove(blocks, tree, NAME).map(drop);
     }
-    let mut value = record.counts.map(U32::new).as_bytes().to_vec();
+    let mut value = U16::new(record.exposed.len() as u16).as_bytes().to_vec();
     for &Exposed { incarnation, stores } in &record.exposed {
         value.extend(Stored { incarnation: incarnation.into(), stores: stores.into() }.as_bytes());
+    }
+    if record.counts != [0; 4] {
+        let (counts, told) = (record.counts.map(U32::new), record.told.map(U32::new));
+        value.extend(Past { counts, told, last_dead: record.last_dead.map(U64::new) }.as_bytes());
     }
     let set = extended_attributes::set(blocks, tree, NAME, &value)?;
     set.map_err(|_| tree.root().damage("an attribute is in the place of its losses").into())

@@ -1,35 +1,35 @@
-//! Letting every node that has a file open learn that the file has lost changes.
+//! Letting every node learn that a file has lost changes.
 //!
-//! The inode counts its losses, and a sync compares the counts with those from its file's opening. A
-//! node that drops a change raises them itself, before its lock leaves or a sync has its answer.
+//! The inode counts its losses, and how many of them a sync has reported. A sync fails for those that
+//! nobody had heard of when its file was opened. A node that drops a change raises the count itself,
+//! before its lock leaves or a sync has its answer.
 //!
 //! A dead node cannot. So before a node answers for a change that is not durable, it durably enters
 //! itself in the record as *exposed*. It withdraws with the commit that saves its changes, and at the
 //! latest as its lock leaves. An entry that outlives its node counts as a loss.
 //!
-//! Under the exclusive lock that is needed only if another node has the file open. None can open it
-//! until all is durable, and this node's own handles are told by the mount.
+//! Only a write that will be committed with its file's creation needs no entry.
 
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use glockworks_cluster::{Incarnation, Kind, Mode};
+use glockworks_cluster::{Incarnation, Mode};
 use glockworks_net::LEVEL_OF_0_6;
-use glockworks_runtime::sleep;
+use glockworks_runtime::{Instant, now, sleep};
 use tokio::sync::Mutex;
 
 use super::{Hosts, Site, Work, answer};
 use crate::coherence::InodeState;
-use crate::interface::{Error, InodeId, Loss, LossCounts, Result};
-use crate::node::lock_of;
+use crate::interface::{Error, InodeId, Loss, LossCounts, LossTally, Result};
 use crate::peers::messages::Message;
 use crate::setback::{Attempt, Setback};
 use crate::volume::losses::{Statement, Unsaved, enter, record_of, settle};
 use crate::volume::{Owner, Step, Transaction, View};
 
-/// An entry that stays after its changes are durable would make a crash raise a false alarm.
+/// An entry that stays after its changes are durable would make a crash raise a false alarm. So it is
+/// withdrawn this long after the last write.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -40,11 +40,12 @@ struct Exposure {
     entered: Cell<Unsaved>,
     may_be_entered: Cell<bool>,
     is_under_review: Cell<bool>,
+    last_write: Cell<Option<Instant>>,
     /// The lock is leaving, so the record must be left alone.
     has_ended: Cell<bool>,
     changing: Mutex<()>,
     /// What a hot file's host last said, with the epoch of the roster in which it was asked.
-    counts: Cell<Option<(u64, LossCounts)>>,
+    counts: Cell<Option<(u64, LossTally)>>,
 }
 
 impl Hosts {
@@ -52,18 +53,39 @@ impl Hosts {
         self.member.view().level >= LEVEL_OF_0_6
     }
 
-    fn concerns_others(&self, state: &InodeState) -> bool {
-        state.is_deferred() || !self.member.watchers(lock_of(Kind::Inode, state.id)).is_empty()
-    }
-
     pub(crate) fn is_exposed(&self, state: &InodeState) -> bool {
         state.notes_of_mode.find::<Exposure>().is_some_and(|it| it.may_be_entered.get())
     }
 
-    pub(crate) fn must_expose(&self, state: &InodeState, unsaved: Unsaved) -> bool {
+    fn must_expose(&self, state: &InodeState, unsaved: Unsaved) -> bool {
         state.notes_of_mode.find::<Exposure>().is_none_or(|it| it.entered.get() < unsaved)
-            && self.concerns_others(state)
             && self.keeps_records()
+    }
+
+    /// Call within the write's transaction, under the exclusive lock. If not, [`Self::expose`] first.
+    pub(crate) fn admit_write(&self, state: &InodeState, commit: u64) -> bool {
+        state.notes_of_mode.find::<Exposure>().inspect(|it| it.last_write.set(Some(now())));
+        state.born_in.get() == commit || !self.must_expose(state, Unsaved::Writes)
+    }
+
+    pub(crate) async fn expect_stores(self: &Rc<Self>, inode: InodeId) -> Attempt<()> {
+        let held = self.lock(inode, Mode::Shared).await?;
+        match held.mode() {
+            Mode::Exclusive | Mode::Deferred => self.expose(&held, Unsaved::Stores).await,
+            Mode::Shared | Mode::Unlocked => Ok(()),
+        }
+    }
+
+    /// The file's writable pages stay cached, and would keep this node in the record.
+    pub(crate) fn expect_no_stores(self: &Rc<Self>, inode: InodeId) {
+        if let Some(state) = self.inodes.get(inode).filter(|it| it.mode() == Mode::Exclusive)
+            && let Some(exposure) = state.notes_of_mode.find::<Exposure>()
+            && exposure.entered.get() == Unsaved::Stores
+        {
+            exposure.entered.set(Unsaved::Writes);
+            let node = Rc::clone(self);
+            self.tasks.spawn(async move { node.try_to_withdraw(&state, &exposure).await });
+        }
     }
 
     /// Call before such a change is made possible, with the lock that allows it held.
@@ -83,7 +105,7 @@ impl Hosts {
                 let state = self.inodes.get_or_insert(state.id);
                 self.tasks.spawn(Rc::clone(self).review(state, Rc::clone(&exposure)));
             }
-            Box::pin(self.declare(state, &exposure, unsaved)).await?;
+            Box::pin(self.declare(state, &exposure, unsaved, LossCounts::default())).await?;
             exposure.entered.set(unsaved);
         }
         Ok(())
@@ -92,10 +114,18 @@ impl Hosts {
     async fn review(self: Rc<Self>, state: Rc<InodeState>, exposure: Rc<Exposure>) {
         while exposure.may_be_entered.get() && !exposure.has_ended.get() {
             sleep(REVIEW_INTERVAL).await;
-            let withdraw = async || self.update_entry(&state, &exposure, false).await;
-            let _is_tried_again = Box::pin(self.call_patiently(withdraw)).await;
+            let idle = || exposure.last_write.get().map_or(REVIEW_INTERVAL, Instant::elapsed);
+            while idle() < REVIEW_INTERVAL {
+                sleep(REVIEW_INTERVAL.saturating_sub(idle())).await;
+            }
+            self.try_to_withdraw(&state, &exposure).await;
         }
         exposure.is_under_review.set(false);
+    }
+
+    async fn try_to_withdraw(self: &Rc<Self>, state: &InodeState, exposure: &Exposure) {
+        let withdraw = async || self.update_entry(state, exposure, false).await;
+        let _is_tried_again = Box::pin(self.call_patiently(withdraw)).await;
     }
 
     /// Takes this node out of the record unless it may still store, and enters its losses. It needs
@@ -152,7 +182,8 @@ impl Hosts {
             exposure.entered.set(Unsaved::Nothing);
         }
         if !stays && exposure.may_be_entered.get() || self.refusals.unrecorded(state.id).is_some() {
-            match Box::pin(self.declare(state, exposure, exposure.entered.get())).await {
+            let (unsaved, told) = (exposure.entered.get(), LossCounts::default());
+            match Box::pin(self.declare(state, exposure, unsaved, told)).await {
                 // The record has gone with its file.
                 Err(Setback::Failed(Error::Stale)) => self.refusals.forget_unrecorded(state.id),
                 declared => declared?,
@@ -168,13 +199,14 @@ impl Hosts {
         state: &InodeState,
         exposure: &Exposure,
         unsaved: Unsaved,
+        told: LossCounts,
     ) -> Attempt<()> {
         let (inode, own) = (state.id, self.member.incarnation());
         let unrecorded = self.refusals.unrecorded(inode);
-        let statement = Statement { unsaved, loss: unrecorded.map(|(loss, _)| loss) };
+        let statement = Statement { unsaved, loss: unrecorded.map(|(loss, _)| loss), told };
         if state.is_deferred() {
             self.ask_for_counts(state, exposure, Work::Declare(statement)).await?;
-        } else if self.concerns_others(state) || exposure.may_be_entered.get() {
+        } else {
             self.transact(|change| enter(change, inode, (own, statement), |it| it == own)).await?;
             self.storage.commit(Owner::Inode(inode)).await?;
         }
@@ -182,12 +214,23 @@ impl Hosts {
         Ok(())
     }
 
+    pub(crate) async fn note_losses_told(
+        self: &Rc<Self>,
+        inode: InodeId,
+        told: LossCounts,
+    ) -> Attempt<()> {
+        let held = self.lock(inode, Mode::Exclusive).await?;
+        let exposure = held.notes_of_mode.get::<Exposure>();
+        let _alone = exposure.changing.lock().await;
+        self.declare(&held, &exposure, exposure.entered.get(), told).await
+    }
+
     async fn ask_for_counts(
         self: &Rc<Self>,
         state: &InodeState,
         exposure: &Exposure,
         work: Work,
-    ) -> Attempt<LossCounts> {
+    ) -> Attempt<LossTally> {
         let roster = self.member.view().roster_epoch;
         let counts = answer!(Losses, self.perform(state, work).await?);
         exposure.counts.set(Some((roster, counts)));
@@ -222,14 +265,14 @@ impl Hosts {
     }
 
     /// A living node withdraws before its lock leaves. So unless that is deferred, all others are dead.
-    fn count_here(&self, reading: &mut Transaction, inode: InodeId) -> Step<LossCounts> {
+    fn count_here(&self, reading: &mut Transaction, inode: InodeId) -> Step<LossTally> {
         Ok(settle(&mut record_of(reading, inode)?, |it| it == self.member.incarnation()))
     }
 
     /// Counts that include every death that this node knows of, if they can be had without waiting.
-    pub(crate) fn losses_at_hand(&self, inode: InodeId) -> Option<LossCounts> {
+    pub(crate) fn losses_at_hand(&self, inode: InodeId) -> Option<LossTally> {
         if !self.keeps_records() {
-            return Some(LossCounts::default());
+            return Some(LossTally::default());
         }
         let state = self.inodes.get(inode)?;
         match state.mode() {
@@ -249,14 +292,14 @@ impl Hosts {
     pub(crate) async fn count_under_lock(
         self: &Rc<Self>,
         state: &InodeState,
-    ) -> Attempt<LossCounts> {
+    ) -> Attempt<LossTally> {
         match state.is_deferred() {
             true => self.ask_for_counts(state, &state.notes_of_mode.get(), Work::CountLosses).await,
             false => self.inspect(View::Current, |at| self.count_here(at, state.id)).await,
         }
     }
 
-    pub(crate) async fn count_losses(self: &Rc<Self>, inode: InodeId) -> Attempt<LossCounts> {
+    pub(crate) async fn count_losses(self: &Rc<Self>, inode: InodeId) -> Attempt<LossTally> {
         self.enter_losses(inode).await?;
         let is_hot = self.inodes.get(inode).is_some_and(|it| it.is_deferred());
         match self.losses_at_hand(inode).filter(|_| !(is_hot && self.keeps_records())) {
@@ -267,7 +310,7 @@ impl Hosts {
 }
 
 impl Site<'_> {
-    pub(super) async fn take_statement(&self, statement: Statement) -> Attempt<LossCounts> {
+    pub(super) async fn take_statement(&self, statement: Statement) -> Attempt<LossTally> {
         if statement.unsaved == Unsaved::Stores {
             self.note_storer()?;
         }
@@ -277,7 +320,7 @@ impl Site<'_> {
 
     /// A sync has just called the storers. Any other node in the record must show that it lives too,
     /// since its master may have freed its locks before this node's view has its death.
-    pub(super) async fn count_losses(&self) -> Attempt<LossCounts> {
+    pub(super) async fn count_losses(&self) -> Attempt<LossTally> {
         let (node, inode) = (self.node, self.inode());
         let read = || self.inspect(View::Durable, move |at| record_of(at, inode));
         let entered = read().await?.exposed.into_iter().map(|it| Incarnation(it.incarnation));

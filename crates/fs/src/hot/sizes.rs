@@ -373,7 +373,7 @@ impl Hosts {
                 let (old, new) = (before.size.get(), after.size.get());
                 must_expose = after.file_type() == Some(FileType::Regular)
                     && after.contents_version() != before.contents_version()
-                    && self.must_expose(state, Unsaved::Writes);
+                    && !self.admit_write(state, change.commit_number());
                 if must_expose {
                     return Err(Setback::Changed.into());
                 }

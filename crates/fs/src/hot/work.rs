@@ -9,9 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::claims::{Claim, Delivery, Grant, Reservation};
 use super::tails::Tail;
 use super::tips::Tips;
-use crate::interface::{
-    AttributeChanges, Attributes, Error, InodeId, Interest, Listed, LossCounts,
-};
+use crate::interface::{AttributeChanges, Attributes, Error, InodeId, Interest, Listed, LossTally};
 use crate::peers::watchers::Word;
 use crate::setback::Attempt;
 use crate::volume::contents::Segment;
@@ -188,7 +186,7 @@ pub(crate) enum Answer {
     /// One outcome for each segment, and the writer's turn after the last that was written.
     Written(Vec<Attempt<()>>, Option<u64>),
     Granted(Grant),
-    Losses(LossCounts),
+    Losses(LossTally),
 }
 
 impl Answer {

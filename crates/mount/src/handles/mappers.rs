@@ -10,7 +10,7 @@ use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
 
-use glockworks_fs::interface::{InodeId, Loss, LossCounts, Operations};
+use glockworks_fs::interface::{InodeId, Loss, LossTally, Operations};
 use glockworks_runtime::{Instant, now, sleep};
 use tokio::sync::oneshot;
 
@@ -26,12 +26,12 @@ impl<F: Operations> OpenFiles<F> {
     /// Call in the same poll in which pages are handed out.
     pub(crate) fn may_mappers_go_on(&self, inode: InodeId) -> bool {
         let Some(outlived) = self.handles.borrow().storers_outlived(inode) else { return true };
-        let is_no_news = |counts: LossCounts| counts.of(Loss::DeadStorer) <= outlived;
+        let is_no_news = |it: LossTally| it.counts.of(Loss::DeadStorer) <= outlived;
         self.filesystem.losses_at_hand(inode).is_some_and(is_no_news)
     }
 
     pub(crate) async fn judge_mappers(&self, inode: InodeId) -> Outcome {
-        let dead = self.filesystem.count_losses(inode).await?.of(Loss::DeadStorer);
+        let dead = self.filesystem.count_losses(inode).await?.counts.of(Loss::DeadStorer);
         let _alone = self.killing_mappers.lock().await;
         if self.handles.borrow().storers_outlived(inode).is_none_or(|outlived| dead <= outlived) {
             return Ok(());

@@ -36,6 +36,7 @@ fn may_pass(failure: &Failure) -> bool {
 impl<F: Operations> OpenFiles<F> {
     /// Tries each handle once before it returns.
     pub async fn reopen_files(self: &Rc<Self>) {
+        self.handles.borrow_mut().incarnations.insert(self.filesystem.incarnation());
         let survivors = self.handles.borrow_mut().survivors();
         let (_, left) = self.reopen_each(&survivors).await;
         survivors.iter().for_each(|&(handle, _)| self.claim_in_background(handle));
@@ -133,6 +134,7 @@ impl<F: Operations> OpenFiles<F> {
 
     async fn open_and_claim(self: &Rc<Self>, handle: u64, inode: InodeId) -> Outcome {
         let file = self.filesystem.open(Credentials::ROOT, inode, Rights::NONE).await?;
+        self.handles.borrow_mut().pass_over_own_deaths(inode, file.losses);
         // This needs requests to be served, which they may not be yet, so it must not be waited for.
         drop(self.upper.follow_growth(inode, file.size));
         // Another node may have begun to run or to write the file meanwhile.

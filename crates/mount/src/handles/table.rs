@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use glockworks_fs::interface::{InodeId, Loss, LossCounts};
+use glockworks_cluster::Incarnation;
+use glockworks_fs::interface::{InodeId, Loss, LossCounts, LossTally};
 use glockworks_runtime::Instant;
 use nix::errno::Errno;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -71,6 +72,8 @@ pub struct Handles {
     pub last_wal_complaint: Option<Instant>,
     /// The intact handles of an earlier incarnation that are not yet open in this one.
     to_reopen: FxHashSet<u64>,
+    /// This daemon's own, of which `losses` has all that they lost.
+    pub incarnations: FxHashSet<Incarnation>,
     pub losses: Losses,
     pub exposure: Exposure,
     pub locked: LockedFiles,
@@ -130,8 +133,10 @@ struct OpenFile {
     last_write_back: u64,
     append: Option<Unfinished>,
     refused: Refused,
-    /// Those in its record that came before it was opened here, or that `losses` has been given.
+    /// Those in its record that were reported before it was opened here, or that `losses` has been given.
     known_losses: LossCounts,
+    /// All that came before it was opened here.
+    earlier_losses: LossCounts,
     /// How many of its storers had died before its present mappers came.
     storers_outlived: u32,
     /// The kernel has asked for a page since those came. Any mapping can have it, whoever asked.
@@ -491,18 +496,45 @@ impl Handles {
     }
 
     /// Call for a handle that has just been added.
-    pub fn note_earlier_losses(&mut self, handle: u64, counts: LossCounts) {
+    pub fn note_earlier_losses(&mut self, handle: u64, LossTally { counts, told, .. }: LossTally) {
         let is_first_mapper = self.file_mapped_only_by(handle).is_some();
         let file =
             self.files.get_mut(&self.handles[&handle].inode).expect("every handle is counted");
         if file.handles.len() == 1 {
-            file.known_losses = counts;
+            (file.known_losses, file.earlier_losses) = (told, counts);
         }
         file.has_had_pages &= !is_first_mapper;
         // Whoever has neither had a page nor taken a lock has trusted nothing yet.
         if is_first_mapper || !file.has_had_pages && file.lockers.handles().next().is_none() {
             file.storers_outlived = counts.of(Loss::DeadStorer);
         }
+    }
+
+    /// For a file that has been emptied. Returns its known losses, if there are now more of them.
+    pub fn pass_over_earlier_losses(&mut self, inode: InodeId) -> Option<LossCounts> {
+        let OpenFile { known_losses, earlier_losses, .. } = self.files.get_mut(&inode)?;
+        let news = Loss::ALL.map(|loss| known_losses.catch_up(*earlier_losses, loss));
+        news.contains(&true).then_some(*known_losses)
+    }
+
+    /// The record can only suppose that a fenced node has lost something, whereas that node knows.
+    pub fn pass_over_own_deaths(&mut self, inode: InodeId, tally: LossTally) {
+        let Some(file) = self.files.get_mut(&inode) else { return };
+        for (death, dead) in Loss::DEATHS.into_iter().zip(tally.last_dead) {
+            if dead.is_some_and(|it| self.incarnations.contains(&it)) {
+                let is_the_only_news = |known| tally.counts.of(death).checked_sub(known) == Some(1);
+                if is_the_only_news(file.known_losses.of(death)) {
+                    file.known_losses.add(death);
+                }
+                if death == Loss::DeadStorer && is_the_only_news(file.storers_outlived) {
+                    file.storers_outlived += 1;
+                }
+            }
+        }
+    }
+
+    pub fn known_losses(&self, inode: InodeId) -> LossCounts {
+        self.files.get(&inode).map(|file| file.known_losses).unwrap_or_default()
     }
 
     /// Has each of the file's handles told of those of these `kinds` that are news.

@@ -45,6 +45,7 @@ impl<F: Operations> FileData<F> {
         if let Some(unmappable) = self.handles.borrow().file_mapped_only_by(handle) {
             self.retained().forget(unmappable);
             self.cache.at_risk.expect_no_stores(unmappable);
+            self.filesystem.expect_no_stores(unmappable);
         }
     }
 

@@ -26,6 +26,15 @@ impl<F: Operations> FileData<F> {
         self.cache.at_risk.expect_stores(inode, begin).or(Err(Errno::EIO))
     }
 
+    /// Call for a new handle that can be mapped writable. Pages that are still cached need no fill.
+    pub(crate) async fn expect_stores_to_cached_pages(&self, inode: InodeId) -> Outcome {
+        if self.cache.has_writable_pages(inode) {
+            self.expect_stores(inode)?;
+            Box::pin(self.filesystem.expect_stores(inode)).await?;
+        }
+        Ok(())
+    }
+
     /// The kernel is never told of a failure, since its next `close` would then send no flush, and
     /// so keep the process's locks. The flush and the syncs report the loss instead.
     pub(crate) async fn write_back(self: &Rc<Self>, call: &mut Call) -> Outcome {

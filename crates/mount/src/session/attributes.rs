@@ -224,6 +224,9 @@ impl<F: Operations> Session<F> {
         } else {
             self.on_behalf_of(call, judged, change).await?
         };
+        if changes.size == Some(0) {
+            self.note_emptied(call.inode);
+        }
         self.note_changed_here((&attributes).into());
         self.admit_imposed(&mut attributes, call.thread()).await?;
         self.cache.names.await_description(call.inode, call.caller());

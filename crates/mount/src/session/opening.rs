@@ -209,6 +209,8 @@ impl<F: Operations> Session<F> {
         if access == Access::Both {
             let recalled = in_time(self.cache.expect_mapping(inode, call.thread())).await;
             recalled.inspect_err(|_| self.drop_handle(handle))?;
+            let expected = self.expect_stores_to_cached_pages(inode).await;
+            expected.inspect_err(|_| self.drop_handle(handle))?;
         }
         // Pages that it brought in would serve the broken handle's mappings too.
         let has_broken = self.handles.borrow().has_broken_reader(inode);

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use glockworks_fs::interface::{Error, Loss, Operations, PAGE_BYTES};
+use glockworks_fs::interface::{Error, InodeId, Loss, LossCounts, Operations, PAGE_BYTES};
 use nix::errno::Errno;
 
 use crate::admission::deadlines::in_time;
@@ -33,6 +33,7 @@ impl<F: Operations> Session<F> {
         self.merge_late_stores(call.inode, WHOLE_FILE).await?;
         let synced = self.make_durable(call.inode, F::sync).await;
         if is_of_a_file
+            && !self.filesystem.is_snapshot()
             && !matches!(synced, Err(Failure::Filesystem(Error::Unavailable(_) | Error::Fenced)))
         {
             Box::pin(self.read_record_of_losses(call)).await?;
@@ -47,9 +48,10 @@ impl<F: Operations> Session<F> {
     /// The record does not say which pages a dead node had. So an `msync` of only part of the file is
     /// not failed for those, or one crash would end the job of every other tile of a frame.
     async fn read_record_of_losses(&self, call: &Call) -> Outcome {
-        let counts = self.filesystem.count_losses(call.inode).await?;
-        let (deaths, mut kinds) =
-            ([Loss::DeadWriter, Loss::DeadStorer], vec![Loss::Dropped, Loss::NoSpace]);
+        let tally = self.filesystem.count_losses(call.inode).await?;
+        self.handles.borrow_mut().pass_over_own_deaths(call.inode, tally);
+        let (counts, deaths) = (tally.counts, Loss::DEATHS);
+        let mut kinds = vec![Loss::Dropped, Loss::NoSpace];
         if deaths.iter().any(|&death| self.handles.borrow().is_news(call.inode, counts, death)) {
             let pages = self.cache.size_bounds(call.inode).floor.div_ceil(PAGE_BYTES);
             if call.length_of_msync().await.is_none_or(|it| it.div_ceil(PAGE_BYTES) >= pages) {
@@ -57,7 +59,24 @@ impl<F: Operations> Session<F> {
             }
         }
         self.handles.borrow_mut().note_recorded_losses(call.inode, counts, &kinds);
+        let known = self.handles.borrow().known_losses(call.inode);
+        if known.has_more_than(tally.told) {
+            self.spare_later_openers(call.inode, known).await;
+        }
         Ok(())
+    }
+
+    /// For a truncate to nothing, as by a job that is run again. What was lost before would be gone anyway.
+    pub(crate) fn note_emptied(self: &Rc<Self>, inode: InodeId) {
+        let known = self.handles.borrow_mut().pass_over_earlier_losses(inode);
+        if let Some(known) = known {
+            let session = Rc::clone(self);
+            self.start(None, async move { session.spare_later_openers(inode, known).await });
+        }
+    }
+
+    async fn spare_later_openers(&self, inode: InodeId, told: LossCounts) {
+        let _or_they_are_told_too = Box::pin(self.filesystem.note_losses_told(inode, told)).await;
     }
 
     pub(crate) async fn sync_all(&self, call: &mut Call) -> Outcome {

@@ -7,7 +7,7 @@ use glockworks_format::Inode;
 
 use super::Data;
 use crate::access::{Credentials, Rights};
-use crate::interface::{Error, InodeId, Opened};
+use crate::interface::{Error, InodeId, LossTally, Opened};
 use crate::node::lock_of;
 use crate::setback::Attempt;
 use crate::volume::View;
@@ -36,9 +36,10 @@ impl Data {
             }
         };
         self.check(caller, &held, |caller, file| caller.may_access(file, wanted)).await?;
-        let losses = match self.losses_at_hand(inode) {
+        // Another node may have reported a hot file's losses since its host was last asked.
+        let is_current = |it: &LossTally| !held.is_deferred() || it.told == it.counts;
+        let losses = match self.losses_at_hand(inode).filter(is_current) {
             Some(losses) => losses,
-            None if !self.upper.is_watching(inode) => Default::default(),
             None => Box::pin(self.count_under_lock(&held)).await?,
         };
         held.opens.update(|opens| opens + 1);
