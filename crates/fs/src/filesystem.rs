@@ -143,6 +143,7 @@ impl Filesystem {
         housekeeping.spawn(Rc::<Node>::clone(&node).keep_spare_group());
         housekeeping.spawn(Rc::<Locks>::clone(&node).let_go_of_the_unused());
         housekeeping.spawn(Rc::<Sizes>::clone(&node).review_sizes_after_recoveries());
+        housekeeping.spawn(Rc::<Hosts>::clone(&node).recall_unrecorded_pages());
         housekeeping.spawn(Rc::clone(&reaper).reap_own_slot());
         housekeeping.spawn(Rc::clone(&reaper).reap_vacant_slots());
         housekeeping.spawn(Rc::clone(&reaper).sweep_when_room_is_low());

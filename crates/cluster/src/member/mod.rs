@@ -193,6 +193,10 @@ impl Member {
         self.core.until(has_one_left).await;
     }
 
+    pub async fn await_level(&self, level: u16) {
+        self.core.until(|| self.view().level >= level).await;
+    }
+
     /// Resolves when `member` has left, or its fencing is over. Until then it may answer from its caches.
     pub async fn outwait_removal(&self, member: Incarnation) {
         self.core.until(|| self.core.is_gone(member)).await;

@@ -20,6 +20,8 @@ pub struct LossRecord {
     /// The incarnations of the last dead writer and storer, or zero.
     pub last_dead: [u64; 2],
     pub exposed: Vec<Exposed>,
+    /// The incarnations that may keep appends which the file's host has not committed.
+    pub keepers: Vec<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,8 +35,12 @@ pub struct Exposed {
 #[repr(C)]
 struct Stored {
     incarnation: U64,
-    stores: u8,
+    kind: u8,
 }
+
+const WRITES: u8 = 0;
+const STORES: u8 = 1;
+const KEEPS: u8 = 2;
 
 /// It is left out until the first loss, so that most records fit in the inode's own sector.
 #[derive(Clone, Copy, Default, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
@@ -47,14 +53,17 @@ struct Past {
 
 fn decode(value: &[u8]) -> Option<LossRecord> {
     let (count, rest) = U16::ref_from_prefix(value).ok()?;
-    let (exposed, rest) = <[Stored]>::ref_from_prefix_with_elems(rest, count.get().into()).ok()?;
+    let (entries, rest) = <[Stored]>::ref_from_prefix_with_elems(rest, count.get().into()).ok()?;
     let past = if rest.is_empty() { Past::default() } else { *Past::ref_from_bytes(rest).ok()? };
-    let entry = |it: &Stored| Exposed { incarnation: it.incarnation.get(), stores: it.stores != 0 };
+    let entry =
+        |it: &Stored| Exposed { incarnation: it.incarnation.get(), stores: it.kind == STORES };
+    let keepers = entries.iter().filter(|it| it.kind == KEEPS).map(|it| it.incarnation.get());
     Some(LossRecord {
         counts: past.counts.map(U32::get),
         told: past.told.map(U32::get),
         last_dead: past.last_dead.map(U64::get),
-        exposed: exposed.iter().map(entry).collect(),
+        exposed: entries.iter().filter(|it| it.kind != KEEPS).map(entry).collect(),
+        keepers: keepers.collect(),
     })
 }
 
@@ -72,9 +81,12 @@ pub fn put<B: BlocksMut>(blocks: &mut B, tree: Tree, record: &LossRecord) -> Res
     if is_empty {
         return extended_attributes::remove(blocks, tree, NAME).map(drop);
     }
-    let mut value = U16::new(record.exposed.len() as u16).as_bytes().to_vec();
-    for &Exposed { incarnation, stores } in &record.exposed {
-        value.extend(Stored { incarnation: incarnation.into(), stores: stores.into() }.as_bytes());
+    let count = U16::new((record.exposed.len() + record.keepers.len()) as u16);
+    let mut value = count.as_bytes().to_vec();
+    let exposed =
+        record.exposed.iter().map(|it| (it.incarnation, if it.stores { STORES } else { WRITES }));
+    for (incarnation, kind) in exposed.chain(record.keepers.iter().map(|&it| (it, KEEPS))) {
+        value.extend(Stored { incarnation: incarnation.into(), kind }.as_bytes());
     }
     if record.counts != [0; 4] {
         let (counts, told) = (record.counts.map(U32::new), record.told.map(U32::new));

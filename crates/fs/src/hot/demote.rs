@@ -79,6 +79,7 @@ impl Demoting {
                 let deferred = state.deferred()?;
                 async move {
                     deferred.resign().await;
+                    self.strike_keepers_off(state.id, &deferred).await;
                     self.claims.recaller.dismiss_the_idle(&self.hosts, state.id).await;
                     self.hand_over(Owner::Inode(state.id)).await?;
                     self.finish_telling(&state).await;

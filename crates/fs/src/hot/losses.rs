@@ -15,23 +15,25 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use futures::{StreamExt, stream};
 use glockworks_cluster::{Incarnation, Mode};
 use glockworks_net::LEVEL_OF_0_6;
 use glockworks_runtime::{Instant, now, sleep};
 use tokio::sync::Mutex;
 
 use super::{Hosts, Site, Work, answer};
-use crate::coherence::InodeState;
+use crate::coherence::{ALL_PAGES, InodeState};
 use crate::interface::{Error, InodeId, Loss, LossCounts, LossTally, Result};
 use crate::peers::messages::Message;
 use crate::setback::{Attempt, Setback};
-use crate::volume::losses::{Statement, Unsaved, enter, record_of, settle};
+use crate::volume::losses::{Reader, Statement, Unsaved, enter, record_of, settle};
 use crate::volume::{Owner, Step, Transaction, View};
 
 /// An entry that stays after its changes are durable would make a crash raise a false alarm. So it is
 /// withdrawn this long after the last write.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const RECALLS_AT_ONCE: usize = 16;
 
 /// This node's part in one file's record, until the lock's mode falls.
 #[derive(Default)]
@@ -49,7 +51,7 @@ struct Exposure {
 }
 
 impl Hosts {
-    fn keeps_records(&self) -> bool {
+    pub(super) fn keeps_records(&self) -> bool {
         self.member.view().level >= LEVEL_OF_0_6
     }
 
@@ -85,6 +87,23 @@ impl Hosts {
             exposure.entered.set(Unsaved::Writes);
             let node = Rc::clone(self);
             self.tasks.spawn(async move { node.try_to_withdraw(&state, &exposure).await });
+        }
+    }
+
+    /// Pages that were handed out below the level that has records are in none, and need no fill.
+    pub(crate) async fn recall_unrecorded_pages(self: Rc<Self>) {
+        if !self.keeps_records() {
+            self.member.await_level(LEVEL_OF_0_6).await;
+            let recall = async |state: Rc<InodeState>| {
+                // A fill that is under way may hand out more.
+                while self.upper.may_store(state.id) && self.must_expose(&state, Unsaved::Stores) {
+                    self.recall_pages(&state, ALL_PAGES, true).await;
+                    sleep(RETRY_PAUSE).await;
+                }
+            };
+            let mapped = self.inodes.all().into_iter().filter(|it| self.upper.may_store(it.id));
+            stream::iter(Vec::from_iter(mapped)).for_each_concurrent(RECALLS_AT_ONCE, recall).await;
+            let _fenced = self.storage.commit_all().await;
         }
     }
 
@@ -207,7 +226,8 @@ impl Hosts {
         if state.is_deferred() {
             self.ask_for_counts(state, exposure, Work::Declare(statement)).await?;
         } else {
-            self.transact(|change| enter(change, inode, (own, statement), |it| it == own)).await?;
+            self.transact(|change| enter(change, inode, (own, statement), Reader::Holder(own)))
+                .await?;
             self.storage.commit(Owner::Inode(inode)).await?;
         }
         self.refusals.note_recorded(inode, unrecorded);
@@ -264,9 +284,8 @@ impl Hosts {
         Ok(())
     }
 
-    /// A living node withdraws before its lock leaves. So unless that is deferred, all others are dead.
     fn count_here(&self, reading: &mut Transaction, inode: InodeId) -> Step<LossTally> {
-        Ok(settle(&mut record_of(reading, inode)?, |it| it == self.member.incarnation()))
+        Ok(settle(&mut record_of(reading, inode)?, Reader::Holder(self.member.incarnation())))
     }
 
     /// Counts that include every death that this node knows of, if they can be had without waiting.
@@ -315,7 +334,10 @@ impl Site<'_> {
             self.note_storer()?;
         }
         let lives = |it| self.node.member.is_member(it);
-        self.transact(|change| enter(change, self.inode(), (self.caller, statement), lives)).await
+        self.transact(|change| {
+            enter(change, self.inode(), (self.caller, statement), Reader::Host(&lives))
+        })
+        .await
     }
 
     /// A sync has just called the storers. Any other node in the record must show that it lives too,
@@ -332,6 +354,6 @@ impl Site<'_> {
         }));
         let ask = |&to| node.tell::<bool>(to, inode, Message::ReportStores(inode));
         self.step_aside_for(join_all(strangers.iter().map(ask))).await?;
-        Ok(settle(&mut read().await?, |it| node.member.is_member(it)))
+        Ok(settle(&mut read().await?, Reader::Host(&|it| node.member.is_member(it))))
     }
 }

@@ -91,6 +91,7 @@ impl Hosts {
         let site = Site::hosted(self, state, &deferred, tenure, (caller, until), stay);
         let outcome = async {
             site.collect_tails(&deferred, tenure).await?;
+            site.update_keepers((&deferred, tenure), work, &followers).await?;
             site.followers.set(followers);
             site.execute(work).await
         };

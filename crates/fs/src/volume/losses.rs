@@ -31,14 +31,35 @@ pub(crate) fn record_of(reading: &mut Transaction, inode: InodeId) -> Step<LossR
     losses::get(reading, reading.tree(inode))
 }
 
+/// Stands for a keeper that may have died with its host. No node has this incarnation.
+const SOME_KEEPER: Exposed = Exposed { incarnation: 0, stores: false };
+
+/// Who reads the record.
+#[derive(Clone, Copy)]
+pub(crate) enum Reader<'a> {
+    /// Of the inode's lock. A living node withdraws before that leaves, so all others are dead.
+    Holder(Incarnation),
+    /// With whether a node lives. It has collected the tails, so the keepers are its own.
+    Host(&'a dyn Fn(Incarnation) -> bool),
+}
+
 /// Turns each dead node's entry into a loss. So a reader, which cannot change the record, counts as
 /// many as the next writer will.
-pub(crate) fn settle(record: &mut LossRecord, lives: impl Fn(Incarnation) -> bool) -> LossTally {
-    let mut counts = LossCounts(record.counts);
-    for dead in record.exposed.extract_if(.., |it| !lives(Incarnation(it.incarnation))) {
-        let (kind, before) = (usize::from(dead.stores), LossCounts(record.counts));
+pub(crate) fn settle(record: &mut LossRecord, reader: Reader) -> LossTally {
+    let is_dead = |it: &mut Exposed| match reader {
+        Reader::Holder(own) => it.incarnation != own.0,
+        Reader::Host(lives) => !lives(Incarnation(it.incarnation)),
+    };
+    let mut deaths = Vec::from_iter(record.exposed.extract_if(.., is_dead));
+    if matches!(reader, Reader::Holder(_)) && !std::mem::take(&mut record.keepers).is_empty() {
+        deaths.push(SOME_KEEPER);
+    }
+    let before = record.counts;
+    let mut counts = LossCounts(before);
+    for dead in deaths {
+        let kind = usize::from(dead.stores);
         // Of several, an earlier reader may have counted any one first.
-        let is_alone = counts.of(Loss::DEATHS[kind]) == before.of(Loss::DEATHS[kind]);
+        let is_alone = counts.of(Loss::DEATHS[kind]) == LossCounts(before).of(Loss::DEATHS[kind]);
         record.last_dead[kind] = if is_alone { dead.incarnation } else { 0 };
         counts.add(Loss::DEATHS[kind]);
     }
@@ -46,19 +67,52 @@ pub(crate) fn settle(record: &mut LossRecord, lives: impl Fn(Incarnation) -> boo
     LossTally { counts, told: LossCounts(record.told), last_dead }
 }
 
+fn save(change: &mut Transaction, inode: InodeId, record: &LossRecord) -> Step<()> {
+    // A full volume is where losses are likeliest.
+    change.may_use_reserve = true;
+    losses::put(change, change.tree(inode), record)
+}
+
+pub(crate) fn list_keepers(
+    change: &mut Transaction,
+    inode: InodeId,
+    keepers: &[Incarnation],
+) -> Step<()> {
+    let (record, keepers) =
+        (record_of(change, inode)?, Vec::from_iter(keepers.iter().map(|it| it.0)));
+    match record.keepers == keepers {
+        true => Ok(()),
+        false => save(change, inode, &LossRecord { keepers, ..record }),
+    }
+}
+
+/// For a new host that has asked its dead predecessor's keepers for their tails.
+pub(crate) fn dismiss_keepers(
+    change: &mut Transaction,
+    inode: InodeId,
+    have_all_answered: bool,
+) -> Step<()> {
+    let mut record = record_of(change, inode)?;
+    if std::mem::take(&mut record.keepers).is_empty() {
+        return Ok(());
+    }
+    if !have_all_answered {
+        record.exposed.push(SOME_KEEPER);
+    }
+    save(change, inode, &record)
+}
+
 pub(crate) fn enter(
     change: &mut Transaction,
     inode: InodeId,
     (Incarnation(incarnation), Statement { unsaved, loss, told }): (Incarnation, Statement),
-    lives: impl Fn(Incarnation) -> bool,
+    reader: Reader,
 ) -> Step<LossTally> {
     if change.inode(inode)?.has_flag(Inode::DYING) {
         return Err(Error::Stale.into());
     }
-    // A full volume is where losses are likeliest.
-    change.may_use_reserve = true;
     let mut record = record_of(change, inode)?;
-    let mut tally = settle(&mut record, lives);
+    let mut tally = settle(&mut record, reader);
     loss.into_iter().for_each(|loss| tally.counts.add(loss));
     record.counts = tally.counts.0;
     // A later loss must never count as told.
@@ -68,6 +122,6 @@ pub(crate) fn enter(
     if unsaved != Unsaved::Nothing {
         record.exposed.push(Exposed { incarnation, stores: unsaved == Unsaved::Stores });
     }
-    losses::put(change, change.tree(inode), &record)?;
+    save(change, inode, &record)?;
     Ok(tally)
 }

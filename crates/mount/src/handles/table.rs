@@ -9,6 +9,7 @@ use glockworks_cluster::Incarnation;
 use glockworks_fs::interface::{InodeId, Loss, LossCounts, LossTally};
 use glockworks_runtime::Instant;
 use nix::errno::Errno;
+use rangemap::RangeMap;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
@@ -28,6 +29,8 @@ const MOST_HANDLES: usize = 1 << 17;
 const MOST_READERS: usize = 32;
 /// For each file. To overlook one only costs it a fault, and a close must not take long.
 const MOST_MAPPERS: usize = 256;
+/// For each file. To forget them only has an `msync` report another node's death.
+const MOST_STORED_RUNS: usize = 4096;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Access {
@@ -131,6 +134,8 @@ struct OpenFile {
     doubted: BTreeSet<u64>,
     lockers: Lockers,
     last_write_back: u64,
+    /// The pages that have been written back, each with the newest handle at that time.
+    stored_pages: RangeMap<u64, u64>,
     append: Option<Unfinished>,
     refused: Refused,
     /// Those in its record that were reported before it was opened here, or that `losses` has been given.
@@ -351,11 +356,26 @@ impl Handles {
         self.files.values_mut().for_each(|file| file.last_write_back = self.write_backs);
     }
 
-    pub fn note_write_back(&mut self, inode: InodeId) {
+    pub fn note_write_back(&mut self, inode: InodeId, pages: &Range<u64>) {
         self.write_backs += 1;
         if let Some(file) = self.files.get_mut(&inode) {
             file.last_write_back = self.write_backs;
+            if file.stored_pages.len() >= MOST_STORED_RUNS {
+                file.stored_pages.clear();
+            }
+            if let Some(&newest) = file.handles.last().filter(|_| !pages.is_empty()) {
+                file.stored_pages.insert(pages.clone(), newest);
+            }
         }
+    }
+
+    /// Whether each of these pages has been written back since the handle was opened.
+    pub fn has_stored_to(&self, handle: u64, pages: &Range<u64>) -> bool {
+        self.handles.get(&handle).is_some_and(|it| {
+            let stored = &self.files[&it.inode].stored_pages;
+            stored.gaps(pages).next().is_none()
+                && stored.overlapping(pages).all(|(_, &newest)| newest >= handle)
+        })
     }
 
     pub fn note_stored(&mut self, inode: InodeId) {

@@ -86,9 +86,9 @@ impl<F: Operations> FileData<F> {
     ) -> Result<(), Errno> {
         self.write_backs.update(|count| count + 1);
         scopeguard::defer!(self.write_backs.update(|count| count - 1));
-        self.handles.borrow_mut().note_write_back(inode);
-        let change = (self.begin_change(inode), self.cache.at_risk.add(inode));
         let pages = offset / PAGE_BYTES..(offset + data.len() as u64).div_ceil(PAGE_BYTES);
+        self.handles.borrow_mut().note_write_back(inode, &pages);
+        let change = (self.begin_change(inode), self.cache.at_risk.add(inode));
         if !self.cache.may_be_dirty(inode, pages.start) {
             return Err(self.lose_stores(inode, &Error::Fenced));
         }

@@ -15,6 +15,7 @@ use crate::node::lock_of;
 use crate::peers::messages::Message;
 use crate::setback::Attempt;
 use crate::volume::contents::{Segment, write_segment};
+use crate::volume::losses::{dismiss_keepers, record_of};
 use crate::volume::{Owner, Transaction, View};
 
 /// Most hosts commit for some other reason within this time.
@@ -38,18 +39,24 @@ impl Site<'_> {
 
     async fn put_back_tails(&self, deferred: &Deferred) -> Attempt<()> {
         let (node, inode) = (self.node, self.inode());
-        let holders = node.member.watchers(lock_of(Kind::Host, inode));
+        let mut holders = node.member.watchers(lock_of(Kind::Host, inode));
         let stored = self.inspect(View::Current, |at| at.inode(inode)).await?;
         if stored.file_type() != Some(FileType::Regular) {
             return Ok(());
         }
+        let record = self.inspect(View::Current, |at| record_of(at, inode)).await?;
+        let mut listed = Vec::from_iter(record.keepers.iter().map(|&it| Incarnation(it)));
+        listed.retain(|&it| it != node.member.incarnation());
+        holders.retain(|it| !listed.contains(it));
         // Nobody must blame this node for the time that it takes to fence a holder.
         let _waiting = node.member.begin_long_job();
         let ask = |&to| node.tell(to, inode, Message::ReportTail(inode));
-        let others = join_all(holders.iter().map(ask)).await.into_iter().flatten();
+        let answers = join_all(listed.iter().chain(&holders).map(ask)).await;
+        let have_all_answered = answers[..listed.len()].iter().all(Option::is_some);
+        let others = answers.into_iter().flatten();
         let reports = Vec::from_iter(others.chain([deferred.tails.kept.borrow_mut().report()]));
         let missing = Tail::missing(&reports, stored.size.get());
-        if missing.is_empty() {
+        if missing.is_empty() && record.keepers.is_empty() {
             // An earlier try may have been dropped between its transaction and its commit.
             node.storage.commit(Owner::Inode(inode)).await?;
             return self.enter().map(drop);
@@ -65,10 +72,16 @@ impl Site<'_> {
                 write_segment(change, inode, &segment)?;
                 serial.leave_receipt(change, inode, caller, offset)?;
             }
-            Ok(())
+            dismiss_keepers(change, inode, have_all_answered)
         };
         self.transact(put_back).await?;
-        tracing::info!(inode = inode.0, appends = missing.len(), "put back a dead host's appends");
+        if !missing.is_empty() {
+            tracing::info!(
+                inode = inode.0,
+                appends = missing.len(),
+                "put back a dead host's appends"
+            );
+        }
         Ok(node.storage.commit(Owner::Inode(inode)).await?)
     }
 
@@ -102,6 +115,10 @@ impl Site<'_> {
         let mut pieces = vec![Piece { offset, data: data.clone(), caller: self.caller, serial }];
         pieces.extend(followers.iter().rev().zip(offsets_before(offset, followers)).map(piece));
         pieces.reverse();
+        let is_listed = |it: &Piece| deferred.tails.keepers.has(it.caller);
+        if self.node.keeps_records() && !pieces.iter().all(is_listed) {
+            return false;
+        }
         let is_admitted = deferred.tails.uncommitted.borrow_mut().admit(pieces, durable.size.get());
         if is_admitted && !deferred.tails.is_confirming.replace(true) {
             self.start_confirming(deferred);

@@ -9,12 +9,14 @@
 //! 3. **A new host collects first**: it asks every holder of the deferred lock for its tail, and
 //!    commits what the file lacks. A node gives that lock up only once it keeps no tail.
 //! 4. **A report voids the answer in flight**, since the collector has not had that one's tail.
+//! 5. **Only a node that the file's record lists is answered early**, so that a sync learns of its loss.
 //!
 //! This file is the protocol's state, with no I/O. `checks` runs it in every order of events.
 
 #[cfg(test)]
 mod checks;
 mod hosting;
+mod keepers;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -24,6 +26,7 @@ use glockworks_cluster::{Incarnation, Tenure};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
+use self::keepers::Keepers;
 use super::Serial;
 use crate::signal::Signal;
 use crate::volume::file::SIZE_MAX;
@@ -37,6 +40,7 @@ const MOST_BYTES: usize = 4096;
 pub(crate) struct Tails {
     pub(crate) kept: RefCell<Kept>,
     pub(super) uncommitted: RefCell<Uncommitted>,
+    keepers: Keepers,
     /// The last tenure in which this node has collected.
     collected: Cell<Option<Tenure>>,
     collecting: Mutex<()>,
