@@ -156,6 +156,7 @@ impl View {
             Change::Remove(member) => {
                 self.roster_epoch = self.epoch;
                 self.history.last_removal = self.epoch;
+                self.note_absence(member);
                 self.members.remove(&member);
                 self.rota.forget_member(member);
             }
@@ -205,6 +206,7 @@ impl View {
             predecessors,
         } = candidate;
         self.roster_epoch = self.epoch;
+        self.rota.absentees.remove(&name);
         predecessors.iter().for_each(|&earlier| self.note_proof(Duty::Fence(earlier)));
         self.members.entry(member).or_insert(MemberEntry {
             name,

@@ -9,7 +9,7 @@ use glockworks_lock::Incarnation;
 use glockworks_net::LEVEL_OF_0_6;
 use serde::{Deserialize, Serialize};
 
-use super::{MemberState, View};
+use super::{Cause, MemberState, View};
 
 /// Of the text in a [`HandBack`], which every view would carry.
 const MOST_BYTES: usize = 64 << 10;
@@ -61,6 +61,8 @@ pub struct Rota {
     sweeper: Option<Incarnation>,
     /// All who had joined by this epoch have died together, so their machines are probably booting.
     pub power_cut: Option<u64>,
+    /// The names of the nodes that were fenced, and may come back with their files still open.
+    pub absentees: BTreeSet<String>,
 }
 
 impl Rota {
@@ -123,6 +125,21 @@ impl View {
     pub(super) fn note_proof(&mut self, duty: Duty) {
         if self.lacks_proof(duty) {
             self.rota.courses.entry(duty).or_default().has_proof = true;
+        }
+    }
+
+    pub fn has_absentees(&self) -> bool {
+        !self.rota.absentees.is_empty()
+    }
+
+    /// Call before `member` is removed.
+    pub(super) fn note_absence(&mut self, member: Incarnation) {
+        if let Some(entry) = self.members.get(&member).filter(|it| it.has_mount)
+            && matches!(entry.state, MemberState::Dead { cause, .. } if cause != Cause::ProcessGone)
+            && self.level >= LEVEL_OF_0_6
+            && self.live().all(|(_, it)| it.name != entry.name)
+        {
+            self.rota.absentees.insert(entry.name.clone());
         }
     }
 

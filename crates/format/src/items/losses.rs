@@ -79,7 +79,8 @@ pub fn put<B: BlocksMut>(blocks: &mut B, tree: Tree, record: &LossRecord) -> Res
     let is_empty = *record == LossRecord::default();
     tree.inode_mut(blocks)?.set_flag(Inode::HAS_LOSS_RECORD, !is_empty);
     if is_empty {
-        return extended_attributes::remove(blocks, tree, NAME).map(drop);
+        extended_attributes::remove(blocks, tree, NAME)?;
+        return tree.pack_root(blocks);
     }
     let count = U16::new((record.exposed.len() + record.keepers.len()) as u16);
     let mut value = count.as_bytes().to_vec();

@@ -108,7 +108,7 @@ impl Tree {
             return self.remove_at(blocks, above, parent, gone);
         }
         self.tell_ancestors(blocks, above, place)?;
-        self.collapse_root(blocks)
+        self.collapse_root(blocks, fits_with_room)
     }
 
     /// Frees a node that is empty, or merges a sparse one with a neighbour. Returns the index of
@@ -157,7 +157,16 @@ impl Tree {
         Ok(Some(right_index))
     }
 
-    fn collapse_root<B: BlocksMut>(self, blocks: &mut B) -> Result<(), B::Error> {
+    /// For after the removal of an item that must not cost the tree a block for good.
+    pub(crate) fn pack_root<B: BlocksMut>(self, blocks: &mut B) -> Result<(), B::Error> {
+        self.collapse_root(blocks, |used, capacity| used <= capacity)
+    }
+
+    fn collapse_root<B: BlocksMut>(
+        self,
+        blocks: &mut B,
+        fits: fn(usize, usize) -> bool,
+    ) -> Result<(), B::Error> {
         loop {
             let root = read(blocks, self.root)?;
             if root.level() == 0 || root.count() > 1 {
@@ -165,7 +174,7 @@ impl Tree {
             }
             let (branch, capacity) = (root.branch(self.root.owner, 0), root.capacity());
             let child = branch.read(blocks)?;
-            if !fits_with_room(child.used(), capacity) {
+            if !fits(child.used(), capacity) {
                 return Ok(());
             }
             let moved = child.0.to_vec();

@@ -8,7 +8,8 @@
 //! itself in the record as *exposed*. It withdraws with the commit that saves its changes, and at the
 //! latest as its lock leaves. An entry that outlives its node counts as a loss.
 //!
-//! Only a write that will be committed with its file's creation needs no entry.
+//! A plain write under the exclusive lock has an entry only if another node may have the file open, or
+//! each first write after a sync would wait for a commit. See journal/bugs/lone-writer-hides-loss.md.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -16,7 +17,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use glockworks_cluster::{Incarnation, Mode};
+use glockworks_cluster::{Incarnation, Kind, Mode};
 use glockworks_net::LEVEL_OF_0_6;
 use glockworks_runtime::{Instant, now, sleep};
 use tokio::sync::Mutex;
@@ -24,6 +25,7 @@ use tokio::sync::Mutex;
 use super::{Hosts, Site, Work, answer};
 use crate::coherence::{ALL_PAGES, InodeState};
 use crate::interface::{Error, InodeId, Loss, LossCounts, LossTally, Result};
+use crate::node::lock_of;
 use crate::peers::messages::Message;
 use crate::setback::{Attempt, Setback};
 use crate::volume::losses::{Reader, Statement, Unsaved, enter, record_of, settle};
@@ -55,6 +57,12 @@ impl Hosts {
         self.member.view().level >= LEVEL_OF_0_6
     }
 
+    /// A node that is fenced loses its watches, but not its handles.
+    fn may_be_open_elsewhere(&self, state: &InodeState) -> bool {
+        !self.member.watchers(lock_of(Kind::Inode, state.id)).is_empty()
+            || !state.only_here.get() && self.member.view().has_absentees()
+    }
+
     pub(crate) fn is_exposed(&self, state: &InodeState) -> bool {
         state.notes_of_mode.find::<Exposure>().is_some_and(|it| it.may_be_entered.get())
     }
@@ -65,9 +73,9 @@ impl Hosts {
     }
 
     /// Call within the write's transaction, under the exclusive lock. If not, [`Self::expose`] first.
-    pub(crate) fn admit_write(&self, state: &InodeState, commit: u64) -> bool {
+    pub(crate) fn admit_write(&self, state: &InodeState) -> bool {
         state.notes_of_mode.find::<Exposure>().inspect(|it| it.last_write.set(Some(now())));
-        state.born_in.get() == commit || !self.must_expose(state, Unsaved::Writes)
+        !(self.must_expose(state, Unsaved::Writes) && self.may_be_open_elsewhere(state))
     }
 
     pub(crate) async fn expect_stores(self: &Rc<Self>, inode: InodeId) -> Attempt<()> {

@@ -36,7 +36,7 @@ use glockworks_runtime::{Tasks, timeout};
 
 use super::{Deferred, Hosts, Work, answer};
 use crate::coherence::InodeState;
-use crate::interface::{Attributes, InodeId, Interest};
+use crate::interface::{Attributes, Error, InodeId, Interest};
 use crate::node::{lock_of, stands_on};
 use crate::peers::Peers;
 use crate::peers::messages::{Growth, Message};
@@ -363,7 +363,7 @@ impl Hosts {
         state: &InodeState,
         mut body: impl FnMut(&mut Transaction) -> Step<T>,
     ) -> Attempt<T> {
-        let watchers = self.watchers(state);
+        let (watchers, mut has_no_entry) = (self.watchers(state), false);
         loop {
             let (mut untold, mut must_expose) = (None, false);
             let checked = |change: &mut Transaction| {
@@ -373,7 +373,8 @@ impl Hosts {
                 let (old, new) = (before.size.get(), after.size.get());
                 must_expose = after.file_type() == Some(FileType::Regular)
                     && after.contents_version() != before.contents_version()
-                    && !self.admit_write(state, change.commit_number());
+                    && !has_no_entry
+                    && !self.admit_write(state);
                 if must_expose {
                     return Err(Setback::Changed.into());
                 }
@@ -386,8 +387,14 @@ impl Hosts {
             };
             let outcome = self.transact(checked).await;
             if must_expose {
-                Box::pin(self.expose(state, Unsaved::Writes)).await?;
+                match Box::pin(self.expose(state, Unsaved::Writes)).await {
+                    Err(Setback::Failed(Error::NoSpace)) => has_no_entry = true,
+                    entered => entered?,
+                }
                 continue;
+            }
+            if has_no_entry && outcome.is_ok() {
+                self.storage.commit(Owner::Inode(state.id)).await?;
             }
             let Some(size) = untold else { return outcome };
             self.tell_watchers(state.id, &watchers, size, Whom::All).await;

@@ -67,12 +67,6 @@ pub(crate) fn settle(record: &mut LossRecord, reader: Reader) -> LossTally {
     LossTally { counts, told: LossCounts(record.told), last_dead }
 }
 
-fn save(change: &mut Transaction, inode: InodeId, record: &LossRecord) -> Step<()> {
-    // A full volume is where losses are likeliest.
-    change.may_use_reserve = true;
-    losses::put(change, change.tree(inode), record)
-}
-
 pub(crate) fn list_keepers(
     change: &mut Transaction,
     inode: InodeId,
@@ -82,7 +76,7 @@ pub(crate) fn list_keepers(
         (record_of(change, inode)?, Vec::from_iter(keepers.iter().map(|it| it.0)));
     match record.keepers == keepers {
         true => Ok(()),
-        false => save(change, inode, &LossRecord { keepers, ..record }),
+        false => losses::put(change, change.tree(inode), &LossRecord { keepers, ..record }),
     }
 }
 
@@ -99,7 +93,7 @@ pub(crate) fn dismiss_keepers(
     if !have_all_answered {
         record.exposed.push(SOME_KEEPER);
     }
-    save(change, inode, &record)
+    losses::put(change, change.tree(inode), &record)
 }
 
 pub(crate) fn enter(
@@ -122,6 +116,9 @@ pub(crate) fn enter(
     if unsaved != Unsaved::Nothing {
         record.exposed.push(Exposed { incarnation, stores: unsaved == Unsaved::Stores });
     }
-    save(change, inode, &record)?;
+    // A full volume is where losses are likeliest. But a write can do without an entry, by waiting
+    // for its commit, and must not use up the room that deletions need.
+    change.may_use_reserve = unsaved != Unsaved::Writes || loss.is_some();
+    losses::put(change, change.tree(inode), &record)?;
     Ok(tally)
 }

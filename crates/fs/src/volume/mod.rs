@@ -237,11 +237,6 @@ impl Storage {
         self.commit_through(number).await
     }
 
-    /// The number of the commit that would have a change that is made now.
-    pub(crate) fn gathering(&self) -> u64 {
-        self.cache.borrow().gathering()
-    }
-
     /// The number of the commit that has the latest change to `owner`.
     pub(crate) fn last_commit(&self, owner: Owner) -> u64 {
         self.cache.borrow().last_commit(owner)

@@ -142,6 +142,7 @@ struct OpenFile {
     known_losses: LossCounts,
     /// All that came before it was opened here.
     earlier_losses: LossCounts,
+    is_written_here: bool,
     /// How many of its storers had died before its present mappers came.
     storers_outlived: u32,
     /// The kernel has asked for a page since those came. Any mapping can have it, whoever asked.
@@ -359,7 +360,7 @@ impl Handles {
     pub fn note_write_back(&mut self, inode: InodeId, pages: &Range<u64>) {
         self.write_backs += 1;
         if let Some(file) = self.files.get_mut(&inode) {
-            file.last_write_back = self.write_backs;
+            (file.last_write_back, file.is_written_here) = (self.write_backs, true);
             if file.stored_pages.len() >= MOST_STORED_RUNS {
                 file.stored_pages.clear();
             }
@@ -367,6 +368,10 @@ impl Handles {
                 file.stored_pages.insert(pages.clone(), newest);
             }
         }
+    }
+
+    pub fn note_write(&mut self, inode: InodeId) {
+        self.files.entry(inode).and_modify(|file| file.is_written_here = true);
     }
 
     /// Whether each of these pages has been written back since the handle was opened.
@@ -567,8 +572,13 @@ impl Handles {
         }
     }
 
-    pub fn is_news(&self, inode: InodeId, counts: LossCounts, loss: Loss) -> bool {
-        self.files.get(&inode).is_some_and(|file| file.known_losses.of(loss) < counts.of(loss))
+    /// A death may have lost nothing. So one from before the file was opened is not put down to a job
+    /// that syncs what it has written since, and is left for somebody who only collects.
+    pub fn is_news(&self, inode: InodeId, counts: LossCounts, death: Loss) -> bool {
+        self.files.get(&inode).is_some_and(|file| {
+            let spared = if file.is_written_here { file.earlier_losses.of(death) } else { 0 };
+            file.known_losses.of(death).max(spared) < counts.of(death)
+        })
     }
 
     pub fn open_files(&self) -> Vec<InodeId> {

@@ -225,6 +225,7 @@ impl<F: Operations> FileData<F> {
         let write =
             Write { offset, data, handle_appends: appends, is_direct, is_cached, drop_privileges };
         let Placed { offset: placed, may_be_an_append } = self.place_write(call, &write).await?;
+        self.handles.borrow_mut().note_write(call.inode);
         landed.await;
         let may_mend = appends && may_be_an_append && self.handles.borrow().is_astray(handle);
         if placed != offset || may_mend && Box::pin(call.append_moves_position()).await {

@@ -26,9 +26,10 @@ impl<F: Operations> FileData<F> {
         self.cache.at_risk.expect_stores(inode, begin).or(Err(Errno::EIO))
     }
 
-    /// Call for a new handle that can be mapped writable. Pages that are still cached need no fill.
+    /// Call for a new handle that can be mapped writable. Pages that are still cached need no fill,
+    /// unless the kernel drops them at each `mmap`.
     pub(crate) async fn expect_stores_to_cached_pages(&self, inode: InodeId) -> Outcome {
-        if self.cache.has_writable_pages(inode) {
+        if !self.cache.kernel.get().maps_direct_handles && self.cache.has_writable_pages(inode) {
             self.expect_stores(inode)?;
             Box::pin(self.filesystem.expect_stores(inode)).await?;
         }
