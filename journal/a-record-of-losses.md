@@ -5,7 +5,7 @@ about = "how one node's sync learns what another has lost"
 
 # A record of losses
 
-**An inode counts its losses, and lists the nodes whose death would be one. A sync fails if a count has risen since its node opened the file.**
+**An inode counts its losses, and lists the nodes whose death would be one. A sync fails for those that no sync had reported when its node opened the file.**
 
 ## The problem
 
@@ -14,22 +14,22 @@ A living node can raise a count. The hard part is the dead one, whose journal la
 
 ## The options
 
-Only the last was built.
+The last two were built.
 
 | Who says what a dead node has lost | Why not |
 |---|---|
 | Its masters, from its exclusive locks | Locks stay cached long after a sync, so most alarms would be false. A master can die with it |
 | Its machine, from the list in `/run` | That is exact, but comes only with the restart, and never after a power cut |
 | A master that it tells before each change | A write under a cached lock would need a master, against P88 |
-| The inode, for every file | Each first write to an old file would wait for a commit. To tell a later opener once, a sync would have to change the inode. A job that is run again after a crash would fail for output that it has replaced |
-| **The inode, if another node has the file open** | Chosen. A file that one node uses costs nothing. [A later opener is not told](bugs/later-opener-misses-loss.md) |
+| The inode, for every change | [Undone](bugs/lone-writer-hides-loss.md): each first write after a sync waited for a commit |
+| **The inode, for stores, and for writes if another node may have the file open** | Chosen. Writes to a file that one node uses cost nothing. It covers [later openers](bugs/later-opener-misses-loss.md), [fenced nodes' handles](bugs/fenced-collector-misses-loss.md) and [early appends](bugs/two-deaths-hide-lost-append.md) |
 
 One flag would do under an exclusive lock. On a hot file it would not: the host can be the one that dies, and a deferral can end before a dead storer is fenced. So each node has its own entry.
 No recovery has to visit the inode, since whoever reads the record counts an entry whose node is gone.
 
 The record is an extended attribute that no program can name. A new kind of item would have needed a feature bit, which can be set only with the volume unmounted.
 
-Changes of names and attributes are left out, as P38 and P39 say. So is a short append to a hot log, if both its node and the host die within half a second.
+Changes of names and attributes are left out, as P38 and P39 say.
 
 ## What it costs
 

@@ -1,29 +1,30 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**`fsync` does not report what another node lost while this one was fenced,** though the handle was open all along. Have each job sync what it writes."
-scripts = ["fenced-collector-misses-loss"]
+status = "fixed"
 +++
 
-# A handle that outlives a fencing is not told of a loss from meanwhile
+# A handle that outlived a fencing was not told of a loss from meanwhile
 
-Found by an independent tester of the fix for [another node's loss](sync-hides-other-nodes-loss.md).
+## How it showed
 
-## How it shows
-
-A collector has a file open, and its node is paused until it is fenced. Another node writes to the file and crashes. The first rejoins, and the handle works. Its `fsync` gives 0, and the write is gone. A store and `msync` do the same.
-
-It showed in 3 of 3 runs, and without the pause the sync gave `EIO`. So it did for a hot file. It takes two faults, and breaks P48. Release 0.5.0 has it too.
-It is akin to [a later opener's case](later-opener-misses-loss.md), but this program opened the file before the write, and hears nothing of the fencing.
+An independent tester of the fix for [another node's loss](sync-hides-other-nodes-loss.md) found it, in 3 of 3 runs. Release 0.5.0 has it too.
+A collector had a file open, and its node was paused until it was fenced. Another node wrote to the file and crashed. The first rejoined, and its `fsync` gave 0 though the write was gone.
 
 ## The cause
 
-A fenced node's watch lock is gone, so `concerns_others` in `crates/fs/src/hot/losses.rs` is false, and the writer does not enter itself in the record.
+A fenced node's watch lock is gone, so the writer did not enter itself in the record.
 
-## What is left to try
+## The fix
 
-A rejoining node could fail one sync of each surviving file, if another node has died uncleanly while it was out. That would raise false alarms. Or writers could enter themselves for every file while a fenced node may still come back.
+The view names its *absentees*: the nodes that were fenced though their process was not seen to be gone, and that have not joined again. While there is one, a writer enters itself for every file that another node can ever have opened.
+
+The other way was for a rejoining node to fail one sync of each open file, if any node had died meanwhile. An outage fences many together, so most of those alarms would have been false. It was not built.
+
+Still open: [the moment between a rejoining and the reopening](lone-writer-hides-loss.md).
+
+## The cost
+
+While a node is absent, the first write after each sync to such a file waits for a commit. A machine that has crashed and is never mounted again stays absent until a node joins under its name. No timer ends that, since none could be right.
 
 ## The test
 
-[`fenced-collector-misses-loss`](../../tests/bugs/lost/fenced-collector-misses-loss.py) is expected to fail.
+[`fenced-collector-misses-loss`](../../tests/bugs/lost/fenced-collector-misses-loss.py), unchanged.

@@ -14,7 +14,7 @@ An independent tester of the fix found it. Another program on its node had kept 
 
 ## The fix
 
-It is taken again at each open, until the node has had a page of the file or has locked it. By reading, a newcomer is still killed beside an older mapper that [locks nothing](tile-mapper-misses-loss.md).
+It is taken again at each open, until the node has had a page of the file or has locked it. By reading, a newcomer is still killed beside an older mapper that [locks nothing](shared-page-hides-loss.md).
 
 ## The cost
 

@@ -17,7 +17,7 @@ LMDB keeps the number of its last commit in the mapped `lock.mdb`, never syncs t
 When a node dies with writable pages of a file, each node on which that file is locked kills its writable mappers (`mount::handles::mappers`). It goes by [the record of losses](../a-record-of-losses.md), and by no name.
 The node looks after each recovery, before it hands out a page, and before its locks have a newcomer's refused. So the newcomer gets the lock, and starts afresh.
 
-A lock is what tells such a program that the memory is still good. To kill [mappers that lock nothing](tile-mapper-misses-loss.md) would end every job on a frame at each crash.
+A lock is what tells such a program that the memory is still good. To kill [mappers that lock nothing](shared-page-hides-loss.md) would end every job on a frame at each crash.
 
 ## The cost
 

@@ -1,13 +1,10 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**Files cannot be deleted or truncated on a full volume** once thousands of small files have been overwritten there while another node had them open. The overwrites then give `ENOSPC` too. Close the files on the other node, and delete again."
-races = ["loss-records-use-up-reserve"]
+status = "fixed"
 +++
 
-# Records of losses use up the room that is kept for deletions
+# Records of losses used up the room that is kept for deletions
 
-## How it shows
+## How it showed
 
 An independent tester of the core found it by reading, and then showed it on real mounts with no fault. It breaks P52.
 
@@ -17,14 +14,19 @@ With the overwrites left out, every deletion succeeded. With no file open on nod
 
 ## The cause
 
-Before a write to a file that another node has open, the writer enters itself in the file's [record of losses](../a-record-of-losses.md). That transaction may use the reserve (`volume::losses::enter`).
-If the inode's sector has no room for the record, its tree takes a block. The record goes within 2 s, but the block stays with the file. So plain writes drain the reserve for good.
+Before a write to a file that another node has open, the writer enters itself in the file's [record of losses](../a-record-of-losses.md). That transaction could use the reserve (`volume::losses::enter`).
+If the inode's sector has no room for the record, its tree takes a block. The record went within 2 s, but the block stayed with the file. So plain writes drained the reserve for good.
 A deletion needs it once the list of deleted files has outgrown its slot's inode.
 
-## What is left to try
+## The fix
 
-Nothing has been tried. An entry for a write could be kept from the reserve, since that write can still be refused. A tree could give its block back when its items fit in the inode again.
+A write's entry may not use the reserve. If it finds no room, the write is committed before its answer instead. A record that goes takes its block with it, if the tree then fits in the inode.
+An entry for stores, and a loss, may still use the reserve, since neither has another way.
+
+## The cost
+
+On a full volume such a write waits for a commit.
 
 ## The test
 
-[`loss-records-use-up-reserve`](../../tests/bugs/wrong/loss-records-use-up-reserve.py) is expected to fail. How much reserve is left depends on the groups that each node has had, so it is listed as a race.
+[`loss-records-use-up-reserve`](../../tests/bugs/wrong/loss-records-use-up-reserve.py), unchanged.

@@ -1,24 +1,26 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**After `raise-level`, other nodes are not told of lost stores to pages that were mapped before it.** Restart long-running mappers after the raise."
-no_test_yet = "It needs a cluster at level 14, which only release 0.5.0 can make, and a page that is mapped before `raise-level`."
+status = "fixed"
 +++
 
-# Writable pages from before `raise-level` are in no record
+# Writable pages from before `raise-level` were in no record
 
-Found by an independent tester of the fix for [another node's loss](sync-hides-other-nodes-loss.md).
+## How it showed
 
-## How it shows
-
-A cluster of release 0.5.0 gets the new program. A job brings in a page of a file that another node has open, and the level is raised. Ten seconds later the job stores, and its node crashes. The other node's `fsync` gives 0, and the store is gone.
-
-It showed in 3 of 3 runs, one of them after a rolling upgrade and with a hot file too. With the first fault after the raise the sync gave `EIO`. It takes an upgrade and one crash, and breaks P48 and the changelog's "from level 15". Release 0.5.0 has the wider bug.
+An independent tester of the fix for [another node's loss](sync-hides-other-nodes-loss.md) found it, in 3 of 3 runs.
+A job brought in a page of a file that another node had open, and the level was raised to 15. Ten seconds later the job stored, and its node crashed. The other node's `fsync` gave 0.
 
 ## The cause
 
-`expose` in `crates/fs/src/hot/losses.rs` is called only at a fill or a write, and does nothing below level 15. A page that is already writable sends no more requests, so it lasts until that file's next fault there.
+A node enters itself at a fill or a write, and not below level 15. A page that is already writable sends no more requests.
 
-## What is left to try
+## The fix
 
-When the level rises to 15, recall all writable pages, or enter the node for each file that has any.
+When a node sees the level rise, it takes back the writable pages of each file for which it is not in the record, and commits. The next fault enters it. `raise-level` does not wait for that.
+
+## The cost
+
+Mappers fault their pages in again, once.
+
+## The test
+
+[`mapper-from-before-raise-hides-loss`](../../tests/bugs/lost/mapper-from-before-raise-hides-loss.py) begins its cluster with a copy of the program that speaks only level 14.

@@ -14,13 +14,13 @@ A loss was known only on the node that had it.
 
 ## The fix
 
-The inode has [a record of losses](../a-record-of-losses.md), in which a node enters itself before it answers for an unsynced change. A hot log's host no longer answers its own appends before their commit, since no other node kept those. [A handle that is opened later](later-opener-misses-loss.md) is still not told.
+The inode has [a record of losses](../a-record-of-losses.md), in which a node enters itself before it answers for an unsynced change. A hot log's host no longer answers its own appends before their commit, since no other node kept those. [A handle that is opened later](later-opener-misses-loss.md) was still not told.
 
 ## The cost
 
 A commit before the first unsynced change to a file that another node has open. A healthy node's sync can now fail after a crash elsewhere, [sometimes needlessly](dead-mapper-fails-others-sync.md).
 
-Still open: [a sync misses a lost append if its node and the log's host die together](two-deaths-hide-lost-append.md).
+It also left [a lost append whose node died with the log's host](two-deaths-hide-lost-append.md).
 
 ## The test
 

@@ -1,24 +1,29 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**A program that maps a file and locks nothing goes on after another node's stores to it are lost**, and its `msync` of part of the file gives 0. Sync the whole file, or hold a lock on it to be killed instead."
-scripts = ["tile-mapper-misses-loss"]
+status = "fixed"
 +++
 
-# A mapper with no lock is not stopped, and a partial `msync` does not tell it
+# An `msync` of part of a file never reported a dead node's changes
 
-## How it shows
+## How it showed
 
-It is what the fixes for [LMDB](lmdb-loses-synced-commits.md) and for [`fsync`](sync-hides-other-nodes-loss.md) have left.
+It is what the fixes for [LMDB](lmdb-loses-synced-commits.md) and for [`fsync`](sync-hides-other-nodes-loss.md) had left. A node stored to a page and crashed, and another's `msync` of that page gave 0.
 
 ## The cause
 
-This is how a render job writes its tile, and P17 promises it no error when another node dies. The record does not say which pages the dead node had.
+Every partial `msync` was spared, since that is how a render job syncs its tile, and P17 promises it no error when another node dies.
 
-## What was tried
+## The fix
 
-To know the pages would not be enough: neighbouring tiles share one, and a fault brings in 64. The two promises conflict, and P17 was kept for this case. Nothing else was built.
+It is spared only if its node has stored to every page of its range since the handle was opened. The range is looked up in the caller's `maps`, and only when there is a death to report. If it cannot be, the call fails.
+
+To have the record say which pages the dead node had would not do. Neighbouring tiles share one, and a fault brings in 64. That was not built.
+
+Still open: [a page to which both have stored](shared-page-hides-loss.md).
+
+## The cost
+
+A job whose `msync` spans pages that it has not stored to gets one `EIO` when another mapper of that file dies, as it would from `fsync`.
 
 ## The test
 
-[`tile-mapper-misses-loss`](../../tests/bugs/lost/tile-mapper-misses-loss.py) is expected to fail.
+[`tile-mapper-misses-loss`](../../tests/bugs/lost/tile-mapper-misses-loss.py), unchanged. [`untold-loss-reaches-one-collector`](../../tests/bugs/lost/untold-loss-reaches-one-collector.py) has the tile that must be spared.

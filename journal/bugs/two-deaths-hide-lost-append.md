@@ -1,21 +1,29 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**Another node's `fsync` gives 0 over a lost append to a hot log, if the appender's node and the log's host both die within half a second.** Have each job sync what it writes."
-no_test_yet = "It needs a third node with the log open, and both kills just after a short append."
+status = "fixed"
 +++
 
-# A sync misses a lost append if its node and the log's host die together
+# A sync missed a lost append if its node and the log's host died together
 
-## How it shows
+## How it showed
 
-A model that had not written the fix found this by reading, and ran nothing.
-It is what [the fix for other nodes' losses](sync-hides-other-nodes-loss.md) has left, and breaks P48.
+A model that had not written [the fix for other nodes' losses](sync-hides-other-nodes-loss.md) found it by reading. The script below then showed it on real mounts.
 
 ## The cause
 
-Such an append is [left out of the record](../a-record-of-losses.md#the-options), since two nodes keep it.
+An append that was answered before its commit was in no record, since two nodes keep it.
 
-## What is left to try
+## The fix
 
-Have the host stay in the record for as long as it takes such appends.
+A host answers early only to the nodes that it has durably listed in the file's record (`fs::hot::tails::keepers`). It strikes one off at its sync or after 2 s without an append, and all as it resigns.
+A new host that finds a list asks each for its tail, and counts a loss unless all answer. If the file has no host any more, the list counts as a loss.
+
+An entry for the host alone, or for the appender alone, would have raised a false alarm for a single death, which loses nothing. Neither was built.
+
+## The cost
+
+A commit before a node's first append after a sync or a rest, unless the log has readers. [The figures](../a-record-of-losses.md#what-it-costs).
+One sync fails needlessly if a host dies, and a node that had appended in its last 3 s has gone too.
+
+## The test
+
+[`two-deaths-hide-lost-append`](../../tests/bugs/lost/two-deaths-hide-lost-append.py).
