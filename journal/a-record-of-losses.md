@@ -42,3 +42,12 @@ The render job flat out, on 12 nodes and four cores of a busy machine, with the 
 | And with the record | 145, beside the second figures |
 
 A tile costs three more calls to its host, two of them with a commit. While the disk is away, the first write or writable fault on a file that another node has open now waits.
+
+Covering later openers and early appends cost more. These are turns a second of one program, in two runs each, with the `quick` build on five cores that a compiler was using too.
+
+| Turn | Before | After |
+|---|---|---|
+| Write and `fsync` a lone file | 1,980, 2,270 | 2,340, 2,190 |
+| Open, map, store, `msync` and close it | 480, 640 | 540, 340 |
+| Append to a hot log, from three nodes in turn | 830, 1,100 | 1,030, 1,060 |
+| The same, with an `fsync` | 640, 690 | 530, 510 |

@@ -20,8 +20,8 @@ A plain write is entered in [the record](../a-record-of-losses.md) only if anoth
 
 Commit 5fa63c3a did that for every write but those that are committed with their file's creation. It was undone.
 
-- A loop of a write and an `fsync` needs two commits a turn, and ran at about half its speed.
-- A write under a cached lock waited for the disk. In `supervisor-dies-in-short-outage` an outage of 3.5 s then failed a write that is kept today, and `fsync-after-slow-flush` and `lost-append-returns-in-hole` got `EIO` for theirs.
+- A loop of a write and an `fsync` needs two commits a turn, and made 1,270 and 1,500 turns a second in place of 1,980 and 2,270.
+- A write under a cached lock waited for the disk. In `supervisor-dies-in-short-outage`, `fsync-after-slow-flush` and `lost-append-returns-in-hole`, a write that is answered at once today waited until it failed.
 - In all, 9 of 125 scripts with faults failed. Five were for this, and four for [another part of that commit](later-writer-misses-loss.md).
 
 ## What is left to try
