@@ -129,7 +129,6 @@ fn no_call_waits_for_as_long_as_an_outage_holds_up_a_punch() {
     play(2, async |stage, _| {
         let [puncher, storer] =
             [map(stage, 0, Temper::PROMPT).await, map(stage, 0, Temper::PROMPT).await];
-        // If it had the file open, the store's fault would wait for a commit.
         let far = stage.cast(1, 0, Temper::PROMPT);
         let fillers: Vec<_> = (0..16).map(|_| stage.cast(0, 0, Temper::PROMPT)).collect();
         for (number, filler) in fillers.iter().enumerate() {
@@ -138,6 +137,8 @@ fn no_call_waits_for_as_long_as_an_outage_holds_up_a_punch() {
         }
         stage.call(&puncher, Call::Write(64, OLD)).await.unwrap();
         stage.call(&puncher, Call::Sync).await.unwrap();
+        // A file's first fault waits for a commit, so it must come before the outage.
+        stage.call(&storer, Call::Load(0)).await.unwrap();
         let fill = async |filler| {
             for page in 0..1024 {
                 if stage.call(filler, Call::Write(page * PAGE, OLD)).await.is_err() {
