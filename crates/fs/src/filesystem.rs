@@ -277,7 +277,7 @@ impl Operations for Filesystem {
     }
 
     fn is_snapshot(&self) -> bool {
-        self.node().settings.is_snapshot
+        self.node().settings.snapshot_time.is_some()
     }
 
     fn incarnation(&self) -> Incarnation {

@@ -85,7 +85,7 @@ pub struct Handles {
 #[derive(Clone, Copy)]
 pub struct Opener {
     /// Nothing that was answered through its handle can be lost.
-    pub is_nfs_server: bool,
+    pub is_file_server: bool,
     pub account: u32,
     pub thread: u32,
 }
@@ -267,8 +267,18 @@ impl Handles {
             false => (Kind::RecordLock, 0),
         };
         let (bare, access) = (Stake::new(kind, inode.0, taker.account), *access as u16);
-        self.locked
-            .add(locker, Stake { handle, since: now, tag, taker: taker.process, access, ..bare })
+        self.locked.add(locker, Stake { since: now, tag, taker: taker.process, access, ..bare })
+    }
+
+    /// Those of the handle's description whose takers may still have it.
+    pub fn locks_with_takers(&self, number: u64) -> Vec<(Locker, Stake)> {
+        let Some(Handle { inode, tag: Some(_), .. }) = self.handles.get(&number) else {
+            return Vec::new();
+        };
+        let locks = self.files[inode].lockers.through(number).flat_map(|locker| {
+            self.locked.of_description(*inode, locker).map(move |stake| (locker, stake))
+        });
+        locks.filter(|(_, stake)| stake.taker_let_go_at().is_none()).collect()
     }
 
     pub fn note_fill(&mut self, handle: u64, pages: &Range<u64>) {
@@ -701,7 +711,7 @@ impl Handles {
 
     fn break_intact_writers(&mut self, inode: InodeId) -> usize {
         let is_intact_writer =
-            |it: &Handle| it.access != Access::Read && !it.broken && !it.opener.is_nfs_server;
+            |it: &Handle| it.access != Access::Read && !it.broken && !it.opener.is_file_server;
         let all = self.files.get(&inode).into_iter().flat_map(|file| file.handles.iter().copied());
         let writers = Vec::from_iter(all.filter(|number| is_intact_writer(&self.handles[number])));
         let open = writers.iter().filter(|number| !self.to_reopen.contains(number)).count();
