@@ -215,14 +215,14 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A hole that was mapped while there was room has none set aside](bugs/cached-hole-loses-store.md)
 - [A SAN device that has gone back by a moment is believed](bugs/device-goes-back-unnoticed.md)
 - [A read-only remount that bypasses the helper hides a loss from `syncfs`](bugs/direct-remount-hides-loss.md)
-- [A handle that outlives a fencing is not told of a loss from meanwhile](bugs/fenced-collector-misses-loss.md)
 - [A repair of one very large tree on a full volume is refused, or is unsafe to interrupt](bugs/huge-tree-repair-is-unsafe.md)
-- [A node that opens a file after another's loss is not told](bugs/later-opener-misses-loss.md)
-- [Writable pages from before `raise-level` are in no record](bugs/mapper-from-before-raise-hides-loss.md)
+- [A later opener that writes is not told of a dead node's loss](bugs/later-writer-misses-loss.md)
+- [A lone writer's loss is told only on its own machine](bugs/lone-writer-hides-loss.md)
 - [A dead mount fails one `syncfs` for each handle](bugs/old-kernels-dead-handle.md)
 - [A page can be missed by its catch](bugs/old-kernels-miss-a-page.md)
 - [A reader's page lets a store into a hole go without room](bugs/reader-lets-store-skip-its-room.md)
 - [A replica of the disk that lags by a moment is believed after a crash of everything](bugs/recent-replica-of-disk-believed.md)
+- [An `msync` of a job's own pages hides another node's loss in them](bugs/shared-page-hides-loss.md)
 - [An SMB close deletes the farm's new frame](bugs/smb-close-deletes-new-frame.md)
 - [An SMB close deletes a frame that the farm has rewritten](bugs/smb-close-deletes-rewritten-frame.md)
 - [After an SMB reconnection, a descriptor writes to another file](bugs/smb-reconnection-opens-other-file.md)
@@ -230,8 +230,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A second open by SMB gets the file that the farm has replaced](bugs/smb-second-open-gets-old-file.md)
 - [The block store misses a sector that goes back with its checksum](bugs/store-misses-paired-rot.md)
 - [A fault just after another node's large `fallocate` sets no room aside](bugs/sudden-fill-loses-store.md)
-- [A mapper with no lock is not stopped, and a partial `msync` does not tell it](bugs/tile-mapper-misses-loss.md)
-- [A sync misses a lost append if its node and the log's host die together](bugs/two-deaths-hide-lost-append.md)
 - [A workstation's append brings an old page back](bugs/workstations-append-brings-old-page-back.md)
 
 **Two holders of one lock**
@@ -359,7 +357,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [After a crash, `fsync` fails for a hot file whose store another node has just synced](bugs/hot-file-fails-fsync.md)
 - [An unused `O_RDWR` handle keeps a file from being cached on two nodes](bugs/idle-writer-empties-readers-caches.md)
 - [`link` can give `ENOENT` if its node stalls for a second](bugs/link-count-still-too-low.md)
-- [Records of losses use up the room that is kept for deletions](bugs/loss-records-use-up-reserve.md)
 - [A lost lock kills processes that never worked under it](bugs/lost-lock-kills-bystanders.md)
 - [On a full volume a mapped hole cannot be read](bugs/mapped-hole-cannot-be-read.md)
 - [A former holder is killed with a lock's holders, after all of its node's processes were](bugs/massacre-kills-former-holders.md)
@@ -496,6 +493,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`fdatasync` after a prefetch left out other nodes' stores to a mapping](bugs/fdatasync-after-prefetch-misses-store.md)
 - [`msync` and `fdatasync` left out other nodes' stores to a mapping](bugs/fdatasync-skips-other-nodes-stores.md)
 - [A node was fenced for losing the disk after it had the disk again](bugs/fenced-after-disk-returned.md)
+- [A handle that outlived a fencing was not told of a loss from meanwhile](bugs/fenced-collector-misses-loss.md)
 - [`fstat` gave a size of 2^62 after a fencing](bugs/fenced-fstat-gives-huge-size.md)
 - [After a gateway is fenced, a file can give NFSv3 clients `EIO` for good](bugs/fenced-gateway-fails-file-for-good.md)
 - [`linkat` gave `ESTALE` through the handle of a file that was freed during a fencing](bugs/fenced-link-gives-estale.md)
@@ -590,6 +588,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A store to a pinned page undid a later change that had been synced](bugs/late-store-undoes-synced-change.md)
 - [Late threads overflowed the daemon's stack](bugs/late-threads-abort-daemon.md)
 - [A range of user numbers that was given out after the mount could deny everybody record locks](bugs/late-user-numbers-deny-locks.md)
+- [A node that opened a file after another's lost store was not told](bugs/later-opener-misses-loss.md)
 - [A launcher's other jobs are killed](bugs/launchers-other-jobs-are-killed.md)
 - [A node that unmounted while flushes stalled was fenced](bugs/leaving-node-is-fenced.md)
 - [One bad bit in the ledger ended every daemon, or fenced every node](bugs/ledger-bit-ends-every-node.md)
@@ -615,6 +614,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [An outage of every server kills programs whose locks were never lost](bugs/long-outage-kills-holders.md)
 - [A longer entry of an `io_uring` was believed for a shorter write](bugs/longer-ring-entry-misplaces-write.md)
 - [A healthy node was fenced six seconds after the store's link had stopped losing packets](bugs/loss-leaves-connection-crawling.md)
+- [Records of losses used up the room that is kept for deletions](bugs/loss-records-use-up-reserve.md)
 - [A link that lost a quarter of the store's answers could take 8 s to be found out](bugs/lossy-link-is-graded-late.md)
 - [An append that a crash had undone came back when its file grew](bugs/lost-append-returns-in-hole.md)
 - [A lost file's handle gave `EIO` or `ENOENT`](bugs/lost-files-handle-gives-eio.md)
@@ -627,6 +627,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A mapped dynamic loader gave writers `ETXTBSY`](bugs/mapped-loader-gives-etxtbsy.md)
 - [On a full volume, stores into a mapping's holes were dropped with no `SIGBUS`](bugs/mapped-store-lost-on-full-volume.md)
 - [A mapper whose stores were durable got `SIGBUS` for a lost `touch`](bugs/mapper-broken-by-lost-touch.md)
+- [Writable pages from before `raise-level` were in no record](bugs/mapper-from-before-raise-hides-loss.md)
 - [A reader is killed with a lock's holders, after all of its node's processes were](bugs/massacre-kills-readers.md)
 - [A master that cannot reach etcd can keep a dead node from being fenced](bugs/master-without-etcd-vetoes-fencing.md)
 - [Another member's message could abort a node](bugs/members-message-aborts-node.md)
@@ -830,9 +831,11 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`sync` and `syncfs` confirmed nothing before Linux 6.18, or without loop devices](bugs/syncfs-without-loop-device.md)
 - [systemd could suspend a machine that had a volume mounted](bugs/systemd-suspends-a-node.md)
 - [A hot directory's size changes after its last create, so `tar` fails](bugs/tar-fails-on-finished-directory.md)
+- [An `msync` of part of a file never reported a dead node's changes](bugs/tile-mapper-misses-loss.md)
 - [A directory stayed removed on one node after a fencing had brought it back](bugs/timed-out-rmdir-stays-removed.md)
 - [A node's trial lasted for its whole life](bugs/trial-never-ends.md)
 - [A truncate that kept what was set aside](bugs/truncate-keeps-preallocation.md)
+- [A sync missed a lost append if its node and the log's host died together](bugs/two-deaths-hide-lost-append.md)
 - [`syncfs` and `umount` succeeded after a crashed node had lost files](bugs/umount-hides-crash.md)
 - [`umount` succeeded after changes had been lost](bugs/umount-hides-lost-changes.md)
 - [`umount` of a dead mount succeeded, though the crash had lost files](bugs/umount-of-dead-mount-hides-crash.md)
