@@ -160,7 +160,7 @@ def intercept_recalls(hold):
 
 
 def bring_in(view, length=None):
-    """Faults a mapping's pages in, and keeps them from reclaim. Once the volume is full, a fault on a hole would give SIGBUS."""
+    """Faults a mapping's pages in, and keeps them from reclaim."""
     assert libc.mlock(ctypes.byref(ctypes.c_char.from_buffer(view)), ctypes.c_size_t(length or len(view))) == 0
 
 

@@ -21,7 +21,7 @@ use crate::Settings;
 use crate::access::{Credentials, ListKind, Permissions, Protection, Rights};
 use crate::calls::Calls;
 use crate::calls::attributes::Audience;
-use crate::calls::data::Data;
+use crate::calls::data::{Aim, Data};
 use crate::calls::names::Names;
 use crate::calls::reaper::Reaper;
 use crate::coherence::{InodeState, Locks};
@@ -497,11 +497,12 @@ impl Operations for Filesystem {
     }
 
     async fn fill(&self, inode: InodeId, pages: Range<u64>, writable: bool) -> Result<Bytes> {
-        call!(self.data.fill(inode, pages.clone(), writable))
+        let aim = if writable { Aim::Change } else { Aim::Read };
+        call!(self.data.fill(inode, pages.clone(), aim))
     }
 
-    async fn set_room_aside(&self, inode: InodeId, pages: Range<u64>) -> Result<()> {
-        call!(self.data.set_room_aside(inode, pages.clone()))
+    async fn fill_for_stores(&self, inode: InodeId, pages: Range<u64>) -> Result<Bytes> {
+        call!(self.data.fill(inode, pages.clone(), Aim::Store))
     }
 
     async fn write_back(&self, inode: InodeId, offset: u64, data: Bytes) -> Result<()> {

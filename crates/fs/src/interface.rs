@@ -689,9 +689,9 @@ pub trait Operations: 'static {
     /// A page in which the file ends is recalled before the file grows.
     async fn fill(&self, inode: InodeId, pages: Range<u64>, writable: bool) -> Result<Bytes>;
 
-    /// Call before a fill for a mapping that can store. It fails if those stores would find no room.
-    async fn set_room_aside(&self, _inode: InodeId, _pages: Range<u64>) -> Result<()> {
-        Ok(())
+    /// A writable fill whose pages have room on the volume until they are recalled. It fails without that.
+    async fn fill_for_stores(&self, inode: InodeId, pages: Range<u64>) -> Result<Bytes> {
+        self.fill(inode, pages, true).await
     }
 
     /// Takes changes to pages that were filled writable and whose recall has not ended. It never

@@ -1,7 +1,7 @@
 # needs: kind=busy cores=4 seconds=10
-"""A program outside the daemon's process namespace has been handed a file, whose stores a full volume then refuses. Such programs cannot be told apart.
+"""A program outside the daemon's process namespace has been handed a file, whose stores a full store then refuses. Such programs cannot be told apart.
 Right: their `syncfs` succeeds before the loss and fails every time after it, they can still `fsync` and close, and a program inside still hears of the loss once."""
-from tools import *
+from full_store import *
 import socket
 
 APART = "/dev/shm/apart"
@@ -11,11 +11,11 @@ def insider(channel):
     subprocess.run(["mount", "-t", "proc", "proc", "/proc"], check=True)
     node = subprocess.Popen([BIN, "mount", "--config", DIR, APART], stderr=open(f"{DIR}/log/apart.log", "w"))
     until(lambda: os.path.exists(APART + "/other"))
-    frame, filler, other = (os.open(f"{APART}/{name}", os.O_CREAT | os.O_RDWR) for name in ("frame", "filler", "other"))
+    frame, other = (os.open(f"{APART}/{name}", os.O_CREAT | os.O_RDWR) for name in ("frame", "other"))
     socket.send_fds(channel, [b"."], [other]), channel.recv(1), os.ftruncate(frame, 64 << 20)
     with mmap.mmap(frame, 4 << 20) as view, contextlib.suppress(OSError):
         bring_in(view)
-        assert libc.fallocate(filler, 0, ctypes.c_long(0), ctypes.c_long(4 << 30)) != 0
+        fill_store([APART])
         view[:] = b"x" * len(view)
         view.flush()
     channel.send(b"."), channel.recv(1)

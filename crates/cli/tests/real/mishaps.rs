@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use glockworks_cli::Wiring;
 use glockworks_runtime::block_on;
-use nix::fcntl::{FallocateFlags, fallocate};
+use nix::mount::{MntFlags, MsFlags, mount, umount2};
 use nix::sys::signal::Signal;
 use nix::sys::statvfs::statvfs;
 
@@ -36,6 +36,51 @@ fn open_frame(farm: &Farm, node: usize) -> File {
 fn free_bytes(farm: &Farm, node: usize) -> u64 {
     let volume = statvfs(&farm.on(node, "")).unwrap();
     volume.blocks_free() * volume.fragment_size()
+}
+
+/// Two nodes, whose store has a disk of its own. Once that is full, stores to a mapping are refused
+/// after their fault, as they never are for a full volume.
+struct SmallHost(Farm);
+
+impl SmallHost {
+    const BYTES: u64 = 1024 * MIB;
+
+    fn start() -> Self {
+        let host = Self(Farm::empty());
+        fs::create_dir(host.0.path("store")).unwrap();
+        host.mount(MsFlags::empty(), Self::BYTES);
+        host.0.up("--nodes 2 --size 1G").succeeds();
+        host
+    }
+
+    fn mount(&self, flags: MsFlags, bytes: u64) {
+        let (folder, options) = (self.0.path("store"), format!("size={bytes},mode=700"));
+        mount(Some("tmpfs"), &folder, Some("tmpfs"), flags, Some(&*options)).unwrap();
+    }
+
+    /// Leaves less than the store's slack, and has each node use up its share.
+    fn fill(&self) {
+        let fillers =
+            [0, 1].map(|node| File::create_new(self.0.on(node, &format!("filler-{node}"))));
+        let disk = statvfs(&self.0.path("store")).unwrap();
+        let used = (disk.blocks() - disk.blocks_free()) * disk.fragment_size();
+        self.mount(MsFlags::MS_REMOUNT, used + 4 * MIB);
+        for mut filler in fillers.map(Result::unwrap) {
+            for block in [MIB, 4096].map(|bytes| pattern(0, bytes)) {
+                while filler.write_all(&block).is_ok() {}
+            }
+        }
+    }
+
+    fn make_room(&self) {
+        self.mount(MsFlags::MS_REMOUNT, Self::BYTES);
+    }
+}
+
+impl Drop for SmallHost {
+    fn drop(&mut self) {
+        umount2(&self.0.path("store"), MntFlags::MNT_DETACH).ok();
+    }
 }
 
 #[test]
@@ -64,8 +109,9 @@ fn a_full_volume_loses_nothing_and_still_lets_files_be_deleted() {
 
 #[test]
 fn a_store_that_a_hot_file_has_no_room_for_fails_the_sync_of_every_handle() {
-    let farm = Farm::start("--nodes 2 --size 1G");
-    let [storer, neighbour, other_node] = [0, 0, 1].map(|node| open_frame(&farm, node));
+    let host = SmallHost::start();
+    let farm = &host.0;
+    let [storer, neighbour, other_node] = [0, 0, 1].map(|node| open_frame(farm, node));
     storer.set_len(16 * MIB).unwrap();
     storer.write_all_at(&[1; 4096], 0).unwrap();
     for file in [&other_node, &storer].repeat(10) {
@@ -74,53 +120,45 @@ fn a_store_that_a_hot_file_has_no_room_for_fails_the_sync_of_every_handle() {
 
     let mapping = memmap2::MmapOptions::new().len(MIB as usize).map_raw(&storer).unwrap();
     let memory = File::options().read(true).write(true).open("/proc/self/mem").unwrap();
-    // Once the volume is full, a fault on a hole would fail.
     mapping.lock().unwrap();
-    let mut filler = File::create_new(farm.on(0, "filler")).unwrap();
-    for bytes in [MIB, 4096] {
-        let block = pattern(0, bytes);
-        while filler.write_all(&block).is_ok() {}
-    }
+    host.fill();
     memory.write_all_at(&pattern(1, MIB), mapping.as_ptr().addr() as u64).unwrap();
     for file in [&neighbour, &storer] {
         assert_eq!(file.sync_all().unwrap_err().kind(), ErrorKind::StorageFull);
     }
     let [there, here] = [1, 0].map(|node| fs::read(farm.on(node, "frame")).unwrap());
     let mut mapped = vec![0; MIB as usize];
-    filler.set_len(0).unwrap();
+    host.make_room();
     eventually("the holes find room", seconds(10), || {
         memory.read_exact_at(&mut mapped, mapping.as_ptr().addr() as u64).is_ok()
     });
     assert!(here == there && mapped == there[..MIB as usize], "the nodes disagree");
-    drop((mapping, storer, neighbour, other_node, filler));
+    drop((mapping, storer, neighbour, other_node));
     farm.stop_and_check();
 }
 
 #[test]
 fn a_store_that_a_full_volume_refused_is_gone_on_its_own_node_too() {
-    let farm = Farm::start("--nodes 2 --size 1G");
-    let frame = open_frame(&farm, 0);
+    let host = SmallHost::start();
+    let farm = &host.0;
+    let frame = open_frame(farm, 0);
     frame.set_len(8192).unwrap();
     let mapping = memmap2::MmapRaw::map_raw(&frame).unwrap();
     let memory = File::options().read(true).write(true).open("/proc/self/mem").unwrap();
     let address = mapping.as_ptr().addr() as u64;
-    // Once the volume is full, a fault on a hole would fail.
     mapping.lock().unwrap();
-    let filler = File::create_new(farm.on(0, "filler")).unwrap();
-    for bytes in [1024 * MIB as i64, 2048 * MIB as i64] {
-        fallocate(&filler, FallocateFlags::empty(), 0, bytes).unwrap_err();
-    }
+    host.fill();
 
     memory.write_all_at(b"hello", address).unwrap();
     assert_eq!(mapping.flush().unwrap_err().kind(), ErrorKind::StorageFull);
-    filler.set_len(0).unwrap();
+    host.make_room();
     // This node first, since another's read would take the page away in any case.
     eventually("the refused store is gone", seconds(5), || {
         let mut mapped = [1; 5];
         memory.read_exact_at(&mut mapped, address).is_ok() && mapped == [0; 5]
     });
     assert_eq!(fs::read(farm.on(1, "frame")).unwrap()[..5], [0; 5]);
-    drop((mapping, frame, filler));
+    drop((mapping, frame));
     farm.stop_and_check();
 }
 

@@ -10,9 +10,8 @@ use super::appends::offsets_before;
 use super::{Answer, Serial, Site};
 use crate::interface::{Error, PAGE_BYTES};
 use crate::setback::{Attempt, Setback};
-use crate::volume::contents::{INLINE_BYTES_MAX, Segment, write_segment};
+use crate::volume::contents::{Segment, write_segment};
 use crate::volume::file::{Layout, locate, pages_of, regular_file};
-use crate::volume::shape::allocate_ahead;
 use crate::volume::shortage::Search;
 use crate::volume::{Owner, Transaction, View};
 
@@ -142,29 +141,6 @@ impl Site<'_> {
             }
         }
         Ok(Answer::Written(outcomes, last_turn))
-    }
-
-    pub(super) async fn set_aside(&self, mut pages: Range<u64>) -> Attempt<Answer> {
-        let (inode, mut has_allocated) = (self.inode(), false);
-        while !pages.is_empty() {
-            let step = |change: &mut Transaction| {
-                let before = regular_file(change, inode)?;
-                let end = pages.end.min(before.size.get().div_ceil(PAGE_BYTES));
-                if before.size.get() <= INLINE_BYTES_MAX || end <= pages.start {
-                    return Ok(0..0);
-                }
-                change.search = Search::UnlessJustFailed;
-                let left = allocate_ahead(change, inode, pages.start..end)?;
-                has_allocated |= change.inode(inode)?.blocks != before.blocks;
-                Ok(left.start..end)
-            };
-            pages = self.transact(step).await?;
-        }
-        // Or else a fencing would take a file that has only been read for one that has lost changes.
-        if has_allocated {
-            self.node.storage.commit(Owner::Inode(inode)).await?;
-        }
-        Ok(Answer::Done)
     }
 
     /// A host's caller will read these pages from the disk, so they must be there. But a hot file

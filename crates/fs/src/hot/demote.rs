@@ -109,10 +109,15 @@ impl Demoting {
     }
 
     /// Call when `pages` have been recalled for another node. Their late stores so far go into the
-    /// file first. Any that follow must be checked against what that node does.
+    /// file first. Any that follow must be checked against what that node does. Then their loans end.
     ///
     /// The inode's lock must still be here, since the inode may be read into the cache.
     pub(super) async fn let_pages_go(&self, state: &InodeState, pages: Range<u64>) {
+        self.settle_late_stores(state, pages.clone()).await;
+        self.repay(state, &pages).await;
+    }
+
+    async fn settle_late_stores(&self, state: &InodeState, pages: Range<u64>) {
         let inode = state.id;
         let deferred = state.deferred();
         // A grant that no call has taken up may be a deferred one, whose inode is its host's to read.

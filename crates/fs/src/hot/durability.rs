@@ -67,7 +67,7 @@ impl Hosts {
                 deferred.outbox.is_empty()
                     && !deferred.tails.kept.borrow().has_any_of(self.member.incarnation())
             }
-            None => self.storage.is_committed(Owner::Inode(inode)),
+            None => !self.storage.has_something_to_lose(Owner::Inode(inode)),
         }
     }
 

@@ -145,7 +145,8 @@ impl<'a> Site<'a> {
             Work::Attract(directory) => Box::pin(self.attract(*directory)).await,
             Work::Declare(it) => Box::pin(self.take_statement(*it)).await.map(Answer::Losses),
             Work::CountLosses => Box::pin(self.count_losses()).await.map(Answer::Losses),
-            Work::SetAside(pages) => Box::pin(self.set_aside(pages.clone())).await,
+            Work::Lend(pages) => Box::pin(self.lend(pages)).await,
+            Work::Repay(runs) => Box::pin(self.take_back(runs)).await,
             Work::Commit => {
                 self.rest_on_all_changes();
                 Ok(Answer::Done)
@@ -251,7 +252,8 @@ impl<'a> Site<'a> {
             | Work::Gather
             | Work::Declare(_)
             | Work::CountLosses
-            | Work::SetAside(_)
+            | Work::Lend(_)
+            | Work::Repay(_)
             | Work::Commit
             | Work::AwaitWatchers(_)
             | Work::Attract(_) => {

@@ -29,6 +29,7 @@ mod execute;
 mod guesses;
 mod known;
 mod last_seen;
+mod loans;
 mod losses;
 mod moves;
 mod outbox;
@@ -59,6 +60,7 @@ use self::durability::Refusals;
 use self::execute::Site;
 use self::guesses::Guesses;
 use self::last_seen::LastSeen;
+use self::loans::Loans;
 use self::outbox::Outbox;
 use self::sizes::{Sizes, Standing};
 use self::tails::Tails;
@@ -176,6 +178,7 @@ pub(crate) struct Hosts {
     sizes: Rc<Sizes>,
     pub(crate) claims: Claims,
     pub(crate) refusals: Refusals,
+    pub(crate) loans: Loans,
     host_clocks: HostClocks,
 }
 
@@ -187,6 +190,7 @@ impl Hosts {
             sizes,
             claims: Default::default(),
             refusals: Default::default(),
+            loans: Default::default(),
             host_clocks: Default::default(),
         })
     }

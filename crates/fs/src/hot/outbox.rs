@@ -166,6 +166,7 @@ impl Hosts {
             Segment { offset, data, may_grow: false, last_page: None, drop_privileges: false };
         self.member.note_progress(lock_of(Kind::Inode, inode), offset);
         self.recalls.page_came_down(inode, offset);
+        self.loans.take(inode, &pages_of(offset, segment.data.len()));
         let _hindrance = self.recalls.hinder((inode, self.next_number()));
         let state = self.inodes.get(inode);
         match state.as_ref().map(|state| (state, state.mode(), state.deferred())) {

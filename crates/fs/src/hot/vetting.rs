@@ -3,10 +3,13 @@
 //! The sender has checked all this already, and the code behind relies on it. So a failure here
 //! means a bug at the sender, which must not become an abort at the receiver.
 
+use std::ops::Range;
+
 use glockworks_format::{FileType, Geometry, NAME_BYTES_MAX, extended_attributes};
 
 use super::claims::Delivery;
 use super::data::HOSTED_READ_BYTES_MAX;
+use super::loans;
 use super::work::Reply;
 use super::{Answer, Work};
 use crate::interface::{Attributes, Error, InodeId, PAGE_BYTES, Result};
@@ -51,6 +54,14 @@ fn describes(attributes: &Attributes, inode: InodeId, geometry: &Geometry) -> bo
         && FileType::of_mode(attributes.mode).is_some()
         && attributes.parent.is_none_or(|parent| is_inode(parent, geometry))
         && times.iter().all(|time| time.nanoseconds < 1_000_000_000)
+}
+
+fn is_run(pages: &Range<u64>) -> bool {
+    pages.start <= pages.end && pages.end <= 2 * (SIZE_MAX / PAGE_BYTES)
+}
+
+fn is_loan(pages: &Range<u64>) -> bool {
+    is_run(pages) && (1..=loans::MOST_PAGES).contains(&(pages.end - pages.start))
 }
 
 /// A host keeps its own troubles to itself, so these errors would be taken for the caller's.
@@ -106,8 +117,10 @@ impl Work {
             Self::Insert { name, .. } | Self::Remove { name, .. } => check_name(name),
             Self::Rename { from, to, .. } => check_name(from).and(check_name(to)),
             Self::Move(work) => check_name(&work.from.1).and(check_name(&work.to.1)),
-            Self::Locate(pages) | Self::MayStore(pages) | Self::SetAside(pages) => {
-                require(pages.start <= pages.end && pages.end <= 2 * (SIZE_MAX / PAGE_BYTES))
+            Self::Locate(pages) | Self::MayStore(pages) => require(is_run(pages)),
+            Self::Lend(pages) => require(is_loan(pages)),
+            Self::Repay(runs) => {
+                require(runs.len() <= loans::MOST_RUNS && runs.iter().all(is_loan))
             }
             Self::Read { length, .. } => require(*length <= HOSTED_READ_BYTES_MAX),
             _ => Ok(()),
@@ -132,7 +145,10 @@ impl Work {
                 describes(it, inode, geometry) && tail.is_well_formed()
             }
             (_, Answer::EarlyOffset(_, tail)) if !tail.is_well_formed() => false,
-            (Self::Commit | Self::SetAside(_), Answer::Done) => true,
+            (Self::Commit | Self::Repay(_), Answer::Done) => true,
+            (Self::Lend(pages), Answer::Lent(runs)) => {
+                runs.iter().all(|it| is_loan(it) && pages.start <= it.start && it.end <= pages.end)
+            }
             (Self::Declare(_) | Self::CountLosses, Answer::Losses(_)) => true,
             (Self::ExtendedAttribute(_), Answer::Bytes(value)) => {
                 value.len() <= extended_attributes::VALUE_BYTES_MAX

@@ -118,8 +118,10 @@ pub(crate) enum Work {
     Declare(Statement),
     /// From level 15.
     CountLosses,
-    /// Gives blocks to the holes among these pages. From level 15.
-    SetAside(Range<u64>),
+    /// Gives [blocks](super::loans) to the holes among these pages. From level 15.
+    Lend(Range<u64>),
+    /// Makes holes again of those that are still unwritten. From level 15.
+    Repay(Vec<Range<u64>>),
 }
 
 impl Work {
@@ -189,6 +191,8 @@ pub(crate) enum Answer {
     Written(Vec<Attempt<()>>, Option<u64>),
     Granted(Grant),
     Losses(LossCounts),
+    /// The runs of pages that were holes.
+    Lent(Vec<Range<u64>>),
 }
 
 impl Answer {

@@ -154,8 +154,10 @@ impl Node {
     async fn search(self: &Rc<Self>, room: Room, need: Need) -> Attempt<Option<(Holder, u32)>> {
         let plenty = match room {
             Room::Inodes => self.geometry.inodes_per_group() as u32 / 8,
-            Room::Blocks | Room::Reserve => (self.geometry.data_blocks_per_group() as u32 / 8)
-                .min(self.space.bearings.blocks_to_expect().max(room.ample())),
+            Room::Blocks | Room::Reserve | Room::Loans => {
+                (self.geometry.data_blocks_per_group() as u32 / 8)
+                    .min(self.space.bearings.blocks_to_expect().max(room.ample()))
+            }
         };
         let least = if need == Need::Scraps { 1 } else { room.ample() };
         self.storage.notice_growth().await?;

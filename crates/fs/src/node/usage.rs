@@ -12,7 +12,7 @@ use glockworks_runtime::{Instant, now};
 use super::Node;
 use crate::interface::{Result, Usage};
 use crate::setback::Attempt;
-use crate::volume::space::{Room, reserve_per_group};
+use crate::volume::space::Room;
 use crate::volume::{Step, Transaction, View};
 
 const FRESH_FOR: Duration = Duration::from_millis(500);
@@ -58,11 +58,10 @@ impl Tally {
 
     /// How much of such room is free, and how much there is.
     pub(super) fn free_of(&self, room: Room, geometry: &Geometry) -> (u64, u64) {
-        let reserve = u64::from(reserve_per_group(geometry)) * u64::from(geometry.groups());
+        let reserve = u64::from(room.left_in_each_group(geometry)) * u64::from(geometry.groups());
         let (total, used) = match room {
-            Room::Blocks => (geometry.total_blocks() - reserve, self.blocks),
-            Room::Reserve => (geometry.total_blocks(), self.blocks),
             Room::Inodes => (geometry.total_inodes(), self.inodes),
+            _ => (geometry.total_blocks() - reserve, self.blocks),
         };
         (total.saturating_sub(used.max(0) as u64), total)
     }

@@ -37,6 +37,8 @@ struct Holdings {
     /// Addresses with changes that a replay would still apply. They may have left the cache.
     journaled: BTreeSet<u64>,
     last_commit: u64,
+    /// The same, without the commits that have only loans for it.
+    last_change: u64,
     loading: Vec<(u64, Loading)>,
 }
 
@@ -63,6 +65,8 @@ pub(super) struct Cache {
     durable: u64,
     /// Replay would start with this commit.
     tail: u64,
+    /// Whether the transaction that is being applied [is a loan](super::Transaction::is_a_loan).
+    pub(super) takes_a_loan: bool,
 }
 
 impl Cache {
@@ -82,6 +86,7 @@ impl Cache {
             gathering: 1,
             durable: 0,
             tail: 1,
+            takes_a_loan: false,
         }
     }
 
@@ -100,6 +105,10 @@ impl Cache {
 
     pub(super) fn last_commit(&self, owner: Owner) -> u64 {
         self.owners.get(&owner).map_or(0, |holdings| holdings.last_commit)
+    }
+
+    pub(super) fn has_something_to_lose(&self, owner: Owner) -> bool {
+        self.owners.get(&owner).is_some_and(|holdings| holdings.last_change > self.durable)
     }
 
     pub(super) fn uncommitted_inodes(&self) -> impl Iterator<Item = InodeId> {
@@ -247,6 +256,9 @@ impl Cache {
             holdings.journaled.clear();
         }
         holdings.last_commit = self.gathering;
+        if !self.takes_a_loan {
+            holdings.last_change = self.gathering;
+        }
     }
 
     fn touch(&mut self, address: u64) -> &mut Block {

@@ -84,10 +84,10 @@ pub(crate) fn fill_hole(
     let before = extents::floor(change, tree, hole.start)?;
     let goal = before.filter(|before| before.logical_end() == hole.start);
     let wanted = (hole.end - hole.start).try_into().unwrap_or(u32::MAX);
-    let run = space::allocate(change, Room::Blocks, goal.map(|goal| goal.run().end()), wanted)?;
+    let run = space::allocate(change, change.room, goal.map(|goal| goal.run().end()), wanted)?;
     let extent = Extent { logical: hole.start, physical: run.start, length: run.length, unwritten };
     extents::insert(change, tree, extent)?;
-    if change.space.backing.grain_bytes().is_some() {
+    if change.room == Room::Blocks && change.space.backing.grain_bytes().is_some() {
         // A long allocation writes nothing else, but each new group's header can count for megabytes.
         let group = change.geometry.group_of_block(run.start).expect("it came from a group");
         change.claim_backing(change.geometry.group_place(group).address, 1)?;

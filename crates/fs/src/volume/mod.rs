@@ -220,6 +220,11 @@ impl Storage {
         cache.last_commit(owner) <= cache.durable()
     }
 
+    /// Whether it has uncommitted changes, other than loans.
+    pub(crate) fn has_something_to_lose(&self, owner: Owner) -> bool {
+        self.cache.borrow().has_something_to_lose(owner)
+    }
+
     pub(crate) fn uncommitted_inodes(&self) -> Vec<InodeId> {
         self.cache.borrow().uncommitted_inodes().collect()
     }

@@ -25,7 +25,7 @@ pub(crate) struct Shortage {
     /// Set when a search that a delete had earned has failed too.
     trusted_despite_deletes_until: Cell<Instant>,
     /// For each kind of room, the number at the start of the last pass that found none.
-    empty_passes: [Cell<u64>; 3],
+    empty_passes: [Cell<u64>; 4],
 }
 
 impl Shortage {

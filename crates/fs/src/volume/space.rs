@@ -25,6 +25,8 @@ pub(crate) enum Room {
     /// Blocks, down to the last: deleting from a full volume must work, and may need a few.
     Reserve,
     Inodes,
+    /// Blocks, and half of the reserve: a mapping needs one to read a hole, even on a full volume.
+    Loans,
 }
 
 impl Room {
@@ -35,15 +37,19 @@ impl Room {
 
     pub(crate) fn in_group(self, header: &GroupHeader, geometry: &Geometry) -> u32 {
         match self {
-            Self::Blocks => header.free_blocks().saturating_sub(reserve_per_group(geometry)),
-            Self::Reserve => header.free_blocks(),
             Self::Inodes => header.free_inodes(),
+            _ => header.free_blocks().saturating_sub(self.left_in_each_group(geometry)),
         }
     }
-}
 
-pub(crate) fn reserve_per_group(geometry: &Geometry) -> u32 {
-    (geometry.data_blocks_per_group() as u32 / 512).max(4)
+    pub(crate) fn left_in_each_group(self, geometry: &Geometry) -> u32 {
+        let reserve = (geometry.data_blocks_per_group() as u32 / 512).max(4);
+        match self {
+            Self::Blocks => reserve,
+            Self::Loans => reserve / 2,
+            Self::Reserve | Self::Inodes => 0,
+        }
+    }
 }
 
 pub(crate) struct Space {

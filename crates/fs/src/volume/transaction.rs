@@ -100,6 +100,7 @@ pub(super) struct Changes {
     data: Vec<DataWrite>,
     lost_data: Option<InodeId>,
     has_stream: bool,
+    is_a_loan: bool,
     pub(super) bill: Bill,
 }
 
@@ -108,6 +109,10 @@ pub(crate) struct Transaction<'a> {
     pub(crate) space: &'a Space,
     /// Whether the last few blocks of a full volume may be used, as they may to delete something.
     pub(crate) may_use_reserve: bool,
+    /// Where its new blocks come from otherwise.
+    pub(crate) room: Room,
+    /// It only lends blocks to holes or takes them back, so a crash that undid it would lose nothing.
+    pub(crate) is_a_loan: bool,
     /// The slot of the node that it is made for.
     pub(crate) author: Option<u32>,
     /// Its changes are thrown away even if it succeeds.
@@ -140,6 +145,8 @@ impl<'a> Transaction<'a> {
             geometry,
             space,
             may_use_reserve,
+            room: Room::Blocks,
+            is_a_loan: false,
             author: None,
             is_rehearsal: false,
             search,
@@ -324,6 +331,7 @@ impl<'a> Transaction<'a> {
             tracing::error!("refused a change that is too large for this volume's journals");
             return Err(Error::NoSpace.into());
         }
+        self.changes.is_a_loan = self.is_a_loan;
         Ok(if self.is_rehearsal { Changes::default() } else { self.changes })
     }
 }
@@ -356,9 +364,9 @@ impl BlocksMut for Transaction<'_> {
     fn allocate(&mut self, owner: u64) -> Step<u64> {
         // A slot's tree grows only on the way to freeing something.
         let urgent = self.may_use_reserve || self.geometry.group_of_inode(owner).is_none();
-        let room = if urgent { Room::Reserve } else { Room::Blocks };
+        let room = if urgent { Room::Reserve } else { self.room };
         let address = super::space::allocate(self, room, None, 1)?.start * BLOCK_BYTES;
-        if !urgent {
+        if room == Room::Blocks {
             self.claim_backing(address, BLOCK_BYTES)?;
         }
         let place = Place { address, kind: BlockKind::TreeNode, owner };
@@ -391,6 +399,7 @@ impl Changes {
 
     pub(super) fn apply(self, cache: &mut Cache, buffer: &mut DataBuffer) {
         buffer.has_stream |= self.has_stream;
+        cache.takes_a_loan = self.is_a_loan;
         self.freed_nodes.into_iter().for_each(|address| cache.free(address));
         cache.change(self.copies.into_iter().map(|copy| (copy.place, copy.bytes.into(), copy.new)));
         for (place, node, slot) in self.freed_offcuts {
@@ -403,5 +412,6 @@ impl Changes {
             buffer.drop_edges(inode);
             cache.note_cut(inode);
         }
+        cache.takes_a_loan = false;
     }
 }

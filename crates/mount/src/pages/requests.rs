@@ -45,9 +45,6 @@ impl<F: Operations> FileData<F> {
                 self.retained().note_user(inode, call.thread());
                 self.settle_claim_of_mappers(inode).await?;
             }
-            if !is_ours && self.handles.borrow().can_map(handle) {
-                Box::pin(self.filesystem.set_room_aside(inode, pages.clone())).await?;
-            }
             in_time(self.cache.backlog.has_room()).await?;
             in_time(self.cache.backlog.landed(inode, &pages)).await?;
             if self.cache.kernel.get().writes_from_copies && !is_ours {
@@ -61,7 +58,7 @@ impl<F: Operations> FileData<F> {
             let punch =
                 Box::pin(self.wait_for_punch((inode, handle), &pages, call.thread())).await?;
             let unwiped = self.cache.unwiped_punches.get();
-            let (parts, writable) = self.fetch_pages(inode, &pages).await?;
+            let (parts, writable) = self.fetch_pages(inode, &pages, is_ours).await?;
             if writable && !is_ours && !self.may_mappers_go_on(inode) {
                 Box::pin(self.judge_mappers(inode)).await?;
                 continue;
@@ -149,7 +146,12 @@ impl<F: Operations> FileData<F> {
     }
 
     /// Also says whether they may be changed. They must be handed out in the same poll.
-    async fn fetch_pages(&self, inode: InodeId, pages: &Range<u64>) -> Outcome<([Bytes; 2], bool)> {
+    async fn fetch_pages(
+        &self,
+        inode: InodeId,
+        pages: &Range<u64>,
+        is_ours: bool,
+    ) -> Outcome<([Bytes; 2], bool)> {
         loop {
             let writable = self.fills_writable(inode);
             let found = self.cache.streams.borrow().find(inode, pages);
@@ -166,7 +168,10 @@ impl<F: Operations> FileData<F> {
             let _turn =
                 if writable { Some(in_time(self.cache.turn_to_fill(inode)).await?) } else { None };
             // Failing a read of several pages makes the kernel ask for just the one that it needs.
-            let data = self.filesystem.fill(inode, pages.clone(), writable).await?;
+            let data = match writable && !is_ours {
+                true => self.filesystem.fill_for_stores(inode, pages.clone()).await?,
+                false => self.filesystem.fill(inode, pages.clone(), writable).await?,
+            };
             if writable || !self.fills_writable(inode) {
                 return Ok(([data, Bytes::new()], writable));
             }

@@ -12,7 +12,7 @@ use crate::coherence::InodeState;
 use crate::hot::Purpose;
 use crate::interface::{Error, InodeId, PAGE_BYTES};
 use crate::node::patient;
-use crate::setback::Attempt;
+use crate::setback::{Attempt, Setback};
 use crate::volume::file::{Layout, PAGE};
 use crate::volume::losses::Unsaved;
 
@@ -23,36 +23,80 @@ pub(super) fn request_to_fill(mode: Mode) -> Request {
     patient(mode).with_deferral(deferral)
 }
 
+/// What a fill is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Aim {
+    Read,
+    /// Its pages may be changed, and find their room when they are written back.
+    Change,
+    /// They have their room from the start.
+    Store,
+}
+
+impl Aim {
+    pub(super) fn mode(self) -> Mode {
+        if self == Self::Read { Mode::Shared } else { Mode::Exclusive }
+    }
+}
+
 impl Data {
     pub(crate) async fn fill(
         self: &Rc<Self>,
         inode: InodeId,
         pages: Range<u64>,
-        writable: bool,
+        aim: Aim,
     ) -> Attempt<Bytes> {
-        let mode = if writable { Mode::Exclusive } else { Mode::Shared };
         let usual = async {
-            match pages.end - pages.start {
-                1 => self.fill_one_page(inode, pages.start, mode).await,
-                _ => self.lock_and_fill(inode, pages.clone(), mode).await,
+            if pages.end - pages.start != 1 {
+                return self.lock_and_fill(inode, pages.clone(), aim).await;
+            }
+            match self.fill_one_page(inode, pages.start, aim).await {
+                Err(Setback::Failed(Error::NoSpace)) if !self.loans.is_empty() => {
+                    Box::pin(self.call_in_loans()).await;
+                    Err(Setback::Changed)
+                }
+                filled => filled,
             }
         };
-        match self.unless_size_is_held(inode, mode, usual).await {
+        match self.unless_size_is_held(inode, aim.mode(), usual).await {
             Ok(filled) => filled,
-            Err(held) => Box::pin(self.read_pages(&held, pages, mode, None)).await,
+            Err(held) => Box::pin(self.fill_locked(&held, pages, aim)).await,
         }
+    }
+
+    pub(super) async fn fill_locked(
+        self: &Rc<Self>,
+        state: &InodeState,
+        pages: Range<u64>,
+        aim: Aim,
+    ) -> Attempt<Bytes> {
+        let data = self.read_pages(state, pages.clone(), aim.mode(), None).await?;
+        self.with_room(state, pages.start, data, aim).await
+    }
+
+    async fn with_room(
+        self: &Rc<Self>,
+        state: &InodeState,
+        first: u64,
+        data: Bytes,
+        aim: Aim,
+    ) -> Attempt<Bytes> {
+        if aim == Aim::Store {
+            Box::pin(self.lend_room(state, first, &data)).await?;
+        }
+        Ok(data)
     }
 
     pub(super) async fn lock_and_fill(
         self: &Rc<Self>,
         inode: InodeId,
         pages: Range<u64>,
-        mode: Mode,
+        aim: Aim,
     ) -> Attempt<Bytes> {
-        let writable = mode == Mode::Exclusive;
+        let (mode, writable) = (aim.mode(), aim != Aim::Read);
         let held = self.acquire_inode(inode, request_to_fill(mode)).await?;
         let Some(deferred) = held.deferred() else {
-            return self.read_pages(&held, pages, mode, None).await;
+            return self.fill_locked(&held, pages, aim).await;
         };
         // Before the pages are locked, since a neighbour may be waiting for them.
         if writable {
@@ -96,17 +140,17 @@ impl Data {
         if (!writable || deferred.is_storer.get())
             && let Some(ready) = guesses.take_ready(&pages)
         {
-            return Ok(ready);
+            return self.with_room(&held, pages.start, ready, aim).await;
         }
         let spoilings = guesses.spoilings.get();
         let locked = pages.start..pages.start + holders.count();
         let mut rest = self.read_pages(&held, locked, mode, foreseen).await?;
         let wanted = rest.split_to(rest.len().min(count as usize * PAGE));
         guesses.keep_ready(&pages, rest, spoilings);
-        Ok(wanted)
+        self.with_room(&held, pages.start, wanted, aim).await
     }
 
-    pub(super) async fn read_pages(
+    async fn read_pages(
         self: &Rc<Self>,
         state: &InodeState,
         pages: Range<u64>,

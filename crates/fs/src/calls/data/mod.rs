@@ -7,7 +7,6 @@
 //! clears them first. A tiny file's bytes lie *inline*, in its inode, in place of its first block.
 
 mod fill;
-mod holes;
 mod open;
 mod read;
 mod seek;
@@ -17,6 +16,7 @@ mod write;
 
 use std::rc::Rc;
 
+pub(crate) use self::fill::Aim;
 use super::Calls;
 use super::reaper::Reaper;
 use crate::node::stands_on;

@@ -55,6 +55,9 @@ impl Data {
             drop(self.member.release(lock_of(Kind::Watch, inode)));
         }
         if state.opens.get() == 0 {
+            if !state.is_deferred() && self.loans.has_any_of(inode) {
+                drop(self.member.release(lock_of(Kind::Inode, inode)));
+            }
             self.stop_watching(&state);
             self.linger_if_closed(&state);
             self.inodes.remove_if_unused(inode);

@@ -83,6 +83,7 @@ impl Data {
                 stamp(change, left.start >= pages.end).map(|()| left)
             });
             let left = step.await?;
+            self.loans.take(inode, &(pages.start..left.start));
             drop(taken);
             pages.start = left.start;
             let needed = left.end.saturating_sub(left.start);

@@ -15,7 +15,7 @@ use glockworks_cluster::{Kind, LockId, Mode};
 use glockworks_runtime::{Instant, now, sleep};
 
 use super::Data;
-use super::fill::request_to_fill;
+use super::fill::{Aim, request_to_fill};
 use crate::coherence::Held;
 use crate::hot::{HeldPages, Purpose};
 use crate::interface::InodeId;
@@ -83,11 +83,12 @@ impl Data {
         self: &Rc<Self>,
         inode: InodeId,
         page: u64,
-        mode: Mode,
+        aim: Aim,
     ) -> Attempt<Bytes> {
+        let mode = aim.mode();
         // A file that is mapped is open, so its state outlives its lock.
         let Some(state) = self.inodes.get(inode) else {
-            return Box::pin(self.lock_and_fill(inode, page..page + 1, mode)).await;
+            return Box::pin(self.lock_and_fill(inode, page..page + 1, aim)).await;
         };
         let straddles = state.notes.get::<Straddles>();
         let (fault, gap) = straddles.recognize(page);
@@ -95,15 +96,14 @@ impl Data {
         let data = match (reservation.filter(|it| (it.upper, it.mode) == (page, mode)), gap) {
             (Some(reserved), _) => {
                 let waking = reserved.made.elapsed();
-                let data =
-                    Box::pin(self.read_pages(&reserved.held, page..page + 1, mode, None)).await?;
+                let data = Box::pin(self.fill_locked(&reserved.held, page..page + 1, aim)).await?;
                 // Once only, or faults could keep it for ever.
                 straddles.reservation.take();
                 self.keep_for(reserved, waking);
                 data
             }
-            (None, Some(gap)) => Box::pin(self.reserve_and_fill(inode, page, mode, gap)).await?,
-            (None, None) => self.lock_and_fill(inode, page..page + 1, mode).await?,
+            (None, Some(gap)) => Box::pin(self.reserve_and_fill(inode, page, aim, gap)).await?,
+            (None, None) => self.lock_and_fill(inode, page..page + 1, aim).await?,
         };
         straddles.note_answer(fault);
         Ok(data)
@@ -113,9 +113,10 @@ impl Data {
         self: &Rc<Self>,
         inode: InodeId,
         page: u64,
-        mode: Mode,
+        aim: Aim,
         gap: Duration,
     ) -> Attempt<Bytes> {
+        let mode = aim.mode();
         let upper_locks = [lock_of(Kind::Inode, inode), LockId::new(Kind::Page, inode.0, page + 1)];
         let upper_tenures = || upper_locks.map(|lock| self.member.tenure(lock));
         let tenures_before = upper_tenures();
@@ -125,7 +126,7 @@ impl Data {
             let taker = deferred.pages.taker(&*self.member, inode, (mode, Purpose::Fill));
             _pages = taker.take(page..page + 2).await?;
         }
-        let data = self.read_pages(&held, page..page + 1, mode, None).await?;
+        let data = self.fill_locked(&held, page..page + 1, aim).await?;
         if upper_tenures() == tenures_before {
             // The upper page has stayed, so no second fault would come.
             return Ok(data);

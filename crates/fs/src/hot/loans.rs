@@ -1,0 +1,209 @@
+//! Lending blocks to the holes that a mapping is given, so that every store to it has room.
+//!
+//! The kernel does not say whether a fault is a store, and sends no word of a later one. So each hole
+//! gets an unwritten block before its page is handed out to be changed, or the fault fails. That block
+//! is a *loan* until the page is written back. If the page's lock leaves first, the block is given
+//! back, so a sparse file that is only read stays sparse. A crash leaves it with its file.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use glockworks_cluster::Kind;
+use glockworks_format::extents;
+use glockworks_net::LEVEL_OF_0_6;
+use rangemap::RangeSet;
+use tokio::sync::RwLock;
+
+use super::{Answer, Hosts, Site, Work, answer};
+use crate::coherence::{ALL_PAGES, InodeState};
+use crate::interface::{Error, InodeId, PAGE_BYTES};
+use crate::node::lock_of;
+use crate::setback::{Attempt, Setback};
+use crate::volume::contents::INLINE_BYTES_MAX;
+use crate::volume::file::{PAGE, pages_of, regular_file};
+use crate::volume::shape::{allocate_ahead, cut_out};
+use crate::volume::shortage::Search;
+use crate::volume::space::Room;
+use crate::volume::{Step, Transaction};
+
+/// For one transaction, and the runs of one message.
+pub(super) const MOST_PAGES: u64 = 256;
+pub(super) const MOST_RUNS: usize = 1024;
+/// A node calls its loans in beyond this, or beyond this share of a small volume.
+const MOST_LENT_BYTES: u64 = 1 << 30;
+const LARGEST_SHARE: u64 = 16;
+
+#[derive(Default)]
+pub(crate) struct Loans {
+    files: RefCell<BTreeMap<InodeId, RangeSet<u64>>>,
+    pages: Cell<u64>,
+}
+
+impl Loans {
+    fn add(&self, inode: InodeId, run: Range<u64>) {
+        self.take(inode, &run);
+        self.pages.update(|pages| pages + (run.end - run.start));
+        self.files.borrow_mut().entry(inode).or_default().insert(run);
+    }
+
+    /// Ends the loans among `pages`, and returns them. Their blocks stay with the file.
+    pub(crate) fn take(&self, inode: InodeId, pages: &Range<u64>) -> Vec<Range<u64>> {
+        let mut files = self.files.borrow_mut();
+        let Some(lent) = files.get_mut(&inode).filter(|_| !pages.is_empty()) else {
+            return Vec::new();
+        };
+        let within = |run: &Range<u64>| run.start.max(pages.start)..run.end.min(pages.end);
+        let taken = Vec::from_iter(lent.overlapping(pages).map(within));
+        lent.remove(pages.clone());
+        if lent.is_empty() {
+            files.remove(&inode);
+        }
+        self.pages.update(|all| all - taken.iter().map(|run| run.end - run.start).sum::<u64>());
+        taken
+    }
+
+    pub(crate) fn has_any_of(&self, inode: InodeId) -> bool {
+        self.files.borrow().contains_key(&inode)
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.pages.get() == 0
+    }
+}
+
+/// Shared by the demotes of an inode's pages while they give blocks back, and taken by its own. No lock
+/// may leave meanwhile, since the next node would count on those blocks.
+#[derive(Default)]
+struct Repaying(RwLock<()>);
+
+fn pieces_of(run: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    let end = run.end;
+    run.step_by(MOST_PAGES as usize).map(move |start| start..end.min(start + MOST_PAGES))
+}
+
+/// Only zeros and inline bytes do, so most fills need not ask.
+fn may_lack_a_block(first: u64, data: &[u8]) -> bool {
+    (first..).zip(data.chunks(PAGE)).any(|(page, bytes)| {
+        let inline = if page == 0 { INLINE_BYTES_MAX as usize } else { 0 };
+        bytes.get(inline..).is_some_and(|rest| !rest.is_empty() && rest.iter().all(|&it| it == 0))
+    })
+}
+
+impl Hosts {
+    /// For the `data` of the pages from `first` on, whose exclusive locks the caller holds.
+    pub(crate) async fn lend_room(
+        self: &Rc<Self>,
+        state: &InodeState,
+        first: u64,
+        data: &Bytes,
+    ) -> Attempt<()> {
+        let has_older_host = state.is_deferred() && self.member.view().level < LEVEL_OF_0_6;
+        if has_older_host || !may_lack_a_block(first, data) {
+            return Ok(());
+        }
+        for pages in pieces_of(pages_of(first * PAGE_BYTES, data.len())) {
+            let lent = answer!(Lent, self.perform(state, Work::Lend(pages)).await?);
+            lent.into_iter().for_each(|run| self.loans.add(state.id, run));
+        }
+        let share = self.storage.latest_geometry().volume_bytes() / LARGEST_SHARE;
+        if self.loans.pages.get() * PAGE_BYTES > MOST_LENT_BYTES.min(share) {
+            drop(self.call_in_loans());
+        }
+        self.confirm_lease().await;
+        Ok(())
+    }
+
+    /// Gives up the lock of each file that has loans. It starts when this is called.
+    pub(crate) fn call_in_loans(&self) -> impl Future + use<> {
+        let files = Vec::from_iter(self.loans.files.borrow().keys().copied());
+        join_all(Vec::from_iter(
+            files.iter().map(|&it| self.member.release(lock_of(Kind::Inode, it))),
+        ))
+    }
+
+    /// Call when `pages` have been recalled, before their locks leave.
+    pub(super) async fn repay(self: &Rc<Self>, state: &InodeState, pages: &Range<u64>) {
+        if !self.loans.has_any_of(state.id) && state.notes.find::<Repaying>().is_none() {
+            return;
+        }
+        let repaying = state.notes.get::<Repaying>();
+        let _turn = match *pages == ALL_PAGES {
+            true => (Some(repaying.0.write().await), None),
+            false => (None, Some(repaying.0.read().await)),
+        };
+        let runs = Vec::from_iter(self.loans.take(state.id, pages).into_iter().flat_map(pieces_of));
+        for runs in runs.chunks(MOST_RUNS) {
+            let repay = async || self.perform(state, Work::Repay(runs.to_vec())).await;
+            if Box::pin(self.call_patiently(repay)).await.is_err() {
+                // The file keeps the rest, as after a crash.
+                return;
+            }
+            self.member.note_progress(lock_of(Kind::Inode, state.id), runs[0].start * PAGE_BYTES);
+        }
+    }
+}
+
+impl Site<'_> {
+    pub(super) async fn lend(&self, pages: &Range<u64>) -> Attempt<Answer> {
+        let lend =
+            |room| move |change: &mut Transaction| fill_holes(change, self.inode(), pages, room);
+        let lent = match self.transact(lend(Room::Blocks)).await {
+            // The kernel follows a window that has failed with the one page that it needs.
+            Err(Setback::Failed(Error::NoSpace)) if pages.end - pages.start == 1 => {
+                self.transact(lend(Room::Loans)).await
+            }
+            lent => lent,
+        };
+        lent.map(Answer::Lent)
+    }
+
+    pub(super) async fn take_back(&self, runs: &[Range<u64>]) -> Attempt<Answer> {
+        for run in runs {
+            self.transact(|change| empty_unwritten(change, self.inode(), run)).await?;
+        }
+        Ok(Answer::Done)
+    }
+}
+
+/// Returns the runs that were holes.
+fn fill_holes(
+    change: &mut Transaction,
+    inode: InodeId,
+    pages: &Range<u64>,
+    room: Room,
+) -> Step<Vec<Range<u64>>> {
+    (change.room, change.search, change.is_a_loan) = (room, Search::UnlessJustFailed, true);
+    let size = regular_file(change, inode)?.size.get();
+    let pages = pages.start..pages.end.min(size.div_ceil(PAGE_BYTES));
+    if size <= INLINE_BYTES_MAX || pages.is_empty() {
+        return Ok(Vec::new());
+    }
+    let mapped = extents::map(change, change.tree(inode), pages.clone())?;
+    let mapped = RangeSet::from_iter(mapped.iter().map(|it| it.logical..it.logical_end()));
+    let holes = Vec::from_iter(mapped.gaps(&pages));
+    for mut hole in holes.iter().cloned() {
+        while !hole.is_empty() {
+            hole.start = allocate_ahead(change, inode, hole.clone())?.start;
+        }
+    }
+    Ok(holes)
+}
+
+fn empty_unwritten(change: &mut Transaction, inode: InodeId, pages: &Range<u64>) -> Step<()> {
+    change.is_a_loan = true;
+    regular_file(change, inode)?;
+    for extent in extents::map(change, change.tree(inode), pages.clone())? {
+        if extent.unwritten {
+            cut_out(
+                change,
+                inode,
+                extent.logical.max(pages.start)..extent.logical_end().min(pages.end),
+            )?;
+        }
+    }
+    Ok(())
+}
