@@ -1,7 +1,7 @@
 //! Keeping threads from storing to a page that the kernel is about to drop or wipe.
 //!
-//! A *detained* thread stops as it leaves the kernel. It is woken as if by a signal, so a call such as
-//! `epoll_wait` gives `EINTR`, and a `sendfile` ends short. One that waits in a fault notices nothing.
+//! A *detained* thread stops as it leaves the kernel. It is woken as if by a signal, so an `epoll_wait`
+//! with a timeout gives `EINTR`, and a `sendfile` ends short. One that waits in a fault notices nothing.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;

@@ -38,6 +38,7 @@ pub fn detain(thread: u32) -> oneshot::Receiver<Detention> {
             let (lasts, ended) = mpsc::channel::<()>();
             drop(begun.send(Box::new(lasts) as Detention));
             let _dropped = ended.recv();
+            resume_wait(thread);
         }
     };
     drop(thread::Builder::new().name("detainer".into()).stack_size(STACK_BYTES).spawn(trace));
@@ -60,6 +61,46 @@ fn stop(thread: u32) -> bool {
         },
     }
 }
+
+/// Has the kernel repeat a wait that the stop has ended with `EINTR`, unless a signal's handler runs first.
+/// A wait with a timeout is left alone: it would start afresh each time, and might never end.
+#[cfg(target_arch = "x86_64")]
+fn resume_wait(thread: u32) {
+    /// The kernel's code for such a repetition, and its segment for 64-bit programs.
+    const UNLESS_HANDLED: i64 = 514;
+    const CODE_OF_64_BITS: u64 = 0x33;
+    const ENTER_HAS_A_TIMEOUT: u64 = 1 << 3;
+    /// Well short of what the next detention will wait.
+    const LONGEST_WAKING: Duration = Duration::from_millis(500);
+
+    let (id, began) = (Pid::from_raw(thread as i32), std::time::Instant::now());
+    let mut registers = loop {
+        // A thread that has been woken shows its registers only once it has run and stopped.
+        let is_waking = procfs::status_of(thread, ["State:"]).is_ok_and(|[it]| it.starts_with('R'));
+        match ptrace::getregs(id) {
+            Ok(registers) => break registers,
+            Err(_) if is_waking && began.elapsed() < LONGEST_WAKING => thread::sleep(PAUSE),
+            Err(_) => return,
+        }
+    };
+    let has_no_timeout = match registers.orig_rax as i64 {
+        libc::SYS_epoll_wait | libc::SYS_epoll_pwait => (registers.r10 as i32) < 0,
+        libc::SYS_epoll_pwait2 | libc::SYS_semtimedop => registers.r10 == 0,
+        libc::SYS_rt_sigtimedwait => registers.rdx == 0,
+        libc::SYS_io_getevents => registers.r8 == 0,
+        libc::SYS_io_uring_enter => registers.r10 & ENTER_HAS_A_TIMEOUT == 0,
+        call => call == libc::SYS_semop,
+    };
+    let was_interrupted = registers.rax as i64 == -i64::from(libc::EINTR);
+    if registers.cs == CODE_OF_64_BITS && has_no_timeout && was_interrupted {
+        registers.rax = -UNLESS_HANDLED as u64;
+        let _it_has_been_killed = ptrace::setregs(id, registers);
+    }
+}
+
+/// Elsewhere the kernel decides on a repetition before the thread stops.
+#[cfg(not(target_arch = "x86_64"))]
+fn resume_wait(_thread: u32) {}
 
 /// See [`crate::machine::Worker::mappers`].
 pub fn mappers(device: u64, inode: InodeId, pages: &Range<u64>) -> Option<Vec<u32>> {
