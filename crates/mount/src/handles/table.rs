@@ -128,6 +128,8 @@ struct OpenFile {
     doubted: BTreeSet<u64>,
     lockers: Lockers,
     last_write_back: u64,
+    /// The same for those whose pages could not be retained.
+    last_unretained: u64,
     append: Option<Unfinished>,
     refused: Refused,
     /// Those in its record that came before it was opened here, or that `losses` has been given.
@@ -343,7 +345,18 @@ impl Handles {
     /// The supervisor has taken over, and we hear of its write-backs only later.
     pub fn note_unseen_write_backs(&mut self) {
         self.write_backs += 1;
-        self.files.values_mut().for_each(|file| file.last_write_back = self.write_backs);
+        for file in self.files.values_mut() {
+            (file.last_write_back, file.last_unretained) = (self.write_backs, self.write_backs);
+        }
+    }
+
+    pub fn note_unretained(&mut self, inode: InodeId) {
+        self.note_write_back(inode);
+        self.files.entry(inode).and_modify(|file| file.last_unretained = file.last_write_back);
+    }
+
+    pub fn has_unretained_since(&self, inode: InodeId, count: u64) -> bool {
+        self.files.get(&inode).is_some_and(|file| file.last_unretained > count)
     }
 
     pub fn note_write_back(&mut self, inode: InodeId) {

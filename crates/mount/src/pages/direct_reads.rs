@@ -7,6 +7,7 @@
 //! Pinning a page for writing makes it dirty, so it cannot go without being written back first. A
 //! read is therefore safe if no page has been written back since its call can have begun. Otherwise
 //! we look for its buffer, and write whatever falls into a mapping to the mapped file ourselves.
+//! If it cannot be found, the read is refused unless the retained pages are sure to keep it.
 
 use std::ops::Range;
 use std::rc::Rc;
@@ -15,6 +16,7 @@ use bytes::Bytes;
 use glockworks_fs::interface::{InodeId, Operations, PAGE_BYTES, WriteAt};
 use nix::errno::Errno;
 
+use super::WHOLE_FILE;
 use super::file_data::FileData;
 use crate::admission::deadlines::in_time;
 use crate::callers::call::{Call, Outcome};
@@ -149,12 +151,22 @@ impl<F: Operations> FileData<F> {
                 }
             }
             Destination::Unknown(files) => {
-                let handles = self.handles.borrow();
-                if files.into_iter().any(|file| handles.was_written_back_since(file, began)) {
-                    return Ok(false);
-                }
+                return Ok(files.into_iter().all(|file| self.keeps_stores(file, began)));
             }
         }
         Ok(true)
+    }
+
+    /// Whether a store that is made now, to any page that was pinned after `began`, is kept and seen at
+    /// once. A page that the kernel has dropped by itself is merged by whoever next uses it.
+    fn keeps_stores(&self, file: InodeId, began: u64) -> bool {
+        let (handles, retained) = (self.handles.borrow(), self.cache.retained.borrow());
+        !handles.was_written_back_since(file, began)
+            || !self.cache.kernel.get().writes_from_copies
+                && !handles.has_unretained_since(file, began)
+                && retained.is_undisturbed(file)
+                && retained
+                    .frames_among(file, &WHOLE_FILE)
+                    .all(|it| self.cache.is_writable(file, it.page))
     }
 }

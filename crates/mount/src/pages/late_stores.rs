@@ -193,6 +193,7 @@ impl<F: Operations> FileData<F> {
     /// reported as a loss if it lasts until the next search.
     pub(super) fn attach_frame(&self, id: FrameId, frame: Option<Rc<dyn Frame>>) {
         if frame.is_none() {
+            self.handles.borrow_mut().note_unretained(id.inode);
             self.late_stores.unretained.borrow_mut().push(id);
             self.late_stores.want_a_search();
         }

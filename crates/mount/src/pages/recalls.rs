@@ -322,6 +322,11 @@ impl PageCache {
         dirty.flatten().unwrap_or(false)
     }
 
+    /// Whether the page was handed out to be changed, and no recall of it has begun.
+    pub(super) fn is_writable(&self, inode: InodeId, page: u64) -> bool {
+        self.look(inode, |pages| pages.writable.contains(&page))
+    }
+
     pub(crate) fn slices_recalled(&self, inode: InodeId) -> u64 {
         self.look(inode, |pages| pages.slices_done.load(Relaxed))
     }

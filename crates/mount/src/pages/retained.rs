@@ -318,6 +318,13 @@ impl Retained {
         writes
     }
 
+    /// Whether nothing has happened to any page of the file since it was written back, as far as we are told.
+    pub fn is_undisturbed(&self, inode: InodeId) -> bool {
+        self.frames.range(ids(inode, &WHOLE_FILE)).all(|(_, entry)| {
+            entry.may_be_cached && entry.absence.is_none() && entry.overtaken.is_empty()
+        })
+    }
+
     pub fn frames_among(
         &self,
         inode: InodeId,
