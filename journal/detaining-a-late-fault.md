@@ -40,7 +40,7 @@ Now threads are held only when a fill cannot wait for the wipe, and each tracer 
 ## What detaining costs
 
 The fill has waited 20 ms already. The daemon then reads every process's mappings, twice if it finds a mapper. The threads stand still until the wipe is over: 2.5 s at most, or for as long as the daemon is frozen.
-A debugger cannot attach meanwhile, and [some calls are interrupted](bugs/punch-interrupts-mappers-wait.md).
+A debugger cannot attach meanwhile, and [some calls are interrupted](bugs/punch-interrupts-timed-wait.md).
 
 ## What it leaves
 

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**A store into a hole is dropped if the volume fills after its page was brought in.** The next sync through each open handle gives `ENOSPC`. Call `fallocate` first."
-scripts = ["cached-hole-loses-store"]
+status = "fixed"
 +++
 
 # A hole that was mapped while there was room has none set aside
@@ -13,12 +10,12 @@ It is what [the fix for a full volume](mapped-store-lost-on-full-volume.md) has 
 
 ## The cause
 
-Room is set aside only while the volume is short of it.
+Room was set aside only while the volume was short of it.
 
-## What was tried
+## The fix
 
-Nothing more was built. Every fault could take blocks, and give back the unused ones as its pages leave, at two more commits for each tile. Or written-back pages could use part of the reserve, which is 80 GB on a volume of 40 TB.
+[Every hole that is handed out writable is lent a block](../lending-blocks-to-holes.md), however much is free. That file has the options and the cost.
 
 ## The test
 
-[`cached-hole-loses-store`](../../tests/bugs/lost/cached-hole-loses-store.py) is expected to fail.
+[`cached-hole-loses-store`](../../tests/bugs/lost/cached-hole-loses-store.py). It had two pages, which a reserve would have hidden. It now has 16 MiB, in a plain file and in a hot one.

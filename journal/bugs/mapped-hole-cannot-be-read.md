@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**On a full volume, reading a hole gives `SIGBUS` through a mapping of a handle for reading and writing**, and on a nearly full one it takes room. Open the file read-only."
-scripts = ["mapped-hole-cannot-be-read"]
+status = "fixed"
 +++
 
 # On a full volume a mapped hole cannot be read
@@ -15,10 +12,12 @@ It is the price of [faulting a store that would find no room](mapped-store-lost-
 
 FUSE does not say whether a fault is a store, and a page that was read can be stored to later without a word.
 
-## What was tried
+## The fix
 
-Plain reads, and all reads through a read-only handle, are spared.
+A hole's block is [only lent](../lending-blocks-to-holes.md). On a full volume it comes from the reserve, and when there is none the node takes back the blocks that were not stored to.
+
+Still open: [stores can use that part of the reserve up](spent-reserve-fails-holes.md).
 
 ## The test
 
-[`mapped-hole-cannot-be-read`](../../tests/bugs/wrong/mapped-hole-cannot-be-read.py) is expected to fail.
+[`mapped-hole-cannot-be-read`](../../tests/bugs/wrong/mapped-hole-cannot-be-read.py) now reads more holes than the reserve has blocks. [`read-holes-keep-their-blocks`](../../tests/bugs/wrong/read-holes-keep-their-blocks.py) checks that they go back.

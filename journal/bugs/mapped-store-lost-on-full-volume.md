@@ -14,14 +14,8 @@ A hole got its blocks only when its page was written back.
 
 ## The fix
 
-While the volume is short of room, a fault through a handle that can be mapped writable gives blocks to its holes first, or fails (`fs::calls::data::holes`).
-It is short with under 1 GiB free for each node, or an eighth of a small volume, or if this node can find no group with room. [A page that came earlier](cached-hole-loses-store.md) still has none.
-
-To do that always would be exact. But FUSE does not say whether a fault is a store, so reading a sparse file would fill it in. That was reasoned about, and not built.
-
-## The cost
-
-A node with such faults reads the other slots' counts twice a second. While the volume is short, each fault on holes costs a commit, and [a read of them takes room or fails](mapped-hole-cannot-be-read.md).
+A fault gives blocks to its holes first, or fails. At first that was done only while the volume was short of room, which left [three](cached-hole-loses-store.md) [more](sudden-fill-loses-store.md) [losses](reader-lets-store-skip-its-room.md).
+Now [every hole is lent a block](../lending-blocks-to-holes.md), and that file has the cost.
 
 ## The test
 

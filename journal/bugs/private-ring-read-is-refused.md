@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**An `IORING_OP_READV` of over 1 MiB into private memory gives `EBUSY` or `EAGAIN`, or ends short,** through an `O_RDWR` handle, if its program also maps a file that is being written back. Use `IORING_OP_READ` or `pread`."
-races = ["private-ring-read-is-refused"]
+status = "fixed"
 +++
 
 # A ring's read into private memory is refused
@@ -26,10 +23,10 @@ An `IORING_OP_READ` whose entry was wiped after its submission was refused in th
 
 By reading, `Intent::fits` lets a list fit only its first piece. So from the second MiB on, `find_destination` in `crates/mount/src/pages/direct_reads.rs` has no candidate, and any writeback of a file that the program maps refuses the read.
 
-## What is left to try
+## The fix
 
-Let a `READV` entry fit every piece within its list's length. A list that is all private then clears the read, as an `IORING_OP_READ` does.
+[A writeback alone no longer refuses a read](ring-read-into-mapping-is-refused.md). Still open: [a mapping whose pages are recalled](ring-read-into-recalled-page-is-refused.md) does.
 
 ## The test
 
-[`private-ring-read-is-refused`](../../tests/bugs/wrong/private-ring-read-is-refused.py) is a race, which has shown it in every run.
+[`private-ring-read-is-refused`](../../tests/bugs/wrong/private-ring-read-is-refused.py).

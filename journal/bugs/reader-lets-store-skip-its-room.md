@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**On a full volume, a store into a hole gives no `SIGBUS` and is dropped, if a reader on that node has brought its page in.** Call `fallocate` first."
-scripts = ["reader-lets-store-skip-its-room"]
+status = "fixed"
 +++
 
 # A reader's page lets a store into a hole go without room
@@ -18,16 +15,14 @@ Unlike [the known remainder](cached-hole-loses-store.md), the volume was full be
 
 ## The cause
 
-`fill` in `crates/mount/src/pages/requests.rs` calls `set_room_aside` only if the asking handle `can_map`. But all handles share the pages, which are handed out as writable, and the mapper's store then sends no request.
+A fill set room aside only if the asking handle could be mapped writable. But all handles share the pages, and the mapper's store then sends no request.
 
-## What is left to try
+## The fix
 
-Set room aside for each fill that is writable. If a reader's finds none, its page must not stay where a mapper can store to it: while room is short and the file can be mapped, open new readers for direct reads, and recall what older ones bring in.
+[Every hole that is handed out writable is lent a block](../lending-blocks-to-holes.md), whoever asked for it.
 
-## What was tried
-
-d8cefd58 set room aside for every fill of a file that can be mapped. The job then got `SIGBUS`, but `cat` got `ENOSPC`, which the simulator's model refuses too. So it was undone.
+d8cefd58 had tried that without the reserve. The job then got `SIGBUS`, but `cat` got `ENOSPC`, so it was undone. That now needs [a reserve that stores have used up](spent-reserve-fails-holes.md).
 
 ## The test
 
-[`reader-lets-store-skip-its-room`](../../tests/bugs/lost/reader-lets-store-skip-its-room.py) is expected to fail.
+[`reader-lets-store-skip-its-room`](../../tests/bugs/lost/reader-lets-store-skip-its-room.py).

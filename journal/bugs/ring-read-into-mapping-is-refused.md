@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**A direct read through an `io_uring` into a shared mapping gives `EAGAIN` or `EBUSY`, or ends short,** if the mapped file has just been written back. Try it again, or use `pread`."
-races = ["ring-read-into-mapping-is-refused"]
+status = "fixed"
 +++
 
 # A ring's read into a mapping is refused
@@ -13,4 +10,12 @@ The retained pages would keep such a store, but other nodes could [see it a seco
 
 A first fix always gave `EAGAIN`. Linux 7.3 repeats such a read by itself, so beside steady writebacks it had not ended after six minutes. The third refusal in a row is now `EBUSY`.
 
-[`ring-read-into-mapping-is-refused`](../../tests/bugs/wrong/ring-read-into-mapping-is-refused.py) shows it.
+## The fix
+
+A writeback alone no longer refuses the read. If each of the file's retained pages still has its lock, and has been neither filled again nor changed, the bytes land in a page that is cached, or that its next user merges first (`pages::direct_reads`).
+
+Still open: [a page that has been recalled](ring-read-into-recalled-page-is-refused.md).
+
+## The test
+
+[`ring-read-into-mapping-is-refused`](../../tests/bugs/wrong/ring-read-into-mapping-is-refused.py), which now also checks the bytes.

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**Just after another node's `fallocate` has nearly filled the volume, stores into holes get no `SIGBUS` and are dropped.** Call `fallocate` first."
-races = ["sudden-fill-loses-store"]
+status = "fixed"
 +++
 
 # A fault just after another node's large `fallocate` sets no room aside
@@ -18,12 +15,12 @@ It breaks P19, and the rule that a fault takes its room at once when under an ei
 
 ## The cause
 
-By reading: the counts of other nodes' usage lag, so `is_short_of_room` in `crates/fs/src/calls/data/holes.rs` falls back on whether this node has a group with room. One free block satisfies that, and nothing uses it up, since the faults take none. In one run `statfs` gave exactly one free block.
+The counts of other nodes' usage lag, so the test for a shortage fell back on whether this node had a group with room. One free block satisfied that, and nothing used it up, since the faults took none.
 
-## What is left to try
+## The fix
 
-Count the volume as short unless the node's own groups have ample room, which must exceed what its writable holes may need.
+That test is gone: [every hole that is handed out writable is lent a block](../lending-blocks-to-holes.md).
 
 ## The test
 
-[`sudden-fill-loses-store`](../../tests/bugs/lost/sudden-fill-loses-store.py) shows it in some runs.
+[`sudden-fill-loses-store`](../../tests/bugs/lost/sudden-fill-loses-store.py).

@@ -9,9 +9,11 @@ def main():
         while True: frame[0] = 1; frame.flush()
     fork(keep_syncing)
     for _ in range(200):
-        ring = Ring()
+        ring, frame[1:] = Ring(), bytes(4095)
         ring.entry[:] = struct.pack("BBHiQQII", READ, 0, 0, plate, 0, ctypes.addressof(ctypes.c_char.from_buffer(frame)), 4096, 0).ljust(64, b"\0")
         ring.submit(); result = ring.result()
         assert result in (4096, -errno.EAGAIN, -errno.EBUSY), result
         if result < 0: return True
+        assert frame[1:] == b"p" * 4095
+    assert open(M[1] + "/frame", "rb").read()[1:] == b"p" * 4095
 run(main)

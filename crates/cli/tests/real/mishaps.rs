@@ -10,6 +10,7 @@ use std::time::Instant;
 
 use glockworks_cli::Wiring;
 use glockworks_runtime::block_on;
+use nix::fcntl::{FallocateFlags, fallocate};
 use nix::mount::{MntFlags, MsFlags, mount, umount2};
 use nix::sys::signal::Signal;
 use nix::sys::statvfs::statvfs;

@@ -34,7 +34,7 @@ use crate::volume::{Step, Transaction};
 pub(super) const MOST_PAGES: u64 = 256;
 pub(super) const MOST_RUNS: usize = 1024;
 /// A node calls its loans in beyond this, or beyond this share of a small volume.
-const MOST_LENT_BYTES: u64 = 1 << 30;
+const MOST_LENT_BYTES: u64 = 16 << 30;
 const LARGEST_SHARE: u64 = 16;
 
 #[derive(Default)]
