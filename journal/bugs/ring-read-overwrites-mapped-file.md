@@ -23,3 +23,6 @@ Only an intent that is certain makes the daemon write to a file. An entry that p
 ## The test
 
 [`ring-read-overwrites-mapped-file`](../../tests/bugs/lost/ring-read-overwrites-mapped-file.py). `a_read_into_a_mapping_is_kept`, among the real tests of transfers, allowed a refusal or a short read only for a ring that forgets its entries. It now allows it for every ring, and the old demand is that open bug's script.
+
+The script's ten turns were on one file. While any other program of the machine had a pin, the node retained them all, and `msync` met [an open bug](suspect-flood-fails-sync.md), in 3 runs of 3 on a crowded machine.
+They are now spread over five files. Release 0.5.0 shows this bug on each.

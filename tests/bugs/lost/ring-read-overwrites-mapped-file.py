@@ -39,8 +39,15 @@ def other_job():
 def main():
     is_reused, is_freed = os.environ.get("WAY") == "reused", os.environ.get("FREED")
     if not is_reused: fork(other_job)
-    save(M[0] + "/plate", b"p" * SIZE); paint = b"n" * SIZE
-    file = os.open(M[0] + "/frame", os.O_CREAT | os.O_RDWR, 0o644); os.ftruncate(file, SIZE)
+    save(M[0] + "/plate", b"p" * SIZE)
+    # Each turn leaves the node 4 MiB to retain while any page of the machine is pinned. Ten on one file would meet the open bug suspect-flood-fails-sync.
+    ends = [wait(fork(lambda: paint_twice(f"/frame-{number}", is_reused, is_freed))) for number in range(5)]
+    assert set(ends) <= {0, 1}, ends
+    return 1 in ends
+
+
+def paint_twice(name, is_reused, is_freed):
+    paint, file = b"n" * SIZE, os.open(M[0] + name, os.O_CREAT | os.O_RDWR, 0o644); os.ftruncate(file, SIZE)
     plate, ring, second = os.open(M[0] + "/plate", os.O_RDONLY | os.O_DIRECT), Reader(), Reader()
     private = mmap.mmap(-1, SIZE, flags=mmap.MAP_PRIVATE)
     frame = mmap.mmap(-1, SIZE, flags=mmap.MAP_PRIVATE) if is_freed else mmap.mmap(file, SIZE)
@@ -48,7 +55,7 @@ def main():
     if is_freed: frame.close(); frame = mmap.mmap(file, SIZE)
     if os.environ.get("CONTROL"): ring.entry[:] = bytes(64)
     segments = ctypes.create_string_buffer(struct.pack("QQ", address(private), SIZE))
-    for turn in range(10):
+    for turn in range(2):
         frame[:] = paint; frame.flush(); os.fsync(file)
         for _ in range(10):
             if is_reused:
@@ -57,7 +64,7 @@ def main():
                 second.send(READ_LIST, plate, ctypes.addressof(segments), 1); got = second.hear()
             assert got in (-errno.EAGAIN, -errno.EBUSY) or got > 0 and private[:got] == b"p" * got, got
         os.fsync(file)
-        with open(M[1] + "/frame", "rb") as seen: wrong = SIZE - seen.read().count(b"n")
+        with open(M[1] + name, "rb") as seen: wrong = SIZE - seen.read().count(b"n")
         if wrong:
             print(f"turn {turn}: {wrong} of the frame's {SIZE} synced bytes have been overwritten, with no error")
             return True
