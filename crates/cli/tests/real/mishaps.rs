@@ -14,6 +14,7 @@ use nix::fcntl::{FallocateFlags, fallocate};
 use nix::mount::{MntFlags, MsFlags, mount, umount2};
 use nix::sys::signal::Signal;
 use nix::sys::statvfs::statvfs;
+use tempfile::TempDir;
 
 use crate::farm::{Farm, eventually, is_running, seconds};
 
@@ -41,29 +42,32 @@ fn free_bytes(farm: &Farm, node: usize) -> u64 {
 
 /// Two nodes, whose store has a disk of its own. Once that is full, stores to a mapping are refused
 /// after their fault, as they never are for a full volume.
-struct SmallHost(Farm);
+struct SmallHost {
+    farm: Farm,
+    disk: TempDir,
+}
 
 impl SmallHost {
     const BYTES: u64 = 1024 * MIB;
 
     fn start() -> Self {
-        let host = Self(Farm::empty());
-        fs::create_dir(host.0.path("store")).unwrap();
+        let host = Self { farm: Farm::empty(), disk: TempDir::with_prefix("host-").unwrap() };
+        std::os::unix::fs::symlink(&host.disk, host.farm.path("store")).unwrap();
         host.mount(MsFlags::empty(), Self::BYTES);
-        host.0.up("--nodes 2 --size 1G").succeeds();
+        host.farm.up("--nodes 2 --size 1G").succeeds();
         host
     }
 
     fn mount(&self, flags: MsFlags, bytes: u64) {
-        let (folder, options) = (self.0.path("store"), format!("size={bytes},mode=700"));
-        mount(Some("tmpfs"), &folder, Some("tmpfs"), flags, Some(&*options)).unwrap();
+        let (folder, options) = (self.disk.path(), format!("size={bytes},mode=700"));
+        mount(Some("tmpfs"), folder, Some("tmpfs"), flags, Some(&*options)).unwrap();
     }
 
     /// Leaves less than the store's slack, and has each node use up its share.
     fn fill(&self) {
         let fillers =
-            [0, 1].map(|node| File::create_new(self.0.on(node, &format!("filler-{node}"))));
-        let disk = statvfs(&self.0.path("store")).unwrap();
+            [0, 1].map(|node| File::create_new(self.farm.on(node, &format!("filler-{node}"))));
+        let disk = statvfs(self.disk.path()).unwrap();
         let used = (disk.blocks() - disk.blocks_free()) * disk.fragment_size();
         self.mount(MsFlags::MS_REMOUNT, used + 4 * MIB);
         for mut filler in fillers.map(Result::unwrap) {
@@ -80,7 +84,7 @@ impl SmallHost {
 
 impl Drop for SmallHost {
     fn drop(&mut self) {
-        umount2(&self.0.path("store"), MntFlags::MNT_DETACH).ok();
+        umount2(self.disk.path(), MntFlags::MNT_DETACH).ok();
     }
 }
 
@@ -111,7 +115,7 @@ fn a_full_volume_loses_nothing_and_still_lets_files_be_deleted() {
 #[test]
 fn a_store_that_a_hot_file_has_no_room_for_fails_the_sync_of_every_handle() {
     let host = SmallHost::start();
-    let farm = &host.0;
+    let farm = &host.farm;
     let [storer, neighbour, other_node] = [0, 0, 1].map(|node| open_frame(farm, node));
     storer.set_len(16 * MIB).unwrap();
     storer.write_all_at(&[1; 4096], 0).unwrap();
@@ -141,7 +145,7 @@ fn a_store_that_a_hot_file_has_no_room_for_fails_the_sync_of_every_handle() {
 #[test]
 fn a_store_that_a_full_volume_refused_is_gone_on_its_own_node_too() {
     let host = SmallHost::start();
-    let farm = &host.0;
+    let farm = &host.farm;
     let frame = open_frame(farm, 0);
     frame.set_len(8192).unwrap();
     let mapping = memmap2::MmapRaw::map_raw(&frame).unwrap();
