@@ -218,6 +218,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A slightly old copy of the store can be believed, and the right disk then refused](bugs/old-copy-displaces-right-disk.md)
 - [A dead mount fails one `syncfs` for each handle](bugs/old-kernels-dead-handle.md)
 - [A page can be missed by its catch](bugs/old-kernels-miss-a-page.md)
+- [A hole that was mapped in an outage of the masters has no room](bugs/outage-leaves-hole-without-room.md)
 - [An old copy of the disk is believed](bugs/recent-copy-of-disk-believed.md)
 - [A large repair of a full volume is refused, or is unsafe to interrupt](bugs/repair-unsafe-to-interrupt.md)
 - [An SMB close deletes the farm's new frame](bugs/smb-close-deletes-new-frame.md)

@@ -37,7 +37,7 @@ Only the first and the last were built.
 COSTS
 
 - Holes that a node has read count as used, in `statfs` and `st_blocks`, until their blocks go back. A crash leaves those that were committed with their file, as `fallocate` would.
-- A fault on a hole needs a group with room, so it can wait in an outage.
+- A fault on a hole needs a group with room, so it can wait for the disk, or 3 s for a master. After that it [goes without](bugs/outage-leaves-hole-without-room.md), if an eighth of the volume is free.
 - A hot file has no loans until the cluster is at level 15.
 - The store's own disk is not asked. If that fills, a store is still [refused at its writeback](../docs/semantics.md#limits-and-damage).
 

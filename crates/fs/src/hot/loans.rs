@@ -9,12 +9,14 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
 use glockworks_cluster::Kind;
 use glockworks_format::extents;
 use glockworks_net::LEVEL_OF_0_6;
+use glockworks_runtime::sleep;
 use rangemap::RangeSet;
 use tokio::sync::RwLock;
 
@@ -22,6 +24,7 @@ use super::{Answer, Hosts, Site, Work, answer};
 use crate::coherence::{ALL_PAGES, InodeState};
 use crate::interface::{Error, InodeId, PAGE_BYTES};
 use crate::node::lock_of;
+use crate::node::usage::Counts;
 use crate::setback::{Attempt, Setback};
 use crate::volume::contents::INLINE_BYTES_MAX;
 use crate::volume::file::{PAGE, pages_of, regular_file};
@@ -36,6 +39,9 @@ pub(super) const MOST_RUNS: usize = 1024;
 /// A node calls its loans in beyond this, or beyond this share of a small volume.
 const MOST_LENT_BYTES: u64 = 16 << 30;
 const LARGEST_SHARE: u64 = 16;
+/// A master that is silent for so long is not just being replaced.
+const OUTAGE: Duration = Duration::from_secs(3);
+const OUTAGE_POLL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(crate) struct Loans {
@@ -149,16 +155,45 @@ impl Hosts {
 
 impl Site<'_> {
     pub(super) async fn lend(&self, pages: &Range<u64>) -> Attempt<Answer> {
+        let outage = async {
+            loop {
+                sleep(OUTAGE_POLL).await;
+                if self.may_do_without_loans().await {
+                    return Ok(Vec::new());
+                }
+            }
+        };
+        let lent = tokio::select! {
+            biased;
+            lent = self.find_blocks(pages) => lent,
+            none = outage => none,
+        };
+        match lent {
+            Err(Setback::Failed(Error::Unavailable(_))) if self.may_do_without_loans().await => {
+                Ok(Answer::Lent(Vec::new()))
+            }
+            lent => lent.map(Answer::Lent),
+        }
+    }
+
+    async fn find_blocks(&self, pages: &Range<u64>) -> Attempt<Vec<Range<u64>>> {
         let lend =
             |room| move |change: &mut Transaction| fill_holes(change, self.inode(), pages, room);
-        let lent = match self.transact(lend(Room::Blocks)).await {
+        match self.transact(lend(Room::Blocks)).await {
             // The kernel follows a window that has failed with the one page that it needs.
             Err(Setback::Failed(Error::NoSpace)) if pages.end - pages.start == 1 => {
                 self.transact(lend(Room::Loans)).await
             }
             lent => lent,
-        };
-        lent.map(Answer::Lent)
+        }
+    }
+
+    /// With no master there is no new group. A fault that failed for that would end its program, whereas
+    /// a writeback can wait. That is worth the risk only while an eighth of the volume is free.
+    async fn may_do_without_loans(&self) -> bool {
+        self.node.member.silences().master >= OUTAGE
+            && (self.node.usage_given(&Counts::new(), |_| Ok((0, 0))).await)
+                .is_ok_and(|usage| usage.free_bytes > usage.total_bytes / 8)
     }
 
     pub(super) async fn take_back(&self, runs: &[Range<u64>]) -> Attempt<Answer> {

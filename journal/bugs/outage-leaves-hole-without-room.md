@@ -1,0 +1,17 @@
++++
+status = "open"
+class = "lost-data"
+issue = "**A store into a hole is dropped if its page came in while a master was away for over 3 s, and the volume then filled.** The next sync through each open handle gives `ENOSPC`. Call `fallocate` first."
+races = ["outage-leaves-hole-without-room"]
++++
+
+# A hole that was mapped in an outage of the masters has no room
+
+It is what [lending blocks to holes](../lending-blocks-to-holes.md) has left, and the simulator found the choice behind it.
+
+A node that has used up its groups can take no other without a master. The first version failed the fault then, so an outage ended every job that was filling a sparse file.
+`stores_to_a_hole_outlast_a_group_lock_that_is_refused_at_once` demands that they go on, as they did in release 0.5.0. So the page comes with no block, provided that an eighth of the volume is free.
+
+It is left to try to lend those pages their blocks, or to recall them, once the masters are back.
+
+[`outage-leaves-hole-without-room`](../../tests/bugs/lost/outage-leaves-hole-without-room.py) shows it.
