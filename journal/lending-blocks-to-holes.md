@@ -34,7 +34,7 @@ Only the first and the last were built.
 
 ## The cost
 
-COSTS
+- Each fault on holes costs a transaction. On a hot file it costs a call to the host and a commit, and so does a page lock that leaves with a loan.
 
 - Holes that a node has read count as used, in `statfs` and `st_blocks`, until their blocks go back. A crash leaves those that were committed with their file, as `fallocate` would.
 - A fault on a hole needs a group with room, so it can wait for the disk, or 3 s for a master. After that it [goes without](bugs/outage-leaves-hole-without-room.md), if an eighth of the volume is free.
