@@ -29,8 +29,8 @@ use crate::hot::sizes::Sizes;
 use crate::hot::{Demotions, Hosts};
 use crate::interface::{
     AttributeChanges, Attributes, Cacheable, Entry, Error, Expected, ExtendedAttributeMode,
-    InodeId, Kept, Listed, Loss, LossCounts, NewInode, Opened, Operations, RenameMode, Renamed,
-    Result, Seek, SizeHold, SpaceChange, Unlinked, UpperCache, Usage, WriteAt,
+    InodeId, Kept, Listed, Loss, LossCounts, LossTally, NewInode, Opened, Operations, RenameMode,
+    Renamed, Result, Seek, SizeHold, SpaceChange, Unlinked, UpperCache, Usage, WriteAt,
 };
 use crate::node::backing::fit_journal_to_backing;
 use crate::node::{Node, lock_of, patient};
@@ -143,6 +143,7 @@ impl Filesystem {
         housekeeping.spawn(Rc::<Node>::clone(&node).keep_spare_group());
         housekeeping.spawn(Rc::<Locks>::clone(&node).let_go_of_the_unused());
         housekeeping.spawn(Rc::<Sizes>::clone(&node).review_sizes_after_recoveries());
+        housekeeping.spawn(Rc::<Hosts>::clone(&node).recall_unrecorded_pages());
         housekeeping.spawn(Rc::clone(&reaper).reap_own_slot());
         housekeeping.spawn(Rc::clone(&reaper).reap_vacant_slots());
         housekeeping.spawn(Rc::clone(&reaper).sweep_when_room_is_low());
@@ -277,6 +278,10 @@ impl Operations for Filesystem {
 
     fn is_snapshot(&self) -> bool {
         self.node().settings.snapshot_time.is_some()
+    }
+
+    fn incarnation(&self) -> Incarnation {
+        self.node().member.incarnation()
     }
 
     fn volume_id(&self) -> u64 {
@@ -534,11 +539,23 @@ impl Operations for Filesystem {
         self.node().take_losses()
     }
 
-    async fn count_losses(&self, file: InodeId) -> Result<LossCounts> {
+    async fn count_losses(&self, file: InodeId) -> Result<LossTally> {
         call!(self.node.count_losses(file))
     }
 
-    fn losses_at_hand(&self, file: InodeId) -> Option<LossCounts> {
+    async fn note_losses_told(&self, file: InodeId, told: LossCounts) -> Result<()> {
+        call!(self.node.note_losses_told(file, told))
+    }
+
+    async fn expect_stores(&self, file: InodeId) -> Result<()> {
+        call!(self.node.expect_stores(file))
+    }
+
+    fn expect_no_stores(&self, file: InodeId) {
+        self.node().expect_no_stores(file);
+    }
+
+    fn losses_at_hand(&self, file: InodeId) -> Option<LossTally> {
         self.node().losses_at_hand(file)
     }
 
