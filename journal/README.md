@@ -71,6 +71,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [A record of losses](a-record-of-losses.md): how one node's sync learns what another has lost
 - [A shrink and its last block](a-shrink-and-its-last-block.md)
 - [Keeping a large file's pages when its lock leaves](keeping-a-large-files-pages.md)
+- [Lending blocks to holes](lending-blocks-to-holes.md)
 - [Names in a hot directory: two journals, exactly once](names-in-a-hot-directory.md)
 - [A rename in doubt](renames-in-doubt.md)
 - [Scans in stretches](scans-in-stretches.md)
@@ -212,7 +213,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Damage that a SAN does not report is believed](bugs/silent-damage-is-believed.md)
 - [A store to a pinned page of a mapping is lost, though `msync` returns 0](bugs/unseen-pin-loses-store.md)
 - [A workstation's append overwrites the farm's line](bugs/workstations-append-overwrites-line.md)
-- [A hole that was mapped while there was room has none set aside](bugs/cached-hole-loses-store.md)
 - [A SAN device that has gone back by a moment is believed](bugs/device-goes-back-unnoticed.md)
 - [A read-only remount that bypasses the helper hides a loss from `syncfs`](bugs/direct-remount-hides-loss.md)
 - [A repair of one very large tree on a full volume is refused, or is unsafe to interrupt](bugs/huge-tree-repair-is-unsafe.md)
@@ -220,7 +220,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A lone writer's loss is told only on its own machine](bugs/lone-writer-hides-loss.md)
 - [A dead mount fails one `syncfs` for each handle](bugs/old-kernels-dead-handle.md)
 - [A page can be missed by its catch](bugs/old-kernels-miss-a-page.md)
-- [A reader's page lets a store into a hole go without room](bugs/reader-lets-store-skip-its-room.md)
+- [A hole that was mapped in an outage of the masters has no room](bugs/outage-leaves-hole-without-room.md)
 - [A replica of the disk that lags by a moment is believed after a crash of everything](bugs/recent-replica-of-disk-believed.md)
 - [An `msync` of a job's own pages hides another node's loss in them](bugs/shared-page-hides-loss.md)
 - [An SMB close deletes the farm's new frame](bugs/smb-close-deletes-new-frame.md)
@@ -229,7 +229,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A rename by SMB replaces a file that the farm has just made](bugs/smb-rename-replaces-new-file.md)
 - [A second open by SMB gets the file that the farm has replaced](bugs/smb-second-open-gets-old-file.md)
 - [The block store misses a sector that goes back with its checksum](bugs/store-misses-paired-rot.md)
-- [A fault just after another node's large `fallocate` sets no room aside](bugs/sudden-fill-loses-store.md)
 - [A workstation's append brings an old page back](bugs/workstations-append-brings-old-page-back.md)
 
 **Two holders of one lock**
@@ -359,7 +358,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [An unused `O_RDWR` handle keeps a file from being cached on two nodes](bugs/idle-writer-empties-readers-caches.md)
 - [`link` can give `ENOENT` if its node stalls for a second](bugs/link-count-still-too-low.md)
 - [A lost lock kills processes that never worked under it](bugs/lost-lock-kills-bystanders.md)
-- [On a full volume a mapped hole cannot be read](bugs/mapped-hole-cannot-be-read.md)
 - [A former holder is killed with a lock's holders, after all of its node's processes were](bugs/massacre-kills-former-holders.md)
 - [A directory's move gives `ESTALE` beside a cut](bugs/move-beside-cut-gives-estale.md)
 - [A mount by NFS 4.2 is refused](bugs/nfs-4-2-is-refused.md)
@@ -368,9 +366,8 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [In the simulator, a `close` on an old kernel once gave `EIO`](bugs/old-mounts-close-gives-eio.md)
 - [A store to a pinned page is refused beside another node's write](bugs/overwritten-late-store-gives-eio.md)
 - [A directory's file handle can give `ESTALE` if its node pauses while another renames it](bugs/pause-makes-directorys-handle-stale.md)
-- [A ring's read into private memory is refused](bugs/private-ring-read-is-refused.md)
 - [A punch gives `EBUSY` or `EOPNOTSUPP`, and a slow punch or shrink fails a fault or the next sync](bugs/punch-beside-faults-gives-ebusy.md)
-- [A punch interrupts a mapper's wait](bugs/punch-interrupts-mappers-wait.md)
+- [A punch interrupts a mapper's timed wait](bugs/punch-interrupts-timed-wait.md)
 - [A punch is said to have wiped stores that nobody made](bugs/punch-raises-false-alarm.md)
 - [`msync` has given `EIO` in races with no fault](bugs/races-fail-msync.md)
 - [After a rack is lost, calls on the survivors can fail](bugs/rack-loss-fails-calls.md)
@@ -380,13 +377,14 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A healthy node's rename, create or `stat` gives `ESTALE`](bugs/rename-behind-fencing-gives-estale.md)
 - [Retained pages get a job killed in its cgroup](bugs/retained-pages-kill-job.md)
 - [A rename is refused for two files that were never there together](bugs/returning-name-gives-eexist.md)
-- [A ring's read into a mapping is refused](bugs/ring-read-into-mapping-is-refused.md)
+- [A ring's read into a page that was recalled is refused](bugs/ring-read-into-recalled-page-is-refused.md)
 - [A rotten sector cannot be written again by itself](bugs/rotten-sector-cannot-be-rewritten.md)
 - [A lock gives `ENOLCK` if its `struct flock` is in secret memory](bugs/secret-range-gives-enolck.md)
 - [A 32-bit program's `mkdir` gives `ESTALE`](bugs/short-pointers-mkdir-gives-estale.md)
 - [A slot that rots while its node has it](bugs/slot-rots-under-its-node.md)
 - [Symbolic links cannot be used by SMB](bugs/smb-links-are-refused.md)
 - [A name in another case is not found by SMB](bugs/smb-other-case-is-refused.md)
+- [Once mappings have used the reserve, a hole cannot be read](bugs/spent-reserve-fails-holes.md)
 - [SQLite's WAL mode is refused to a second node](bugs/sqlite-wal-is-refused.md)
 - [A program's store to a mapping breaks its own write lease](bugs/store-breaks-own-lease.md)
 - [A mapper was killed though its last store survived](bugs/surviving-stores-kill-mapper.md)
@@ -421,6 +419,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A busy file's calls failed for a thread that was waiting elsewhere](bugs/busy-node-fails-returning-thread.md)
 - [The lease queued behind the node's own data](bugs/busy-store-link-fences-writers.md)
 - [Recalls queued behind waits that a user controlled](bugs/busy-threads-fence-node.md)
+- [A hole that was mapped while there was room has none set aside](bugs/cached-hole-loses-store.md)
 - [A cached read seemed to wait out an outage](bugs/cached-read-waits-out-outage.md)
 - [A node that loses Ceph holds the others up for 18 s](bugs/ceph-cut-node-holds-others-18-s.md)
 - [A large `fallocate` overruns a Ceph pool's quota](bugs/ceph-fallocate-overruns-quota.md)
@@ -625,6 +624,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [One user's lock on an inherited descriptor stopped all users' jobs](bugs/lost-lock-stops-launchers-jobs.md)
 - [A lock's new holder was taken for the old one](bugs/lost-lock-stops-new-holder.md)
 - [Somebody with a range of user numbers could deny everybody record locks](bugs/many-user-numbers-deny-locks.md)
+- [On a full volume a mapped hole cannot be read](bugs/mapped-hole-cannot-be-read.md)
 - [A mapped dynamic loader gave writers `ETXTBSY`](bugs/mapped-loader-gives-etxtbsy.md)
 - [On a full volume, stores into a mapping's holes were dropped with no `SIGBUS`](bugs/mapped-store-lost-on-full-volume.md)
 - [A mapper whose stores were durable got `SIGBUS` for a lost `touch`](bugs/mapper-broken-by-lost-touch.md)
@@ -687,11 +687,13 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A program that polled a lock file freed a daemon that had lost the lock](bugs/polled-lock-frees-daemon.md)
 - [A ring that also polls loses a pinned store](bugs/polling-ring-loses-pinned-store.md)
 - [After a power cut, machines that are still booting can be switched off](bugs/power-cut-is-forgotten.md)
+- [A ring's read into private memory is refused](bugs/private-ring-read-is-refused.md)
 - [A user could lock a folder of `/proc`, and the daemon waited for it](bugs/proc-read-stops-daemon.md)
 - [A short page that lowered the kernel's size unseen](bugs/punch-beside-shrink.md)
 - [A punch that starts or ends within a page can wipe a store that another thread makes during the call](bugs/punch-edge-is-not-atomic.md)
 - [A punch made plain reads give `EIO`](bugs/punch-fails-plain-readers.md)
 - [A writeback that waited for a punch through a whole outage](bugs/punch-holds-up-writeback.md)
+- [A punch interrupts a mapper's wait](bugs/punch-interrupts-mappers-wait.md)
 - [A replay that put an old page over another node's](bugs/punch-replayed-over-others.md)
 - [A punch beside a truncate showed zeros past the end](bugs/punch-shows-zeros-past-the-end.md)
 - [A punch that failed after it had returned 0](bugs/punch-undone-by-outage.md)
@@ -706,6 +708,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A user who could only read made other users' calls give `EIO`](bugs/reader-fails-others-calls.md)
 - [A reader is taken for a holder, and killed](bugs/reader-is-taken-for-holder.md)
 - [A reader had another node's mapping emptied every 2 s](bugs/reader-keeps-emptying-mapping.md)
+- [A reader's page lets a store into a hole go without room](bugs/reader-lets-store-skip-its-room.md)
 - [A starved thread held up appends though it was in no read](bugs/reader-outside-a-read-holds-up-appends.md)
 - [A file's readers passed its host lock round for ever, and were fenced](bugs/readers-pass-host-lock-round.md)
 - [An old copy of the disk is believed](bugs/recent-copy-of-disk-believed.md)
@@ -746,6 +749,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [An `RWF_APPEND` write landed in a hole at an old end](bugs/ring-append-lands-in-hole.md)
 - [An append of over 256 segments through an `io_uring` was torn](bugs/ring-append-of-segments-is-torn.md)
 - [A holder whose ring has the file outlives its lock](bugs/ring-holder-outlives-lock.md)
+- [A ring's read into a mapping is refused](bugs/ring-read-into-mapping-is-refused.md)
 - [A ring's read overwrote a mapped file](bugs/ring-read-overwrites-mapped-file.md)
 - [A write through an `io_uring` gave `EAGAIN` at an old end](bugs/ring-write-gives-eagain.md): a write through an `io_uring` gave `EAGAIN` at an old end, and so did racing appends
 - [One rotten sector fails reads of its sound neighbours](bugs/rot-fails-sound-neighbours.md)
@@ -816,6 +820,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A user who blocked its own list of mappings stopped all of another user's changes](bugs/stuck-maps-stop-others-writes.md)
 - [A rename gave `EINVAL` while its kernel could not follow another node's move](bugs/stuck-move-gives-einval.md)
 - [`sendfile` stopped at an old end while a frozen daemon's purge was stuck](bugs/stuck-purge-leaves-old-ends.md)
+- [A fault just after another node's large `fallocate` sets no room aside](bugs/sudden-fill-loses-store.md)
 - [One bad bit in the superblock lost the volume](bugs/superblock-has-no-copy.md)
 - [A node that lost its supervisor in a short outage was killed](bugs/supervisor-dies-in-short-outage.md)
 - [Unsynced stores to a mapping were lost with a supervisor](bugs/supervisor-dies-with-kept-stores.md)
