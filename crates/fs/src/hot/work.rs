@@ -116,8 +116,10 @@ pub(crate) enum Work {
     Declare(Statement),
     /// From level 15.
     CountLosses,
-    /// Gives blocks to the holes among these pages. From level 15.
-    SetAside(Range<u64>),
+    /// Gives [blocks](super::loans) to the holes among these pages. From level 15.
+    Lend(Range<u64>),
+    /// Makes holes again of those that are still unwritten. From level 15.
+    Repay(Vec<Range<u64>>),
 }
 
 impl Work {
@@ -187,6 +189,8 @@ pub(crate) enum Answer {
     Written(Vec<Attempt<()>>, Option<u64>),
     Granted(Grant),
     Losses(LossTally),
+    /// The runs of pages that were holes.
+    Lent(Vec<Range<u64>>),
 }
 
 impl Answer {
