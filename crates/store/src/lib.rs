@@ -8,12 +8,14 @@ mod access;
 mod buffer;
 mod burst;
 mod connection;
+mod copiers;
 mod error;
 mod export;
 mod hold;
 mod host;
 mod loops;
 mod negotiation;
+mod provenance;
 mod reserve;
 #[cfg(test)]
 mod tape;

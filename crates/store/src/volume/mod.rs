@@ -39,6 +39,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use glockworks_disk::Headroom;
 use glockworks_disk::extents::{Content, Extent, split};
+use glockworks_disk::hearsay::RunEnds;
 use glockworks_disk::nbd::{Refusal, Witness};
 use parking_lot::Mutex;
 use tokio::sync::{RwLock, RwLockWriteGuard, Semaphore};
@@ -59,7 +60,7 @@ use super::host::{Workers, blocking};
 use super::reserve::{MayBeLackOfSpace, Need, Reserve, Space};
 use super::waits::Waits;
 
-const LOG_FILE: &str = "log";
+pub const LOG_FILE: &str = "log";
 /// Transfers this long are taken to be parts of a stream.
 pub const STREAMING_BYTES: usize = 256 << 10;
 /// The log's writes queue behind these at the device, so allow only enough to keep it busy.
@@ -166,6 +167,8 @@ impl Volume {
         let position = end.next_multiple_of(ALIGNMENT as u64);
         let start = Cursor { run_id: manifest.witness(position).run_id, position };
         reserve.cover(Need::Vital, || ring.save_checkpoint(start)).at(&log_path)?;
+        // Now, so that no commit has to lengthen an earlier release's file.
+        reserve.cover(Need::Vital, || ring.save_receipt(start)).at(&log_path)?;
         recovery::withdraw_consent(directory)?;
         Ok(Self {
             size_bytes: AtomicU64::new(manifest.size_bytes),
@@ -215,6 +218,8 @@ impl Volume {
     fn checkpoint(&self, hurry: bool) -> io::Result<bool> {
         let position = self.regions.limit_checkpoint(self.log.durable());
         if position <= self.log.checkpoint() {
+            // A snapshot of an idle disk shares the reserve too.
+            self.reserve.refill();
             return Ok(false);
         }
         let applied = self.sectors.apply(&self.pending.until(position), hurry, |_| false);
@@ -358,6 +363,10 @@ impl Volume {
 
     pub fn witness(&self) -> Witness {
         self.manifest.witness(self.log.durable())
+    }
+
+    pub fn run_ends(&self) -> RunEnds {
+        self.manifest.run_ends()
     }
 
     pub fn account_for(&self, seen: Witness) -> Result<(), Refusal> {
