@@ -21,7 +21,7 @@ use crate::Settings;
 use crate::access::{Credentials, ListKind, Permissions, Protection, Rights};
 use crate::calls::Calls;
 use crate::calls::attributes::Audience;
-use crate::calls::data::Data;
+use crate::calls::data::{Aim, Data};
 use crate::calls::names::Names;
 use crate::calls::reaper::Reaper;
 use crate::coherence::{InodeState, Locks};
@@ -29,8 +29,8 @@ use crate::hot::sizes::Sizes;
 use crate::hot::{Demotions, Hosts};
 use crate::interface::{
     AttributeChanges, Attributes, Cacheable, Entry, Error, Expected, ExtendedAttributeMode,
-    InodeId, Kept, Listed, Loss, LossCounts, NewInode, Opened, Operations, RenameMode, Renamed,
-    Result, Seek, SizeHold, SpaceChange, Unlinked, UpperCache, Usage, WriteAt,
+    InodeId, Kept, Listed, Loss, LossCounts, LossTally, NewInode, Opened, Operations, RenameMode,
+    Renamed, Result, Seek, SizeHold, SpaceChange, Unlinked, UpperCache, Usage, WriteAt,
 };
 use crate::node::backing::fit_journal_to_backing;
 use crate::node::{Node, lock_of, patient};
@@ -143,6 +143,7 @@ impl Filesystem {
         housekeeping.spawn(Rc::<Node>::clone(&node).keep_spare_group());
         housekeeping.spawn(Rc::<Locks>::clone(&node).let_go_of_the_unused());
         housekeeping.spawn(Rc::<Sizes>::clone(&node).review_sizes_after_recoveries());
+        housekeeping.spawn(Rc::<Hosts>::clone(&node).recall_unrecorded_pages());
         housekeeping.spawn(Rc::clone(&reaper).reap_own_slot());
         housekeeping.spawn(Rc::clone(&reaper).reap_vacant_slots());
         housekeeping.spawn(Rc::clone(&reaper).sweep_when_room_is_low());
@@ -277,6 +278,10 @@ impl Operations for Filesystem {
 
     fn is_snapshot(&self) -> bool {
         self.node().settings.snapshot_time.is_some()
+    }
+
+    fn incarnation(&self) -> Incarnation {
+        self.node().member.incarnation()
     }
 
     fn volume_id(&self) -> u64 {
@@ -497,11 +502,12 @@ impl Operations for Filesystem {
     }
 
     async fn fill(&self, inode: InodeId, pages: Range<u64>, writable: bool) -> Result<Bytes> {
-        call!(self.data.fill(inode, pages.clone(), writable))
+        let aim = if writable { Aim::Change } else { Aim::Read };
+        call!(self.data.fill(inode, pages.clone(), aim))
     }
 
-    async fn set_room_aside(&self, inode: InodeId, pages: Range<u64>) -> Result<()> {
-        call!(self.data.set_room_aside(inode, pages.clone()))
+    async fn fill_for_stores(&self, inode: InodeId, pages: Range<u64>) -> Result<Bytes> {
+        call!(self.data.fill(inode, pages.clone(), Aim::Store))
     }
 
     async fn write_back(&self, inode: InodeId, offset: u64, data: Bytes) -> Result<()> {
@@ -533,11 +539,23 @@ impl Operations for Filesystem {
         self.node().take_losses()
     }
 
-    async fn count_losses(&self, file: InodeId) -> Result<LossCounts> {
+    async fn count_losses(&self, file: InodeId) -> Result<LossTally> {
         call!(self.node.count_losses(file))
     }
 
-    fn losses_at_hand(&self, file: InodeId) -> Option<LossCounts> {
+    async fn note_losses_told(&self, file: InodeId, told: LossCounts) -> Result<()> {
+        call!(self.node.note_losses_told(file, told))
+    }
+
+    async fn expect_stores(&self, file: InodeId) -> Result<()> {
+        call!(self.node.expect_stores(file))
+    }
+
+    fn expect_no_stores(&self, file: InodeId) {
+        self.node().expect_no_stores(file);
+    }
+
+    fn losses_at_hand(&self, file: InodeId) -> Option<LossTally> {
         self.node().losses_at_hand(file)
     }
 

@@ -195,9 +195,9 @@ impl<F: Operations> Session<F> {
         watch: SizeWatch,
     ) -> Outcome<OpenOut> {
         let access = Access::of(flags);
-        let is_nfs_server =
-            access != Access::Read && self.cache.callers.is_nfs_server(call.thread());
-        let opener = Opener { is_nfs_server, account: call.account(), thread: call.thread() };
+        let is_file_server =
+            access != Access::Read && self.cache.callers.is_file_server(call.thread());
+        let opener = Opener { is_file_server, account: call.account(), thread: call.thread() };
         let handle =
             self.handles.borrow_mut().add(inode, flags, opener, Box::new(watch.hand_over()));
         self.handles.borrow_mut().note_earlier_losses(handle, file.losses);
@@ -209,6 +209,8 @@ impl<F: Operations> Session<F> {
         if access == Access::Both {
             let recalled = in_time(self.cache.expect_mapping(inode, call.thread())).await;
             recalled.inspect_err(|_| self.drop_handle(handle))?;
+            let expected = self.expect_stores_to_cached_pages(inode).await;
+            expected.inspect_err(|_| self.drop_handle(handle))?;
         }
         // Pages that it brought in would serve the broken handle's mappings too.
         let has_broken = self.handles.borrow().has_broken_reader(inode);
