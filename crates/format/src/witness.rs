@@ -17,7 +17,7 @@ use glockworks_disk::{Disk, DiskError};
 
 use crate::block::view_mut;
 use crate::inode::LIFE_SHIFT;
-use crate::{BLOCK_BYTES, BlockKind, Damage, Geometry, Header, Inode, Place, seal};
+use crate::{BLOCK_BYTES, BlockKind, Damage, FileType, Geometry, Header, Inode, Place, seal};
 
 impl Geometry {
     /// The witness of the block at `place`, if that is a group's header.
@@ -53,7 +53,9 @@ impl Geometry {
         sector: &[u8],
     ) -> Result<Result<(), Damage>, DiskError> {
         let inode = Inode::view(sector);
-        let Some(witness) = self.inode_witness_place(inode.id()).filter(|_| is_alive(inode)) else {
+        let claims_blocks =
+            is_alive(inode) && inode.file_type() == Some(FileType::Regular) && inode.blocks > 0;
+        let Some(witness) = self.inode_witness_place(inode.id()).filter(|_| claims_blocks) else {
             return Ok(Ok(()));
         };
         let testimony = disk.read_sealed(witness.address, self.sector_bytes()).await?;
