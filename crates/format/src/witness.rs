@@ -29,21 +29,13 @@ impl Geometry {
         })
     }
 
-    fn inode_witness_place(&self, id: u64) -> Option<Place> {
-        self.group_of_inode(id)?;
+    /// The witness of a verified `inode`, if that is a file which has not been deleted.
+    fn inode_witness_place(&self, inode: &Inode) -> Option<Place> {
+        let is_file = inode.file_type() == Some(FileType::Regular) && !inode.has_flag(Inode::DYING);
+        self.group_of_inode(inode.id()).filter(|_| is_file)?;
         let distance = (self.inodes_per_group() + 1) * self.sector_bytes() as u64;
-        Some(Place {
-            address: self.inode_address(id) + distance,
-            kind: BlockKind::InodeWitness,
-            owner: id,
-        })
-    }
-
-    /// Whether the inode is known to have been written in place.
-    pub async fn was_inode_placed(&self, disk: &dyn Disk, id: u64) -> Result<bool, DiskError> {
-        let Some(witness) = self.inode_witness_place(id) else { return Ok(false) };
-        let testimony = disk.read_sealed(witness.address, self.sector_bytes()).await?;
-        Ok(self.verify(&testimony, witness).is_ok())
+        let address = self.inode_address(inode.id()) + distance;
+        Some(Place { address, kind: BlockKind::InodeWitness, owner: inode.id() })
     }
 
     /// Checks that the verified `sector` of an inode claims no blocks which it has since given up.
@@ -53,9 +45,7 @@ impl Geometry {
         sector: &[u8],
     ) -> Result<Result<(), Damage>, DiskError> {
         let inode = Inode::view(sector);
-        let claims_blocks =
-            is_alive(inode) && inode.file_type() == Some(FileType::Regular) && inode.blocks > 0;
-        let Some(witness) = self.inode_witness_place(inode.id()).filter(|_| claims_blocks) else {
+        let Some(witness) = self.inode_witness_place(inode).filter(|_| inode.blocks > 0) else {
             return Ok(Ok(()));
         };
         let testimony = disk.read_sealed(witness.address, self.sector_bytes()).await?;
@@ -72,10 +62,10 @@ impl Geometry {
         let group = self.group_at(address)?;
         let (witness, block) = if self.inode_table(group).contains(&address) {
             let block = bytes.get(..self.sector_bytes())?;
-            let inode = Some(Inode::view(block)).filter(|it| is_alive(it))?;
+            let inode = Some(Inode::view(block)).filter(|it| it.has_flag(Inode::HAS_SHRUNK))?;
             self.verify(block, Place { address, kind: BlockKind::Inode, owner: inode.id() })
                 .ok()?;
-            (self.inode_witness_place(inode.id())?, block)
+            (self.inode_witness_place(inode)?, block)
         } else {
             let place = Some(self.group_place(group)).filter(|place| place.address == address)?;
             let block = bytes.get(..BLOCK_BYTES as usize)?;
@@ -95,10 +85,6 @@ impl Geometry {
     pub fn witnessed_version(&self, sector: &[u8], witness: Place) -> u64 {
         self.verify(sector, witness).map_or(0, |()| Header::view(sector).version.get())
     }
-}
-
-fn is_alive(inode: &Inode) -> bool {
-    inode.file_type().is_some() && !inode.has_flag(Inode::DYING)
 }
 
 impl Place {

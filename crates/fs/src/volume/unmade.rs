@@ -15,10 +15,7 @@ impl Storage {
     pub(super) async fn was_never_made(&self, sector: &[u8], damage: Damage) -> Result<bool> {
         let inode = damage.place.owner;
         let Some(group) = self.geometry.group_of_inode(inode) else { return Ok(false) };
-        if !damage.is_unwritten()
-            || starts_with_damage(sector)
-            || self.geometry.was_inode_placed(&*self.disk, inode).await?
-        {
+        if !damage.is_unwritten() || starts_with_damage(sector) {
             return Ok(false);
         }
         let is_free = match self.peek(self.geometry.group_place(group)).await? {
