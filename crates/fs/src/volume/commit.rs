@@ -130,7 +130,7 @@ impl<'a> Committer<'a> {
         let forgetting = self.plan_settling(&mut placing, &mut record);
         let number = storage.cache.borrow().gathering();
         // In a fuller ring, whole blocks would hasten placements, and each of those bring another.
-        let spare = self.ring.capacity_bytes();
+        let spare = (self.ring.capacity_bytes() / 16 * 3).saturating_sub(self.ring.used_bytes());
         let changes = storage.cache.borrow_mut().seal(&mut record, &placing, spare as usize);
         let data_bytes = storage.buffer.borrow().gathered_bytes();
         let is_stream = std::mem::take(&mut storage.buffer.borrow_mut().has_stream);
