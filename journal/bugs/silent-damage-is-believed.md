@@ -19,8 +19,19 @@ File data has no checksums, and an old copy of a sector has a good one. Only a r
 
 ## What was tried
 
-Witnesses were built for those two cases, in which damage to one file would show or destroy another's data. Nothing has been built for the rest, which needs a disk that breaks its own promises.
-A fix is left to try: a checksum for each block of data, and a witness for every inode. Data is overwritten in place, so it would have to go through the journal or be copied on write to stay in step with its checksum. That is a new format.
+Witnesses were built for those two cases, in which damage to one file would show or destroy another's data. The rest needs a disk that breaks its own promises.
+
+**A witness for every inode was built in two forms, and both were reverted** (cf1de366). It needs no new format, since each inode has a sector for one already.
+
+| Trial | The script | The simulator's 234 stories and 13 tests of files |
+|---|---|---|
+| 89611a9f: written with every live inode, and read at every load | The old inode gives `EIO`. The changed data is still believed | Two failed. Beside a slightly delayed node, 55 of 274 calls were slow, where under a sixth may be. And a repair was refused, since an inode that it made was older than its witness |
+| bb1ef3dd: written likewise, but read only for a file with blocks, or a sector that holds no inode | Not run. By reading, its small file's old inode is believed again | All passed |
+
+The second is worth finishing, and would also end [a wiped inode that looks deleted](wiped-young-inode-looks-deleted.md). It doubles the writes of inodes in place, and two things were left undone.
+A new inode's witness takes room on a thin disk, which nothing counts. And if a power cut lets a witness land without its inode, a repair that must discard that journal frees the file, which today befalls only one that has shrunk.
+
+Nothing was built for data, which needs a checksum for each block. Data is overwritten in place, so it would have to go through the journal or be copied on write to stay in step with its checksum. That is a new format.
 
 The block store [keeps checksums of its own](../checksums-in-the-store.md), so there both cases [give `EIO`](store-serves-rot.md).
 

@@ -24,6 +24,9 @@ The format had such entries already, for new blocks. Zeros take no room, and a b
 
 By reckoning, doing it always would be dear. At 45,000 creates a second, a directory's 3,000 leaves would fill the ring, which has them put in place sooner, until each create wrote a whole leaf three times: 540 MB/s.
 
+It was then tried (9687b0cf, reverted by 82e0cb87). The busy script passed, and so did the simulator's 234 stories. For 150,000 creates in one directory the store wrote 2,566 MiB and not 1,060, in one run each.
+Both took 110 s, on the quick build and busy cores, so that says nothing of speed. It was reverted because no test of real load had been run with it, and not because it failed. It would leave the record for which a full ring was emptied.
+
 ## What is left
 
 A block that was first changed in a fuller ring is still read. So is one in the record for which a full ring was emptied.

@@ -15,9 +15,14 @@ It is what is left of [a rotten inode that looked deleted](rotten-inode-looks-de
 
 Only the bitmap tells a wiped inode from a sector that was never used. It is read without its lock, and its copy in place can be 30 s old.
 
+## What was tried
+
+If each inode's witness is written with it, that shows that the inode was made, whatever the bitmap says. With 89611a9f the script gave `EIO`, in its one run.
+That and a cheaper form were [reverted, with work left to do](silent-damage-is-believed.md#what-was-tried).
+
 ## What is left to try
 
-Have the group's holder write the bitmap in place before a free bit is believed. The reader cannot simply take that lock, since it may hold another group's.
+Finish that. Or have the group's holder write the bitmap in place before a free bit is believed. The reader cannot simply take that lock, since it may hold another group's.
 
 ## The test
 
