@@ -345,7 +345,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A dead node's clean pages fail another node's sync](bugs/dead-mapper-fails-others-sync.md)
 - [On a dead mount, a file handle gives `ESTALE` though its file has a name](bugs/dead-mount-makes-handle-stale.md)
 - [An open file description's lock is misreported](bugs/description-lock-is-misreported.md)
-- [A new mount's sync fails while the detached node is still at work](bugs/detached-node-fails-new-sync.md)
 - [A healthy node's move once gave `EIO` after 2.7 s, beside a cut link](bugs/early-eio-beside-cut.md)
 - [A call gives `EIO` before its 25 s](bugs/early-eio-in-outage.md)
 - [A damaged group map, or an outage of reads, can give a false `ENOSPC`](bugs/false-enospc-beside-damage.md)
@@ -466,6 +465,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`FIONREAD` misses what other nodes have written since its own node died or was fenced](bugs/dead-mount-gives-old-fionread.md)
 - [A zeroing that ran out of time was left half done](bugs/deadline-leaves-punch-half-done.md)
 - [An open file description's lock gave `EDEADLK`](bugs/description-lock-gives-edeadlk.md)
+- [A new mount's sync failed while the detached node was still at work](bugs/detached-node-fails-new-sync.md)
 - [A long append through an `io_uring` was torn if its file had `O_DIRECT`](bugs/direct-ring-append-is-torn.md)
 - [After a repair had discarded a journal, a file held another user's bytes](bugs/discarded-journal-shows-other-file.md)
 - [A burst of discards stalled the block store, leases included](bugs/discards-stall-leases.md)

@@ -1,8 +1,8 @@
 +++
 status = "open"
 class = "false-errors"
-issue = "**If a node dies with a writable page of a file, that file's writable mappers are killed on every node on which it is locked**, as LMDB's users are, even if nothing was stored. Run them again."
-no_test_yet = "`lmdb-loses-synced-commits` allows the kill. A test would have the dead node only read, and demand that the idler lives."
+issue = "**If a node dies with a writable page of a file, that file's writable mappers are killed on every node on which it is locked**, as LMDB's users are, even if nothing was stored. A node gives up the pages of a small locked file within 4 s of their last use. Run them again."
+races = ["crash-kills-other-nodes-mappers"]
 +++
 
 # One node's crash kills a locked file's mappers on healthy nodes
@@ -17,6 +17,13 @@ A job that begins after the crash [can be killed too](late-locker-is-killed-for-
 
 A store sends no request, so nobody knows whether the dead node's page was dirty, and a mapper cannot be told in any other way.
 
-## What is left to try
+## What was tried
 
-Nothing is known for a page that was stored to. A clean page could be recalled once it has been idle, which would make the needless kills rarer.
+Every 2 s, a node now gives up its writable pages of each locked file that another node may have open, if they are at most 256 (`mount::pages::settling`). It leaves the record within 2 s more.
+So only the death of a node that has used the file in its last 4 s kills anybody, where the last user's did however long it had rested. That costs a busy program one more fault and two commits in 2 s.
+
+For such a recent page [nothing is known](dead-mapper-fails-others-sync.md#what-was-tried).
+
+## The test
+
+[`crash-kills-other-nodes-mappers`](../../tests/bugs/wrong/crash-kills-other-nodes-mappers.py) is a race, since the page can be given up just before the crash. [`idle-mapper-kills-others`](../../tests/bugs/wrong/idle-mapper-kills-others.py) has the case that is cured.

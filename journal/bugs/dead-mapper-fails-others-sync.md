@@ -17,7 +17,13 @@ A store sends no request, so nobody can know whether a dead node's writable page
 
 ## What was tried
 
-A node withdraws at each sync, as its lock leaves, and every 2 s, unless it still has writable pages. A sync of a hot file takes those away.
+A node withdraws at each sync, as its lock leaves, and every 2 s, unless it still has writable pages. A sync of a hot file takes those away, and so does [a rest, if the file is locked](crash-kills-other-nodes-mappers.md).
+It also withdraws as the file's last mapper closes it. Since [later openers are told](later-opener-misses-loss.md), the alarm can reach the first of those who writes nothing.
+
+No cure is possible for a machine that loses power. Two runs that differ only in one store to a cached page send the same messages and write the same disk, and one of them has a loss.
+
+After a daemon's crash its supervisor does see which pages come down dirty. It could tell the node that fences, and the view could carry the list. That was not built.
+It would have to account for pinned pages, and for writebacks that the daemon had read, or it would hide true losses.
 
 ## The test
 

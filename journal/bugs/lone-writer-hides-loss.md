@@ -10,7 +10,7 @@ races = ["lone-writer-hides-loss"]
 ## How it shows
 
 It is what [the fix for later openers](later-opener-misses-loss.md) has left. One node writes to a file and crashes. Another then opens it, and its `fsync` gives 0, as on one machine after a reboot.
-By reading, a handle on a fenced node is in the same place for the moment between that node's rejoining and its reopening of the file, and after a new era.
+By reading, a handle on a fenced node is in the same place for the moment between that node's rejoining and its reopening of the file, and after a new era. So are stores to a lone file whose entry found no room on a full volume.
 
 ## The cause
 

@@ -21,7 +21,7 @@ A deletion needs it once the list of deleted files has outgrown its slot's inode
 ## The fix
 
 A write's entry may not use the reserve. If it finds no room, the write is committed before its answer instead. A record that goes takes its block with it, if the tree then fits in the inode.
-An entry for stores, and a loss, may still use the reserve, since neither has another way.
+A loss may still use the reserve, and so may an entry for stores to a file that another node may have open. A lone mapper that finds no room goes without one, [as a lone writer does](lone-writer-hides-loss.md).
 
 ## The cost
 

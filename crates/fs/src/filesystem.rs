@@ -35,6 +35,7 @@ use crate::interface::{
 use crate::node::backing::fit_journal_to_backing;
 use crate::node::{Node, lock_of, patient};
 use crate::peers::Peers;
+use crate::peers::messages::Message;
 use crate::serving::start_serving;
 use crate::volume::{Committer, Owner, PatientDisk};
 
@@ -544,6 +545,15 @@ impl Operations for Filesystem {
 
     async fn note_losses_told(&self, file: InodeId, told: LossCounts) -> Result<()> {
         call!(self.node.note_losses_told(file, told))
+    }
+
+    fn may_be_open_elsewhere(&self, file: InodeId) -> bool {
+        self.node().inodes.get(file).is_some_and(|it| self.node().may_be_open_elsewhere(&it))
+    }
+
+    async fn is_answered_by(&self, other: Incarnation) -> bool {
+        let root = self.root();
+        self.node().tell::<bool>(other, root, Message::ReportStores(root)).await.is_some()
     }
 
     async fn expect_stores(&self, file: InodeId) -> Result<()> {

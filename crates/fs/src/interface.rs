@@ -753,6 +753,16 @@ pub trait Operations: 'static {
         Ok(())
     }
 
+    /// For a file whose lock is here.
+    fn may_be_open_elsewhere(&self, _file: InodeId) -> bool {
+        false
+    }
+
+    /// Whether `other` answers, and so has kept its locks until now. It has no deadline.
+    async fn is_answered_by(&self, _other: Incarnation) -> bool {
+        false
+    }
+
     /// Call before writable pages that are still cached can be mapped again.
     async fn expect_stores(&self, _file: InodeId) -> Result<()> {
         Ok(())

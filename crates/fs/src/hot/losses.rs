@@ -58,8 +58,9 @@ impl Hosts {
     }
 
     /// A node that is fenced loses its watches, but not its handles.
-    fn may_be_open_elsewhere(&self, state: &InodeState) -> bool {
-        !self.member.watchers(lock_of(Kind::Inode, state.id)).is_empty()
+    pub(crate) fn may_be_open_elsewhere(&self, state: &InodeState) -> bool {
+        state.is_deferred()
+            || !self.member.watchers(lock_of(Kind::Inode, state.id)).is_empty()
             || !state.only_here.get() && self.member.view().has_absentees()
     }
 
@@ -81,7 +82,7 @@ impl Hosts {
     pub(crate) async fn expect_stores(self: &Rc<Self>, inode: InodeId) -> Attempt<()> {
         let held = self.lock(inode, Mode::Shared).await?;
         match held.mode() {
-            Mode::Exclusive | Mode::Deferred => self.expose(&held, Unsaved::Stores).await,
+            Mode::Exclusive | Mode::Deferred => self.expose_stores(&held).await,
             Mode::Shared | Mode::Unlocked => Ok(()),
         }
     }
@@ -112,6 +113,14 @@ impl Hosts {
             let mapped = self.inodes.all().into_iter().filter(|it| self.upper.may_store(it.id));
             stream::iter(Vec::from_iter(mapped)).for_each_concurrent(RECALLS_AT_ONCE, recall).await;
             let _fenced = self.storage.commit_all().await;
+        }
+    }
+
+    /// Call before a writable page is handed out. A lone file stays readable on a full volume.
+    pub(crate) async fn expose_stores(self: &Rc<Self>, state: &InodeState) -> Attempt<()> {
+        match self.expose(state, Unsaved::Stores).await {
+            Err(Setback::Failed(Error::NoSpace)) if !self.may_be_open_elsewhere(state) => Ok(()),
+            entered => entered,
         }
     }
 
@@ -234,8 +243,13 @@ impl Hosts {
         if state.is_deferred() {
             self.ask_for_counts(state, exposure, Work::Declare(statement)).await?;
         } else {
-            self.transact(|change| enter(change, inode, (own, statement), Reader::Holder(own)))
-                .await?;
+            // Any other entry can be done without, and must not use up the room that deletions need.
+            let is_needed = unsaved == Unsaved::Stores && self.may_be_open_elsewhere(state);
+            let enter = |change: &mut Transaction| {
+                change.may_use_reserve = is_needed;
+                enter(change, inode, (own, statement), Reader::Holder(own))
+            };
+            self.transact(enter).await?;
             self.storage.commit(Owner::Inode(inode)).await?;
         }
         self.refusals.note_recorded(inode, unrecorded);
@@ -343,6 +357,7 @@ impl Site<'_> {
         }
         let lives = |it| self.node.member.is_member(it);
         self.transact(|change| {
+            change.may_use_reserve = true;
             enter(change, self.inode(), (self.caller, statement), Reader::Host(&lives))
         })
         .await

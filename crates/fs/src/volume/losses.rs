@@ -116,9 +116,8 @@ pub(crate) fn enter(
     if unsaved != Unsaved::Nothing {
         record.exposed.push(Exposed { incarnation, stores: unsaved == Unsaved::Stores });
     }
-    // A full volume is where losses are likeliest. But a write can do without an entry, by waiting
-    // for its commit, and must not use up the room that deletions need.
-    change.may_use_reserve = unsaved != Unsaved::Writes || loss.is_some();
+    // A full volume is where losses are likeliest.
+    change.may_use_reserve |= unsaved == Unsaved::Nothing || loss.is_some();
     losses::put(change, change.tree(inode), &record)?;
     Ok(tally)
 }

@@ -10,15 +10,19 @@
 //!
 //! Beside it lies the list of the inodes that are [`AtRisk`], for `fsync`. No change is accepted
 //! while either cannot be written, and no daemon mounts that cannot read or replace them.
+//!
+//! A daemon that has only been detached goes on working. Its *voucher* names its incarnation until it
+//! first knows of a loss, so that the next can find out whether all that it lists has been saved.
 
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Read, Seek, Write};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
+use glockworks_cluster::Incarnation;
 use glockworks_fs::interface::InodeId;
 use rustc_hash::FxHashMap;
 
@@ -29,7 +33,7 @@ pub const FOLDER: &str = "/run/glockworks";
 const EXPOSED: u64 = 0;
 const SAFE: u64 = 1;
 /// A mount point's files, in the order in which they are replaced.
-const KINDS: [&str; 3] = ["authors", "inodes", "mark"];
+const KINDS: [&str; 4] = ["voucher", "authors", "inodes", "mark"];
 
 /// An inode may be changed for as long as this lives.
 pub type Change = Rc<()>;
@@ -37,6 +41,7 @@ pub type Change = Rc<()>;
 #[derive(Default)]
 pub struct Exposure {
     mark: Option<File>,
+    voucher: Option<File>,
     is_safe: bool,
     is_refusing: bool,
     /// While every loss that is known here has been inherited from it.
@@ -59,12 +64,24 @@ pub struct Legacy {
 struct Predecessor {
     lists: [File; 2],
     mark: File,
+    /// Release 0.5.0 leaves none.
+    voucher: Option<File>,
+    inodes: Vec<InodeId>,
+    is_acquitted: bool,
 }
 
 impl Predecessor {
-    fn at(mount_point: &Path) -> Option<Self> {
-        let [authors, inodes, mark] = KINDS.map(|kind| File::open(path_of(mount_point, kind)).ok());
-        Some(Self { lists: [authors?, inodes?], mark: mark? })
+    fn at(mount_point: &Path, inodes: &[InodeId]) -> Option<Self> {
+        let open = |kind| File::open(path_of(mount_point, kind)).ok();
+        let [voucher, authors, listed, mark] = KINDS.map(open);
+        let (lists, inodes) = ([authors?, listed?], inodes.to_vec());
+        Some(Self { lists, mark: mark?, voucher, inodes, is_acquitted: false })
+    }
+
+    fn vouches_for(&self) -> Option<Incarnation> {
+        let mut number = [0; 8];
+        self.voucher.as_ref()?.read_exact_at(&mut number, 0).ok()?;
+        Some(Incarnation(u64::from_le_bytes(number)))
     }
 
     fn has_lost_nothing(&self) -> bool {
@@ -164,12 +181,12 @@ impl Legacy {
         let mark = path_of(mount_point, "mark");
         let may_have_lost_changes = (has_dead_mount || mark.try_exists()?) && is_exposed(&mark);
         let inodes = InodeSlots::read(&path_of(mount_point, "inodes"))?;
-        let inodes = inodes.into_iter().map(|[inode]| InodeId(inode)).collect();
+        let inodes = Vec::from_iter(inodes.into_iter().map(|[inode]| InodeId(inode)));
         let authors = (AuthorSlots::read(&path_of(mount_point, "authors"))?.into_iter())
             .map(|[inode, thread]| (InodeId(inode), thread as u32))
             .filter(|&(_, thread)| procfs::read_about_thread(thread, "comm") != Err(Unseen::Ended));
-        let predecessor =
-            Predecessor::at(mount_point).filter(|_| may_have_lost_changes && !has_dead_mount);
+        let predecessor = Predecessor::at(mount_point, &inodes)
+            .filter(|_| may_have_lost_changes && !has_dead_mount);
         Ok(Self { may_have_lost_changes, inodes, authors: authors.collect(), predecessor })
     }
 }
@@ -184,7 +201,7 @@ impl Exposure {
     ) -> io::Result<()> {
         let make = |kind| create_afresh(&path_of(mount_point, kind));
         let _is_absent = fs::remove_file(mark_of(connection));
-        self.mark = Some(make("mark.new")?);
+        (self.mark, self.voucher) = (Some(make("mark.new")?), Some(make("voucher.new")?));
         fs::hard_link(path_of(mount_point, "mark.new"), mark_of(connection))?;
         (self.is_safe, self.at_risk) = (false, Rc::clone(at_risk));
         at_risk.keep_in(make("inodes.new")?, make("authors.new")?)
@@ -193,6 +210,7 @@ impl Exposure {
     /// Call once the mark shows the `legacy`, which must outlast this daemon too.
     pub fn replace_the_last(&mut self, mount_point: &Path, legacy: Legacy) -> io::Result<()> {
         self.predecessor = legacy.predecessor;
+        self.voucher.take_if(|_| legacy.may_have_lost_changes);
         legacy.inodes.iter().try_for_each(|&inode| self.at_risk.add(inode).map(drop))?;
         legacy.authors.iter().try_for_each(|&(inode, thread)| self.at_risk.owe(inode, thread))?;
         KINDS.into_iter().try_for_each(|kind| {
@@ -202,7 +220,27 @@ impl Exposure {
 
     /// True once, if all the losses so far were inherited, and have turned out to be none.
     pub fn take_acquittal(&mut self) -> bool {
-        self.predecessor.take_if(|it| it.has_lost_nothing()).is_some()
+        self.predecessor.take_if(|it| it.is_acquitted || it.has_lost_nothing()).is_some()
+    }
+
+    /// For this daemon's first incarnation.
+    pub fn vouch_for(&self, own: Incarnation) {
+        let _or_it_stays_empty =
+            self.voucher.as_ref().map(|it| it.write_all_at(&own.0.to_le_bytes(), 0));
+    }
+
+    /// A predecessor that knows of no loss, with the inodes that it had listed.
+    pub fn hopeful_predecessor(&self) -> Option<(Incarnation, Vec<InodeId>)> {
+        let predecessor = self.predecessor.as_ref()?;
+        Some((predecessor.vouches_for()?, predecessor.inodes.clone()))
+    }
+
+    /// Call once those inodes are durable, with whether it was still a member then.
+    pub fn judge_predecessor(&mut self, has_lived: bool) {
+        if let Some(predecessor) = &mut self.predecessor {
+            predecessor.is_acquitted |= has_lived && predecessor.vouches_for().is_some();
+            predecessor.voucher = None;
+        }
     }
 
     /// Call just before [`Self::begin_change`]. It fails if a crash could hide the change's loss.
@@ -225,8 +263,9 @@ impl Exposure {
     /// No sync will report the loss of the `forgotten` inode any more.
     pub fn note_loss(&mut self, inode: InodeId, forgotten: Option<InodeId>) {
         self.predecessor = None;
+        let emptied = self.voucher.take().map_or(Ok(()), |it| it.set_len(0));
         // Both were written when the lost change was admitted, so this seldom writes anything.
-        if let Err(error) = self.set_safe(false).and(self.at_risk.note_loss(inode)) {
+        if let Err(error) = self.set_safe(false).and(self.at_risk.note_loss(inode)).and(emptied) {
             tracing::error!(%error, "cannot list a loss in {FOLDER}; make room there");
         }
         forgotten.into_iter().for_each(|inode| self.at_risk.note_told(inode, None));

@@ -36,7 +36,7 @@ fn may_pass(failure: &Failure) -> bool {
 impl<F: Operations> OpenFiles<F> {
     /// Tries each handle once before it returns.
     pub async fn reopen_files(self: &Rc<Self>) {
-        self.handles.borrow_mut().incarnations.insert(self.filesystem.incarnation());
+        self.handles.borrow_mut().note_incarnation(self.filesystem.incarnation());
         let survivors = self.handles.borrow_mut().survivors();
         let (_, left) = self.reopen_each(&survivors).await;
         survivors.iter().for_each(|&(handle, _)| self.claim_in_background(handle));

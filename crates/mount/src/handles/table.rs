@@ -76,7 +76,7 @@ pub struct Handles {
     /// The intact handles of an earlier incarnation that are not yet open in this one.
     to_reopen: FxHashSet<u64>,
     /// This daemon's own, of which `losses` has all that they lost.
-    pub incarnations: FxHashSet<Incarnation>,
+    incarnations: FxHashSet<Incarnation>,
     pub losses: Losses,
     pub exposure: Exposure,
     pub locked: LockedFiles,
@@ -552,6 +552,13 @@ impl Handles {
         news.contains(&true).then_some(*known_losses)
     }
 
+    pub fn note_incarnation(&mut self, own: Incarnation) {
+        if self.incarnations.is_empty() {
+            self.exposure.vouch_for(own);
+        }
+        self.incarnations.insert(own);
+    }
+
     /// The record can only suppose that a fenced node has lost something, whereas that node knows.
     pub fn pass_over_own_deaths(&mut self, inode: InodeId, tally: LossTally) {
         let Some(file) = self.files.get_mut(&inode) else { return };
@@ -598,6 +605,10 @@ impl Handles {
     /// `None` unless the file is both locked and mapped here. See [`super::mappers`].
     pub fn storers_outlived(&self, inode: InodeId) -> Option<u32> {
         Some(self.locked_and_mapped(inode)?.storers_outlived)
+    }
+
+    pub fn locked_and_mapped_files(&self) -> Vec<InodeId> {
+        self.files.keys().copied().filter(|&it| self.locked_and_mapped(it).is_some()).collect()
     }
 
     pub fn locked_mappers_killed_at(&self, inode: InodeId) -> Option<Instant> {

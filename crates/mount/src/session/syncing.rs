@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use futures::future::join_all;
 use glockworks_fs::interface::{Error, InodeId, Loss, LossCounts, Operations, PAGE_BYTES};
 use nix::errno::Errno;
 use rangemap::RangeSet;
@@ -16,6 +17,8 @@ use crate::machine::{Lane, Worker};
 use crate::pages::WHOLE_FILE;
 use crate::session::Session;
 
+const SAVED_AT_ONCE: usize = 64;
+
 /// An outsider stands for itself.
 async fn process_of(worker: &dyn Worker, thread: u32) -> Option<u32> {
     match worker.read_about_thread(thread, "status").await {
@@ -28,6 +31,7 @@ impl<F: Operations> Session<F> {
     pub(crate) async fn sync(self: &Rc<Self>, call: &mut Call) -> Outcome {
         let handle = call.request.take()?;
         self.check_handle(handle).await?;
+        self.try_to_acquit_predecessor().await;
         let is_of_a_file = call.request.header.opcode == opcode::FSYNC;
         if is_of_a_file {
             Box::pin(self.filesystem.gather_stores(call.inode)).await?;
@@ -107,10 +111,36 @@ impl<F: Operations> Session<F> {
     }
 
     pub(crate) async fn commit_everything(&self) -> Outcome<Result<(), Error>> {
+        self.try_to_acquit_predecessor().await;
         self.settle_all_stores().await?;
         let synced = self.filesystem.sync_all().await;
         self.collect_losses();
         Ok(synced)
+    }
+
+    /// Whatever the last mount here had listed counts as lost. But if that was only detached, its node
+    /// can be made to save it all.
+    async fn try_to_acquit_predecessor(&self) {
+        let hopeful = self.handles.borrow().exposure.hopeful_predecessor();
+        let Some((node, inodes)) = hopeful else { return };
+        let is_saved = async |inode| {
+            self.filesystem.gather_stores(inode).await?;
+            self.filesystem.sync(inode).await?;
+            self.filesystem.count_losses(inode).await.map(|it| it.told == it.counts)
+        };
+        let trial = async {
+            for some in inodes.chunks(SAVED_AT_ONCE) {
+                for outcome in join_all(some.iter().copied().map(&is_saved)).await {
+                    if outcome != Err(Error::Stale) && !outcome? {
+                        return Ok(false);
+                    }
+                }
+            }
+            Outcome::Ok(in_time(self.filesystem.is_answered_by(node)).await?)
+        };
+        if let Ok(has_lived) = Box::pin(trial).await {
+            self.handles.borrow_mut().exposure.judge_predecessor(has_lived);
+        }
     }
 
     async fn make_all_durable(&self, call: &mut Call) -> Outcome {

@@ -14,7 +14,6 @@ use crate::interface::{Error, InodeId, PAGE_BYTES};
 use crate::node::patient;
 use crate::setback::Attempt;
 use crate::volume::file::{Layout, PAGE};
-use crate::volume::losses::Unsaved;
 
 /// Mapped stores make a file hot as soon as another node uses it. Otherwise each reader would have
 /// the whole mapping dropped, and would take away the lock that a late store needs to be written.
@@ -56,7 +55,7 @@ impl Data {
         };
         // Before the pages are locked, since a neighbour may be waiting for them.
         if writable {
-            self.expose(&held, Unsaved::Stores).await?;
+            self.expose_stores(&held).await?;
         }
         let taker = deferred.pages.taker(&*self.member, inode, (mode, Purpose::Fill));
         let (guesses, count) = (&deferred.guesses, pages.end - pages.start);
@@ -114,7 +113,7 @@ impl Data {
         foreseen: Option<Layout>,
     ) -> Attempt<Bytes> {
         if mode == Mode::Exclusive {
-            self.expose(state, Unsaved::Stores).await?;
+            self.expose_stores(state).await?;
             self.prepare_to_change(state, pages.clone()).await?;
         }
         let (offset, length) = (pages.start * PAGE_BYTES, (pages.end - pages.start) * PAGE_BYTES);
