@@ -249,8 +249,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A store to a pinned page reaches the file late](bugs/late-store-is-merged-late.md)
 - [After `msync`, inotify reports an open, a read and a close that no program made](bugs/mapping-gives-false-close-event.md)
 - [A cached write shows early](bugs/old-kernels-write-shows-early.md)
-- [A dead mount's locks move while a program reads it through an overlay](bugs/overlay-reader-is-not-seen.md)
-- [The proof on one machine can miss a reader](bugs/proof-misses-a-reader.md)
 - [The file position is wrong after appends that race](bugs/racing-append-position-is-wrong.md)
 - [A write through an `io_uring` that races a growth is in doubt](bugs/racing-ring-write-is-in-doubt.md)
 - [A tool that reconnects across a whole mount makes a damaged copy](bugs/reconnecting-copy-is-damaged.md)
@@ -258,6 +256,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A hot directory in a snapshot can have times from before its last change](bugs/snapshot-has-old-directory-times.md)
 - [`FIONREAD` is old on the dead mount of a machine that was spared](bugs/spared-machine-gives-old-fionread.md)
 - [A reader that the daemon does not know sees zeros in place of an append](bugs/unknown-reader-sees-zeros.md)
+- [A dead mount's locks move while a ring that `/proc` does not show holds a file](bugs/unlisted-ring-is-not-seen.md)
 - [A new inode that the disk wipes can look deleted](bugs/wiped-young-inode-looks-deleted.md)
 - [A cached read shows zeros past the end](bugs/zeros-past-the-end.md)
 
@@ -268,9 +267,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A starved program keeps real-time priority](bugs/loan-outlives-undertaker.md)
 - [A starved program's `sched_setscheduler` gives `EPERM`, and its child can shed niceness](bugs/loan-refuses-scheduler-calls.md)
 - [Debian 12's own NFS-Ganesha lets a barred user read](bugs/old-ganesha-ignores-lists.md)
-- [A process that has just started accepts a revoked certificate](bugs/restarted-master-admits-revoked-node.md)
 - [A revoked machine can still write a SAN or Ceph](bugs/revoked-node-keeps-disk.md)
-- [Whoever can read or flood the sentry's datagrams can hasten or delay a fencing](bugs/sentry-secret-in-clear.md)
 - [A server's key cannot be revoked without stopping the farm](bugs/server-key-cannot-be-revoked.md)
 - [A starved reader slows a log's appends on all nodes](bugs/starved-reader-holds-up-appends.md)
 - [A user holds up a directory on all nodes, 3 s at a time](bugs/starved-second-pass-holds-directory.md)
@@ -288,7 +285,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Calls have taken up to 35 s while some node could not be fenced](bugs/excused-waits-over-30-s.md)
 - [One failure has cost other nodes 12.6 s, and 22.5 s on a SAN](bugs/failure-costs-over-ten-seconds.md)
 - [A machine on Linux 6.1 once hung after its mounts were forced off](bugs/guest-does-not-end.md)
-- [After `umount -l`, or once etcd has lost its data, sound machines can be switched off](bugs/healthy-machine-loses-power.md)
 - [Programs cannot be killed](bugs/killed-node-leaves-unkillable-programs.md)
 - [A large `fallocate` outlasts 30 s, and holds up its node's writes to the file](bugs/large-fallocate-outlasts-deadline.md)
 - [A late backup of etcd gets every node fenced, and the disk refused](bugs/late-etcd-backup-stops-farm.md)
@@ -297,8 +293,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A call outlasts 30 s](bugs/long-queue-outlasts-deadline.md)
 - [Many nodes that mount on a full store can use up a small reserve](bugs/many-late-nodes-eat-reserve.md)
 - [Without `CAP_SYS_RESOURCE`, a node can stall when memory is short](bugs/memory-shortage-stalls-node.md)
-- [A crashed daemon keeps its locks if its fencing starts a second late](bugs/missed-farewell-keeps-locks.md)
-- [`up` never mounts again after its container is replaced](bugs/new-container-waits-for-proof.md)
 - [An overloaded machine can collapse](bugs/nice-farm-collapses.md)
 - [Three races stalled on old kernels](bugs/old-kernels-stalled-races.md)
 - [A node with many open files grows past its memory budget](bugs/open-files-outgrow-memory-budget.md)
@@ -323,7 +317,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Others get `EIO` while a node with one stuck recall is excused](bugs/stuck-holder-is-excused.md)
 - [Some tests fail now and then on a busy machine](bugs/suite-fails-now-and-then.md)
 - [On a detached or read-only mount point, `syncfs` and a truncate can wait for each other until `EIO`](bugs/syncfs-deadlocks-truncate.md)
-- [A machine is switched off after a clean unmount](bugs/unmounted-machine-loses-power.md)
+- [A new era switches off a machine that had unmounted](bugs/unmounted-machine-is-off-in-new-era.md)
 - [A block that the disk cannot read stops a replay](bugs/unreadable-block-stops-replay.md)
 - [A wait of 10.9 s, 270 broken connections, an abort of the store and a soak that did not end were each seen once](bugs/untraced-failures.md)
 - [A writable mapping is dropped whole](bugs/writable-mapping-is-dropped-whole.md)
@@ -533,6 +527,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`grow` wipes live files if both superblocks have gone back and the group map is damaged](bugs/grow-still-wipes-live-groups.md)
 - [`grow` wiped live groups if both superblocks had gone back](bugs/grow-wipes-live-groups.md)
 - [A device that returns after a growth is taken for another](bugs/grown-device-is-never-reopened.md)
+- [After `umount -l`, or once etcd has lost its data, sound machines can be switched off](bugs/healthy-machine-loses-power.md)
 - [Writeback waited behind reads that the daemon held](bugs/held-writeback-may-wait.md)
 - [`stat` or `SEEK_END` gives 2^62](bugs/hidden-end-is-seen.md)
 - [An append under `RLIMIT_FSIZE` gets `SIGXFSZ`](bugs/hidden-end-kills-appender.md)
@@ -612,12 +607,14 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A mapper whose stores were durable got `SIGBUS` for a lost `touch`](bugs/mapper-broken-by-lost-touch.md)
 - [A master that cannot reach etcd can keep a dead node from being fenced](bugs/master-without-etcd-vetoes-fencing.md)
 - [Another member's message could abort a node](bugs/members-message-aborts-node.md)
+- [A crashed daemon keeps its locks if its fencing starts a second late](bugs/missed-farewell-keeps-locks.md)
 - [A mistyped fence agent passed in silence](bugs/mistyped-fence-agent-stops-farm.md)
 - [`mkdir` of a name that existed gave `ESTALE`](bugs/mkdir-gives-estale.md)
 - [An `mmap` that deadlocked with a write](bugs/mmap-beside-write-deadlocks.md)
 - [A node mounted another farm's disk](bugs/mount-of-other-farms-disk.md)
 - [A directory's file handle can give `ESTALE` while another node renames it](bugs/moving-directorys-handle-is-stale.md)
 - [After a crash a neighbour's `fsync` took the one error, and the author's gave 0](bugs/neighbour-uses-up-crash-error.md)
+- [`up` never mounts again after its container is replaced](bugs/new-container-waits-for-proof.md)
 - [Once etcd has lost its data, a frozen machine that is not listed keeps its power, and reads old data](bugs/new-era-spares-unclean-machine.md)
 - [Once etcd has lost its data, a machine's second mount vouches for a first that reads old data](bugs/new-era-trusts-second-mount.md)
 - [A new mount kills the holders of locks that were never lost](bugs/new-mount-kills-live-holders.md)
@@ -654,6 +651,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A node failed its calls for a thread that was waiting on another node's mount](bugs/other-mounts-caller-fails-calls.md)
 - [In an outage of over 25 s, a file handle gives `ESTALE` though its file has a name](bugs/outage-makes-handle-stale.md)
 - [The daemon guessed for callers that it could not see](bugs/outsiders-are-refused.md)
+- [A dead mount's locks move while a program reads it through an overlay](bugs/overlay-reader-is-not-seen.md)
 - [Through a container's overlay, a file whose mode was changed on that node gives `EACCES`](bugs/overlay-refuses-changed-file.md)
 - [A `syncfs` waited for a punch that could be waiting for it](bugs/own-calls-wait-for-syncfs.md)
 - [A node whose flushes alone stalled was never fenced](bugs/own-flushes-stall.md)
@@ -666,6 +664,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A ring that also polls loses a pinned store](bugs/polling-ring-loses-pinned-store.md)
 - [After a power cut, machines that are still booting can be switched off](bugs/power-cut-is-forgotten.md)
 - [A user could lock a folder of `/proc`, and the daemon waited for it](bugs/proc-read-stops-daemon.md)
+- [The proof on one machine can miss a reader](bugs/proof-misses-a-reader.md)
 - [A short page that lowered the kernel's size unseen](bugs/punch-beside-shrink.md)
 - [A punch that starts or ends within a page can wipe a store that another thread makes during the call](bugs/punch-edge-is-not-atomic.md)
 - [A punch made plain reads give `EIO`](bugs/punch-fails-plain-readers.md)
@@ -708,6 +707,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A SAN's reservation ended when its holder was retired](bugs/reservation-ends-with-its-holder.md)
 - [A second restart forgot a loss that nobody had been told of](bugs/restart-forgets-untold-loss.md)
 - [After a daemon's restart, only the process that took a lost lock is stopped](bugs/restart-spares-holders-helpers.md)
+- [A process that has just started accepts a revoked certificate](bugs/restarted-master-admits-revoked-node.md)
 - [A program that had lost its lock with its daemon spoiled the next holder's data](bugs/restarted-mount-forgets-lost-locks.md)
 - [The search for starved threads spent its rests in a busy loop](bugs/resting-reliever-spins.md)
 - [A name gave `ENOENT` after another node had put it back](bugs/restored-name-gives-enoent.md)
@@ -735,6 +735,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Searches of the machine's threads waited for the table of mounts](bugs/searches-wait-for-mount-table.md)
 - [A second mount spared a machine the fence agent](bugs/second-mount-spares-fence-agent.md)
 - [The job of a script that locks itself goes on beside the lock's next holder](bugs/self-locking-script-outlives-lock.md)
+- [Whoever can read or flood the sentry's datagrams can hasten or delay a fencing](bugs/sentry-secret-in-clear.md)
 - [A node that must shed very many locks after a master's death is fenced](bugs/shedding-after-a-masters-death-fences-node.md)
 - [A call outlasted 30 s in a long queue of short waits](bugs/short-waits-make-long-queue.md)
 - [A slow data connection, a slow path and a slightly slow master were all kept](bugs/slow-data-connection-is-kept.md)
@@ -822,6 +823,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [An unmount left a few blocks waiting to be freed](bugs/unmount-leaves-blocks-pending.md)
 - [After an unmount while etcd is away, `rmdir` and `chown` give `EIO` on other nodes](bugs/unmount-without-etcd-fails-rmdir.md)
 - [A reader's unmount while etcd is away freezes a shared log](bugs/unmount-without-etcd-freezes-log.md)
+- [A machine is switched off after a clean unmount](bugs/unmounted-machine-loses-power.md)
 - [A program whose file was out of reach runs new bytes before it is killed](bugs/unreachable-program-runs-new-bytes.md)
 - [A block that the disk cannot read stopped `fsck` and `grow` with no advice](bugs/unreadable-block-stops-repair.md)
 - [With one unreadable group header, a full volume stalled a mapped file](bugs/unreadable-header-stalls-full-volume.md)

@@ -98,7 +98,7 @@ It found [a false proof](bugs/abort-during-purge-counts-as-proof.md), [a power c
 Under a load of writes, no machine lost its power for a restart of the store after 1 or 12 s, a pause of it, a master's death or pause, a crash of one daemon or of all, a daemon killed with its supervisor, or a pause of 3.5 s.
 A pause of 7 s did cost it, as decided. Nine aborts during a recall of 32 MiB left nothing stale, and eight successors that were killed while they started cost no power.
 
-After `umount -l` and a new mount, the machine counts as having leftovers until its next boot, even when the old node has left cleanly. So it loses its power in the next new era. That errs on the safe side, and was left.
+After `umount -l` and a new mount, the machine counted as having leftovers until its next boot, even when the old node had left cleanly. That [has been fixed](bugs/healthy-machine-loses-power.md).
 
 The wrapped mock agents run the same commands as before, and `a_machine_that_joins_again_with_proof_needs_no_agent` with its two new siblings is stricter than the test that it replaced.
 The simulator's excuse for a leaving node was too wide: it began when the node was asked, though a paused node has emptied nothing. It now begins when the node heeds that, as in the product. Another reader found that stricter, since it excuses only a part of what it did.

@@ -51,4 +51,4 @@ For a new era on a farm with an agent, refusing every unlisted machine would hav
 ## What is left
 
 A machine that keeps its power still answers [`FIONREAD` and `getcwd`](bugs/spared-machine-gives-old-fionread.md) from memory, and a fenced node [still hides its ends](bugs/fenced-node-shows-false-size.md).
-The search for readers does not see a descriptor that is on its way through a socket. A new era on one machine does not see a mount that has a `/run` of its own.
+The search for readers does not see [a ring that has no descriptor and no mapping](bugs/unlisted-ring-is-not-seen.md).

@@ -27,7 +27,7 @@ A node that has been booted, and finds its own machine's earlier member still in
 The conclusion can only cost time. It is wrong if one machine reboots before it has been fenced, as while etcd has no quorum, and another then dies within three minutes.
 The simulator found that at once, in 12 of 191 seeds, where the second machine was up but had no proof. So the wait also ends when a node of that name joins, with proof or without.
 
-A farm that has also lost etcd's data knows no earlier members, and still gives its machines 15 s.
+A farm that has also lost etcd's data knows no earlier members, and [goes by its sweeper's own boot](healthy-machine-loses-power.md).
 
 ## The test
 

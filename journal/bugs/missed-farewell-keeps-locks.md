@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**With no fence agent, a crashed daemon keeps its locks if etcd stalls for a second just then,** though its supervisor has emptied the cache. Mount again on that machine, as the `glockworks-mount@` service does by itself."
-scripts = ["missed-farewell-keeps-locks"]
+status = "fixed"
 +++
 
 # A crashed daemon keeps its locks if its fencing starts a second late
@@ -24,11 +21,24 @@ The fencer asks only once the view has marked the member dead, which needs etcd.
 
 By reading, the proof is also lost if the fencer dies or hands its turn back after it has heard, since the view does not record a farewell. And a daemon that is killed after its lease has ended leaves no time to ask at all.
 
-## A cure to try
+## The fix
 
-Let the undertaker stay as the sentry until the member has left the view, or another mount takes its place. It must give up the proof file's lock first.
-Have the fencer go on asking during the step `proof`, where `listen_for_farewell` (crates/cluster/src/member/duties.rs) now stops after one lease, and record the answer as `Change::Proof`.
+Whichever process has a farewell ready starts a *last sentry*: a new process that has only the socket, and says that nothing is left. The fencer asks for as long as it needs proof, once a second after the first lease.
+One that has heard dismisses the sentry when the view has no member of that daemon any more. So a second fencer can still ask, and the view need not record the farewell.
+The sentry also ends when a later daemon takes over the proof file, since that answers for the dead one.
+
+| Option | Why not |
+|---|---|
+| The undertaker stays | It keeps the FUSE device, the board's memory and the lock on the proof, which the next daemon waits for |
+| Stay while the dead mount is there | The proof would go with an `umount`, and the process would keep a mount namespace, and so that mount, for good |
+| Record the farewell in the view | A fencer can die between hearing and recording |
+
+Neither was built.
+
+## The cost
+
+A crash can leave a sleeping process, `last-sentry`, until the machine mounts again. That happens if nobody asks, or those who heard have died. A node on a loopback address leaves none, since its neighbours read its proof file.
 
 ## The test
 
-[`missed-farewell-keeps-locks`](../../tests/bugs/stuck/missed-farewell-keeps-locks.py) is expected to fail. `CONTROL=1` leaves etcd alone.
+[`missed-farewell-keeps-locks`](../../tests/bugs/stuck/missed-farewell-keeps-locks.py), which now also waits for the sentry to end. `CONTROL=1` leaves etcd alone.

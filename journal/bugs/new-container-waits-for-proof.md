@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**`glockworks up` never mounts in a new container, if the last one was ended without `down`** and the host has not been booted since. Run `glockworks fence NODE --is-off` for each node, or keep `/run/glockworks` from one container to the next."
-scripts = ["new-container-waits-for-proof"]
+status = "fixed"
 +++
 
 # `up` never mounts again after its container is replaced
@@ -26,11 +23,21 @@ The proof files went with the old `/run`. `LocalMounts::ask` (crates/mount/src/n
 
 By reading, a kept `/run` is not always enough. If a FUSE mount from outside the container has taken the old connection's number, `is_disused` is false for as long as that lasts.
 
-## A cure to try
+## The fix
 
-Have `up` keep its nodes' proof files in its own folder, which outlives the container. Or put the connection's number in the view: connections are the whole host's, so one that is gone is proof without any file.
-Recording the abort switch's inode number as well, as `has_unreachable_cache` does, would tell a reused number apart.
+Each mount is on a loop device, which the kernel keeps for as long as it keeps the mount's pages, and which every container sees in sysfs. That device now has a *badge*: 26 bits of the cluster's id, and 36 of the mount's lineage.
+If no device on the machine has a dead member's badge, nothing is left of its mount. That needs no file, and does not mistake a number that has been used again.
+
+The badge is the device's limit on its size, and far too large to have any effect.
+
+| Option | Why not |
+|---|---|
+| Proof files in the folder of `up` | A reused number would still hold the locks, and it would do nothing for `glockworks mount` in a container |
+| The connection's number in the view | The same for a reused number, and it changes the view's form |
+| The badge as the name of the device's file | Before Linux 6.18 that file is a bell, which has no name |
+
+None of those was built.
 
 ## The test
 
-[`new-container-waits-for-proof`](../../tests/bugs/stuck/new-container-waits-for-proof.py) is expected to fail. `CONTROL=1` keeps `/run`.
+[`new-container-waits-for-proof`](../../tests/bugs/stuck/new-container-waits-for-proof.py), unchanged. `CONTROL=1` keeps `/run`.

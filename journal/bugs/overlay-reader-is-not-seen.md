@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "wrong-data"
-issue = "**Under `glockworks up`, a program that reads through an overlay can see old data for good,** in a mapping or by `sendfile`, if its node's three processes are killed together or root aborts the mount. So can one whose file only an io_uring holds. Restart that node's containers and programs."
-scripts = ["overlay-reader-is-not-seen"]
+status = "fixed"
 +++
 
 # A dead mount's locks move while a program reads it through an overlay
@@ -30,11 +27,24 @@ Release 0.5.0 shows it too, since it waits for no reader at all.
 `may_have_readers` (crates/mount/src/neighbours.rs) compares the device of each descriptor and mapping with the connection's number, and finding none counts as proof.
 Through an overlay, `statx` and `/proc/PID/maps` give a device of the overlay's, though the pages are the dead mount's. A file that is registered with a ring has no descriptor. This was run on Linux 7.3 only.
 
-## A cure to try
+## The fix
 
-Take only the end of the connection as proof: detach the dead mount, and wait for its abort switch to go. The kernel then counts every user, even a descriptor on its way through a socket. But a working directory would hold the locks too.
-A narrower cure is to count as a reader any overlay in some `mountinfo` that may have a layer on the mount, and any ring whose `fdinfo` lists registered files.
+The search is now `linux::readers`. For each open or mapped file that may be on a stacked file system, it forces a `stat`. An overlay passes that to its layer, and a dead mount answers `ENOTCONN`.
+So a container whose layers are all sound holds nothing up. A ring counts as a reader if it has any file registered but a socket or a pipe, or if it is mapped and has no descriptor.
+
+| Option | Why not |
+|---|---|
+| Only the end of the connection is proof | It is exact. But the dead mount must stay in place to give errors, and each working directory or other namespace's copy would hold the locks |
+| Go by the overlay's layers in `mountinfo` | Those are paths as they were typed, perhaps relative, and a detached overlay is in no table |
+
+Neither was built.
+
+## The cost
+
+After such a death under `up`, an unrelated program can hold the locks until it ends or an operator speaks: one with a ring's registered files, or with an overlay on another dead FUSE mount.
+The forced `stat` of a file over a live mount can wait, for as long as any call there.
 
 ## The test
 
-[`overlay-reader-is-not-seen`](../../tests/bugs/lost/overlay-reader-is-not-seen.py) is expected to fail. `CONTROL=1` leaves the overlay out. `FAULT=abort` and `READER=ring` give two other rows.
+[`overlay-reader-is-not-seen`](../../tests/bugs/lost/overlay-reader-is-not-seen.py), unchanged. `CONTROL=1` leaves the overlay out, and `FAULT=abort` gives another row.
+[`proof-misses-a-reader`](proof-misses-a-reader.md) has the ring.

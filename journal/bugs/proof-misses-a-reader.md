@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "wrong-data"
-issue = "**On a farm of one machine with no fence agent, a failed node's programs can still read old data**, through a descriptor that was in flight on a socket, or after a new era on a mount that has its own `/run`. End such programs."
-no_test_yet = "It needs a descriptor that waits in a socket while the node's three processes are killed, or a mount with its own `/run` and an emptied etcd."
+status = "fixed"
 +++
 
 # The proof on one machine can miss a reader
@@ -14,8 +11,23 @@ It is what [the fix for farms with no agent](no-fence-agent.md) has left. The lo
 
 ## The cause
 
-[The search for readers](../no-lock-moves-without-proof.md#what-is-left) sees no descriptor in a socket, and a new era finds mounts only through its own `/run`.
+The search for readers saw no descriptor in a socket, and a new era found mounts only through its own `/run`.
 
-## What is left to try
+Both then showed on real mounts. So did a third case, found by reading the code while fixing these: only two threads of each process were looked at, and any thread can have its own table of descriptors.
 
-Withhold the proof while the connection lives and any socket has descriptors queued. Have a new era demand a proof for each slot that was in use.
+## The fix
+
+The search looks at every thread, and counts any socket that has descriptors queued, since the kernel does not say which they are.
+
+A new era on one machine lists the [badges](new-container-waits-for-proof.md#the-fix) of the cluster's mounts. It waits for each that has no proof file in sight, until that has gone or its node has joined the era.
+To demand a proof for each slot would not do, since the ledger does not say whose a slot was.
+
+## The cost
+
+An unrelated socket with descriptors that nobody takes holds such a node's locks. A dead mount from another `/run` holds up a new era until it is unmounted, even if it is clean. An operator's word ends either wait.
+
+[A ring with no descriptor and no mapping](unlisted-ring-is-not-seen.md) is still missed.
+
+## The tests
+
+[`proof-misses-a-reader`](../../tests/bugs/lost/proof-misses-a-reader.py) and [`new-era-misses-a-mount`](../../tests/bugs/lost/new-era-misses-a-mount.py).

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "users"
-issue = "**A master that starts while etcd is away accepts a revoked certificate**, until etcd is back. A node does so for a moment as it starts."
-scripts = ["restarted-master-admits-revoked-node"]
+status = "fixed"
 +++
 
 # A process that has just started accepts a revoked certificate
@@ -15,10 +12,17 @@ An independent tester of the clients found it. A master that was restarted witho
 
 Neither keeps the list on disk, and an empty list is taken for one that has been learnt. A master learns it from etcd, and a node from a master's next pulse.
 
-## What is left to try
+## The fix
 
-Put off handshakes with nodes' certificates until the list has come, and send it with a link's first view. Refusing them meanwhile would tell sound nodes that they are revoked.
+A master or member hangs up on every node's certificate until it has the list. It sends no alert, which would tell a sound node that it is revoked, and the caller tries again.
+A master starts only once it has read the list, and sends it ahead of a link's first echo. So a member has it before it is admitted, and no message is new.
+
+To hold the handshake open until the list came would have kept a place in the lobby for each caller, for as long as etcd is away.
+
+## The cost
+
+A master's start can take 50 ms longer. It needed etcd to start before too.
 
 ## The test
 
-[`restarted-master-admits-revoked-node`](../../tests/bugs/users/restarted-master-admits-revoked-node.py) is expected to fail.
+[`restarted-master-admits-revoked-node`](../../tests/bugs/users/restarted-master-admits-revoked-node.py), unchanged. No test catches a node in its moment.

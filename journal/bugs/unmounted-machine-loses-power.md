@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**A machine that unmounts while it reaches no master is fenced afterwards**, and where only an agent fences the disk, it is switched off. Unmount only while `status` shows a master."
-scripts = ["unmounted-machine-loses-power"]
+status = "fixed"
 +++
 
 # A machine is switched off after a clean unmount
@@ -24,8 +21,24 @@ P112: `umount` returns when the node has left, so nobody waits for a fencing. P7
 `Core::leave` (`crates/cluster/src/member/join.rs`) gives the masters 2.5 s, and then ends well though none has heard it. The free slot in the ledger should spare the machine.
 But where the agent stops writes, `power_off_writers` (`member/power.rs`) runs in the step `Preempt`, before the ledger is read.
 
-## A cure to try
+## The fix
 
-Have a node that leaves write its own incarnation into the free record, and read that before the agent is run. Its last writes must have ended by then.
-Or have it wait for a master for the whole of `FAREWELL_PATIENCE`, and fail the `umount` if none has heard.
-`Member::leave` returns nothing, so by reading `umount` also succeeds when `vacate` has failed and the node has given up.
+Where only the agent stops writes, a node that leaves *signs off*. Once its handle has seen all its writes out, it opens another, and writes its incarnation in its slot's lease sector, with a number that no renewal has.
+The fencer reads that sector before it runs the agent. If it cannot within 3 s, it runs the agent.
+
+| Option | Why not |
+|---|---|
+| The incarnation in the free record | That is written while a replay for another member, or a renewal, may still be on its way |
+| Wait 60 s for a master, and then fail the `umount` | The machine would still lose its power, and each unmount after the servers have stopped would take a minute |
+
+Neither was built.
+
+## The cost
+
+Each leave on such a device opens it once more, registers, and writes one sector.
+
+By reading, `umount` still succeeds if the disk keeps the node from giving up its slot. All its changes are durable by then, but it is fenced.
+
+## The test
+
+[`unmounted-machine-loses-power`](../../tests/bugs/stuck/unmounted-machine-loses-power.py), unchanged.

@@ -2,6 +2,7 @@
 from watch import *
 import select
 AGENT, MACHINE, POWERED_OFF = "/dev/shm/agent", "/dev/shm/machine", "/dev/shm/powered-off"
+KEEPERS = ["etcd-0", "master-0", "master-1", "master-2"]
 
 
 def write_agent(off, status="true"):
@@ -26,6 +27,21 @@ def use_agent(off):
 def use_power_switch():
     """An agent for node-0 that takes longer than a lease, and then kills the processes that have been put on its machine."""
     use_agent(f"test $GLOCKWORKS_NODE = node-0 || exit; sleep 3; kill -KILL $(cat {MACHINE}); touch {POWERED_OFF}")
+
+
+def use_agent_with_a_list():
+    """For two machines. It only notes their names."""
+    configure(write_agent(f"echo $GLOCKWORKS_NODE >>{POWERED_OFF}"), "\n[fence_agent.machines]\nnode-0 = {}\nnode-1 = {}\n"), start()
+
+
+def kill_together(names):
+    processes = [pid(it) for it in names]; ends = [os.pidfd_open(it) for it in processes]
+    signal_all(processes, signal.SIGSTOP), signal_all(processes, signal.SIGKILL), until(lambda: len(select.select(ends, [], [], 0)[0]) == len(ends))
+
+
+def lose_the_view():
+    """So that a new era begins."""
+    kill_together(KEEPERS), shutil.rmtree(DIR + "/etcd-0"), gw("up", DIR, "--only", ",".join(KEEPERS)).check_returncode()
 
 
 def put_on_machine(*processes):

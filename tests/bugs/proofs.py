@@ -21,6 +21,18 @@ class Change:
         until(lambda: self.is_done)
 
 
+def registered_with_a_ring(path):
+    """Leaves the file no descriptor. The result reads it, at most twice."""
+    file, (out, into), rings = os.open(path, os.O_RDONLY), os.pipe(), [Ring(), Ring()]
+    for ring in rings: assert libc.syscall(427, ring.file, 2, struct.pack("i", file), 1) == 0   # IORING_REGISTER_FILES
+    os.close(file)
+    def look():
+        ring = rings.pop(); ring.entry[:] = struct.pack("BBHiQQII", 30, 0, 0, into, 2**64 - 1, 0, 3, 1 << 31).ljust(64, b"\0")   # IORING_OP_SPLICE
+        ring.submit(); length = ring.result()
+        return os.read(out, length).decode() if length > 0 else length
+    return look
+
+
 def expect_no_proof():
     """Has the supervisors hide the ends of files at a mere lapse, as they do until the protocol's level has been raised to 15."""
     proofs = glob.glob(f"/run/glockworks/{os.stat('/proc/self/ns/pid').st_ino}-{open('/proc/1/stat').read().rsplit(')')[-1].split()[19]}-*.proof"); assert proofs

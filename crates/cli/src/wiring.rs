@@ -13,7 +13,8 @@ use glockworks_disk::{DeviceClient, Disk, DiskError, StoreClient};
 use glockworks_format::{VolumeError, check_cluster, read_geometry};
 use glockworks_fs::JournalRecovery;
 use glockworks_net::{Credentials, Network, TcpNetwork, Tls, Transport};
-use glockworks_runtime::{sleep, timeout};
+use glockworks_runtime::{now, sleep, timeout};
+use nix::time::ClockId;
 
 use crate::config::{Config, Store};
 
@@ -155,6 +156,7 @@ impl Wiring {
 
     /// What `Member::join` needs. It waits for the store, to learn how many may join.
     pub async fn membership(&self, name: &str) -> Result<(Environment, MemberSettings)> {
+        self.transport.tls.iter().for_each(|tls| tls.revoked.expect_list());
         let open_disk = self.open_own_volume();
         let slots = read_geometry(&*open_disk().await?).await?.slots();
         let ip = self.transport.source.map_or_else(|| own_address(&self.config), Ok)?;
@@ -178,6 +180,8 @@ impl Wiring {
             );
             environment.fence_agent = Some(Rc::new(CommandAgent::new(agent)));
         }
+        let uptime = ClockId::CLOCK_BOOTTIME.now()?.into();
+        environment.end_of_boots = Some(now() + settings.timing.boot.saturating_sub(uptime));
         let boot = boot()?;
         let neighbours = glockworks_mount::LocalMounts::open(self.config.cluster_id, boot);
         environment.neighbours = neighbours.ok().map(|it| Rc::new(it) as _);

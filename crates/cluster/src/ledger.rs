@@ -58,6 +58,13 @@ pub struct Renewal {
     pub number: u64,
 }
 
+impl Renewal {
+    /// A member's very last write: all its others have ended, and it has given everything back.
+    pub fn farewell(by: Incarnation) -> Self {
+        Self { by, number: u64::MAX }
+    }
+}
+
 fn lease_offset(disk: &dyn Disk, slot: u32) -> u64 {
     LEASES_OFFSET + u64::from(slot) * disk.sector_bytes() as u64
 }

@@ -14,7 +14,6 @@ use std::time::Duration;
 use glockworks_cluster::timing::LONGEST_PURGE;
 use glockworks_cluster::{Incarnation, Origin};
 use nix::sys::memfd::{MFdFlags, memfd_create};
-use nix::time::ClockId;
 
 use crate::durability::exposure::{make_anew, path_of};
 use crate::fuse::device::Device;
@@ -55,7 +54,11 @@ impl Leftovers {
                 let patience = if has_dead_mount { LONGEST_PURGE } else { LINGERING };
                 let has_ended = last.is_given_up_within(patience).await;
                 let is_clean = last.is_empty() && are_holders_dead;
-                own.has_leftovers = earlier.has_leftovers || !is_clean;
+                // One that was only detached may yet leave cleanly. Its proof is put aside below, where
+                // a new era looks at it as at any other mount's on the machine.
+                let is_detached = !has_ended && !has_dead_mount && last.tenancy().is_some();
+                let is_own_concern = !is_clean && !(is_detached && are_holders_dead);
+                own.has_leftovers = earlier.has_leftovers || is_own_concern;
                 if has_ended && is_clean {
                     own.lineage = earlier.lineage;
                 } else if has_dead_mount {
@@ -64,7 +67,7 @@ impl Leftovers {
                 // Whoever fences its member may yet find it clean.
                 if own.lineage != earlier.lineage {
                     let aside = path.with_extension(format!("{:x}.proof", earlier.lineage));
-                    let _proves_less = std::fs::rename(&path, aside);
+                    own.has_leftovers |= std::fs::rename(&path, aside).is_err() && !is_clean;
                 }
             }
         }
@@ -87,7 +90,7 @@ impl Leftovers {
     pub fn note_living_holders(&self) {
         let Some(last) = self.origin.get() else { return };
         tracing::warn!("some programs that held locks may be alive, so this machine has no proof");
-        let origin = Origin { has_leftovers: true, ..Origin::new(last.boot) };
+        let origin = last.after_leftovers();
         self.proof.set_origin(origin);
         self.origin.set(Some(origin));
     }
@@ -96,8 +99,7 @@ impl Leftovers {
     pub fn note_mount(&self, connection: u64) -> io::Result<()> {
         let _only_once = self.switch.set((connection, abort_switch::open(connection)?));
         if let Some((cluster_id, node)) = self.tenant.get().cloned() {
-            let mounted_at = ClockId::CLOCK_BOOTTIME.now()?.into();
-            self.proof.set_tenancy(&Tenancy { cluster_id, node, connection, mounted_at })?;
+            self.proof.set_tenancy(&Tenancy { cluster_id, node, connection })?;
         }
         self.proof.note_use()
     }

@@ -23,7 +23,7 @@ use crate::fuse::doorstep::Doorstep;
 use crate::handles::locked_files::LockedFiles;
 use crate::leftovers::Leftovers;
 use crate::linux::bell::Rings;
-use crate::linux::loop_device::LoopDevice;
+use crate::linux::loop_device::{Badge, LoopDevice};
 use crate::linux::machine::Linux;
 use crate::linux::own_mount::OwnMount;
 use crate::linux::{
@@ -83,7 +83,7 @@ impl Mount {
     pub async fn prepare(
         settings: MountSettings,
         ip: IpAddr,
-        origin: Option<Origin>,
+        cluster_and_origin: Option<(u128, Origin)>,
         buffer_bytes: u64,
     ) -> Result<Self, MountError> {
         let MountSettings { mount_point, source, restrictions, on_mounted, supervisor_arguments } =
@@ -105,19 +105,22 @@ impl Mount {
         let leftovers = Leftovers::inherit(
             &mount_point,
             device.clone(),
-            origin,
+            cluster_and_origin.map(|(_, origin)| origin),
             predecessor.is_some(),
             are_holders_dead,
         );
         let leftovers = Rc::new(leftovers.await.map_err(failed)?);
         mount_table::mount_privately("fusectl").map_err(MountError::Controls)?;
         let place = mount_point.clone();
+        let badge = (cluster_and_origin.zip(leftovers.origin()))
+            .map(|((cluster_id, _), origin)| Badge::of(cluster_id, origin));
         let Fit { loop_device, writes_from_copies, shortfalls, refusal_leaves_entry } =
-            blocking::start(move || requirements::check(&place)).await?;
+            blocking::start(move || requirements::check(&place, badge)).await?;
         let (rings, loop_device) = match loop_device {
             Some(plain) => (None, plain),
             None => {
-                let started = Rings::start(device.clone(), &mount_point, syncers::may_overlap);
+                let started =
+                    Rings::start(device.clone(), &mount_point, badge, syncers::may_overlap);
                 let (rings, loop_device) = started.map_err(Unfit::LoopDevice)?;
                 (Some(Rc::new(rings)), loop_device)
             }

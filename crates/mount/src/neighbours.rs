@@ -1,6 +1,7 @@
 //! Asking the other mounts on this machine for proof, through their [`Proof`] files.
 //!
 //! This is what `glockworks up` has in place of a fence agent. It needs no network, and kills nothing.
+//! A mount whose file is in another `/run` cannot be asked, and is waited for until its [`Badge`] has gone.
 
 use std::ffi::OsStr;
 use std::fs::{DirBuilder, File};
@@ -12,14 +13,13 @@ use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use futures::future::LocalBoxFuture;
-use glockworks_cluster::{Era, Former, Incarnation, Neighbours};
+use glockworks_cluster::{Era, Former, Incarnation, Neighbours, Origin};
 use rustix::fs::{Dir, Mode, OFlags, openat};
 use rustix::io::Errno;
 
 use crate::durability::exposure::path_of;
-use crate::linux::procfs::{self, Unseen};
-use crate::linux::regions::Region;
-use crate::linux::{abort_switch, blocking};
+use crate::linux::loop_device::Badge;
+use crate::linux::{abort_switch, blocking, readers};
 use crate::supervisor::{Proof, Tenancy, Word, wake_keepers};
 
 /// For a supervisor that is running to answer.
@@ -47,7 +47,7 @@ struct Neighbour {
 impl Neighbours for LocalMounts {
     fn are_clean(&self, whom: Former) -> LocalBoxFuture<'static, bool> {
         let mounts = *self;
-        Box::pin(blocking::start(move || mounts.ask(whom).unwrap_or(false)))
+        Box::pin(blocking::start(move || mounts.ask(&whom).unwrap_or(false)))
     }
 
     fn has_stranger(&self, name: &str, era: Era) -> LocalBoxFuture<'static, bool> {
@@ -71,18 +71,19 @@ impl LocalMounts {
         Ok(Self { cluster_id, boot })
     }
 
-    fn ask(self, whom: Former) -> io::Result<bool> {
+    fn ask(self, whom: &Former) -> io::Result<bool> {
         let mut asked = self.list()?;
-        asked.retain(|it| match whom {
+        asked.retain(|it| match *whom {
             Former::Member(member, _) => it.member == member,
-            Former::AllOutside(era) => !era.includes(it.member),
+            Former::AllOutside(era, _) => !era.includes(it.member),
         });
-        if let (Former::Member(member, origin), []) = (whom, &asked[..]) {
+        if let (&Former::Member(member, origin), []) = (whom, &asked[..]) {
             // It has never been served, or a later member has cleaned up after it.
-            return self.has_proof(|proof| {
+            let answers_for_it = |proof: &Proof| {
                 let is_kin = proof.origin().is_some_and(|it| it.lineage == origin.lineage);
                 is_kin || proof.get(Word::Clean) == Some(member)
-            });
+            };
+            return Ok(self.has_proof(answers_for_it)? || self.has_gone(origin));
         }
         asked.iter().try_for_each(|it| it.proof.set(Word::Fenced, it.member))?;
         let began = Instant::now();
@@ -93,17 +94,32 @@ impl LocalMounts {
         }
         asked.retain(|it| !it.says_clean() && !self.is_disused(it));
         asked.iter().for_each(|it| wake_keepers(it.tenancy.connection));
-        Ok(asked.is_empty())
+        Ok(asked.is_empty()
+            && match whom {
+                Former::Member(..) => true,
+                Former::AllOutside(_, members) => self.are_all_known(members)?,
+            })
+    }
+
+    /// Whether each of the cluster's mounts has a proof that we can see, or is one of these `members`'.
+    fn are_all_known(self, members: &[Origin]) -> io::Result<bool> {
+        let mut known = members.to_vec();
+        self.visit(|proof, _| known.extend(proof.origin()))?;
+        let is_known = |badge| known.iter().any(|&it| Badge::of(self.cluster_id, it) == badge);
+        Ok(Badge::all_of(self.cluster_id)?.into_iter().all(is_known))
+    }
+
+    /// Unlike a connection's number, a badge does not come to be another mount's.
+    fn has_gone(self, origin: Origin) -> bool {
+        let badge = Badge::of(self.cluster_id, origin);
+        Badge::all_of(self.cluster_id).is_ok_and(|all| !all.contains(&badge))
     }
 
     /// For a mount that has nobody left to answer for it. Nothing more can be opened on such a one.
     fn is_disused(self, Neighbour { proof, tenancy, is_in_sight, .. }: &Neighbour) -> bool {
-        let Tenancy { connection, mounted_at, .. } = *tenancy;
-        let has_its_number =
-            |it: Tenancy| it.connection == connection && it.mounted_at > mounted_at;
-        abort_switch::open(connection).is_err_and(|it| it.kind() == io::ErrorKind::NotFound)
-            || self.has_proof(|it| it.tenancy().is_some_and(has_its_number)).unwrap_or(false)
-            || (*is_in_sight && proof.is_given_up() && !may_have_readers(connection))
+        abort_switch::open(tenancy.connection).is_err_and(|it| it.kind() == io::ErrorKind::NotFound)
+            || proof.origin().is_some_and(|it| self.has_gone(it))
+            || (*is_in_sight && proof.is_given_up() && !readers::may_exist(tenancy.connection))
     }
 
     fn list(self) -> io::Result<Vec<Neighbour>> {
@@ -167,27 +183,4 @@ fn open_folder() -> io::Result<File> {
     let folder = example.parent().expect("it is in a folder");
     DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
     File::open(folder)
-}
-
-/// Whether a program may have a file of the mount mapped, or open for reading.
-fn may_have_readers(connection: u64) -> bool {
-    let may_read = |thread| reads(thread, connection).unwrap_or_else(|it| it != Unseen::Ended);
-    // A main thread that has ended shows no files.
-    let threads = |process| [process].into_iter().chain(procfs::threads_of(process).pop());
-    procfs::processes().map_or(true, |all| all.into_iter().flat_map(threads).any(may_read))
-}
-
-fn reads(thread: u32, connection: u64) -> Result<bool, Unseen> {
-    let is_on_it = |&it: &u32| procfs::device_behind(thread, it).is_ok_and(|it| it == connection);
-    for descriptor in procfs::descriptors_of(thread).into_iter().filter(is_on_it) {
-        let about = procfs::read_about_thread(thread, &format!("fdinfo/{descriptor}"));
-        let flags =
-            about.ok().and_then(|it| i32::from_str_radix(procfs::field_of(&it, "flags:")?, 8).ok());
-        if flags.is_none_or(|it| it & (libc::O_WRONLY | libc::O_PATH | libc::O_DIRECTORY) == 0) {
-            return Ok(true);
-        }
-    }
-    let maps = procfs::read_about_thread(thread, "maps")?;
-    let maps = String::from_utf8_lossy(&maps);
-    Ok(maps.lines().filter_map(Region::parse).any(|it| it.device == connection))
 }

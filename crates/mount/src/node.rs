@@ -83,7 +83,7 @@ async fn live(environment: &Environment, mut settings: NodeSettings) -> Result<(
     let mut mount = Mount::prepare(
         settings.mount.clone(),
         settings.member.ip,
-        settings.member.origin,
+        settings.member.origin.map(|it| (settings.cluster_id, it)),
         buffer_bytes,
     )
     .await?;

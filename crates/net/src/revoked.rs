@@ -6,13 +6,16 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll};
+use std::time::Duration;
 
-use glockworks_runtime::Socket;
+use glockworks_runtime::{Socket, sleep};
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::stream::Duplex;
 use crate::{Serial, Stream};
+
+const LOOK_INTERVAL: Duration = Duration::from_millis(10);
 
 /// It only grows. Clones share it.
 #[derive(Clone, Debug, Default)]
@@ -22,9 +25,30 @@ pub struct Revoked(Arc<Mutex<Flags>>);
 struct Flags {
     of_each_peer: BTreeMap<Serial, Arc<AtomicBool>>,
     raised: Vec<Serial>,
+    lacks_list: bool,
 }
 
 impl Revoked {
+    /// For a process that keeps no list of its own. Until [`Self::note_whole_list`], it accepts no
+    /// node's certificate.
+    pub fn expect_list(&self) {
+        self.0.lock().lacks_list = true;
+    }
+
+    pub fn note_whole_list(&self) {
+        self.0.lock().lacks_list = false;
+    }
+
+    pub fn lacks_list(&self) -> bool {
+        self.0.lock().lacks_list
+    }
+
+    pub async fn await_list(&self) {
+        while self.lacks_list() {
+            sleep(LOOK_INTERVAL).await;
+        }
+    }
+
     pub fn add(&self, serials: impl IntoIterator<Item = Serial>) {
         for serial in serials {
             if !self.flag(serial).swap(true, Relaxed) {

@@ -93,7 +93,13 @@ impl Transport {
         buffer_bytes: usize,
     ) -> Result<Stream, NetError> {
         let side = |tls: &Tls| UnbufferedServerConnection::new(tls.server.clone());
-        self.secure(side, socket, buffer_bytes).await
+        let stream = self.secure(side, socket, buffer_bytes).await?;
+        // It is only hung up on, since a refusal would tell a sound node that it is revoked.
+        if stream.is_with_a_node() && self.tls.as_ref().is_some_and(|it| it.revoked.lacks_list()) {
+            let why = "this process has yet to learn which certificates are revoked";
+            return Err(io::Error::other(why).into());
+        }
+        Ok(stream)
     }
 
     async fn secure<S: Side>(

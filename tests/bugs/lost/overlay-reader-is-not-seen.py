@@ -6,21 +6,10 @@ from proofs import *
 from power import Program, mapping
 
 
-def registered(path):
-    file, (out, into), rings = os.open(path, os.O_RDONLY), os.pipe(), [Ring(), Ring()]
-    for ring in rings: assert libc.syscall(427, ring.file, 2, struct.pack("i", file), 1) == 0   # IORING_REGISTER_FILES
-    os.close(file)
-    def look():
-        ring = rings.pop(); ring.entry[:] = struct.pack("BBHiQQII", 30, 0, 0, into, 2**64 - 1, 0, 3, 1 << 31).ljust(64, b"\0")   # IORING_OP_SPLICE
-        ring.submit(); length = ring.result()
-        return os.read(out, length).decode() if length > 0 else length
-    return look
-
-
 def main():
     stop("node-0"); machine = start_traced("node-0")
     os.mkdir(M[1] + "/assets"), save(M[1] + "/assets/scene", b"old"); folder = M[0] + "/assets"
-    begin = registered if os.environ.get("READER") == "ring" else mapping
+    begin = registered_with_a_ring if os.environ.get("READER") == "ring" else mapping
     if begin is mapping and not os.environ.get("CONTROL"):
         subprocess.run(f"mkdir upper work view && mount -t overlay none -o lowerdir={folder},upperdir=upper,workdir=work view", shell=True, check=True, cwd="/dev/shm")
         folder = "/dev/shm/view"

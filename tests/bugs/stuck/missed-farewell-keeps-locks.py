@@ -27,6 +27,7 @@ def main():
     began = time.time(); change = Change(save, M[0] + "/scene", b"new"); is_stuck = not within(30, lambda: change.is_done)
     print(f"after {time.time() - began:.1f} s, another node's write has succeeded:", not is_stuck)
     if is_stuck: gw("fence", "far", "--is-off", "--config", DIR).check_returncode(), change.must_end()
+    until(lambda: not [it for it in glob.glob("/proc/[0-9]*/comm") if attempt(lambda: open(it).read()) == "last-sentry\n" and attempt(os.readlink, it[:-4] + "exe") != "ENOENT"])
     return is_stuck
 
 

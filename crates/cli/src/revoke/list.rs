@@ -14,6 +14,8 @@ use crate::ownership;
 use crate::wiring::Wiring;
 
 const POLL: Duration = Duration::from_secs(1);
+/// A master does not start until it has the list.
+const FIRST_POLL: Duration = Duration::from_millis(50);
 const PATIENCE: Duration = Duration::from_secs(5);
 
 fn decode(text: &[u8]) -> BTreeSet<Serial> {
@@ -49,7 +51,10 @@ pub async fn follow(etcd: impl ViewStore, revoked: Revoked, file: Option<PathBuf
     let mut saved = revoked.all().len();
     loop {
         // The masters' logs say when etcd is away.
-        revoked.add(merge(&etcd, revoked.all()).await.unwrap_or_default());
+        if let Ok(stored) = merge(&etcd, revoked.all()).await {
+            revoked.add(stored);
+            revoked.note_whole_list();
+        }
         let all = revoked.all();
         if let Some(file) = file.as_ref().filter(|_| all.len() > saved) {
             match ownership::replace_secret(file, &encode(&all)) {
@@ -57,7 +62,7 @@ pub async fn follow(etcd: impl ViewStore, revoked: Revoked, file: Option<PathBuf
                 Err(error) => tracing::error!(%error, "cannot record a revoked certificate"),
             }
         }
-        sleep(POLL).await;
+        sleep(if revoked.lacks_list() { FIRST_POLL } else { POLL }).await;
     }
 }
 

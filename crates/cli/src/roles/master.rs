@@ -42,6 +42,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         let store = wiring.view_store()?;
         let network = wiring.network();
         if let Some(revoked) = network.revoked() {
+            revoked.expect_list();
             spawn(revoke::list::follow(wiring.revoked_in_etcd()?, revoked.clone(), None));
         }
         if config.metrics.enabled {

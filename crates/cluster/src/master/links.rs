@@ -104,6 +104,8 @@ pub async fn serve(server: Rc<Server>, connection: Connection) {
         if to != server.judge.id {
             return link.dismiss();
         }
+        // Ahead of the first echo, by which a member knows that it has the whole list.
+        link.tell_of(&server.network.revoked().map(Revoked::all).unwrap_or_default());
         unlink(state, member);
         state.links.insert(member, link);
         state.evidence.linked(member, candidate);

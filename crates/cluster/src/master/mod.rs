@@ -20,7 +20,7 @@ use std::pin::pin;
 use std::rc::Rc;
 
 use glockworks_lock::{self as lock, Fault, Incarnation, MasterAction, MasterId};
-use glockworks_net::{LEVEL_OF_0_6, NetError, Network, Service};
+use glockworks_net::{LEVEL_OF_0_6, NetError, Network, Service, WrongLevel};
 use glockworks_runtime::{Instant, Tasks, now, random, sleep};
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
@@ -70,10 +70,18 @@ pub async fn run_master_until<T>(
     let (id, address) = (MasterId(random() >> 1), listener.address());
     let judge = Judge::new(id, settings.name, address);
     tracing::info!(name = judge.name, id = %judge.id, address = %judge.address, "master starting");
+    let learn = async {
+        let view = keeper::first_view(&*store).await?;
+        // Its members take its list for the whole one.
+        if let Some(revoked) = network.revoked() {
+            revoked.await_list().await;
+        }
+        Ok::<_, WrongLevel>(view)
+    };
     let view = tokio::select! {
         biased;
         stopped = &mut stop => return Ok(stopped),
-        view = keeper::first_view(&*store) => view?,
+        view = learn => view?,
     };
     let clock = AttentiveClock::new(JUDGEMENT);
     let state = State {

@@ -19,6 +19,7 @@ use crate::fencing::{Fencing, Finding, PROOF_STEP, Step, lease_end};
 use crate::lease::Revoked;
 use crate::ledger::{Ledger, Use};
 use crate::observer::FencingProgress;
+use crate::sentry::Asker;
 use crate::timing::LONGEST_PURGE;
 use crate::view::HandBack;
 use crate::{Cause, Duty, MemberEntry, MemberState, View};
@@ -138,7 +139,7 @@ impl Fencer {
         let (by, cause) = (&self.candidate.name, cause.to_string());
         tracing::warn!(node, member, slot, by, cause, "fencing a dead member");
         let (mut step_began, mut times) = (began, BTreeMap::new());
-        // From the start, since a sentry does not stay for long.
+        // From the start, since a sentry may not stay for long.
         let (tell, farewell) = oneshot::channel();
         self.tasks.spawn(Rc::clone(self).listen_for_farewell(entry.clone(), tell));
         let mut farewell = farewell.fuse();
@@ -244,19 +245,9 @@ impl Fencer {
         Ok(Finding::Nothing)
     }
 
-    async fn listen_for_farewell(self: Rc<Self>, entry: MemberEntry, tell: oneshot::Sender<()>) {
-        // Our own sentry's port is kept for the wait that safety needs.
-        let own = (self.candidate.address.ip(), None);
-        if let Some(sentry) = entry.sentry
-            && sentry.hears_farewell(own, entry.address.ip(), entry.lease).await
-        {
-            let _fenced_already = tell.send(());
-        }
-    }
-
     /// Ends when the member's machine is not known to be dropping pages.
     pub(super) async fn outwait_purge(&self, entry: &MemberEntry) {
-        let own = (self.candidate.address.ip(), self.candidate.sentry);
+        let own = Asker { sentry: self.candidate.sentry, ..self.asker() };
         // A retry might never succeed, since a user can slow a purge down.
         if let Some(sentry) = entry.sentry
             && let Err(error) = sentry.outwait(own, entry.address.ip(), LONGEST_PURGE).await

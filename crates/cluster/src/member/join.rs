@@ -11,7 +11,7 @@ use std::time::Duration;
 use glockworks_disk::{Disk, DiskError, DiskFuture, HoldableDisk, Key};
 use glockworks_lock::{Client, ClientSettings};
 use glockworks_net::{Build, LEVEL_OF_0_6, NetError, Network, Service, WrongLevel};
-use glockworks_runtime::{Tasks, now, random, sleep, timeout};
+use glockworks_runtime::{Instant, Tasks, now, random, sleep, timeout};
 use tokio::sync::Notify;
 
 use super::power::PowerCut;
@@ -69,6 +69,9 @@ pub struct Environment {
     pub silent_place: Rc<Cell<Option<u64>>>,
     /// The first incarnation finds this out, and later ones may be given the fencings.
     pub power_cut: Rc<Cell<Option<PowerCut>>>,
+    /// Machines that were switched on with this one may be booting until then. A new era has no other
+    /// sign of a power cut.
+    pub end_of_boots: Option<Instant>,
     /// While this is true, the machine's kernel may have pages that nothing can take back. The member
     /// then gives up no lock and answers no call.
     pub has_unreachable_cache: Rc<dyn Fn() -> bool>,
@@ -95,6 +98,7 @@ impl Environment {
             had_troubled_links,
             silent_place: Rc::default(),
             power_cut,
+            end_of_boots: None,
             has_unreachable_cache: Rc::new(|| false),
         }
     }
@@ -514,6 +518,7 @@ impl Core {
         // This also stops any replay that it had in hand, which then goes to another.
         self.abandon_duties().await;
         self.disk.preempt(Key(self.incarnation.0)).await.map_err(|error| error.to_string())?;
+        self.sign_off(slot).await;
         Ok(record.view.epoch)
     }
 }

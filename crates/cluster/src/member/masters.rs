@@ -373,6 +373,7 @@ impl Core {
             link.heard_at = now;
             link.refused = false;
         });
+        self.environment.network.revoked().inspect(|it| it.note_whole_list());
         if echo.wants_comparison {
             self.probe_all_links();
         }

@@ -23,7 +23,7 @@ use glockworks_runtime::{Instant, now, sleep, timeout, timeout_at};
 use super::duties::{Failure, finish_all};
 use super::turns::{RunOut, Turn};
 use super::{Fencer, Member, MemberSettings};
-use crate::ledger::{Ledger, Use};
+use crate::ledger::{self, Ledger, Renewal, Use};
 use crate::protocol::is_refusal;
 use crate::timing::{ABANDONED, ATTEMPT, Backoff, PULSE, STORE_POLL};
 use crate::{Cause, FenceAgent, Leash, MemberEntry, MemberState, View};
@@ -139,9 +139,37 @@ impl Fencer {
         let Some(agent) = self.agent().filter(|agent| agent.stops_writes()) else { return Ok(()) };
         // No machine is powered off on the word of an old view.
         self.confirm_view().await;
-        self.power_off(turn, agent, victim).await?;
+        if !self.has_signed_off(victim).await {
+            self.power_off(turn, agent, victim).await?;
+        }
         self.outwait_removals(displaced).await;
         Ok(())
+    }
+
+    /// Call when a member that is leaving has seen its writes out. No master may hear of the leave, and
+    /// if the disk cannot fence, only this then spares the machine. Landing late does no harm, since
+    /// it names its writer.
+    pub(super) async fn sign_off(&self, slot: u32) {
+        if !self.agent().is_some_and(|agent| agent.stops_writes()) {
+            return;
+        }
+        let write = async {
+            let (disk, key) = ((self.environment.open_disk)().await?, Key(self.incarnation.0));
+            disk.register(key).await?;
+            let written = ledger::renew_lease(&*disk, slot, Renewal::farewell(self.incarnation));
+            let written = written.await;
+            disk.preempt(key).await.and(written)
+        };
+        // The next daemon on this machine may have claimed the device already.
+        if !matches!(timeout(ATTEMPT, write).await, Ok(Ok(()))) {
+            tracing::warn!(node = self.candidate.name, "cannot record its leave on the disk");
+        }
+    }
+
+    async fn has_signed_off(&self, (member, entry): (Incarnation, &MemberEntry)) -> bool {
+        let Some(slot) = entry.slot else { return false };
+        let last = timeout(ATTEMPT, ledger::read_renewal(&*self.disk, slot)).await;
+        matches!(last, Ok(Ok(Some(it))) if it == Renewal::farewell(member))
     }
 
     async fn power_off(
@@ -210,7 +238,11 @@ impl Fencer {
         let is_in = |name: &str| self.view.borrow().has_clean_mount_on(name);
         // They have had the earlier turns' time too.
         let spent = if turn.number == 0 { Duration::ZERO } else { self.masters.age() };
-        let patience = ABANDONED.saturating_sub(spent);
+        let booting = self.environment.end_of_boots.map(|end| end - now());
+        let patience = ABANDONED.saturating_sub(spent).max(booting.unwrap_or_default());
+        if patience > ABANDONED {
+            tracing::warn!(?patience, "this machine has just been booted; waiting for the others");
+        }
         _ = timeout(patience, self.until(|| machines.iter().all(|name| is_in(name)))).await;
         turn.renew();
         // Its own comes last, since the next sweeper would have to begin again.

@@ -6,24 +6,31 @@
 //! merely lapsed need not hide the ends of its files.
 
 use std::future::pending;
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
 use glockworks_net::LEVEL_OF_0_6;
 use glockworks_runtime::{sleep, timeout};
+use tokio::sync::oneshot;
 
 use super::turns::{RunOut, Turn};
 use super::{Fencer, Member};
+use crate::sentry::Asker;
 use crate::timing::{LATE, PULSE};
 use crate::{Duty, Era, Incarnation, MemberEntry, Origin};
 
 const ASKING_PAUSE: Duration = Duration::from_millis(100);
+/// After the first lease, a sentry is asked for this long at a time. A whole rack may be off.
+const LATE_ASKING: Duration = Duration::from_millis(200);
+const LATE_ASKING_PAUSE: Duration = Duration::from_secs(1);
 
 /// Members whose leases are over for good.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub enum Former {
     Member(Incarnation, Origin),
-    AllOutside(Era),
+    /// With the origins of the era's own members, who have cleaned up after themselves.
+    AllOutside(Era, Vec<Origin>),
 }
 
 /// The cluster's mounts on this machine, dead or alive. Under `glockworks up` that is all of them.
@@ -60,6 +67,35 @@ impl Fencer {
             && !self.agent().is_some_and(|it| it.cuts_power() && !it.machines().is_empty())
     }
 
+    /// Not with our own sentry's port, which is kept for the wait that safety needs.
+    pub(super) fn asker(&self) -> Asker {
+        Asker { ip: self.candidate.address.ip(), sentry: None, level: self.view.borrow().level }
+    }
+
+    /// A farewell is proof, so where that is needed this asks for as long as anybody is waiting.
+    pub(super) async fn listen_for_farewell(
+        self: Rc<Self>,
+        entry: MemberEntry,
+        tell: oneshot::Sender<()>,
+    ) {
+        let (Some(sentry), machine) = (entry.sentry, entry.address.ip()) else { return };
+        let mut patience = entry.lease;
+        while !sentry.hears_farewell(self.asker(), machine, patience).await {
+            if tell.is_closed() || !self.needs_proof_from(&entry) {
+                return;
+            }
+            patience = LATE_ASKING;
+            sleep(LATE_ASKING_PAUSE).await;
+        }
+        let _fenced_already = tell.send(());
+        // Until then another fencer may have to ask, about this member or a later one of its daemon.
+        self.until(|| self.view.borrow().members.values().all(|it| it.sentry != entry.sentry))
+            .await;
+        if self.view.borrow().level >= LEVEL_OF_0_6 {
+            sentry.dismiss(self.candidate.address.ip(), machine).await;
+        }
+    }
+
     /// Call once its lease is over.
     pub(super) async fn await_proof_from(
         &self,
@@ -75,7 +111,7 @@ impl Fencer {
         }
         let may_another_ask =
             || self.view().live().any(|(id, it)| id != self.incarnation && is_beside(it.origin));
-        let whom = is_beside(own).then_some(Former::Member(victim, origin));
+        let whom = is_beside(own).then_some(|| Former::Member(victim, origin));
         let mut proof = std::pin::pin!(self.await_proof(turn.duty, whom));
         while timeout(PULSE, &mut proof).await.is_err() {
             if self.has_run_out(turn) && may_another_ask() {
@@ -88,16 +124,19 @@ impl Fencer {
     /// Call once their leases are over.
     pub(super) async fn await_proof_from_strangers(&self) {
         let are_all_here = self.agent().is_none() && self.candidate.address.ip().is_loopback();
-        let whom = are_all_here.then(|| Former::AllOutside(self.view.borrow().era));
-        self.await_proof(Duty::Sweep, whom).await;
+        let whom = || {
+            let view = self.view.borrow();
+            Former::AllOutside(view.era, view.members.values().filter_map(|it| it.origin).collect())
+        };
+        self.await_proof(Duty::Sweep, are_all_here.then_some(whom)).await;
     }
 
-    async fn await_proof(&self, duty: Duty, neighbours: Option<Former>) {
+    async fn await_proof(&self, duty: Duty, neighbours: Option<impl Fn() -> Former>) {
         let ask = async {
             let Some((all, whom)) = self.environment.neighbours.as_ref().zip(neighbours) else {
                 return pending().await;
             };
-            while !all.are_clean(whom).await {
+            while !all.are_clean(whom()).await {
                 sleep(ASKING_PAUSE).await;
             }
         };

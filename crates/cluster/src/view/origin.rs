@@ -22,9 +22,23 @@ pub struct Origin {
 }
 
 impl Origin {
+    pub const FAMILY_BITS: u32 = 36;
+
     /// Of a process that answers for no earlier one of the same `boot`.
     pub fn new(boot: u64) -> Self {
         Self { boot, lineage: glockworks_runtime::random(), has_leftovers: false }
+    }
+
+    /// Shared by all the members of one mount, and of the mounts that have cleaned up after it.
+    pub fn family(self) -> u64 {
+        self.lineage >> (u64::BITS - Self::FAMILY_BITS)
+    }
+
+    /// For the next member of the same mount, if it cannot answer for the last.
+    pub fn after_leftovers(self) -> Self {
+        let own_bits = u64::MAX >> Self::FAMILY_BITS;
+        let lineage = self.lineage & !own_bits | self.lineage.wrapping_add(1) & own_bits;
+        Self { lineage, has_leftovers: true, ..self }
     }
 
     fn answers_for(self, earlier: Self) -> bool {

@@ -30,7 +30,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::{Mutex, Notify};
 use zerocopy::IntoBytes;
 
-use super::loop_device::LoopDevice;
+use super::loop_device::{Badge, LoopDevice};
 use super::{abort_switch, alarm, blocking, mount_table, procfs};
 use crate::fuse::abi::{self, InHeader, TransferIn, opcode};
 use crate::fuse::device::Device;
@@ -93,6 +93,7 @@ impl Rings {
     pub fn start(
         main_device: Device,
         mount_point: &Path,
+        badge: Option<Badge>,
         may_overlap: fn(&Device, u64) -> bool,
     ) -> io::Result<(Self, LoopDevice)> {
         let device = Device::open()?;
@@ -103,7 +104,7 @@ impl Rings {
                 let path = format!("self/fd/{}", root.as_raw_fd());
                 let file = procfs::within(|| File::options().read(true).write(true).open(&path))??;
                 // The loop device takes the size that the kernel has.
-                file.metadata().and_then(|_| LoopDevice::over(&file))
+                file.metadata().and_then(|_| LoopDevice::over(&file, badge))
             })?;
             let mut buffer = vec![0; BUFFER_BYTES];
             while !attaching.is_finished() {

@@ -252,6 +252,21 @@ pub fn count_of_nodes() -> io::Result<usize> {
     Ok(std::collections::BTreeSet::from_iter(devices).len())
 }
 
+/// Whether it stands for a file system that has no block device.
+pub fn is_anonymous(device: u64) -> bool {
+    device >> MINOR_BITS == 0
+}
+
+/// Those of a thread's mounts that are known not to show the pages of another file system.
+pub fn unstacked_devices(thread: u32) -> Vec<u64> {
+    let table = procfs::read_about_thread(thread, "mountinfo").unwrap_or_default();
+    let device_of = |line: &str| {
+        let (mount, filesystem) = line.split_once(" - ")?;
+        parse_device(mount.split(' ').nth(2)?).filter(|_| !filesystem.starts_with("overlay "))
+    };
+    String::from_utf8_lossy(&table).lines().filter_map(device_of).collect()
+}
+
 /// A field of each mount at `path`, from the top down to the first that is not ours.
 fn fields_at(path: &Path, position: usize) -> io::Result<Vec<String>> {
     // A command that is run without root's rights must make do with the shared one.

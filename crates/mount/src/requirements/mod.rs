@@ -15,7 +15,7 @@ use nix::unistd::{SysconfVar, sysconf};
 use self::trial::Findings;
 use crate::callers::stacks::{LOADING, WORKING_FOR_A_RING};
 use crate::durability::exposure::FOLDER;
-use crate::linux::loop_device::LoopDevice;
+use crate::linux::loop_device::{Badge, LoopDevice};
 use crate::linux::{procfs, starvation};
 
 #[derive(Debug, thiserror::Error)]
@@ -80,7 +80,7 @@ pub struct Fit {
 }
 
 /// Blocks, but for no other program.
-pub fn check(mount_point: &std::path::Path) -> Result<Fit, Unfit> {
+pub fn check(mount_point: &std::path::Path, badge: Option<Badge>) -> Result<Fit, Unfit> {
     let page_bytes = sysconf(SysconfVar::PAGE_SIZE).map_err(io::Error::from)?.unwrap_or(0) as u64;
     if page_bytes != PAGE_BYTES {
         return Err(Unfit::PageSize(page_bytes));
@@ -92,7 +92,7 @@ pub fn check(mount_point: &std::path::Path) -> Result<Fit, Unfit> {
     if !starvation::may_lend()? {
         return Err(Unfit::Loans);
     }
-    let loop_device = LoopDevice::labelled_for(mount_point).map_err(Unfit::LoopDevice)?;
+    let loop_device = LoopDevice::labelled_for(mount_point, badge).map_err(Unfit::LoopDevice)?;
     let symbols = procfs::open("kallsyms").map_err(Unfit::Stacks)?;
     find_functions(BufReader::new(symbols), vec![LOADING, WORKING_FOR_A_RING])?;
     let Findings { kernel, passes_syncs_on, prunes, refusal_leaves_entry } =

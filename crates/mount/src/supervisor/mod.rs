@@ -15,6 +15,7 @@ mod forcing;
 mod holders;
 mod kept;
 mod last_purge;
+mod last_sentry;
 mod link;
 mod proof;
 mod purge;
@@ -99,8 +100,12 @@ fn reap(process: Starting) -> impl Future<Output = ()> {
 /// The whole life of the supervisor process. The daemon starts it, and talks over standard input.
 pub fn supervise() -> Result<(), MountError> {
     let input = io::stdin().as_fd().try_clone_to_owned().map_err(MountError::Supervisor)?;
+    let name = std::env::args_os().next().unwrap_or_default();
+    if name == last_sentry::NAME {
+        return last_sentry::run(input.into()).map_err(MountError::Supervisor);
+    }
     let socket = UnixStream::from(input);
-    match std::env::args_os().next().as_deref().and_then(OsStr::to_str) {
+    match name.to_str() {
         Some(undertaker::NAME) => return undertaker::run(socket).map_err(MountError::Supervisor),
         Some(waker::NAME) => return waker::run(socket).map_err(MountError::Supervisor),
         _ => {}
@@ -204,7 +209,8 @@ async fn supervise_over(
     let cover = holders.end_with_the_mount(&supervisor.machine, &supervisor.board).await;
     sentry::prepare_farewell(&*supervisor.machine, &device, &supervisor.board, &cover, daemon);
     supervisor.abort(&cover)?;
-    sentry::linger(&supervisor.board).await;
+    let proof = supervisor.proof.as_ref().expect("it was given one");
+    sentry::linger(&supervisor.board, sentry, &post, proof).await;
     Ok(())
 }
 

@@ -45,8 +45,6 @@ pub struct Tenancy {
     pub cluster_id: u128,
     pub node: String,
     pub connection: u64,
-    /// Since the boot.
-    pub mounted_at: Duration,
 }
 
 pub struct Proof(File);

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io;
+use std::net::UdpSocket;
 use std::os::fd::OwnedFd;
 use std::rc::Rc;
 use std::time::Duration;
@@ -12,6 +13,7 @@ use glockworks_runtime::{now, sleep};
 use super::board::{Board, Farewell, Row};
 use super::cover::Cover;
 use super::undertaker::{Life, life_of};
+use super::{Proof, Word, last_sentry};
 use crate::fuse::device::Device;
 use crate::linux::machine::Linux;
 use crate::machine::Machine;
@@ -38,7 +40,8 @@ pub fn post(
             false => Remains::Leased,
         };
         let is_alive = |member| board.has_member(member) && life_of(daemon) == Life::Running;
-        sentry.stand(&socket, remains, || board.advance_farewell(Farewell::Said), is_alive)
+        sentry.stand(&socket, remains, || board.advance_farewell(Farewell::Said), is_alive);
+        Ok(())
     };
     std::thread::Builder::new().name("sentry".into()).spawn(stand).map(drop)
 }
@@ -67,10 +70,22 @@ pub fn prepare_farewell(
     }
 }
 
-/// Keeps this process, and so its sentry, until a farewell that is ready has been asked for.
-pub async fn linger(board: &Board) {
+/// Keeps a sentry for a farewell that is ready. On a farm of one machine that only saves time, since the
+/// fencer can read the proof. On any other it is the proof, and may not be asked for until much later.
+pub async fn linger(board: &Board, sentry: Option<Sentry>, socket: &OwnedFd, proof: &Proof) {
+    if !board.is_farewell(Farewell::Ready) {
+        return;
+    }
+    let address = socket.try_clone().and_then(|it| UdpSocket::from(it).local_addr());
+    let is_far = address.is_ok_and(|it| !it.ip().is_loopback());
+    if let Some(sentry) = sentry.filter(|_| is_far && proof.get(Word::Guarded).is_some()) {
+        match last_sentry::start(sentry, socket, proof) {
+            Ok(()) => return,
+            Err(error) => tracing::error!(%error, "cannot leave a sentry behind"),
+        }
+    }
     let end = now() + LINGERING.min(board.lease_left());
-    while board.is_farewell(Farewell::Ready) && !board.is_farewell(Farewell::Said) && now() < end {
+    while !board.is_farewell(Farewell::Said) && now() < end {
         sleep(LOOK_INTERVAL).await;
     }
 }

@@ -115,7 +115,7 @@ pub fn run(socket: UnixStream) -> io::Result<()> {
         while device.is_connected() && (is_any_stuck() || !cover.purge.is_done()) {
             last_purge::refuse_for(&machine, &mut cover, LOOK_INTERVAL).await;
         }
-        sentry::linger(&board).await;
+        sentry::linger(&board, charge.sentry, &post, &proof).await;
         Ok(())
     })
 }
