@@ -262,7 +262,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 
 **What one user can do to others**
 - [NFS-Ganesha lets in a user whom only a list's mask bars](bugs/ganesha-misreads-mask.md)
-- [A check that overlaps a list's removal goes by the old mode](bugs/list-removal-lets-barred-user-in.md)
 - [Files that are moved onto a volume without lists can be read by users whom those barred](bugs/listless-volume-widens-access.md)
 - [A starved program keeps real-time priority](bugs/loan-outlives-undertaker.md)
 - [A starved program's `sched_setscheduler` gives `EPERM`, and its child can shed niceness](bugs/loan-refuses-scheduler-calls.md)
@@ -279,12 +278,12 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A node stops if its supervisor dies while it has no lease](bugs/busy-supervisor-is-not-replaced.md)
 - [A saturated farm of 96 nodes went on giving `EIO` after a fault had ended](bugs/crowded-farm-stays-jammed.md)
 - [Calls give `EIO`](bugs/dead-master-stays-without-etcd.md)
-- [A node that walks many directories grows past its memory budget](bugs/directories-outgrow-memory-budget.md)
 - [A member of etcd that rejoins two emptied ones can diverge](bugs/etcd-member-diverges.md)
 - [A node can stand still, and be fenced](bugs/event-loop-waits-for-starved-program.md)
 - [Calls have taken up to 35 s while some node could not be fenced](bugs/excused-waits-over-30-s.md)
 - [One failure has cost other nodes 12.6 s, and 22.5 s on a SAN](bugs/failure-costs-over-ten-seconds.md)
 - [A machine on Linux 6.1 once hung after its mounts were forced off](bugs/guest-does-not-end.md)
+- [Directories that the kernel will not drop take a node past its memory budget](bugs/kept-directories-outgrow-memory-budget.md)
 - [Programs cannot be killed](bugs/killed-node-leaves-unkillable-programs.md)
 - [A large `fallocate` outlasts 30 s, and holds up its node's writes to the file](bugs/large-fallocate-outlasts-deadline.md)
 - [A late backup of etcd gets every node fenced, and the disk refused](bugs/late-etcd-backup-stops-farm.md)
@@ -450,6 +449,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A zeroing that ran out of time was left half done](bugs/deadline-leaves-punch-half-done.md)
 - [An open file description's lock gave `EDEADLK`](bugs/description-lock-gives-edeadlk.md)
 - [A long append through an `io_uring` was torn if its file had `O_DIRECT`](bugs/direct-ring-append-is-torn.md)
+- [A node that walks many directories grows past its memory budget](bugs/directories-outgrow-memory-budget.md)
 - [After a repair had discarded a journal, a file held another user's bytes](bugs/discarded-journal-shows-other-file.md)
 - [A burst of discards stalled the block store, leases included](bugs/discards-stall-leases.md)
 - [`down` and `umount -f` cut a long purge short](bugs/down-cuts-purge-short.md)
@@ -576,6 +576,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A mapping loses a store, and shows the bytes from before it again](bugs/lent-page-brings-old-bytes-back.md)
 - [A `link` that found its file without a name](bugs/link-beside-unlink-gives-enoent.md)
 - [`link` gave `ENOENT` beside the removal of a name that the kernel had not counted](bugs/link-count-too-low.md)
+- [A check that overlaps a list's removal goes by the old mode](bugs/list-removal-lets-barred-user-in.md)
 - [A listing of a hot directory can be old just after its host changes](bugs/listing-misses-names-at-a-new-host.md)
 - [A copy of a mounted volume succeeded, and was damaged](bugs/live-image-is-damaged.md)
 - [LMDB lost synced commits if a node crashed while another had the database open](bugs/lmdb-loses-synced-commits.md)

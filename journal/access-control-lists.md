@@ -54,5 +54,5 @@ So it is a real trade, and a volume has a bit for it. It is on for a new volume,
 
 ## What is left
 
-Linux reads the mode, and then asks for the list. If the list is removed in between, it [judges by the old mode alone](bugs/list-removal-lets-barred-user-in.md). A local file system has the same two steps, closer together.
+Linux reads the mode, and then asks for the list. If the list is removed in between, it would judge by the old mode alone, so it is [given the new mode as a list](bugs/list-removal-lets-barred-user-in.md).
 Whatever sends a request is checked again. The simulator's `lists` scenes keep the others' bits fixed, and the audit's moves never remove a list, so neither tries that case.

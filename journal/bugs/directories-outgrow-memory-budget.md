@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**A node that walks many directories grows past its memory budget**."
-scripts = ["directories-outgrow-memory-budget"]
+status = "fixed"
 +++
 
 # A node that walks many directories grows past its memory budget
@@ -19,10 +16,19 @@ Right: it stays within the budget (P9). It grows by about 700 bytes for each dir
 By reading: `Tree` in crates/mount/src/metadata/tree.rs keeps a record of each directory until the kernel forgets it. No budget counts these,
 and nothing asks the kernel to forget. With CONTROL=1 the tree has files in place of the directories. MEGABYTES and COUNT change the sizes.
 
-## What was tried
+## The fix
 
-Nothing yet.
+The tree may have a sixteenth of the budget, which is 33,000 directories by default. Each time that so many more have come, the daemon asks the kernel to drop every inode that is not in use and has no pages: files first, and then directories from the deepest up.
+A record is also smaller, since its list of names had room for four. With a budget of 32 MiB the daemon now stays at 25 MiB, in one run.
+
+To invalidate the names instead would work on any kernel, but it unmounts what is mounted there, and makes working directories look deleted.
+
+## The cost
+
+A node that uses more directories than that looks its names up again after each shedding.
+
+[Some directories cannot be dropped](kept-directories-outgrow-memory-budget.md).
 
 ## The test
 
-[`directories-outgrow-memory-budget`](../../tests/bugs/stuck/directories-outgrow-memory-budget.py) is expected to fail.
+[`directories-outgrow-memory-budget`](../../tests/bugs/stuck/directories-outgrow-memory-budget.py), unchanged.

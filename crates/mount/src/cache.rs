@@ -1,14 +1,18 @@
 //! What the kernel has been given, and how it is taken back.
 
+use std::convert::Infallible;
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, join_all};
 use glockworks_fs::interface::{InodeId, Interest, MovedDirectory, UpperCache};
+use glockworks_runtime::sleep;
 use nix::errno::Errno;
 use rustc_hash::FxHashSet;
+use tokio::sync::Notify;
 
 use crate::barriers::gateway::Gateway;
 use crate::handles::UnsentClaims;
@@ -22,6 +26,13 @@ use crate::pages::sizes::SizeCache;
 use crate::storeys::rests_on;
 use crate::supervisor::{HIDDEN_END, Link};
 
+/// What one costs in the tree.
+const BYTES_PER_DIRECTORY: usize = 500;
+const FEWEST_DIRECTORIES: usize = 4096;
+/// Calls are served in the pauses.
+const SHED_AT_ONCE: usize = 256;
+const SHEDDING_PAUSE: Duration = Duration::from_micros(500);
+
 /// One mount's record of the kernel's caches. It outlives the node's incarnations.
 ///
 /// It may list more than the kernel has, never less. It does not follow the kernel's inode cache,
@@ -31,6 +42,8 @@ pub struct KernelCache {
     pub background: BackgroundLimit,
     pub closes: Rc<Closes>,
     pub unsent_claims: UnsentClaims,
+    most_directories: usize,
+    has_too_many_directories: Notify,
 }
 
 rests_on!(KernelCache, files: Rc<SizeCache>);
@@ -43,6 +56,8 @@ impl KernelCache {
             files: SizeCache::new(PageCache::new(MetadataCache::new(gateway), buffer_bytes)),
             background: BackgroundLimit::default(),
             unsent_claims: Rc::default(),
+            most_directories: FEWEST_DIRECTORIES.max(buffer_bytes as usize / BYTES_PER_DIRECTORY),
+            has_too_many_directories: Notify::new(),
         })
     }
 
@@ -57,6 +72,30 @@ impl KernelCache {
             && self.machine.invalidate_attributes(self.node_of(inode)) == Err(Errno::ENOENT)
         {
             self.pages_gone(inode);
+        }
+    }
+
+    pub fn sweep(&self) {
+        self.files.sweep();
+        if self.names.tree.borrow().has_surplus(self.most_directories) {
+            self.has_too_many_directories.notify_one();
+        }
+    }
+
+    /// A directory's record lasts until the kernel forgets it, which only a shortage of memory would
+    /// bring about. So when there are too many, the kernel is asked to drop all that is not in use.
+    pub async fn shed_directories(&self) -> Infallible {
+        loop {
+            self.has_too_many_directories.notified().await;
+            // Each name that is cached in a directory keeps it.
+            let mut all = Vec::from_iter(self.protections.borrow().files());
+            all.extend(self.names.tree.borrow_mut().begin_shedding());
+            for some in all.chunks(SHED_AT_ONCE) {
+                for &inode in some.iter().filter(|&&it| !self.has_pages(it)) {
+                    let _old_kernels_keep_it = self.machine.prune(self.node_of(inode));
+                }
+                sleep(SHEDDING_PAUSE).await;
+            }
         }
     }
 

@@ -50,6 +50,16 @@ impl Call {
         let text = read_once_asleep(&*self.machine, self.thread(), "stack", Patience::Brief);
         Stack::parse(&text.await.ok()??)
     }
+
+    /// For a request for a list: whether the kernel wants it for a verdict, and no program will see it.
+    pub async fn is_being_judged(&self) -> bool {
+        let text = read_once_asleep(&*self.machine, self.thread(), "stack", Patience::Full).await;
+        let text = text.ok().flatten().unwrap_or_default();
+        // The first calls the second, but may have left the stack to do so.
+        [" fuse_permission", " generic_permission"]
+            .iter()
+            .any(|it| String::from_utf8_lossy(&text).contains(it))
+    }
 }
 
 pub async fn is_outside_any_read(worker: &dyn Worker, thread: u32) -> bool {

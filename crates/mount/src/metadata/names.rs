@@ -100,6 +100,7 @@ impl NameCache {
     /// Drops the records that have run out.
     pub fn sweep(&self) {
         self.records.sweep(|it, now| if it.prune(now) { Need::ForAWhile } else { Need::None });
+        self.protections.borrow_mut().sweep();
     }
 
     /// Await at the start of each open.

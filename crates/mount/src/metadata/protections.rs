@@ -5,12 +5,15 @@
 //! inode. That costs about a thirtieth of the memory that the kernel spends on it.
 
 use glockworks_fs::access::{ListKind, Lists, Protection};
-use glockworks_fs::interface::InodeId;
+use glockworks_fs::interface::{Deadline, InodeId};
+use glockworks_runtime::{Instant, now};
 use rustc_hash::FxHashMap;
 
 #[derive(Default)]
 pub struct Protections {
     records: FxHashMap<InodeId, Record>,
+    /// When each was shown without the access list that it had.
+    lost_lists: FxHashMap<InodeId, Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -74,6 +77,9 @@ impl Protections {
         let record = self.records.entry(inode).or_insert(first);
         if record.protection(inode) != shown {
             (record.user, record.group, record.mode) = (user, group, first.mode);
+            if record.lists.has(ListKind::Access) && !lists.has(ListKind::Access) {
+                self.lost_lists.insert(inode, now());
+            }
             record.lists = lists;
             record.history = record.history.max(if_different);
             if if_different == History::ChangedElsewhere || record.certainty != Certainty::Certain {
@@ -94,6 +100,20 @@ impl Protections {
     pub fn is_sure_to_lack(&self, inode: InodeId, kind: ListKind) -> bool {
         let record = self.records.get(&inode);
         record.is_some_and(|it| it.certainty == Certainty::Certain && !it.lists.has(kind))
+    }
+
+    /// Whether a call that is under way may have read a mode whose group bits were a list's mask.
+    pub fn may_have_shown_a_mask(&self, inode: InodeId) -> bool {
+        self.lost_lists.contains_key(&inode)
+            || self.records.get(&inode).is_some_and(|it| it.lists.has(ListKind::Access))
+    }
+
+    pub fn sweep(&mut self) {
+        let is_in_doubt = |inode: &_| {
+            self.records.get(inode).is_some_and(|it| it.certainty != Certainty::Certain)
+        };
+        self.lost_lists.retain(|inode, at| at.elapsed() < Deadline::LIMIT || is_in_doubt(inode));
+        self.lost_lists.shrink_to(4 * self.lost_lists.len());
     }
 
     /// Call for every reply that gives the kernel a name for the inode, after [`Self::show`].
@@ -145,6 +165,12 @@ impl Protections {
 
     pub fn inodes(&self) -> impl Iterator<Item = InodeId> {
         self.records.keys().copied()
+    }
+
+    /// All but directories.
+    pub fn files(&self) -> impl Iterator<Item = InodeId> {
+        let is_a_file = |it: &Record| u32::from(it.mode) & libc::S_IFMT != libc::S_IFDIR;
+        self.records.iter().filter(move |(_, it)| is_a_file(it)).map(|(&inode, _)| inode)
     }
 
     /// The directories that are open, and every FIFO, since we do not hear when one is opened.

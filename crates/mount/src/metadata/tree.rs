@@ -4,6 +4,7 @@
 //! `..`, for `getcwd`, and to decide which directory a `rmdir` or a rename has put an end to. No
 //! timeout applies to this, so a record here lasts until the kernel forgets the directory.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -20,6 +21,8 @@ const OLD_NAME_LIFE: Duration = Duration::from_secs(60);
 /// What `/proc` adds to the name of an entry that has been discarded.
 pub const DISCARDED: &[u8] = b" (deleted)";
 const CALM: Duration = Duration::from_secs(5);
+/// Directories that lie deeper are not told apart by their depth.
+const DEEPEST: usize = 64;
 
 #[derive(Default)]
 pub struct Tree {
@@ -27,6 +30,8 @@ pub struct Tree {
     /// Every directory that the kernel may take each name to stand for.
     bearers: FxHashMap<Name, Vec<InodeId>>,
     last_move: Option<Instant>,
+    /// Since the last [`Self::begin_shedding`].
+    added: usize,
 }
 
 struct Directory {
@@ -69,6 +74,19 @@ impl Tree {
 
     pub fn all(&self) -> Vec<InodeId> {
         self.directories.keys().copied().collect()
+    }
+
+    /// Those that the last shedding has left do not bring about another.
+    pub fn has_surplus(&self, most: usize) -> bool {
+        self.added.min(self.directories.len()) > most
+    }
+
+    /// Returns them all, the deepest first.
+    pub fn begin_shedding(&mut self) -> Vec<InodeId> {
+        self.added = 0;
+        let mut all = self.all();
+        all.sort_by_cached_key(|&it| Reverse(self.upwards_from(it).take(DEEPEST).count()));
+        all
     }
 
     pub fn is_alive(&self, directory: InodeId) -> bool {
@@ -143,6 +161,7 @@ impl Tree {
     /// Call for every reply that names a directory. If the kernel has it under another parent, it
     /// will try to move it, and may fail. Its place is then in doubt.
     pub fn note_name(&mut self, place: Place, directory: InodeId) {
+        self.added += usize::from(!self.has(directory));
         self.directories.entry(directory).or_insert(Directory {
             parent: place.0,
             is_in_doubt: false,
@@ -272,6 +291,8 @@ impl Tree {
         let over: Vec<_> = known.names.extract_if(.., is_over).collect();
         // A copy, so that the record does not keep the whole request alive.
         let name = (parent, Bytes::copy_from_slice(name));
+        // Nearly all have only ever one.
+        known.names.reserve_exact(1);
         known.names.push((name.clone(), None));
         over.iter().for_each(|(old, _)| self.remove_bearer(old, directory));
         self.bearers.entry(name).or_default().push(directory);

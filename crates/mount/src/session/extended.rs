@@ -5,7 +5,7 @@
 //! protection, so [`super::installs`] rids every kernel of the old ones.
 
 use bytes::Bytes;
-use glockworks_fs::access::{Credentials, ListKind};
+use glockworks_fs::access::{AccessList, Credentials, ListKind, Tag};
 use glockworks_fs::interface::{Error, ExtendedAttributeMode, Operations};
 use nix::errno::Errno;
 
@@ -16,6 +16,8 @@ use crate::pages::WHOLE_FILE;
 use crate::session::Session;
 
 const CAPABILITIES: &[u8] = b"security.capability";
+/// Each further one means that a list has been removed and set again meanwhile.
+const MOST_TRIES: usize = 64;
 
 /// File capabilities would be stored but not enforced. `otherwise` is the error for them.
 fn take_supported_name(call: &mut Call, otherwise: Errno) -> Result<Bytes, Errno> {
@@ -51,15 +53,48 @@ impl<F: Operations> Session<F> {
             return call.reply(&LengthOut { length: 1, padding: 0 });
         }
         let name = take_supported_name(call, Errno::ENODATA)?;
+        let kind = ListKind::named(&name);
+        let inode = call.inode;
+        let may_follow_a_mask = || {
+            kind == Some(ListKind::Access)
+                && self.cache.protections.borrow().may_have_shown_a_mask(inode)
+        };
         // Most of these requests end here, so they take no lock.
         let lacks = |kind| self.cache.protections.borrow().is_sure_to_lack(call.inode, kind);
-        if ListKind::named(&name).is_some_and(lacks) {
+        if kind.is_some_and(lacks) && !may_follow_a_mask() {
             return Err(Errno::ENODATA.into());
         }
-        let get =
-            async |caller: &_| self.filesystem.extended_attribute(caller, call.inode, &name).await;
-        let value = self.on_behalf_of(call, &[call.inode], get).await?;
-        reply_within(call, room, &value)
+        let get = async |caller: &_| self.filesystem.extended_attribute(caller, inode, &name).await;
+        for _ in 0..MOST_TRIES {
+            match self.on_behalf_of(call, &[call.inode], &get).await {
+                Err(Error::NoSuchAttribute) if may_follow_a_mask() => {}
+                value => return reply_within(call, room, &value?),
+            }
+            if let Some(list) = Box::pin(self.stand_in_for_list(call)).await? {
+                return reply_within(call, room, &list.encode());
+            }
+        }
+        Err(Errno::EIO.into())
+    }
+
+    /// The kernel reads the mode before it asks for the list. Told that there is none, it would take
+    /// the old mask for the group's rights. So for a verdict it gets the present mode as a list.
+    /// `None` if there is a real one again.
+    async fn stand_in_for_list(&self, call: &Call) -> Outcome<Option<AccessList>> {
+        let is_being_judged = call.is_being_judged().await;
+        let now = self.filesystem.protection(call.inode).await?;
+        if now.lists.has(ListKind::Access) {
+            return Ok(None);
+        }
+        // What follows would make the kernel drop an install's reply.
+        while let Some(install) = self.cache.install_under_way(call.inode) {
+            in_time(install).await?;
+        }
+        // The kernel then keeps neither answer, each of which is wrong for the other kind of caller.
+        let _not_cached = self.cache.machine.invalidate_attributes(call.request.header.node);
+        let entries = [Tag::Owner, Tag::OwningGroup, Tag::Others].map(|tag| (tag, None, 0));
+        let list = AccessList::new(&entries).expect("it is well formed").under_mode(now.mode);
+        if is_being_judged { Ok(Some(list)) } else { Err(Errno::ENODATA.into()) }
     }
 
     pub(crate) async fn list_extended(&self, call: &mut Call) -> Outcome {
