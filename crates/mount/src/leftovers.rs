@@ -57,8 +57,8 @@ impl Leftovers {
                 // One that was only detached may yet leave cleanly. Its proof is put aside below, where
                 // a new era looks at it as at any other mount's on the machine.
                 let is_detached = !has_ended && !has_dead_mount && last.tenancy().is_some();
-                let is_own_concern = !is_clean && !(is_detached && are_holders_dead);
-                own.has_leftovers = earlier.has_leftovers || is_own_concern;
+                let is_accounted_for = is_clean || is_detached && are_holders_dead;
+                own.has_leftovers = earlier.has_leftovers || !is_accounted_for;
                 if has_ended && is_clean {
                     own.lineage = earlier.lineage;
                 } else if has_dead_mount {
