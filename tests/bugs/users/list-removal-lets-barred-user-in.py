@@ -1,4 +1,4 @@
-# needs: kind=busy cores=3 seconds=10
+# needs: kind=busy cores=3 seconds=40
 """A folder's list bars its group, and `setfacl -b` leaves a mode that bars it too. Members of the group keep trying to enter it meanwhile, on two nodes.
 It is the top folder, whose list the kernel asks for each time. Right: every attempt gives EACCES."""
 from rig import *
