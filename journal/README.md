@@ -71,6 +71,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [A record of losses](a-record-of-losses.md): how one node's sync learns what another has lost
 - [A shrink and its last block](a-shrink-and-its-last-block.md)
 - [Keeping a large file's pages when its lock leaves](keeping-a-large-files-pages.md)
+- [Lending blocks to holes](lending-blocks-to-holes.md)
 - [Names in a hot directory: two journals, exactly once](names-in-a-hot-directory.md)
 - [A rename in doubt](renames-in-doubt.md)
 - [Scans in stretches](scans-in-stretches.md)
@@ -117,7 +118,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [A certificate for a node](a-certificate-for-a-node.md): keeping a node's key out of etcd and the operator's chair, and revoking it
 - [A hostile user](a-hostile-user.md)
 - [A short queue in the kernel](a-short-queue-in-the-kernel.md)
-- [An NFS server's changes](an-nfs-servers-changes.md): why each is committed before its reply, and how the node knows the server
+- [An NFS or SMB server's changes](an-nfs-servers-changes.md): why each is committed before its reply, and how the node knows the server
 - [Attacking as an ordinary user](attacking-as-an-ordinary-user.md): a second attack, by somebody who wrote none of the code
 - [Changes that land twice, late, or in the wrong place](changes-that-land-twice-or-late.md)
 - [Handing a mount over](handing-a-mount-over.md): built but not merged: how `glockworks restart` replaces a daemon while programs keep their files and locks
@@ -191,6 +192,8 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Racing every pair of calls](racing-every-pair-of-calls.md)
 - [The simulator: how it judges, and what it has run](simulator-runs.md)
 - [The soak runs](soak-runs.md)
+- [A tester of the gateways' clients](testers-clients.md): NFS and SMB with Linux's own clients: the finds, which settings cure them, and the leads
+- [A tester of the operator's tools, for 0.6.0](testers-operator.md): backups, repairs, etcd and the upgrade from 0.5.0, and the leads that are left
 - [Independent testers](testers.md): what they found, and the leads that are left
 - [Two gaps in the audit: syncs of names, and slow runs](two-gaps-in-the-audit.md)
 
@@ -207,37 +210,44 @@ An entry tells how things stood when it was written, and its figures are of the 
 They are in the order of the [known issues](../docs/known-issues.md).
 
 **Lost data**
+- [A backup of the files misses renames among files of one size and time](bugs/backup-keeps-renamed-files-old-bytes.md)
 - [Damage that a SAN does not report is believed](bugs/silent-damage-is-believed.md)
 - [A store to a pinned page of a mapping is lost, though `msync` returns 0](bugs/unseen-pin-loses-store.md)
-- [A hole that was mapped while there was room has none set aside](bugs/cached-hole-loses-store.md)
+- [A workstation's append overwrites the farm's line](bugs/workstations-append-overwrites-line.md)
 - [A SAN device that has gone back by a moment is believed](bugs/device-goes-back-unnoticed.md)
 - [A read-only remount that bypasses the helper hides a loss from `syncfs`](bugs/direct-remount-hides-loss.md)
-- [A handle that outlives a fencing is not told of a loss from meanwhile](bugs/fenced-collector-misses-loss.md)
-- [A node that opens a file after another's loss is not told](bugs/later-opener-misses-loss.md)
-- [Writable pages from before `raise-level` are in no record](bugs/mapper-from-before-raise-hides-loss.md)
-- [A slightly old copy of the store can be believed, and the right disk then refused](bugs/old-copy-displaces-right-disk.md)
+- [A repair of one very large tree on a full volume is refused, or is unsafe to interrupt](bugs/huge-tree-repair-is-unsafe.md)
+- [A later opener that writes is not told of a dead node's loss](bugs/later-writer-misses-loss.md)
+- [A lone writer's loss is told only on its own machine](bugs/lone-writer-hides-loss.md)
 - [A dead mount fails one `syncfs` for each handle](bugs/old-kernels-dead-handle.md)
 - [A page can be missed by its catch](bugs/old-kernels-miss-a-page.md)
-- [A reader's page lets a store into a hole go without room](bugs/reader-lets-store-skip-its-room.md)
-- [An old copy of the disk is believed](bugs/recent-copy-of-disk-believed.md)
-- [A large repair of a full volume is refused, or is unsafe to interrupt](bugs/repair-unsafe-to-interrupt.md)
+- [A hole that was mapped in an outage of the masters has no room](bugs/outage-leaves-hole-without-room.md)
+- [A replica of the disk that lags by a moment is believed after a crash of everything](bugs/recent-replica-of-disk-believed.md)
+- [An `msync` of a job's own pages hides another node's loss in them](bugs/shared-page-hides-loss.md)
 - [An SMB close deletes the farm's new frame](bugs/smb-close-deletes-new-frame.md)
-- [The block store misses two kinds of double damage](bugs/store-misses-paired-rot.md)
-- [A fault just after another node's large `fallocate` sets no room aside](bugs/sudden-fill-loses-store.md)
-- [A mapper with no lock is not stopped, and a partial `msync` does not tell it](bugs/tile-mapper-misses-loss.md)
-- [A sync misses a lost append if its node and the log's host die together](bugs/two-deaths-hide-lost-append.md)
+- [An SMB close deletes a frame that the farm has rewritten](bugs/smb-close-deletes-rewritten-frame.md)
+- [After an SMB reconnection, a descriptor writes to another file](bugs/smb-reconnection-opens-other-file.md)
+- [A rename by SMB replaces a file that the farm has just made](bugs/smb-rename-replaces-new-file.md)
+- [A second open by SMB gets the file that the farm has replaced](bugs/smb-second-open-gets-old-file.md)
+- [The block store misses a sector that goes back with its checksum](bugs/store-misses-paired-rot.md)
+- [A workstation's append brings an old page back](bugs/workstations-append-brings-old-page-back.md)
 
 **Two holders of one lock**
 - [A `flock` on a directory holds only within one node](bugs/directory-lock-two-holders.md)
-- [A lock moves some 20 s before its holder on a cut-off node is killed](bugs/cut-off-holder-dies-late.md)
+- [A workstation's `flock` does not exclude the farm's](bugs/workstations-flock-two-holders.md)
 - [A job that has detached itself from a lock's holder outlives the lock](bugs/detached-job-outlives-lock.md)
-- [A failed change from a write lock to a read lock can take effect](bugs/failed-downgrade-takes-effect.md)
 - [A lease (`F_SETLEASE`) can have a holder on each node](bugs/lease-two-holders.md)
-- [A process of root's that inherited a lost lock goes on while it cannot be examined](bugs/unexamined-root-heir-goes-on.md)
+- [A workstation's job goes on after it has lost its NFS lock](bugs/nfs-job-outlives-lock.md)
+- [One program's SMB close frees another's shared lock](bugs/smb-close-frees-others-lock.md)
+- [An exclusive lock by SMB is only shared, if the file is open for reading](bugs/smb-exclusive-lock-is-shared.md)
+- [`F_GETLK` by SMB turns its caller's exclusive lock into a shared one](bugs/smb-lock-test-weakens-lock.md)
+- [An SMB client takes its lock again after another holder has had it](bugs/smb-reconnection-takes-lock-again.md)
 
 **Stale or wrong data**
 - [Another node's truncate or write comes between the pieces of a long write](bugs/long-write-is-split.md)
-- [After `rbd snap rollback`, nodes read old data until their next renewal](bugs/ceph-rollback-gives-old-data.md)
+- [A listing by NFS ends early, with no error](bugs/nfs-listing-ends-early.md)
+- [An upgrade that stops the farm leaves it at the old level](bugs/stopped-upgrade-keeps-old-level.md)
+- [A backup of etcd lowers the protocol's level](bugs/etcd-backup-lowers-level.md)
 - [A hot file grows after an append has given `EIO`](bugs/failed-write-is-seen-late.md)
 - [A fenced node's kernel goes by a false size](bugs/fenced-node-shows-false-size.md)
 - [`FIONREAD` on two nodes disagrees during a third's append](bugs/fionread-beside-growth.md)
@@ -251,9 +261,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A cached write shows early](bugs/old-kernels-write-shows-early.md)
 - [The file position is wrong after appends that race](bugs/racing-append-position-is-wrong.md)
 - [A write through an `io_uring` that races a growth is in doubt](bugs/racing-ring-write-is-in-doubt.md)
-- [A tool that reconnects across a whole mount makes a damaged copy](bugs/reconnecting-copy-is-damaged.md)
 - [SMB gives an open file's old time](bugs/smb-shows-old-time.md)
-- [A hot directory in a snapshot can have times from before its last change](bugs/snapshot-has-old-directory-times.md)
 - [`FIONREAD` is old on the dead mount of a machine that was spared](bugs/spared-machine-gives-old-fionread.md)
 - [A reader that the daemon does not know sees zeros in place of an append](bugs/unknown-reader-sees-zeros.md)
 - [A dead mount's locks move while a ring that `/proc` does not show holds a file](bugs/unlisted-ring-is-not-seen.md)
@@ -334,48 +342,46 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A call gives `EIO` before its 25 s](bugs/early-eio-in-outage.md)
 - [A damaged group map, or an outage of reads, can give a false `ENOSPC`](bugs/false-enospc-beside-damage.md)
 - [A write through an `io_uring` at 2^62 gives `EFBIG`](bugs/far-ring-write-gives-efbig.md)
+- [`fence` says that locks are free while they wait for proof](bugs/fence-says-held-locks-are-free.md)
 - [A full `/run` fails changes and locks](bugs/full-run-refuses-changes.md)
 - [A write gives `ENOSPC` though it has room](bugs/full-store-refuses-allocated-space.md)
 - [Filling the volume gave other nodes `EIO` and `SIGBUS`](bugs/full-volume-gives-eio.md)
 - [NFS-Ganesha keeps a file open for a second too long](bugs/ganesha-closes-a-second-late.md)
-- [`grow` can fail past 512 TiB, with only `error 5`](bugs/grow-fails-past-512-tib.md)
 - [After a crash, `fsync` fails for a hot file whose store another node has just synced](bugs/hot-file-fails-fsync.md)
 - [An unused `O_RDWR` handle keeps a file from being cached on two nodes](bugs/idle-writer-empties-readers-caches.md)
-- [A launcher's other jobs are killed](bugs/launchers-other-jobs-are-killed.md)
 - [`link` can give `ENOENT` if its node stalls for a second](bugs/link-count-still-too-low.md)
-- [An outage of every server kills programs whose locks were never lost](bugs/long-outage-kills-holders.md)
 - [A lost lock kills processes that never worked under it](bugs/lost-lock-kills-bystanders.md)
-- [On a full volume a mapped hole cannot be read](bugs/mapped-hole-cannot-be-read.md)
-- [A reader is killed with a lock's holders, after all of its node's processes were](bugs/massacre-kills-readers.md)
+- [A former holder is killed with a lock's holders, after all of its node's processes were](bugs/massacre-kills-former-holders.md)
 - [A directory's move gives `ESTALE` beside a cut](bugs/move-beside-cut-gives-estale.md)
+- [A mount by NFS 4.2 is refused](bugs/nfs-4-2-is-refused.md)
 - [Before Linux 6.18, a detached mount with only read-only users is still ended](bugs/old-kernels-end-read-only-detached-mount.md)
 - [A long cached write is cut short](bugs/old-kernels-long-write-is-cut.md)
 - [In the simulator, a `close` on an old kernel once gave `EIO`](bugs/old-mounts-close-gives-eio.md)
 - [A store to a pinned page is refused beside another node's write](bugs/overwritten-late-store-gives-eio.md)
 - [A directory's file handle can give `ESTALE` if its node pauses while another renames it](bugs/pause-makes-directorys-handle-stale.md)
-- [A ring's read into private memory is refused](bugs/private-ring-read-is-refused.md)
 - [A punch gives `EBUSY` or `EOPNOTSUPP`, and a slow punch or shrink fails a fault or the next sync](bugs/punch-beside-faults-gives-ebusy.md)
-- [A punch interrupts a mapper's wait](bugs/punch-interrupts-mappers-wait.md)
+- [A punch interrupts a mapper's timed wait](bugs/punch-interrupts-timed-wait.md)
 - [A punch is said to have wiped stores that nobody made](bugs/punch-raises-false-alarm.md)
 - [`msync` has given `EIO` in races with no fault](bugs/races-fail-msync.md)
 - [After a rack is lost, calls on the survivors can fail](bugs/rack-loss-fails-calls.md)
-- [`snapshot create` fails if its command makes a read-only copy](bugs/read-only-snapshot-is-refused.md)
 - [An `exec` gives `ETXTBSY`](bugs/refused-writer-refuses-exec.md)
 - [A call in a removed directory can give another error than `ENOENT`](bugs/removed-directory-wrong-error.md)
 - [A removed inode behind `O_PATH` or a working directory gives `ESTALE`](bugs/removed-inode-gives-estale.md)
 - [A healthy node's rename, create or `stat` gives `ESTALE`](bugs/rename-behind-fencing-gives-estale.md)
 - [Retained pages get a job killed in its cgroup](bugs/retained-pages-kill-job.md)
 - [A rename is refused for two files that were never there together](bugs/returning-name-gives-eexist.md)
-- [A ring's read into a mapping is refused](bugs/ring-read-into-mapping-is-refused.md)
+- [A ring's read into a page that was recalled is refused](bugs/ring-read-into-recalled-page-is-refused.md)
+- [A rotten sector cannot be mended by writing only that sector](bugs/rotten-sector-cannot-be-rewritten.md)
 - [A lock gives `ENOLCK` if its `struct flock` is in secret memory](bugs/secret-range-gives-enolck.md)
 - [A 32-bit program's `mkdir` gives `ESTALE`](bugs/short-pointers-mkdir-gives-estale.md)
-- [A free lock gives `EINTR` while its master is silent](bugs/silent-master-gives-eintr.md)
 - [A slot that rots while its node has it](bugs/slot-rots-under-its-node.md)
+- [Symbolic links cannot be used by SMB](bugs/smb-links-are-refused.md)
+- [A name in another case is not found by SMB](bugs/smb-other-case-is-refused.md)
+- [Once mappings have used the reserve, a hole cannot be read](bugs/spent-reserve-fails-holes.md)
 - [SQLite's WAL mode is refused to a second node](bugs/sqlite-wal-is-refused.md)
 - [A program's store to a mapping breaks its own write lease](bugs/store-breaks-own-lease.md)
 - [A mapper was killed though its last store survived](bugs/surviving-stores-kill-mapper.md)
 - [`msync` gives `EIO` though nothing is lost](bugs/suspect-flood-fails-sync.md)
-- [`fsck` and `grow` stop at a block that cannot be read](bugs/tools-stop-at-bad-block.md)
 - [The handle of a file that a crash undid can give `EIO` for `ESTALE`](bugs/undone-files-handle-gives-eio.md)
 - [The simulator has seen refusals that no order of calls explains](bugs/unexplained-refusals.md)
 - [A range of user numbers that a node does not know of can deny everybody record locks](bugs/unknown-user-numbers-deny-locks.md)
@@ -405,6 +411,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A busy file's calls failed for a thread that was waiting elsewhere](bugs/busy-node-fails-returning-thread.md)
 - [The lease queued behind the node's own data](bugs/busy-store-link-fences-writers.md)
 - [Recalls queued behind waits that a user controlled](bugs/busy-threads-fence-node.md)
+- [A hole that was mapped while there was room has none set aside](bugs/cached-hole-loses-store.md)
 - [A cached read seemed to wait out an outage](bugs/cached-read-waits-out-outage.md)
 - [A node that loses Ceph holds the others up for 18 s](bugs/ceph-cut-node-holds-others-18-s.md)
 - [A large `fallocate` overruns a Ceph pool's quota](bugs/ceph-fallocate-overruns-quota.md)
@@ -415,6 +422,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [On Ceph, fast overwrites make their node's new data wait and give `EIO`](bugs/ceph-overwriter-starves-new-data.md)
 - [Overwrites under snapshots can fill a Ceph until every OSD aborts](bugs/ceph-overwrites-kill-every-osd.md)
 - [Deleting small files makes no room under a Ceph pool's quota](bugs/ceph-quota-outlasts-deletion.md)
+- [After `rbd snap rollback`, nodes read old data until their next renewal](bugs/ceph-rollback-gives-old-data.md)
 - [`certify --server` signs the stand-in for an unknown name](bugs/certify-signs-stand-in-address.md)
 - [A call gave `EIO` as the store came back from a pause of 12 s](bugs/chmod-in-outage-gives-eio.md)
 - [A `chown` that names neither owner nor group keeps the set-id bits](bugs/chown-of-nothing-keeps-set-id.md)
@@ -438,6 +446,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`O_CREAT` with `O_TRUNC` emptied a file and gave `EIO`](bugs/create-empties-and-fails.md)
 - [Many nodes on one machine spent it on searching its threads](bugs/crowded-machine-collapses.md)
 - [`grow` blanked the map that guards live groups, so a second `grow` wiped them](bugs/cut-growth-wipes-live-groups.md)
+- [A lock moves some 20 s before its holder on a cut-off node is killed](bugs/cut-off-holder-dies-late.md)
 - [A daemon that has given up root goes on after it has lost its lock](bugs/daemon-escapes-lost-lock.md)
 - [A backup with a damaged journal can be neither adopted nor repaired](bugs/damaged-backup-cannot-be-adopted.md)
 - [A damaged journal header kept a dead member from being recovered](bugs/damaged-header-stops-replay.md)
@@ -464,6 +473,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [The runbook's cure for a majority of etcd that had lost its data did not work](bugs/etcd-majority-does-not-start-empty.md)
 - [Closes that each had a deadline of their own](bugs/exit-outlasts-deadline.md)
 - [A `chown` or truncate that failed late was not announced](bugs/failed-change-is-not-announced.md)
+- [A failed change from a write lock to a read lock can take effect](bugs/failed-downgrade-takes-effect.md)
 - [A load from a page that was kept from its node never ended](bugs/failed-page-faults-for-ever.md)
 - [One failed write on the store's own disk fences a node](bugs/failed-store-write-fences-node.md)
 - [An unlock gave `ENOLCK`, and the lock stayed held](bugs/failed-unlock-keeps-lock.md)
@@ -476,6 +486,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`fdatasync` after a prefetch left out other nodes' stores to a mapping](bugs/fdatasync-after-prefetch-misses-store.md)
 - [`msync` and `fdatasync` left out other nodes' stores to a mapping](bugs/fdatasync-skips-other-nodes-stores.md)
 - [A node was fenced for losing the disk after it had the disk again](bugs/fenced-after-disk-returned.md)
+- [A handle that outlived a fencing was not told of a loss from meanwhile](bugs/fenced-collector-misses-loss.md)
 - [`fstat` gave a size of 2^62 after a fencing](bugs/fenced-fstat-gives-huge-size.md)
 - [After a gateway is fenced, a file can give NFSv3 clients `EIO` for good](bugs/fenced-gateway-fails-file-for-good.md)
 - [`linkat` gave `ESTALE` through the handle of a file that was freed during a fencing](bugs/fenced-link-gives-estale.md)
@@ -523,6 +534,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A healthy node was fenced while its write gathered busy pages](bugs/gathering-pages-fences-writer.md)
 - [`getcwd` kept the path of a removed directory](bugs/getcwd-keeps-removed-path.md)
 - [`getcwd` keeps a removed or old path on a node that is fenced](bugs/getcwd-on-fenced-node.md)
+- [`grow` can fail past 512 TiB, with only `error 5`](bugs/grow-fails-past-512-tib.md)
 - [`grow` spared a dead mount's machine the fence agent](bugs/grow-spares-agent.md)
 - [`grow` wipes live files if both superblocks have gone back and the group map is damaged](bugs/grow-still-wipes-live-groups.md)
 - [`grow` wiped live groups if both superblocks had gone back](bugs/grow-wipes-live-groups.md)
@@ -570,6 +582,8 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A store to a pinned page undid a later change that had been synced](bugs/late-store-undoes-synced-change.md)
 - [Late threads overflowed the daemon's stack](bugs/late-threads-abort-daemon.md)
 - [A range of user numbers that was given out after the mount could deny everybody record locks](bugs/late-user-numbers-deny-locks.md)
+- [A node that opened a file after another's lost store was not told](bugs/later-opener-misses-loss.md)
+- [A launcher's other jobs are killed](bugs/launchers-other-jobs-are-killed.md)
 - [A node that unmounted while flushes stalled was fenced](bugs/leaving-node-is-fenced.md)
 - [One bad bit in the ledger ended every daemon, or fenced every node](bugs/ledger-bit-ends-every-node.md)
 - [After a hot log is truncated or renamed, `sendfile` and mappings can miss its growth](bugs/leftover-host-lock-hides-growth.md)
@@ -592,8 +606,10 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [An append of over 1 MiB or 256 segments was torn](bugs/long-append-is-torn.md)
 - [A user with no right to a file made others' mappings of it give `SIGBUS`](bugs/long-maps-deny-others-pages.md)
 - [A store outage of ten minutes fenced a node](bugs/long-outage-fences-holder.md)
+- [An outage of every server kills programs whose locks were never lost](bugs/long-outage-kills-holders.md)
 - [A longer entry of an `io_uring` was believed for a shorter write](bugs/longer-ring-entry-misplaces-write.md)
 - [A healthy node was fenced six seconds after the store's link had stopped losing packets](bugs/loss-leaves-connection-crawling.md)
+- [Records of losses used up the room that is kept for deletions](bugs/loss-records-use-up-reserve.md)
 - [A link that lost a quarter of the store's answers could take 8 s to be found out](bugs/lossy-link-is-graded-late.md)
 - [An append that a crash had undone came back when its file grew](bugs/lost-append-returns-in-hole.md)
 - [A lost file's handle gave `EIO` or `ENOENT`](bugs/lost-files-handle-gives-eio.md)
@@ -603,9 +619,12 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [One user's lock on an inherited descriptor stopped all users' jobs](bugs/lost-lock-stops-launchers-jobs.md)
 - [A lock's new holder was taken for the old one](bugs/lost-lock-stops-new-holder.md)
 - [Somebody with a range of user numbers could deny everybody record locks](bugs/many-user-numbers-deny-locks.md)
+- [On a full volume a mapped hole cannot be read](bugs/mapped-hole-cannot-be-read.md)
 - [A mapped dynamic loader gave writers `ETXTBSY`](bugs/mapped-loader-gives-etxtbsy.md)
 - [On a full volume, stores into a mapping's holes were dropped with no `SIGBUS`](bugs/mapped-store-lost-on-full-volume.md)
 - [A mapper whose stores were durable got `SIGBUS` for a lost `touch`](bugs/mapper-broken-by-lost-touch.md)
+- [Writable pages from before `raise-level` were in no record](bugs/mapper-from-before-raise-hides-loss.md)
+- [A reader is killed with a lock's holders, after all of its node's processes were](bugs/massacre-kills-readers.md)
 - [A master that cannot reach etcd can keep a dead node from being fenced](bugs/master-without-etcd-vetoes-fencing.md)
 - [Another member's message could abort a node](bugs/members-message-aborts-node.md)
 - [A crashed daemon keeps its locks if its fencing starts a second late](bugs/missed-farewell-keeps-locks.md)
@@ -622,6 +641,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A new mount reported the loss of a healthy node's changes](bugs/new-mount-raises-false-alarm.md)
 - [A new program's first call lasted 40 s, on a machine with several nodes](bugs/new-program-is-overtaken.md)
 - [A new volume reported the loss of the last one on its folder](bugs/new-volume-inherits-false-alarm.md)
+- [NFS 4.2 gives Linux 6.12 zeros for a file's bytes](bugs/nfs-4-2-reads-zeros.md)
 - [After a gateway is fenced, an NFS client's COMMIT can succeed over lost writes](bugs/nfs-commit-hides-lost-writes.md)
 - [An NFS client gets a lock back after another holder has had it](bugs/nfs-lock-returns-after-another-holder.md)
 - [A rename that a gateway has answered is undone if the gateway fails](bugs/nfs-rename-is-undone.md)
@@ -631,6 +651,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Some calls gave false errors on a kernel that shows no stacks](bugs/no-stacks-give-false-errors.md)
 - [A short pause while the disk's flushes stalled got a node fenced](bugs/notice-in-a-stall-fences-node.md)
 - [A lock that outlived its close when a node was slow](bugs/ofd-lock-outlives-close.md)
+- [A slightly old copy of the store can be believed, and the right disk then refused](bugs/old-copy-displaces-right-disk.md)
 - [An old copy of an inode showed another file's data](bugs/old-inode-shows-other-file.md)
 - [On old kernels, a recall went on without waiting for writeback](bugs/old-kernel-recall-goes-on.md)
 - [Overlapping `syncfs` calls shared an error on a detached mount](bugs/old-kernels-detached-syncfs.md)
@@ -664,12 +685,14 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A program that polled a lock file freed a daemon that had lost the lock](bugs/polled-lock-frees-daemon.md)
 - [A ring that also polls loses a pinned store](bugs/polling-ring-loses-pinned-store.md)
 - [After a power cut, machines that are still booting can be switched off](bugs/power-cut-is-forgotten.md)
+- [A ring's read into private memory is refused](bugs/private-ring-read-is-refused.md)
 - [A user could lock a folder of `/proc`, and the daemon waited for it](bugs/proc-read-stops-daemon.md)
 - [The proof on one machine can miss a reader](bugs/proof-misses-a-reader.md)
 - [A short page that lowered the kernel's size unseen](bugs/punch-beside-shrink.md)
 - [A punch that starts or ends within a page can wipe a store that another thread makes during the call](bugs/punch-edge-is-not-atomic.md)
 - [A punch made plain reads give `EIO`](bugs/punch-fails-plain-readers.md)
 - [A writeback that waited for a punch through a whole outage](bugs/punch-holds-up-writeback.md)
+- [A punch interrupts a mapper's wait](bugs/punch-interrupts-mappers-wait.md)
 - [A replay that put an old page over another node's](bugs/punch-replayed-over-others.md)
 - [A punch beside a truncate showed zeros past the end](bugs/punch-shows-zeros-past-the-end.md)
 - [A punch that failed after it had returned 0](bugs/punch-undone-by-outage.md)
@@ -678,13 +701,17 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Silent nodes kept dead masters in office](bugs/rack-loss-stops-farm.md)
 - [A read after a punch gave the old bytes](bugs/read-ahead-outlives-punch.md)
 - [A read gave `EIO` beside a `chown` that had waited out a lapse](bugs/read-behind-chown-gives-eio.md)
+- [`snapshot create` fails if its command makes a read-only copy](bugs/read-only-snapshot-is-refused.md)
 - [A passing failure of reads left a node giving `ENOSPC`](bugs/read-outage-leaves-enospc.md)
 - [A passing failure of reads made a healthy node call the right disk old](bugs/read-outage-makes-disk-look-old.md)
 - [A user who could only read made other users' calls give `EIO`](bugs/reader-fails-others-calls.md)
 - [A reader is taken for a holder, and killed](bugs/reader-is-taken-for-holder.md)
 - [A reader had another node's mapping emptied every 2 s](bugs/reader-keeps-emptying-mapping.md)
+- [A reader's page lets a store into a hole go without room](bugs/reader-lets-store-skip-its-room.md)
 - [A starved thread held up appends though it was in no read](bugs/reader-outside-a-read-holds-up-appends.md)
 - [A file's readers passed its host lock round for ever, and were fenced](bugs/readers-pass-host-lock-round.md)
+- [An old copy of the disk is believed](bugs/recent-copy-of-disk-believed.md)
+- [A tool that reconnects across a whole mount makes a damaged copy](bugs/reconnecting-copy-is-damaged.md)
 - [A zeroing that is refused has still extended the file](bugs/refused-zeroing-grows-file.md)
 - [Growing a restored volume brought back the groups that it had abandoned](bugs/regrown-volume-revives-groups.md)
 - [A second mount spared its machine the fence agent by joining again](bugs/rejoined-sibling-spares-agent.md)
@@ -703,6 +730,8 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A very large repair of a full volume went ahead though it was unsafe to interrupt](bugs/repair-outgrows-reserve.md)
 - [A repair after a crash can put removed empty folders in `lost+found`](bugs/repair-revives-deleted-file.md)
 - [Masters kept inodes from before a repair](bugs/repair-undone-by-master.md)
+- [A large repair of a full volume is refused, or is unsafe to interrupt](bugs/repair-unsafe-to-interrupt.md)
+- [A repair fenced running nodes while the block store was down](bugs/repair-without-store-fences-live-nodes.md)
 - [`grow` brought back groups that a repair had given up after both superblocks had gone back](bugs/repaired-volume-revives-groups.md)
 - [Replay took a bad record header for the end of the journal](bugs/replay-stops-at-bad-header.md)
 - [A SAN's reservation ended when its holder was retired](bugs/reservation-ends-with-its-holder.md)
@@ -721,6 +750,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [An `RWF_APPEND` write landed in a hole at an old end](bugs/ring-append-lands-in-hole.md)
 - [An append of over 256 segments through an `io_uring` was torn](bugs/ring-append-of-segments-is-torn.md)
 - [A holder whose ring has the file outlives its lock](bugs/ring-holder-outlives-lock.md)
+- [A ring's read into a mapping is refused](bugs/ring-read-into-mapping-is-refused.md)
 - [A ring's read overwrote a mapped file](bugs/ring-read-overwrites-mapped-file.md)
 - [A write through an `io_uring` gave `EAGAIN` at an old end](bugs/ring-write-gives-eagain.md): a write through an `io_uring` gave `EAGAIN` at an old end, and so did racing appends
 - [One rotten sector fails reads of its sound neighbours](bugs/rot-fails-sound-neighbours.md)
@@ -739,6 +769,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Whoever can read or flood the sentry's datagrams can hasten or delay a fencing](bugs/sentry-secret-in-clear.md)
 - [A node that must shed very many locks after a master's death is fenced](bugs/shedding-after-a-masters-death-fences-node.md)
 - [A call outlasted 30 s in a long queue of short waits](bugs/short-waits-make-long-queue.md)
+- [A free lock gives `EINTR` while its master is silent](bugs/silent-master-gives-eintr.md)
 - [A slow data connection, a slow path and a slightly slow master were all kept](bugs/slow-data-connection-is-kept.md)
 - [On a slow disk, what a dead node deleted is not freed](bugs/slow-discards-keep-a-left-nodes-space.md)
 - [A rename, write or truncate outlasted 30 s on a slow disk](bugs/slow-disk-outlasts-deadline.md)
@@ -749,7 +780,12 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A fenced node's locks moved while its kernel was still dropping pages](bugs/slow-purge-stale-mapping.md)
 - [A node that was slow to open its files again gave their handles up for good](bugs/slow-reopen-breaks-handles.md)
 - [A small punch that wiped a later store](bugs/small-punch-wipes-later-store.md)
+- [A gateway's crash undoes a rename that SMB had answered](bugs/smb-change-is-undone.md)
 - [An SMB flush of a lost write is never answered](bugs/smb-flush-is-never-answered.md)
+- [Removing a folder by SMB empties the folders that it links to](bugs/smb-removal-follows-link.md)
+- [A rename by SMB replaces what a link points to](bugs/smb-rename-follows-link.md)
+- [A save by SMB overwrites a name that differs in case](bugs/smb-save-overwrites-other-case.md)
+- [A hot directory in a snapshot can have times from before its last change](bugs/snapshot-has-old-directory-times.md)
 - [A hot directory in a snapshot can have another time at each mount](bugs/snapshot-has-times-from-its-future.md)
 - [`snapshot mount` reads another configuration than it was given](bugs/snapshot-mount-ignores-config-name.md)
 - [A snapshot on btrfs takes the store's reserve](bugs/snapshot-shares-stores-reserve.md)
@@ -786,6 +822,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A user who blocked its own list of mappings stopped all of another user's changes](bugs/stuck-maps-stop-others-writes.md)
 - [A rename gave `EINVAL` while its kernel could not follow another node's move](bugs/stuck-move-gives-einval.md)
 - [`sendfile` stopped at an old end while a frozen daemon's purge was stuck](bugs/stuck-purge-leaves-old-ends.md)
+- [A fault just after another node's large `fallocate` sets no room aside](bugs/sudden-fill-loses-store.md)
 - [One bad bit in the superblock lost the volume](bugs/superblock-has-no-copy.md)
 - [A node that lost its supervisor in a short outage was killed](bugs/supervisor-dies-in-short-outage.md)
 - [Unsynced stores to a mapping were lost with a supervisor](bugs/supervisor-dies-with-kept-stores.md)
@@ -802,9 +839,12 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`sync` and `syncfs` confirmed nothing before Linux 6.18, or without loop devices](bugs/syncfs-without-loop-device.md)
 - [systemd could suspend a machine that had a volume mounted](bugs/systemd-suspends-a-node.md)
 - [A hot directory's size changes after its last create, so `tar` fails](bugs/tar-fails-on-finished-directory.md)
+- [An `msync` of part of a file never reported a dead node's changes](bugs/tile-mapper-misses-loss.md)
 - [A directory stayed removed on one node after a fencing had brought it back](bugs/timed-out-rmdir-stays-removed.md)
+- [`fsck` and `grow` stop at a block that cannot be read](bugs/tools-stop-at-bad-block.md)
 - [A node's trial lasted for its whole life](bugs/trial-never-ends.md)
 - [A truncate that kept what was set aside](bugs/truncate-keeps-preallocation.md)
+- [A sync missed a lost append if its node and the log's host died together](bugs/two-deaths-hide-lost-append.md)
 - [`syncfs` and `umount` succeeded after a crashed node had lost files](bugs/umount-hides-crash.md)
 - [`umount` succeeded after changes had been lost](bugs/umount-hides-lost-changes.md)
 - [`umount` of a dead mount succeeded, though the crash had lost files](bugs/umount-of-dead-mount-hides-crash.md)
@@ -813,6 +853,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [An asynchronous append whose pieces cannot be counted is torn](bugs/uncounted-append-is-torn.md)
 - [An etcd backup that is later than the disk gets every node fenced](bugs/undated-etcd-backup-fences-nodes.md): a refusal that is kept
 - [A removed directory came back, but stayed dead on its node](bugs/undone-rmdir-stays-dead.md)
+- [A process of root's that inherited a lost lock goes on while it cannot be examined](bugs/unexamined-root-heir-goes-on.md)
 - [A lock was refused after a close that its holder's daemon could not wait for](bugs/unheard-close-refuses-lock.md)
 - [A holder that could not be examined went on](bugs/unjudged-holder-goes-on.md)
 - [A change that could not be listed in `/run` was accepted, and an unreadable list was taken for empty](bugs/unlisted-change-is-accepted.md)

@@ -1,6 +1,6 @@
 //! Asking the other mounts on this machine for proof, through their [`Proof`] files.
 //!
-//! This is what `glockworks up` has in place of a fence agent. It needs no network, and kills nothing.
+//! This is what `glockworks up` has in place of a fence agent. It needs no network, and kills no node.
 //! A mount whose file is in another `/run` cannot be asked, and is waited for until its [`Badge`] has gone.
 
 use std::ffi::OsStr;
@@ -18,6 +18,7 @@ use rustix::fs::{Dir, Mode, OFlags, openat};
 use rustix::io::Errno;
 
 use crate::durability::exposure::path_of;
+use crate::handles::locked_files::LockedFiles;
 use crate::linux::loop_device::Badge;
 use crate::linux::{abort_switch, blocking, readers};
 use crate::supervisor::{Proof, Tenancy, Word, wake_keepers};
@@ -117,9 +118,12 @@ impl LocalMounts {
 
     /// For a mount that has nobody left to answer for it. Nothing more can be opened on such a one.
     fn is_disused(self, Neighbour { proof, tenancy, is_in_sight, .. }: &Neighbour) -> bool {
-        abort_switch::open(tenancy.connection).is_err_and(|it| it.kind() == io::ErrorKind::NotFound)
+        let connection = tenancy.connection;
+        let may_have_users =
+            || readers::may_exist(connection, LockedFiles::may_list_any(connection));
+        abort_switch::open(connection).is_err_and(|it| it.kind() == io::ErrorKind::NotFound)
             || proof.origin().is_some_and(|it| self.has_gone(it))
-            || (*is_in_sight && proof.is_given_up() && !readers::may_exist(tenancy.connection))
+            || (*is_in_sight && proof.is_given_up() && !may_have_users())
     }
 
     fn list(self) -> io::Result<Vec<Neighbour>> {

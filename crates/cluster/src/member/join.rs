@@ -37,6 +37,9 @@ const LEAVE_PATIENCE: Duration = Duration::from_secs(20);
 /// For masters that are still reading its releases. When a thousand leave at once, that has taken 26 s.
 const FAREWELL_PATIENCE: Duration = Duration::from_secs(60);
 
+const UNPROVEN_COPY: &str = "its folder was copied while the volume was mounted, and may be an old \
+    copy; start the store on the current one, or if this is that, remove the file `provenance` from it";
+
 /// Opens a handle that has no key yet.
 pub type OpenDisk = Rc<dyn Fn() -> DiskFuture<Rc<dyn Disk>>>;
 
@@ -52,7 +55,7 @@ pub struct Environment {
     pub neighbours: Option<Rc<dyn Neighbours>>,
     // This notices a device that has gone back to an old copy, whose data nodes would otherwise
     // believe. The gain was not measured. It is off because it makes a renewal two round trips, and
-    // the block store's client has a check of its own. It is turned on for every `[device]`. See
+    // the block store's client has a check of its own. It is on for a `[device]` and for Ceph. See
     // journal/bugs/san-reverts-under-nodes.md.
     /// For a disk whose every write is durable, and that can go back without a sign.
     pub hindsight: Option<Rc<Hindsight>>,
@@ -429,6 +432,10 @@ async fn refuse_old_disk(
         && hindsight.has_gone_back(disk, view.era, slots).await?
     {
         return Err(JoinError::DiskWentBack);
+    }
+    // It only waits, since a member that has outlived the store may yet vouch for the copy.
+    if disk.is_unproven_copy() && view.swept && !view.members.is_empty() {
+        return Err(DiskError::Unreachable(UNPROVEN_COPY.to_owned()).into());
     }
     Ok(())
 }

@@ -5,9 +5,11 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use glockworks_fs::interface::{InodeId, Loss, LossCounts};
+use glockworks_cluster::Incarnation;
+use glockworks_fs::interface::{InodeId, Loss, LossCounts, LossTally};
 use glockworks_runtime::Instant;
 use nix::errno::Errno;
+use rangemap::RangeMap;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
@@ -27,6 +29,8 @@ const MOST_HANDLES: usize = 1 << 17;
 const MOST_READERS: usize = 32;
 /// For each file. To overlook one only costs it a fault, and a close must not take long.
 const MOST_MAPPERS: usize = 256;
+/// For each file. To forget them only has an `msync` report another node's death.
+const MOST_STORED_RUNS: usize = 4096;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Access {
@@ -71,6 +75,8 @@ pub struct Handles {
     pub last_wal_complaint: Option<Instant>,
     /// The intact handles of an earlier incarnation that are not yet open in this one.
     to_reopen: FxHashSet<u64>,
+    /// This daemon's own, of which `losses` has all that they lost.
+    pub incarnations: FxHashSet<Incarnation>,
     pub losses: Losses,
     pub exposure: Exposure,
     pub locked: LockedFiles,
@@ -79,7 +85,7 @@ pub struct Handles {
 #[derive(Clone, Copy)]
 pub struct Opener {
     /// Nothing that was answered through its handle can be lost.
-    pub is_nfs_server: bool,
+    pub is_file_server: bool,
     pub account: u32,
     pub thread: u32,
 }
@@ -128,10 +134,17 @@ struct OpenFile {
     doubted: BTreeSet<u64>,
     lockers: Lockers,
     last_write_back: u64,
+    /// The same for those whose pages could not be retained.
+    last_unretained: u64,
+    /// The pages that have been written back, each with the newest handle at that time.
+    stored_pages: RangeMap<u64, u64>,
     append: Option<Unfinished>,
     refused: Refused,
-    /// Those in its record that came before it was opened here, or that `losses` has been given.
+    /// Those in its record that were reported before it was opened here, or that `losses` has been given.
     known_losses: LossCounts,
+    /// All that came before it was opened here.
+    earlier_losses: LossCounts,
+    is_written_here: bool,
     /// How many of its storers had died before its present mappers came.
     storers_outlived: u32,
     /// The kernel has asked for a page since those came. Any mapping can have it, whoever asked.
@@ -256,8 +269,18 @@ impl Handles {
             false => (Kind::RecordLock, 0),
         };
         let (bare, access) = (Stake::new(kind, inode.0, taker.account), *access as u16);
-        self.locked
-            .add(locker, Stake { handle, since: now, tag, taker: taker.process, access, ..bare })
+        self.locked.add(locker, Stake { since: now, tag, taker: taker.process, access, ..bare })
+    }
+
+    /// Those of the handle's description whose takers may still have it.
+    pub fn locks_with_takers(&self, number: u64) -> Vec<(Locker, Stake)> {
+        let Some(Handle { inode, tag: Some(_), .. }) = self.handles.get(&number) else {
+            return Vec::new();
+        };
+        let locks = self.files[inode].lockers.through(number).flat_map(|locker| {
+            self.locked.of_description(*inode, locker).map(move |stake| (locker, stake))
+        });
+        locks.filter(|(_, stake)| stake.taker_let_go_at().is_none()).collect()
     }
 
     pub fn note_fill(&mut self, handle: u64, pages: &Range<u64>) {
@@ -343,14 +366,44 @@ impl Handles {
     /// The supervisor has taken over, and we hear of its write-backs only later.
     pub fn note_unseen_write_backs(&mut self) {
         self.write_backs += 1;
-        self.files.values_mut().for_each(|file| file.last_write_back = self.write_backs);
+        for file in self.files.values_mut() {
+            (file.last_write_back, file.last_unretained) = (self.write_backs, self.write_backs);
+        }
     }
 
-    pub fn note_write_back(&mut self, inode: InodeId) {
+    pub fn note_unretained(&mut self, inode: InodeId) {
+        self.note_write_back(inode, &(0..0));
+        self.files.entry(inode).and_modify(|file| file.last_unretained = file.last_write_back);
+    }
+
+    pub fn has_unretained_since(&self, inode: InodeId, count: u64) -> bool {
+        self.files.get(&inode).is_some_and(|file| file.last_unretained > count)
+    }
+
+    pub fn note_write_back(&mut self, inode: InodeId, pages: &Range<u64>) {
         self.write_backs += 1;
         if let Some(file) = self.files.get_mut(&inode) {
-            file.last_write_back = self.write_backs;
+            (file.last_write_back, file.is_written_here) = (self.write_backs, true);
+            if file.stored_pages.len() >= MOST_STORED_RUNS {
+                file.stored_pages.clear();
+            }
+            if let Some(&newest) = file.handles.last().filter(|_| !pages.is_empty()) {
+                file.stored_pages.insert(pages.clone(), newest);
+            }
         }
+    }
+
+    pub fn note_write(&mut self, inode: InodeId) {
+        self.files.entry(inode).and_modify(|file| file.is_written_here = true);
+    }
+
+    /// Whether each of these pages has been written back since the handle was opened.
+    pub fn has_stored_to(&self, handle: u64, pages: &Range<u64>) -> bool {
+        self.handles.get(&handle).is_some_and(|it| {
+            let stored = &self.files[&it.inode].stored_pages;
+            stored.gaps(pages).next().is_none()
+                && stored.overlapping(pages).all(|(_, &newest)| newest >= handle)
+        })
     }
 
     pub fn note_stored(&mut self, inode: InodeId) {
@@ -491,18 +544,45 @@ impl Handles {
     }
 
     /// Call for a handle that has just been added.
-    pub fn note_earlier_losses(&mut self, handle: u64, counts: LossCounts) {
+    pub fn note_earlier_losses(&mut self, handle: u64, LossTally { counts, told, .. }: LossTally) {
         let is_first_mapper = self.file_mapped_only_by(handle).is_some();
         let file =
             self.files.get_mut(&self.handles[&handle].inode).expect("every handle is counted");
         if file.handles.len() == 1 {
-            file.known_losses = counts;
+            (file.known_losses, file.earlier_losses) = (told, counts);
         }
         file.has_had_pages &= !is_first_mapper;
         // Whoever has neither had a page nor taken a lock has trusted nothing yet.
         if is_first_mapper || !file.has_had_pages && file.lockers.handles().next().is_none() {
             file.storers_outlived = counts.of(Loss::DeadStorer);
         }
+    }
+
+    /// For a file that has been emptied. Returns its known losses, if there are now more of them.
+    pub fn pass_over_earlier_losses(&mut self, inode: InodeId) -> Option<LossCounts> {
+        let OpenFile { known_losses, earlier_losses, .. } = self.files.get_mut(&inode)?;
+        let news = Loss::ALL.map(|loss| known_losses.catch_up(*earlier_losses, loss));
+        news.contains(&true).then_some(*known_losses)
+    }
+
+    /// The record can only suppose that a fenced node has lost something, whereas that node knows.
+    pub fn pass_over_own_deaths(&mut self, inode: InodeId, tally: LossTally) {
+        let Some(file) = self.files.get_mut(&inode) else { return };
+        for (death, dead) in Loss::DEATHS.into_iter().zip(tally.last_dead) {
+            if dead.is_some_and(|it| self.incarnations.contains(&it)) {
+                let is_the_only_news = |known| tally.counts.of(death).checked_sub(known) == Some(1);
+                if is_the_only_news(file.known_losses.of(death)) {
+                    file.known_losses.add(death);
+                }
+                if death == Loss::DeadStorer && is_the_only_news(file.storers_outlived) {
+                    file.storers_outlived += 1;
+                }
+            }
+        }
+    }
+
+    pub fn known_losses(&self, inode: InodeId) -> LossCounts {
+        self.files.get(&inode).map(|file| file.known_losses).unwrap_or_default()
     }
 
     /// Has each of the file's handles told of those of these `kinds` that are news.
@@ -515,8 +595,13 @@ impl Handles {
         }
     }
 
-    pub fn is_news(&self, inode: InodeId, counts: LossCounts, loss: Loss) -> bool {
-        self.files.get(&inode).is_some_and(|file| file.known_losses.of(loss) < counts.of(loss))
+    /// A death may have lost nothing. So one from before the file was opened is not put down to a job
+    /// that syncs what it has written since, and is left for somebody who only collects.
+    pub fn is_news(&self, inode: InodeId, counts: LossCounts, death: Loss) -> bool {
+        self.files.get(&inode).is_some_and(|file| {
+            let spared = if file.is_written_here { file.earlier_losses.of(death) } else { 0 };
+            file.known_losses.of(death).max(spared) < counts.of(death)
+        })
     }
 
     pub fn open_files(&self) -> Vec<InodeId> {
@@ -639,7 +724,7 @@ impl Handles {
 
     fn break_intact_writers(&mut self, inode: InodeId) -> usize {
         let is_intact_writer =
-            |it: &Handle| it.access != Access::Read && !it.broken && !it.opener.is_nfs_server;
+            |it: &Handle| it.access != Access::Read && !it.broken && !it.opener.is_file_server;
         let all = self.files.get(&inode).into_iter().flat_map(|file| file.handles.iter().copied());
         let writers = Vec::from_iter(all.filter(|number| is_intact_writer(&self.handles[number])));
         let open = writers.iter().filter(|number| !self.to_reopen.contains(number)).count();

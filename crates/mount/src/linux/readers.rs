@@ -16,12 +16,15 @@ use super::regions::Region;
 
 const RING: &str = "anon_inode:[io_uring]";
 
-pub fn may_exist(connection: u64) -> bool {
-    let may_read = |process| reads(process, connection).unwrap_or_else(|it| it != Unseen::Ended);
+/// Where a program `may_hold_a_lock`, one that can only write counts too.
+pub fn may_exist(connection: u64, may_hold_a_lock: bool) -> bool {
+    let is_in_use = if may_hold_a_lock { is_open } else { is_for_reading };
+    let may_read =
+        |process| reads(process, connection, is_in_use).unwrap_or_else(|it| it != Unseen::Ended);
     procfs::processes().map_or(true, |all| all.into_iter().any(may_read))
 }
 
-fn reads(process: u32, connection: u64) -> Result<bool, Unseen> {
+fn reads(process: u32, connection: u64, is_in_use: fn(&[u8]) -> bool) -> Result<bool, Unseen> {
     let (threads, plain) = (procfs::threads_of(process), OnceCell::new());
     let is_on_it = |thread, device, link: &str| {
         let plain = plain.get_or_init(|| mount_table::unstacked_devices(thread));
@@ -47,7 +50,7 @@ fn reads(process: u32, connection: u64) -> Result<bool, Unseen> {
                     rings.insert(found.stx_ino);
                     says(may_have_files_registered)
                 }
-                FileType::RegularFile => is_on_it(thread, device, &link) && says(is_for_reading),
+                FileType::RegularFile => is_on_it(thread, device, &link) && says(is_in_use),
                 _ => false,
             };
             if may_read {
@@ -84,8 +87,16 @@ fn is_over_a_dead_mount(device: u64, link: &str) -> bool {
 }
 
 fn is_for_reading(about: &[u8]) -> bool {
+    lacks(about, libc::O_WRONLY | libc::O_PATH)
+}
+
+fn is_open(about: &[u8]) -> bool {
+    lacks(about, libc::O_PATH)
+}
+
+fn lacks(about: &[u8], unwanted: i32) -> bool {
     let flags = procfs::field_of(about, "flags:").and_then(|it| i32::from_str_radix(it, 8).ok());
-    flags.is_none_or(|it| it & (libc::O_WRONLY | libc::O_PATH) == 0)
+    flags.is_none_or(|it| it & unwanted == 0)
 }
 
 fn has_files_in_flight(about: &[u8]) -> bool {

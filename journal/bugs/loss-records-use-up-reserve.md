@@ -1,0 +1,32 @@
++++
+status = "fixed"
++++
+
+# Records of losses used up the room that is kept for deletions
+
+## How it showed
+
+An independent tester of the core found it by reading, and then showed it on real mounts with no fault. It breaks P52.
+
+On a full volume of 1 GiB, node 1 had 3,000 files open, each of 256 bytes and with an attribute of 50. Node 0 overwrote one byte of each, and got `ENOSPC` after 2,344 of them.
+A truncate to zero then gave `ENOSPC`. So did each deletion after the first 27 of files that were still open, even that of the file which filled the volume.
+With the overwrites left out, every deletion succeeded. With no file open on node 1, so did every overwrite.
+
+## The cause
+
+Before a write to a file that another node has open, the writer enters itself in the file's [record of losses](../a-record-of-losses.md). That transaction could use the reserve (`volume::losses::enter`).
+If the inode's sector has no room for the record, its tree takes a block. The record went within 2 s, but the block stayed with the file. So plain writes drained the reserve for good.
+A deletion needs it once the list of deleted files has outgrown its slot's inode.
+
+## The fix
+
+A write's entry may not use the reserve. If it finds no room, the write is committed before its answer instead. A record that goes takes its block with it, if the tree then fits in the inode.
+An entry for stores, and a loss, may still use the reserve, since neither has another way.
+
+## The cost
+
+On a full volume such a write waits for a commit.
+
+## The test
+
+[`loss-records-use-up-reserve`](../../tests/bugs/wrong/loss-records-use-up-reserve.py), unchanged.
