@@ -185,10 +185,9 @@ impl<F: Operations> Session<F> {
             opcode::LOOKUP if is_by_handle => start!(look_up_by_handle),
             opcode::LOOKUP => start!(look_up_name),
             opcode::MKNOD | opcode::MKDIR | opcode::SYMLINK => start!(make_node),
-            opcode::LINK => start!(link),
             opcode::UNLINK => start!(unlink, trail),
             opcode::RMDIR => start!(remove_directory, trail),
-            opcode::RENAME | opcode::RENAME2 => start!(rename, trail),
+            opcode::RENAME | opcode::RENAME2 | opcode::LINK => start!(publish, trail),
             opcode::READDIR => start!(list),
             opcode::READLINK => start!(read_link),
 

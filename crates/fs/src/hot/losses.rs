@@ -11,7 +11,7 @@
 //! A plain write under the exclusive lock has an entry only if another node may have the file open, or
 //! each first write after a sync would wait for a commit. See journal/bugs/lone-writer-hides-loss.md.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -35,6 +35,8 @@ use crate::volume::{Owner, Step, Transaction, View};
 /// withdrawn this long after the last write.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// For each node, of blocks from the room that is kept for deletions.
+const MOST_LOANS: usize = 64;
 const RECALLS_AT_ONCE: usize = 16;
 
 /// This node's part in one file's record, until the lock's mode falls.
@@ -44,6 +46,7 @@ struct Exposure {
     entered: Cell<Unsaved>,
     may_be_entered: Cell<bool>,
     is_under_review: Cell<bool>,
+    loan: RefCell<Option<Rc<()>>>,
     last_write: Cell<Option<Instant>>,
     /// The lock is leaving, so the record must be left alone.
     has_ended: Cell<bool>,
@@ -120,6 +123,10 @@ impl Hosts {
     pub(crate) async fn expose_stores(self: &Rc<Self>, state: &InodeState) -> Attempt<()> {
         match self.expose(state, Unsaved::Stores).await {
             Err(Setback::Failed(Error::NoSpace)) if !self.may_be_open_elsewhere(state) => Ok(()),
+            Err(Setback::Failed(Error::NoSpace)) if Rc::strong_count(&self.loans) <= MOST_LOANS => {
+                state.notes_of_mode.get::<Exposure>().loan.replace(Some(Rc::clone(&self.loans)));
+                Box::pin(self.expose(state, Unsaved::Stores)).await
+            }
             entered => entered,
         }
     }
@@ -157,6 +164,7 @@ impl Hosts {
             self.try_to_withdraw(&state, &exposure).await;
         }
         exposure.is_under_review.set(false);
+        exposure.loan.take();
     }
 
     async fn try_to_withdraw(self: &Rc<Self>, state: &InodeState, exposure: &Exposure) {
@@ -239,17 +247,13 @@ impl Hosts {
     ) -> Attempt<()> {
         let (inode, own) = (state.id, self.member.incarnation());
         let unrecorded = self.refusals.unrecorded(inode);
-        let statement = Statement { unsaved, loss: unrecorded.map(|(loss, _)| loss), told };
+        let (loss, has_a_loan) = (unrecorded.map(|it| it.0), exposure.loan.borrow().is_some());
+        let statement = Statement { unsaved, loss, told, has_a_loan };
         if state.is_deferred() {
             self.ask_for_counts(state, exposure, Work::Declare(statement)).await?;
         } else {
-            // Any other entry can be done without, and must not use up the room that deletions need.
-            let is_needed = unsaved == Unsaved::Stores && self.may_be_open_elsewhere(state);
-            let enter = |change: &mut Transaction| {
-                change.may_use_reserve = is_needed;
-                enter(change, inode, (own, statement), Reader::Holder(own))
-            };
-            self.transact(enter).await?;
+            self.transact(|change| enter(change, inode, (own, statement), Reader::Holder(own)))
+                .await?;
             self.storage.commit(Owner::Inode(inode)).await?;
         }
         self.refusals.note_recorded(inode, unrecorded);
@@ -357,7 +361,6 @@ impl Site<'_> {
         }
         let lives = |it| self.node.member.is_member(it);
         self.transact(|change| {
-            change.may_use_reserve = true;
             enter(change, self.inode(), (self.caller, statement), Reader::Host(&lives))
         })
         .await

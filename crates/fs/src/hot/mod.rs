@@ -179,6 +179,8 @@ pub(crate) struct Hosts {
     pub(crate) claims: Claims,
     pub(crate) refusals: Refusals,
     pub(crate) loans: Loans,
+    /// Shared with each entry in a record of losses that may have taken a block of the reserve.
+    loans: Rc<()>,
     host_clocks: HostClocks,
 }
 
@@ -190,6 +192,7 @@ impl Hosts {
             sizes,
             claims: Default::default(),
             refusals: Default::default(),
+            loans: Default::default(),
             loans: Default::default(),
             host_clocks: Default::default(),
         })

@@ -24,6 +24,8 @@ pub(crate) struct Statement {
     pub(crate) loss: Option<Loss>,
     /// Those that a sync has reported there.
     pub(crate) told: LossCounts,
+    /// The entry may take a block of the room that is kept for deletions.
+    pub(crate) has_a_loan: bool,
 }
 
 pub(crate) fn record_of(reading: &mut Transaction, inode: InodeId) -> Step<LossRecord> {
@@ -99,7 +101,10 @@ pub(crate) fn dismiss_keepers(
 pub(crate) fn enter(
     change: &mut Transaction,
     inode: InodeId,
-    (Incarnation(incarnation), Statement { unsaved, loss, told }): (Incarnation, Statement),
+    (Incarnation(incarnation), Statement { unsaved, loss, told, has_a_loan }): (
+        Incarnation,
+        Statement,
+    ),
     reader: Reader,
 ) -> Step<LossTally> {
     if change.inode(inode)?.has_flag(Inode::DYING) {
@@ -117,7 +122,7 @@ pub(crate) fn enter(
         record.exposed.push(Exposed { incarnation, stores: unsaved == Unsaved::Stores });
     }
     // A full volume is where losses are likeliest.
-    change.may_use_reserve |= unsaved == Unsaved::Nothing || loss.is_some();
+    change.may_use_reserve = has_a_loan || unsaved == Unsaved::Nothing || loss.is_some();
     losses::put(change, change.tree(inode), &record)?;
     Ok(tally)
 }

@@ -26,6 +26,10 @@ pub type InodeSlots = Slots<1>;
 /// An inode and a thread.
 pub type AuthorSlots = Slots<2>;
 
+/// No thread has this number. It is an author of each file whose bytes have changed, and is told of
+/// their loss by the next rename or link of that file, unless a sync comes first.
+pub const PUBLISHER: u32 = u32::MAX;
+
 #[derive(Default)]
 pub struct AtRisk {
     list: RefCell<Option<List>>,
@@ -138,6 +142,19 @@ impl AtRisk {
             let told = (inode, thread.unwrap_or(0))..=(inode, thread.unwrap_or(u32::MAX));
             owed.extract_if(told, |_, _| true).for_each(|(_, slot)| authors.remove(slot));
         }
+        self.tell_publisher(inode);
+    }
+
+    /// Returns whether the [`PUBLISHER`] had yet to be told. No sync's error is used up.
+    pub fn tell_publisher(&self, inode: InodeId) -> bool {
+        let tell = |List { owed, authors, .. }: &mut List| {
+            owed.remove(&(inode, PUBLISHER)).map(|slot| authors.remove(slot))
+        };
+        self.list.borrow_mut().as_mut().and_then(tell).is_some()
+    }
+
+    pub fn owes_anybody(&self) -> bool {
+        self.list.borrow().as_ref().is_some_and(|list| !list.owed.is_empty())
     }
 
     /// All that has reached the file system is durable.

@@ -26,7 +26,7 @@ use glockworks_cluster::Incarnation;
 use glockworks_fs::interface::InodeId;
 use rustc_hash::FxHashMap;
 
-use super::at_risk::{AtRisk, AuthorSlots, InodeSlots};
+use super::at_risk::{AtRisk, AuthorSlots, InodeSlots, PUBLISHER};
 use crate::linux::procfs::{self, Unseen};
 
 pub const FOLDER: &str = "/run/glockworks";
@@ -184,7 +184,10 @@ impl Legacy {
         let inodes = Vec::from_iter(inodes.into_iter().map(|[inode]| InodeId(inode)));
         let authors = (AuthorSlots::read(&path_of(mount_point, "authors"))?.into_iter())
             .map(|[inode, thread]| (InodeId(inode), thread as u32))
-            .filter(|&(_, thread)| procfs::read_about_thread(thread, "comm") != Err(Unseen::Ended));
+            .filter(|&(_, thread)| {
+                thread == PUBLISHER
+                    || procfs::read_about_thread(thread, "comm") != Err(Unseen::Ended)
+            });
         let predecessor = Predecessor::at(mount_point, &inodes)
             .filter(|_| may_have_lost_changes && !has_dead_mount);
         Ok(Self { may_have_lost_changes, inodes, authors: authors.collect(), predecessor })

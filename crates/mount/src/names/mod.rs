@@ -4,7 +4,7 @@ mod counts;
 pub(crate) mod entries;
 pub(crate) mod file_handles;
 mod moves;
-mod pairs;
+pub(crate) mod pairs;
 mod placing;
 mod removals;
 pub(crate) mod requests;

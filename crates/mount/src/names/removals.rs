@@ -76,6 +76,19 @@ impl<F: Operations> Names<F> {
                 .start_over(call.thread(), Race::Change(vec![(to.0, to.1.clone())]))
                 .into());
         }
+        if self.cache.at_risk.owes_anybody() {
+            let moving = [from].into_iter().chain((mode == RenameMode::Exchange).then_some(to));
+            for (directory, name) in moving {
+                // Any other failure is the rename's to report.
+                match Box::pin(self.filesystem.resolve(directory, name)).await {
+                    Ok(Some(inode)) => self.refuse_if_incomplete(inode)?,
+                    Err(error @ (Error::Unavailable(_) | Error::Fenced)) => {
+                        return Err(error.into());
+                    }
+                    Ok(None) | Err(_) => {}
+                }
+            }
+        }
         let sources = self.beliefs(call, trail.as_ref(), from);
         let targets = match mode {
             // With this flag the kernel asks only if it has found nothing there.
@@ -171,6 +184,19 @@ impl<F: Operations> Names<F> {
             }
         }
         call.reply(&())
+    }
+
+    /// A job that has closed its file counts on a new name not to outlive what it wrote. On one
+    /// machine it would have died with that.
+    pub(super) fn refuse_if_incomplete(&self, file: InodeId) -> Outcome {
+        if self.cache.at_risk.tell_publisher(file) {
+            tracing::warn!(
+                inode = file.0,
+                "refused to name a file that may have lost a write; write it again"
+            );
+            return Err(Errno::EIO.into());
+        }
+        Ok(())
     }
 
     /// For a call that has made its change, and needs nothing kept any more.

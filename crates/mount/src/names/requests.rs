@@ -355,6 +355,7 @@ impl<F: Operations> Names<F> {
     pub(crate) async fn link(&self, call: &mut Call) -> Outcome {
         let inode = self.cache.inode_of(call.request.take()?);
         self.cache.note_locked(inode);
+        self.refuse_if_incomplete(inode)?;
         let name = call.request.take_name()?;
         let link = async |caller: &_| self.filesystem.link(caller, inode, call.inode, &name).await;
         let mut linked = self.on_behalf_of(call, &[inode, call.inode], link).await;

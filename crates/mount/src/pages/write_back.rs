@@ -14,6 +14,7 @@ use scopeguard::ScopeGuard;
 
 use super::file_data::FileData;
 use crate::callers::call::{Call, Outcome};
+use crate::durability::at_risk::PUBLISHER;
 use crate::fuse::abi::{LengthOut, TransferIn};
 
 impl<F: Operations> FileData<F> {
@@ -90,6 +91,7 @@ impl<F: Operations> FileData<F> {
         let pages = offset / PAGE_BYTES..(offset + data.len() as u64).div_ceil(PAGE_BYTES);
         self.handles.borrow_mut().note_write_back(inode, &pages);
         let change = (self.begin_change(inode), self.cache.at_risk.add(inode));
+        let _has_no_room = self.cache.at_risk.add_author(inode, PUBLISHER);
         if !self.cache.may_be_dirty(inode, pages.start) {
             return Err(self.lose_stores(inode, &Error::Fenced));
         }

@@ -10,10 +10,12 @@ use rangemap::RangeSet;
 use crate::admission::deadlines::in_time;
 use crate::callers::call::{Call, Failure, Outcome};
 use crate::callers::watches::SystemCall;
+use crate::durability::at_risk::PUBLISHER;
 use crate::fuse::abi::opcode;
 use crate::linux::procfs::{Unseen, field_of};
 use crate::linux::regions::Region;
 use crate::machine::{Lane, Worker};
+use crate::names::pairs::Trail;
 use crate::pages::WHOLE_FILE;
 use crate::session::Session;
 
@@ -92,6 +94,7 @@ impl<F: Operations> Session<F> {
 
     /// For a truncate to nothing, as by a job that is run again. What was lost before would be gone anyway.
     pub(crate) fn note_emptied(self: &Rc<Self>, inode: InodeId) {
+        self.cache.at_risk.tell_publisher(inode);
         let known = self.handles.borrow_mut().pass_over_earlier_losses(inode);
         if let Some(known) = known {
             let session = Rc::clone(self);
@@ -116,6 +119,18 @@ impl<F: Operations> Session<F> {
         let synced = self.filesystem.sync_all().await;
         self.collect_losses();
         Ok(synced)
+    }
+
+    /// For a rename or a link, which fail for a file that has lost a write.
+    pub(crate) async fn publish(&self, call: &mut Call, trail: Option<Trail>) -> Outcome {
+        if self.cache.at_risk.owes_anybody() {
+            self.try_to_acquit_predecessor().await;
+            self.collect_losses();
+        }
+        match call.request.header.opcode {
+            opcode::LINK => Box::pin(self.link(call)).await,
+            _ => self.rename(call, trail).await,
+        }
     }
 
     /// Whatever the last mount here had listed counts as lost. But if that was only detached, its node
@@ -172,10 +187,13 @@ impl<F: Operations> Session<F> {
             return;
         }
         let (session, thread) = (Rc::clone(self), call.thread());
+        let publisher = (call.request.header.opcode == opcode::WRITE).then_some(PUBLISHER);
         call.before_reply = Some(Box::new(move || {
             for inode in changed.into_iter().flatten().map(|node| session.cache.inode_of(node)) {
                 if !session.filesystem.is_durable(inode) {
-                    session.cache.at_risk.add_author(inode, thread).or(Err(Errno::EIO))?;
+                    for author in [thread].into_iter().chain(publisher) {
+                        session.cache.at_risk.add_author(inode, author).or(Err(Errno::EIO))?;
+                    }
                 }
             }
             Ok(())
