@@ -295,6 +295,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [With no fence agent, a dead machine's locks wait for an operator](bugs/locks-wait-for-operator.md)
 - [A page that stays locked for a minute gets its node fenced](bugs/long-locked-page-fences-node.md)
 - [A call outlasts 30 s](bugs/long-queue-outlasts-deadline.md)
+- [Records of losses use up the room that is kept for deletions](bugs/loss-records-use-up-reserve.md)
 - [Many nodes that mount on a full store can use up a small reserve](bugs/many-late-nodes-eat-reserve.md)
 - [Without `CAP_SYS_RESOURCE`, a node can stall when memory is short](bugs/memory-shortage-stalls-node.md)
 - [A crashed daemon keeps its locks if its fencing starts a second late](bugs/missed-farewell-keeps-locks.md)
@@ -351,7 +352,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A launcher's other jobs are killed](bugs/launchers-other-jobs-are-killed.md)
 - [`link` can give `ENOENT` if its node stalls for a second](bugs/link-count-still-too-low.md)
 - [An outage of every server kills programs whose locks were never lost](bugs/long-outage-kills-holders.md)
-- [Records of losses use up the room that is kept for deletions](bugs/loss-records-use-up-reserve.md)
 - [A lost lock kills processes that never worked under it](bugs/lost-lock-kills-bystanders.md)
 - [On a full volume a mapped hole cannot be read](bugs/mapped-hole-cannot-be-read.md)
 - [A reader is killed with a lock's holders, after all of its node's processes were](bugs/massacre-kills-readers.md)
