@@ -207,6 +207,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 They are in the order of the [known issues](../docs/known-issues.md).
 
 **Lost data**
+- [A rename after a fencing publishes a file whose write was lost](bugs/rename-publishes-lost-write.md)
 - [Damage that a SAN does not report is believed](bugs/silent-damage-is-believed.md)
 - [A store to a pinned page of a mapping is lost, though `msync` returns 0](bugs/unseen-pin-loses-store.md)
 - [A hole that was mapped while there was room has none set aside](bugs/cached-hole-loses-store.md)

@@ -12,6 +12,7 @@ def overwrite(path):
     try: os.pwrite(file, b"y", 0)
     finally: os.close(file)
 def main():
+    subprocess.run(["mount", "-o", "remount,size=256M", DIR + "/store"], check=True)   # The reserve stays a quarter of the first size.
     os.mkdir(M[0] + "/folder")
     for name in FILES:   # these all but fill the inode
         file = os.open(M[0] + name, os.O_CREAT | os.O_WRONLY); os.write(file, b"x" * 256), os.setxattr(file, "user.a", b"v" * 50), os.close(file)

@@ -58,6 +58,7 @@ BREAKS = [
     ("through /proc/PID/mem", [3, 25], "late-store-is-merged-late"),
     ("though the dead writer lost nothing", [17, 19], "dead-mapper-fails-others-sync"),
     ("killed for another node's death", [17, 19, 262], "crash-kills-other-nodes-mappers"),
+    ("^a rename outlived what was written", [201], "rename-publishes-lost-write"),
     ("an append that several deaths lost", [38, 48], "two-deaths-hide-lost-append"),
     ("^a sync fails after a pinned", [14, 19], "overwritten-late-store-gives-eio"),
     ("^a sync fails after a punch", [19, 25, 37], "punch-beside-faults-gives-ebusy"),
