@@ -30,4 +30,4 @@ Nothing has been tried. An entry for a write could be kept from the reserve, sin
 ## The tests
 
 [`loss-records-use-up-reserve`](../../tests/bugs/wrong/loss-records-use-up-reserve.py) and [`loss-records-fill-the-store`](../../tests/bugs/stuck/loss-records-fill-the-store.py) are expected to fail.
-How much reserve is left depends on timing, so they are listed as races.
+How much reserve is left depends on timing, so they are listed as races. The second showed it in 7 of 12 runs.

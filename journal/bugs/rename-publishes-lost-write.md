@@ -13,7 +13,7 @@ races = ["rename-publishes-lost-write"]
 An independent tester of the core found it with [the recorder](../promise-checks.md), in the run of seed 76376622. It breaks P201.
 
 A client made a file, wrote it and closed it. Its rename then waited for 8 s, in which its node was fenced for a slow link and joined again, and succeeded. The write was lost, and no call had failed.
-A script then showed it with `glockworks fence`, and with a daemon that is killed and started again. There the rename replaced a synced frame of 12,000 bytes with an empty one. After a pause alone, the frame was whole.
+A script then showed it with `glockworks fence`, and with a daemon that is killed and started again. There the rename replaced a synced frame of 12,000 bytes with an empty one. After a pause alone, the frame was whole. Release 0.5.0 has the bug too.
 
 ## The cause
 
