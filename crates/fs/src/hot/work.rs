@@ -9,9 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::claims::{Claim, Delivery, Grant, Reservation};
 use super::tails::Tail;
 use super::tips::Tips;
-use crate::interface::{
-    AttributeChanges, Attributes, Error, InodeId, Interest, Listed, LossCounts,
-};
+use crate::interface::{AttributeChanges, Attributes, Error, InodeId, Interest, Listed, LossTally};
 use crate::peers::watchers::Word;
 use crate::setback::Attempt;
 use crate::volume::contents::Segment;
@@ -118,8 +116,10 @@ pub(crate) enum Work {
     Declare(Statement),
     /// From level 15.
     CountLosses,
-    /// Gives blocks to the holes among these pages. From level 15.
-    SetAside(Range<u64>),
+    /// Gives [blocks](super::loans) to the holes among these pages. From level 15.
+    Lend(Range<u64>),
+    /// Makes holes again of those that are still unwritten. From level 15.
+    Repay(Vec<Range<u64>>),
 }
 
 impl Work {
@@ -188,7 +188,9 @@ pub(crate) enum Answer {
     /// One outcome for each segment, and the writer's turn after the last that was written.
     Written(Vec<Attempt<()>>, Option<u64>),
     Granted(Grant),
-    Losses(LossCounts),
+    Losses(LossTally),
+    /// The runs of pages that were holes.
+    Lent(Vec<Range<u64>>),
 }
 
 impl Answer {
