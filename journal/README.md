@@ -211,6 +211,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 
 **Lost data**
 - [A backup of the files misses renames among files of one size and time](bugs/backup-keeps-renamed-files-old-bytes.md)
+- [A rename after a fencing publishes a file whose write was lost](bugs/rename-publishes-lost-write.md)
 - [Damage that a SAN does not report is believed](bugs/silent-damage-is-believed.md)
 - [A store to a pinned page of a mapping is lost, though `msync` returns 0](bugs/unseen-pin-loses-store.md)
 - [A workstation's append overwrites the farm's line](bugs/workstations-append-overwrites-line.md)
@@ -359,6 +360,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [An unused `O_RDWR` handle keeps a file from being cached on two nodes](bugs/idle-writer-empties-readers-caches.md)
 - [`link` can give `ENOENT` if its node stalls for a second](bugs/link-count-still-too-low.md)
 - [A lost lock kills processes that never worked under it](bugs/lost-lock-kills-bystanders.md)
+- [Writable mappings use up the room that is kept for deletions](bugs/mappers-use-up-reserve.md)
 - [A former holder is killed with a lock's holders, after all of its node's processes were](bugs/massacre-kills-former-holders.md)
 - [A directory's move gives `ESTALE` beside a cut](bugs/move-beside-cut-gives-estale.md)
 - [A mount by NFS 4.2 is refused](bugs/nfs-4-2-is-refused.md)
