@@ -1,7 +1,7 @@
 +++
 status = "open"
 class = "false-errors"
-issue = "**On a dead mount, a file handle gives `ESTALE` though its file has a name**."
+issue = "**On a dead mount, a file handle gives `ESTALE` though its file has a name**, or `ENOMEM` just as the daemon dies."
 scripts = ["dead-mount-makes-handle-stale"]
 +++
 
@@ -23,6 +23,8 @@ Right: ENOTCONN, as for a path (P49). P162 says that a handle gives ESTALE only 
 
 By reading: the kernel looks up `.` in the inode, and turns every error of that into ESTALE, except ENOMEM (`exportfs_decode_fh`, `do_handle_to_path`).
 The supervisor and the undertaker (crates/mount/src/supervisor) fail that lookup like any other request, and then abort the connection.
+
+The recorder also saw ENOMEM, seven times within a second of one daemon's death. That is how [such a lookup is now failed](outage-makes-handle-stale.md) until the connection is aborted.
 
 With CONTROL=1 the daemon is not killed.
 

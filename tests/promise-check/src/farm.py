@@ -83,7 +83,7 @@ class Farm(Run):
                 text = text.replace("\nmachines = {", f'\nmachines = {{ "{os.uname().nodename}" = {{}},')
         (folder := Path(self.c, name)).mkdir()
         (folder / "cluster.toml").write_text(text)
-        for shared in "tls", "trace":
+        for shared in "tls", "trace", "run":
             (folder / shared).symlink_to(f"../{shared}")
         return str(folder)
 

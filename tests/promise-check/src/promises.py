@@ -62,7 +62,7 @@ BREAKS = [
     ("an append that several deaths lost", [38, 48], "two-deaths-hide-lost-append"),
     ("^a sync fails after a pinned", [14, 19], "overwritten-late-store-gives-eio"),
     ("^a sync fails after a punch", [19, 25, 37], "punch-beside-faults-gives-ebusy"),
-    ("FIONREAD", [19, 37], "fionread-beside-truncate or -growth"),
+    ("FIONREAD", [19, 37], "fionread-beside-truncate, -growth, or spared-machine-gives-old-fionread"),
     ("^locks on a directory: two", [30], "directory-lock-two-holders"),
     ("^ETXTBSY: refused because", [34, 37], "refused-writer-refuses-exec"),
     ("undertaker killed too", [13, 49], "killed-node-leaves-unkillable-programs"),
@@ -71,6 +71,7 @@ BREAKS = [
     ("^a zeroing gives EBUSY", [19, 37, 275], "zeroing-beside-truncate-gives-ebusy"),
     ("^the handle of a directory.*after 3 s, beside a rename", [162], "pause-makes-directorys-handle-stale"),
     ("^healthy node fenced, as faults overlapped", [73], "overlapping-faults-fence-nodes"),
+    ("^impossible error: byhandle ENOMEM .(fault|its node)", [37, 49], "dead-mount-makes-handle-stale"),
     ("^a handle is stale on a dead mount", [49, 162], "dead-mount-makes-handle-stale"),
 ] + [(pattern, numbers, None) for pattern, numbers in [
     *((f"^the spot check of P{number} ", [number]) for number in SPOTS), *((f"^the trial of P{number} ", [number]) for number in TRIALS),
