@@ -32,23 +32,23 @@ Known bugs are not excused. *Kept* means only that these runs did not show other
 | f5e8b610 | 55 | 46 | 254 | 5.6 million | 8 | 59 | 111 |
 | 1b0ceb9c | 256 | 204 | 3,971 | 18.9 million | 14 | 77 | 195 |
 | 0.5.0, with an agent | 82 | 69 | 329 | 5.2 million | 12 | 97 | 177 |
-| 64a21240 | 119 | 78 | 1,486 | 6.4 million | 12 | 128 | 146 |
+| 64a21240 | 120 | 79 | 1,488 | 6.5 million | 12 | 129 | 145 |
 
 The rows do not compare directly, since they have different shares of runs that were aimed at one kind of call or fault. They give the recorder's own counts, and nothing else.
 Since 4bf0b25, 30 *extra checks* from outside have tried most of the promises that it cannot judge, each on a cluster of its own. Promises are judged by their first wording, and no later note excuses anything.
 
 ## At 64a21240
 
-This check of 0.6.0 used the release build, on four cores of an overloaded machine, with three to six clusters at once. Besides its 119 runs it had 29 new *trials*, each of one promise on a quiet cluster, and all of those passed.
+This check of 0.6.0 used the release build, on four cores of an overloaded machine, with three to six clusters at once. Besides its 120 runs it had 29 new *trials*, each of one promise on a quiet cluster, and all of those passed.
 No run showed conflicting modes, a stale read, a loss of what was synced or seen, a healthy node fenced, a panic or an unclean `fsck`. The longest call took 6.2 s with no fault, and 25.1 s in all. Every kind of violation was read.
 
 | Verdict | Promises |
 |---|---|
 | **Broken** | P17, P19, P30, P34, P37, P49, P52, P53, P162, P201, P262, P275 |
-| Kept in these runs | 1 to 6, 12 to 16, 18, 20 to 29, 31 to 33, 35, 36, 38 to 48, 50, 51, 55, 58 to 64, 67, 69 to 71, 73 to 78, 80 to 89, 92, 94 to 97, 109 to 112, 115, 121 to 123, 132, 135, 138 to 141, 143, 160, 161, 170, 171, 190, 200, 202, 203, 210, 231, 253 to 261, 263, 264, 267, 269, 272, 273, 276, 279 to 282, 284 to 286, 316, 329, 347, 348, 352 |
-| Unjudged | 7 to 11, 54, 56, 57, 65, 68, 72, 79, 90, 91, 93, 98 to 108, 113, 114, 116 to 120, 124 to 131, 136, 137, 142, 144 to 148, 163, 172, 173, 191, 211, 212, 220 to 224, 230, 232, 240, 241, 250 to 252, 265, 266, 268, 270, 271, 274, 277, 278, 283, 287 to 315, 317 to 328, 330 to 346, 349 to 351, 353 to 363 |
+| Kept in these runs | 1 to 6, 12 to 16, 18, 20 to 29, 31 to 33, 35, 36, 38 to 48, 50, 51, 55, 58 to 64, 67, 69 to 71, 73 to 78, 80 to 89, 92, 94 to 97, 109 to 112, 115, 121 to 123, 132, 135, 138 to 141, 143, 160, 161, 170, 171, 190, 200, 202, 203, 210, 220, 231, 253 to 261, 263, 264, 267, 269, 272, 273, 276, 279 to 282, 284 to 286, 316, 329, 347, 348, 352 |
+| Unjudged | 7 to 11, 54, 56, 57, 65, 68, 72, 79, 90, 91, 93, 98 to 108, 113, 114, 116 to 120, 124 to 131, 136, 137, 142, 144 to 148, 163, 172, 173, 191, 211, 212, 221 to 224, 230, 232, 240, 241, 250 to 252, 265, 266, 268, 270, 271, 274, 277, 278, 283, 287 to 315, 317 to 328, 330 to 346, 349 to 351, 353 to 363 |
 
-That is 12 broken, 126 kept and 148 unjudged. It differs from the recorder's counts above in four promises. P52 and P53 held in its runs, but scripts break them.
+That is 12 broken, 127 kept and 147 unjudged. It differs from the recorder's counts above in four promises. P52 and P53 held in its runs, but scripts break them.
 P79 and P104 are unjudged, since in one run three transfers of up to 120 MB took 11 to 13 s, and the recorder times each as one call. Their other runs were clean.
 A trial tries one case of its promise, and not every clause.
 
@@ -70,7 +70,7 @@ A trial tries one case of its promise, and not every clause.
 - **A sync now reports another node's loss**, which the judges took for a wrong error. `sudden` now demands that report, once through each handle, where bytes were lost. It counts one with no loss as a violation.
   Under load the judge cannot always tell, and allows it if a change may have been lost.
 - `sudden` also sees link counts, parents and `ENOTEMPTY`, syncs before a fencing is over, and runs half of its seeds on a nearly full volume. `--tight` does that under load.
-- The judge did not know a fencing's step `proof`, or a new era on a device. It first demanded that step always, but a farewell skips it. Ten records were judged again, and one on a device is left out, since it lacked the time of its sweep.
+- The judge did not know a fencing's step `proof`, or a new era on a device. It first demanded that step always, but a farewell skips it. Nine records were judged again, and one on a device is left out, since it lacked the time of its sweep.
 - Three more alarms were the recorder's, and were taken out by hand: a logged wait for proof, a known `EBUSY` in `twin`, and `status` rightly warning of a store that the load had nearly filled. It still raises the last.
 - The self-test passes. It doctors nothing for the new judge of other nodes' losses, or for the trials.
 
