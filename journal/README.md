@@ -261,26 +261,22 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A store to a pinned page reaches the file late](bugs/late-store-is-merged-late.md)
 - [After `msync`, inotify reports an open, a read and a close that no program made](bugs/mapping-gives-false-close-event.md)
 - [A cached write shows early](bugs/old-kernels-write-shows-early.md)
-- [A dead mount's locks move while a program reads it through an overlay](bugs/overlay-reader-is-not-seen.md)
-- [The proof on one machine can miss a reader](bugs/proof-misses-a-reader.md)
 - [The file position is wrong after appends that race](bugs/racing-append-position-is-wrong.md)
 - [A write through an `io_uring` that races a growth is in doubt](bugs/racing-ring-write-is-in-doubt.md)
 - [SMB gives an open file's old time](bugs/smb-shows-old-time.md)
 - [`FIONREAD` is old on the dead mount of a machine that was spared](bugs/spared-machine-gives-old-fionread.md)
 - [A reader that the daemon does not know sees zeros in place of an append](bugs/unknown-reader-sees-zeros.md)
+- [A dead mount's locks move while a ring that `/proc` does not show holds a file](bugs/unlisted-ring-is-not-seen.md)
 - [A new inode that the disk wipes can look deleted](bugs/wiped-young-inode-looks-deleted.md)
 - [A cached read shows zeros past the end](bugs/zeros-past-the-end.md)
 
 **What one user can do to others**
 - [NFS-Ganesha lets in a user whom only a list's mask bars](bugs/ganesha-misreads-mask.md)
-- [A check that overlaps a list's removal goes by the old mode](bugs/list-removal-lets-barred-user-in.md)
 - [Files that are moved onto a volume without lists can be read by users whom those barred](bugs/listless-volume-widens-access.md)
 - [A starved program keeps real-time priority](bugs/loan-outlives-undertaker.md)
 - [A starved program's `sched_setscheduler` gives `EPERM`, and its child can shed niceness](bugs/loan-refuses-scheduler-calls.md)
 - [Debian 12's own NFS-Ganesha lets a barred user read](bugs/old-ganesha-ignores-lists.md)
-- [A process that has just started accepts a revoked certificate](bugs/restarted-master-admits-revoked-node.md)
 - [A revoked machine can still write a SAN or Ceph](bugs/revoked-node-keeps-disk.md)
-- [Whoever can read or flood the sentry's datagrams can hasten or delay a fencing](bugs/sentry-secret-in-clear.md)
 - [A server's key cannot be revoked without stopping the farm](bugs/server-key-cannot-be-revoked.md)
 - [A starved reader slows a log's appends on all nodes](bugs/starved-reader-holds-up-appends.md)
 - [A user holds up a directory on all nodes, 3 s at a time](bugs/starved-second-pass-holds-directory.md)
@@ -292,13 +288,12 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A node stops if its supervisor dies while it has no lease](bugs/busy-supervisor-is-not-replaced.md)
 - [A saturated farm of 96 nodes went on giving `EIO` after a fault had ended](bugs/crowded-farm-stays-jammed.md)
 - [Calls give `EIO`](bugs/dead-master-stays-without-etcd.md)
-- [A node that walks many directories grows past its memory budget](bugs/directories-outgrow-memory-budget.md)
 - [A member of etcd that rejoins two emptied ones can diverge](bugs/etcd-member-diverges.md)
 - [A node can stand still, and be fenced](bugs/event-loop-waits-for-starved-program.md)
 - [Calls have taken up to 35 s while some node could not be fenced](bugs/excused-waits-over-30-s.md)
 - [One failure has cost other nodes 12.6 s, and 22.5 s on a SAN](bugs/failure-costs-over-ten-seconds.md)
 - [A machine on Linux 6.1 once hung after its mounts were forced off](bugs/guest-does-not-end.md)
-- [After `umount -l`, or once etcd has lost its data, sound machines can be switched off](bugs/healthy-machine-loses-power.md)
+- [Directories that the kernel will not drop take a node past its memory budget](bugs/kept-directories-outgrow-memory-budget.md)
 - [Programs cannot be killed](bugs/killed-node-leaves-unkillable-programs.md)
 - [A large `fallocate` outlasts 30 s, and holds up its node's writes to the file](bugs/large-fallocate-outlasts-deadline.md)
 - [A late backup of etcd gets every node fenced, and the disk refused](bugs/late-etcd-backup-stops-farm.md)
@@ -307,8 +302,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A call outlasts 30 s](bugs/long-queue-outlasts-deadline.md)
 - [Many nodes that mount on a full store can use up a small reserve](bugs/many-late-nodes-eat-reserve.md)
 - [Without `CAP_SYS_RESOURCE`, a node can stall when memory is short](bugs/memory-shortage-stalls-node.md)
-- [A crashed daemon keeps its locks if its fencing starts a second late](bugs/missed-farewell-keeps-locks.md)
-- [`up` never mounts again after its container is replaced](bugs/new-container-waits-for-proof.md)
 - [An overloaded machine can collapse](bugs/nice-farm-collapses.md)
 - [Three races stalled on old kernels](bugs/old-kernels-stalled-races.md)
 - [A node with many open files grows past its memory budget](bugs/open-files-outgrow-memory-budget.md)
@@ -318,7 +311,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A mutex that inherits priority wakes no waiter on another node](bugs/priority-mutex-stays-on-its-node.md)
 - [A queued call that is woken over 32 times can outlast 30 s](bugs/queued-call-looks-young.md)
 - [A brief firewall that resets TCP and stops UDP gets a healthy node fenced](bugs/rejecting-firewall-fences-node.md)
-- [A repair takes running nodes for crashed ones if the store is down](bugs/repair-without-store-fences-live-nodes.md)
 - [A very fast scan can take a node past its memory budget, and a rebuild a master](bugs/scan-exceeds-memory-budget.md)
 - [One bad sector can make the right disk look old, past 224 slots](bugs/shared-ledger-copy-goes-back.md)
 - [A copy between two contended pages may never end if a page takes 0.5 s to come](bugs/slow-copy-between-pages-never-ends.md)
@@ -334,7 +326,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Others get `EIO` while a node with one stuck recall is excused](bugs/stuck-holder-is-excused.md)
 - [Some tests fail now and then on a busy machine](bugs/suite-fails-now-and-then.md)
 - [On a detached or read-only mount point, `syncfs` and a truncate can wait for each other until `EIO`](bugs/syncfs-deadlocks-truncate.md)
-- [A machine is switched off after a clean unmount](bugs/unmounted-machine-loses-power.md)
+- [A new era switches off a machine that had unmounted](bugs/unmounted-machine-is-off-in-new-era.md)
 - [A block that the disk cannot read stops a replay](bugs/unreadable-block-stops-replay.md)
 - [A wait of 10.9 s, 270 broken connections, an abort of the store and a soak that did not end were each seen once](bugs/untraced-failures.md)
 - [A writable mapping is dropped whole](bugs/writable-mapping-is-dropped-whole.md)
@@ -347,7 +339,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A dead node's clean pages fail another node's sync](bugs/dead-mapper-fails-others-sync.md)
 - [On a dead mount, a file handle gives `ESTALE` though its file has a name](bugs/dead-mount-makes-handle-stale.md)
 - [An open file description's lock is misreported](bugs/description-lock-is-misreported.md)
-- [A new mount's sync fails while the detached node is still at work](bugs/detached-node-fails-new-sync.md)
 - [A healthy node's move once gave `EIO` after 2.7 s, beside a cut link](bugs/early-eio-beside-cut.md)
 - [A call gives `EIO` before its 25 s](bugs/early-eio-in-outage.md)
 - [A damaged group map, or an outage of reads, can give a false `ENOSPC`](bugs/false-enospc-beside-damage.md)
@@ -382,7 +373,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Retained pages get a job killed in its cgroup](bugs/retained-pages-kill-job.md)
 - [A rename is refused for two files that were never there together](bugs/returning-name-gives-eexist.md)
 - [A ring's read into a page that was recalled is refused](bugs/ring-read-into-recalled-page-is-refused.md)
-- [A rotten sector cannot be written again by itself](bugs/rotten-sector-cannot-be-rewritten.md)
+- [A rotten sector cannot be mended by writing only that sector](bugs/rotten-sector-cannot-be-rewritten.md)
 - [A lock gives `ENOLCK` if its `struct flock` is in secret memory](bugs/secret-range-gives-enolck.md)
 - [A 32-bit program's `mkdir` gives `ESTALE`](bugs/short-pointers-mkdir-gives-estale.md)
 - [A slot that rots while its node has it](bugs/slot-rots-under-its-node.md)
@@ -393,7 +384,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A program's store to a mapping breaks its own write lease](bugs/store-breaks-own-lease.md)
 - [A mapper was killed though its last store survived](bugs/surviving-stores-kill-mapper.md)
 - [`msync` gives `EIO` though nothing is lost](bugs/suspect-flood-fails-sync.md)
-- [`fsck` and `grow` stop at a block that cannot be read](bugs/tools-stop-at-bad-block.md)
 - [The handle of a file that a crash undid can give `EIO` for `ESTALE`](bugs/undone-files-handle-gives-eio.md)
 - [The simulator has seen refusals that no order of calls explains](bugs/unexplained-refusals.md)
 - [A range of user numbers that a node does not know of can deny everybody record locks](bugs/unknown-user-numbers-deny-locks.md)
@@ -469,7 +459,9 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`FIONREAD` misses what other nodes have written since its own node died or was fenced](bugs/dead-mount-gives-old-fionread.md)
 - [A zeroing that ran out of time was left half done](bugs/deadline-leaves-punch-half-done.md)
 - [An open file description's lock gave `EDEADLK`](bugs/description-lock-gives-edeadlk.md)
+- [A new mount's sync failed while the detached node was still at work](bugs/detached-node-fails-new-sync.md)
 - [A long append through an `io_uring` was torn if its file had `O_DIRECT`](bugs/direct-ring-append-is-torn.md)
+- [A node that walks many directories grows past its memory budget](bugs/directories-outgrow-memory-budget.md)
 - [After a repair had discarded a journal, a file held another user's bytes](bugs/discarded-journal-shows-other-file.md)
 - [A burst of discards stalled the block store, leases included](bugs/discards-stall-leases.md)
 - [`down` and `umount -f` cut a long purge short](bugs/down-cuts-purge-short.md)
@@ -550,6 +542,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`grow` wipes live files if both superblocks have gone back and the group map is damaged](bugs/grow-still-wipes-live-groups.md)
 - [`grow` wiped live groups if both superblocks had gone back](bugs/grow-wipes-live-groups.md)
 - [A device that returns after a growth is taken for another](bugs/grown-device-is-never-reopened.md)
+- [After `umount -l`, or once etcd has lost its data, sound machines can be switched off](bugs/healthy-machine-loses-power.md)
 - [Writeback waited behind reads that the daemon held](bugs/held-writeback-may-wait.md)
 - [`stat` or `SEEK_END` gives 2^62](bugs/hidden-end-is-seen.md)
 - [An append under `RLIMIT_FSIZE` gets `SIGXFSZ`](bugs/hidden-end-kills-appender.md)
@@ -600,6 +593,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A mapping loses a store, and shows the bytes from before it again](bugs/lent-page-brings-old-bytes-back.md)
 - [A `link` that found its file without a name](bugs/link-beside-unlink-gives-enoent.md)
 - [`link` gave `ENOENT` beside the removal of a name that the kernel had not counted](bugs/link-count-too-low.md)
+- [A check that overlaps a list's removal goes by the old mode](bugs/list-removal-lets-barred-user-in.md)
 - [A listing of a hot directory can be old just after its host changes](bugs/listing-misses-names-at-a-new-host.md)
 - [A copy of a mounted volume succeeded, and was damaged](bugs/live-image-is-damaged.md)
 - [LMDB lost synced commits if a node crashed while another had the database open](bugs/lmdb-loses-synced-commits.md)
@@ -636,12 +630,14 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A reader is killed with a lock's holders, after all of its node's processes were](bugs/massacre-kills-readers.md)
 - [A master that cannot reach etcd can keep a dead node from being fenced](bugs/master-without-etcd-vetoes-fencing.md)
 - [Another member's message could abort a node](bugs/members-message-aborts-node.md)
+- [A crashed daemon keeps its locks if its fencing starts a second late](bugs/missed-farewell-keeps-locks.md)
 - [A mistyped fence agent passed in silence](bugs/mistyped-fence-agent-stops-farm.md)
 - [`mkdir` of a name that existed gave `ESTALE`](bugs/mkdir-gives-estale.md)
 - [An `mmap` that deadlocked with a write](bugs/mmap-beside-write-deadlocks.md)
 - [A node mounted another farm's disk](bugs/mount-of-other-farms-disk.md)
 - [A directory's file handle can give `ESTALE` while another node renames it](bugs/moving-directorys-handle-is-stale.md)
 - [After a crash a neighbour's `fsync` took the one error, and the author's gave 0](bugs/neighbour-uses-up-crash-error.md)
+- [`up` never mounts again after its container is replaced](bugs/new-container-waits-for-proof.md)
 - [Once etcd has lost its data, a frozen machine that is not listed keeps its power, and reads old data](bugs/new-era-spares-unclean-machine.md)
 - [Once etcd has lost its data, a machine's second mount vouches for a first that reads old data](bugs/new-era-trusts-second-mount.md)
 - [A new mount kills the holders of locks that were never lost](bugs/new-mount-kills-live-holders.md)
@@ -680,6 +676,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A node failed its calls for a thread that was waiting on another node's mount](bugs/other-mounts-caller-fails-calls.md)
 - [In an outage of over 25 s, a file handle gives `ESTALE` though its file has a name](bugs/outage-makes-handle-stale.md)
 - [The daemon guessed for callers that it could not see](bugs/outsiders-are-refused.md)
+- [A dead mount's locks move while a program reads it through an overlay](bugs/overlay-reader-is-not-seen.md)
 - [Through a container's overlay, a file whose mode was changed on that node gives `EACCES`](bugs/overlay-refuses-changed-file.md)
 - [A `syncfs` waited for a punch that could be waiting for it](bugs/own-calls-wait-for-syncfs.md)
 - [A node whose flushes alone stalled was never fenced](bugs/own-flushes-stall.md)
@@ -693,6 +690,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [After a power cut, machines that are still booting can be switched off](bugs/power-cut-is-forgotten.md)
 - [A ring's read into private memory is refused](bugs/private-ring-read-is-refused.md)
 - [A user could lock a folder of `/proc`, and the daemon waited for it](bugs/proc-read-stops-daemon.md)
+- [The proof on one machine can miss a reader](bugs/proof-misses-a-reader.md)
 - [A short page that lowered the kernel's size unseen](bugs/punch-beside-shrink.md)
 - [A punch that starts or ends within a page can wipe a store that another thread makes during the call](bugs/punch-edge-is-not-atomic.md)
 - [A punch made plain reads give `EIO`](bugs/punch-fails-plain-readers.md)
@@ -736,11 +734,13 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A repair after a crash can put removed empty folders in `lost+found`](bugs/repair-revives-deleted-file.md)
 - [Masters kept inodes from before a repair](bugs/repair-undone-by-master.md)
 - [A large repair of a full volume is refused, or is unsafe to interrupt](bugs/repair-unsafe-to-interrupt.md)
+- [A repair fenced running nodes while the block store was down](bugs/repair-without-store-fences-live-nodes.md)
 - [`grow` brought back groups that a repair had given up after both superblocks had gone back](bugs/repaired-volume-revives-groups.md)
 - [Replay took a bad record header for the end of the journal](bugs/replay-stops-at-bad-header.md)
 - [A SAN's reservation ended when its holder was retired](bugs/reservation-ends-with-its-holder.md)
 - [A second restart forgot a loss that nobody had been told of](bugs/restart-forgets-untold-loss.md)
 - [After a daemon's restart, only the process that took a lost lock is stopped](bugs/restart-spares-holders-helpers.md)
+- [A process that has just started accepts a revoked certificate](bugs/restarted-master-admits-revoked-node.md)
 - [A program that had lost its lock with its daemon spoiled the next holder's data](bugs/restarted-mount-forgets-lost-locks.md)
 - [The search for starved threads spent its rests in a busy loop](bugs/resting-reliever-spins.md)
 - [A name gave `ENOENT` after another node had put it back](bugs/restored-name-gives-enoent.md)
@@ -769,6 +769,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Searches of the machine's threads waited for the table of mounts](bugs/searches-wait-for-mount-table.md)
 - [A second mount spared a machine the fence agent](bugs/second-mount-spares-fence-agent.md)
 - [The job of a script that locks itself goes on beside the lock's next holder](bugs/self-locking-script-outlives-lock.md)
+- [Whoever can read or flood the sentry's datagrams can hasten or delay a fencing](bugs/sentry-secret-in-clear.md)
 - [A node that must shed very many locks after a master's death is fenced](bugs/shedding-after-a-masters-death-fences-node.md)
 - [A call outlasted 30 s in a long queue of short waits](bugs/short-waits-make-long-queue.md)
 - [A free lock gives `EINTR` while its master is silent](bugs/silent-master-gives-eintr.md)
@@ -843,6 +844,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A hot directory's size changes after its last create, so `tar` fails](bugs/tar-fails-on-finished-directory.md)
 - [An `msync` of part of a file never reported a dead node's changes](bugs/tile-mapper-misses-loss.md)
 - [A directory stayed removed on one node after a fencing had brought it back](bugs/timed-out-rmdir-stays-removed.md)
+- [`fsck` and `grow` stop at a block that cannot be read](bugs/tools-stop-at-bad-block.md)
 - [A node's trial lasted for its whole life](bugs/trial-never-ends.md)
 - [A truncate that kept what was set aside](bugs/truncate-keeps-preallocation.md)
 - [A sync missed a lost append if its node and the log's host died together](bugs/two-deaths-hide-lost-append.md)
@@ -866,6 +868,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [An unmount left a few blocks waiting to be freed](bugs/unmount-leaves-blocks-pending.md)
 - [After an unmount while etcd is away, `rmdir` and `chown` give `EIO` on other nodes](bugs/unmount-without-etcd-fails-rmdir.md)
 - [A reader's unmount while etcd is away freezes a shared log](bugs/unmount-without-etcd-freezes-log.md)
+- [A machine is switched off after a clean unmount](bugs/unmounted-machine-loses-power.md)
 - [A program whose file was out of reach runs new bytes before it is killed](bugs/unreachable-program-runs-new-bytes.md)
 - [A block that the disk cannot read stopped `fsck` and `grow` with no advice](bugs/unreadable-block-stops-repair.md)
 - [With one unreadable group header, a full volume stalled a mapped file](bugs/unreadable-header-stalls-full-volume.md)
