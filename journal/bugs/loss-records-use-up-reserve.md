@@ -23,7 +23,7 @@ A deletion needs it once the list of deleted files has outgrown its slot's inode
 ## The fix
 
 A write's entry may not use the reserve. If it finds no room, the write is committed before its answer instead. A record that goes takes its block with it, if the tree then fits in the inode.
-A loss may still use the reserve, and so may an entry for stores to a file that another node may have open. A lone mapper that finds no room goes without one, [as a lone writer does](lone-writer-hides-loss.md). So [mappings can still use it up](mappers-use-up-reserve.md).
+A loss may still use the reserve, and so may [a few entries](mappers-use-up-reserve.md) for stores to files that another node may have open. A lone mapper that finds no room goes without one, [as a lone writer does](lone-writer-hides-loss.md). So [mappings can still use it up](mappers-use-up-reserve.md).
 
 ## The cost
 

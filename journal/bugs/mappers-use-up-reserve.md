@@ -1,13 +1,10 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**Files cannot be deleted on a full volume, and a fault gives `SIGBUS`,** while thousands of small files are mapped through handles for reading and writing, and another node has them open. End those programs, and delete again."
-races = ["mappers-use-up-reserve"]
+status = "fixed"
 +++
 
-# Writable mappings use up the room that is kept for deletions
+# Writable mappings used up the room that is kept for deletions
 
-## How it shows
+## How it showed
 
 An independent tester of the core found it in trying to break [the fix for writes](loss-records-use-up-reserve.md). It breaks P52, with no fault.
 
@@ -16,12 +13,16 @@ Then 34 of 61 deletions gave `ENOSPC`, among them that of the file which filled 
 
 ## The cause
 
-A node's entry for stores in a [record of losses](../a-record-of-losses.md) may use the reserve. It takes a block if the inode's sector has no room for it, and stays while the node has a writable page.
+A node's entry for stores in a [record of losses](../a-record-of-losses.md) could use all of the reserve. It takes a block if the inode's sector has no room for it, and stays while the node has a writable page.
 
-## What is left to try
+## The fix
 
-Nothing has been tried. Such entries could be held to half of the reserve, which would fail the faults sooner, but no deletion. By reading, they can use up a full store's reserve too. That was not run.
+An entry first tries without the reserve. If there is no room, it takes one of its node's 64 shares of that, until it is withdrawn. Beyond those the fault fails.
+
+## The cost
+
+On a full volume, a node's 65th such file gives `SIGBUS`. It takes a file that another node has open, and whose tree has no room for 40 bytes or so.
 
 ## The test
 
-[`mappers-use-up-reserve`](../../tests/bugs/wrong/mappers-use-up-reserve.py) is expected to fail. How much reserve is left depends on the groups that each node has had, so it is listed as a race.
+[`mappers-use-up-reserve`](../../tests/bugs/wrong/mappers-use-up-reserve.py), unchanged.

@@ -1,14 +1,10 @@
 +++
-status = "open"
-class = "lost-data"
-grave = true
-issue = "**A rename can put an empty or partial file in place of a good one, with no error,** if its node is fenced or its daemon restarts between the file's last unsynced write and the rename. Call `fsync` before the rename."
-races = ["rename-publishes-lost-write"]
+status = "fixed"
 +++
 
-# A rename after a fencing publishes a file whose write was lost
+# A rename after a fencing published a file whose write was lost
 
-## How it shows
+## How it showed
 
 An independent tester of the core found it with [the recorder](../promise-checks.md), in the run of seed 76376622. It breaks P201.
 
@@ -17,13 +13,22 @@ A script then showed it with `glockworks fence`, and with a daemon that is kille
 
 ## The cause
 
-A rename commits after its file's earlier writes, but only within one incarnation. The next one knows that the file has lost changes (`durability::losses`), and tells only a sync or a `close`.
+A rename commits after its file's earlier writes, but only within one incarnation. The next one knew that the file has lost changes (`durability::losses`), and told only a sync or a `close`.
 A job that has closed its file, and counts on the rename's order, makes neither. On one machine that job would have died with its write.
 
-## What is left to try
+## The fix
 
-Nothing has been tried. A rename, and perhaps a link, could give `EIO` once for a file with a loss that nobody has been told of. A rename by another node would need the loss to be recorded in the inode.
+The list of those at risk names one more author for each file that is written, its *publisher*. So it is struck off with the commit, and outlives a crash, as the others are and do.
+The next rename or link of a file whose publisher is owed a loss gives `EIO`, once, and does not use up a sync's error. A sync of the file, or a truncate to nothing, clears it.
+
+To fail for any loss of the inode would have refused the repeat of a lost rename. To fail until a sync would have refused for good a job that never syncs. Neither was built.
+
+Still open: [a rename on another node](other-node-publishes-lost-write.md).
+
+## The cost
+
+After a crash, one rename can fail for a file that was [committed in the last second](crash-raises-false-alarm.md). While any author is owed an error, each rename looks its name up first.
 
 ## The test
 
-[`rename-publishes-lost-write`](../../tests/bugs/lost/rename-publishes-lost-write.py) is expected to fail. It is listed as a race, since a commit may save the write on a slow machine.
+[`rename-publishes-lost-write`](../../tests/bugs/lost/rename-publishes-lost-write.py), unchanged, and [`rename-after-crash-publishes-loss`](../../tests/bugs/lost/rename-after-crash-publishes-loss.py) for a restart, a link, and the renames that must succeed.

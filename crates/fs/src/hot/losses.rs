@@ -36,7 +36,7 @@ use crate::volume::{Owner, Step, Transaction, View};
 const REVIEW_INTERVAL: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// For each node, of blocks from the room that is kept for deletions.
-const MOST_LOANS: usize = 64;
+const MOST_SHARES: usize = 64;
 const RECALLS_AT_ONCE: usize = 16;
 
 /// This node's part in one file's record, until the lock's mode falls.
@@ -46,7 +46,7 @@ struct Exposure {
     entered: Cell<Unsaved>,
     may_be_entered: Cell<bool>,
     is_under_review: Cell<bool>,
-    loan: RefCell<Option<Rc<()>>>,
+    share_of_reserve: RefCell<Option<Rc<()>>>,
     last_write: Cell<Option<Instant>>,
     /// The lock is leaving, so the record must be left alone.
     has_ended: Cell<bool>,
@@ -123,8 +123,14 @@ impl Hosts {
     pub(crate) async fn expose_stores(self: &Rc<Self>, state: &InodeState) -> Attempt<()> {
         match self.expose(state, Unsaved::Stores).await {
             Err(Setback::Failed(Error::NoSpace)) if !self.may_be_open_elsewhere(state) => Ok(()),
-            Err(Setback::Failed(Error::NoSpace)) if Rc::strong_count(&self.loans) <= MOST_LOANS => {
-                state.notes_of_mode.get::<Exposure>().loan.replace(Some(Rc::clone(&self.loans)));
+            Err(Setback::Failed(Error::NoSpace))
+                if Rc::strong_count(&self.shares_of_reserve) <= MOST_SHARES =>
+            {
+                state
+                    .notes_of_mode
+                    .get::<Exposure>()
+                    .share_of_reserve
+                    .replace(Some(Rc::clone(&self.shares_of_reserve)));
                 Box::pin(self.expose(state, Unsaved::Stores)).await
             }
             entered => entered,
@@ -164,7 +170,7 @@ impl Hosts {
             self.try_to_withdraw(&state, &exposure).await;
         }
         exposure.is_under_review.set(false);
-        exposure.loan.take();
+        exposure.share_of_reserve.take();
     }
 
     async fn try_to_withdraw(self: &Rc<Self>, state: &InodeState, exposure: &Exposure) {
@@ -247,8 +253,9 @@ impl Hosts {
     ) -> Attempt<()> {
         let (inode, own) = (state.id, self.member.incarnation());
         let unrecorded = self.refusals.unrecorded(inode);
-        let (loss, has_a_loan) = (unrecorded.map(|it| it.0), exposure.loan.borrow().is_some());
-        let statement = Statement { unsaved, loss, told, has_a_loan };
+        let (loss, may_use_reserve) =
+            (unrecorded.map(|it| it.0), exposure.share_of_reserve.borrow().is_some());
+        let statement = Statement { unsaved, loss, told, may_use_reserve };
         if state.is_deferred() {
             self.ask_for_counts(state, exposure, Work::Declare(statement)).await?;
         } else {

@@ -180,7 +180,7 @@ pub(crate) struct Hosts {
     pub(crate) refusals: Refusals,
     pub(crate) loans: Loans,
     /// Shared with each entry in a record of losses that may have taken a block of the reserve.
-    loans: Rc<()>,
+    shares_of_reserve: Rc<()>,
     host_clocks: HostClocks,
 }
 
@@ -193,7 +193,7 @@ impl Hosts {
             claims: Default::default(),
             refusals: Default::default(),
             loans: Default::default(),
-            loans: Default::default(),
+            shares_of_reserve: Default::default(),
             host_clocks: Default::default(),
         })
     }

@@ -25,7 +25,7 @@ pub(crate) struct Statement {
     /// Those that a sync has reported there.
     pub(crate) told: LossCounts,
     /// The entry may take a block of the room that is kept for deletions.
-    pub(crate) has_a_loan: bool,
+    pub(crate) may_use_reserve: bool,
 }
 
 pub(crate) fn record_of(reading: &mut Transaction, inode: InodeId) -> Step<LossRecord> {
@@ -101,7 +101,7 @@ pub(crate) fn dismiss_keepers(
 pub(crate) fn enter(
     change: &mut Transaction,
     inode: InodeId,
-    (Incarnation(incarnation), Statement { unsaved, loss, told, has_a_loan }): (
+    (Incarnation(incarnation), Statement { unsaved, loss, told, may_use_reserve }): (
         Incarnation,
         Statement,
     ),
@@ -122,7 +122,7 @@ pub(crate) fn enter(
         record.exposed.push(Exposed { incarnation, stores: unsaved == Unsaved::Stores });
     }
     // A full volume is where losses are likeliest.
-    change.may_use_reserve = has_a_loan || unsaved == Unsaved::Nothing || loss.is_some();
+    change.may_use_reserve = may_use_reserve || unsaved == Unsaved::Nothing || loss.is_some();
     losses::put(change, change.tree(inode), &record)?;
     Ok(tally)
 }
