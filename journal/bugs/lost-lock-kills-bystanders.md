@@ -11,6 +11,7 @@ scripts = ["lost-lock-kills-bystanders"]
 
 A model that had not written the fix found this by reading.
 It is the price of the fixes for [a holder's child](holders-child-overwrites-next-holder.md), [an unexamined holder](unjudged-holder-goes-on.md) and [a ring's](ring-holder-outlives-lock.md). It breaks P262, which spares a child that has closed the descriptor. Release 0.5.0 does not have it.
+By reading, a launcher that has [handed its lock on](launchers-other-jobs-are-killed.md#the-cost) also loses a job that it starts within 10 ms of its close.
 
 ## The cause
 
