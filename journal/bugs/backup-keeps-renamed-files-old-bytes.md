@@ -1,14 +1,10 @@
 +++
-status = "open"
-class = "lost-data"
-grave = true
-issue = "**A backup of the files keeps the old bytes under a name that another file of the same size and time has taken**, as when frames from a `tar` are renumbered. Add `--checksum` to the manual's rsync line."
-scripts = ["backup-keeps-renamed-files-old-bytes"]
+status = "fixed"
 +++
 
 # A backup of the files misses renames among files of one size and time
 
-## How it shows
+## How it showed
 
 An independent tester of the operator's tools found it, at 64a21240. It takes no fault.
 
@@ -22,6 +18,17 @@ Two names of one file that are parted by `cp -p` and `mv` also stay linked in th
 
 rsync's `--link-dest` goes by name, size and time of modification. The manual asks for `--checksum` only where programs change files and put their times back, and here none does.
 
+## The fix
+
+The manual's rsync line has `--checksum`. That leaves the parted names, whose bytes are equal: rsync links each to the last backup, where they are one file, and never breaks a link.
+So the steps count the files of the snapshot and of the backup. If the backup has fewer, its files that have several names are copied afresh.
+
+Copying those in every backup would be shorter to write, but a farm that links its caches would store them again each night.
+
+## The cost
+
+Each backup reads every file and its last copy, and walks both trees once more. It was not timed. For a large volume, [back up the disk](../../docs/backup.md#backing-up-the-disk).
+
 ## The test
 
-[`backup-keeps-renamed-files-old-bytes`](../../tests/bugs/lost/backup-keeps-renamed-files-old-bytes.py) runs the manual's own lines.
+[`backup-keeps-renamed-files-old-bytes`](../../tests/bugs/lost/backup-keeps-renamed-files-old-bytes.py) runs the manual's own lines. The parted names were added to it with the fix.

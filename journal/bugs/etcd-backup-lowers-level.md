@@ -1,13 +1,10 @@
 +++
-status = "open"
-class = "wrong-data"
-issue = "**A backup of etcd from before `raise-level` undoes the raise, if no master is running when it is restored.** The stale reads and unreported losses of the old level come back. Run `glockworks raise-level` again, or empty etcd instead."
-scripts = ["etcd-backup-lowers-level"]
+status = "fixed"
 +++
 
 # A backup of etcd lowers the protocol's level
 
-## How it shows
+## How it showed
 
 An independent tester of the operator's tools found it, at 64a21240.
 
@@ -18,8 +15,18 @@ That is so after a clean stop, and also if the nodes run on and join a new era.
 
 ## The cause
 
-Only the view has the level. The disk does not record it, and a new era takes it from the masters' view and etcd's (`dawn_after` in `master/keeper.rs`), whatever its members have seen.
+Only the view has the level. The disk does not record it, and a new era took it from the masters' view and etcd's, whatever its members had seen.
+
+## The fix
+
+Every new era begins at the newest level, as one in an empty etcd always did. The ledger shows that etcd has forgotten something, though not what, so the masters take the safe side. `dawn_after` is gone.
+
+The ledger's records could carry the level instead. That would spare the cost below, but needs a new field on the disk and a new message, which a cluster at the old level may not send.
+
+## The cost
+
+If etcd goes back during an upgrade, while no master runs, the machines that still have the old release are refused until they get the new one. An empty etcd did that already.
 
 ## The test
 
-[`etcd-backup-lowers-level`](../../tests/bugs/lost/etcd-backup-lowers-level.py) takes the etcd of [a folder of 0.5.0](../../tests/volumes/README.md) for the backup, and reads the level.
+[`etcd-backup-lowers-level`](../../tests/bugs/lost/etcd-backup-lowers-level.py) takes the etcd of [a folder of 0.5.0](../../tests/volumes/README.md) for the backup, and reads the level. It keeps `up` from raising that.

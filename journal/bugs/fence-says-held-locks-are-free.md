@@ -1,13 +1,10 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**`glockworks fence NODE` says that its locks are free while they wait for proof**, if the node has mounted again meanwhile. It fences only the new mount. See `status` first."
-scripts = ["fence-says-held-locks-are-free"]
+status = "fixed"
 +++
 
 # `fence` says that locks are free while they wait for proof
 
-## How it shows
+## How it showed
 
 An independent tester of the operator's tools found it, at 64a21240.
 
@@ -17,6 +14,16 @@ On a farm with no fence agent, a node's three processes are killed together whil
 ## The cause
 
 `find_member` in `crates/cli/src/orders.rs` takes the live member of that name, and the command waits only for that one to leave the view.
+
+## The fix
+
+It waits for every member that had that name when it began. If one is left after 30 s, it fails, says that the locks are not free yet, and points to `status`.
+
+Refusing at once was not chosen: most dead members are gone within seconds, and the live one may be the one that the operator wants fenced.
+
+## The cost
+
+None.
 
 ## The test
 

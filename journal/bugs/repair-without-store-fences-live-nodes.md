@@ -1,13 +1,10 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**While the block store is down, `fsck --repair --fence-crashed` fences nodes that are still running.** They lose what they had not synced. Start the store first, or see that `status` lists no node."
-scripts = ["repair-without-store-fences-live-nodes"]
+status = "fixed"
 +++
 
 # A repair takes running nodes for crashed ones if the store is down
 
-## How it shows
+## How it showed
 
 An independent tester of the operator's tools found it, at 64a21240.
 
@@ -19,6 +16,17 @@ P347 says that a repair changes nothing if a node is alive. With the store runni
 
 The repair starts a store of its own, on a port that no node knows. It [looks for life](repair-condemns-live-volume.md) only in the ledger, where no node can then renew its lease. It does not ask the masters, which are bridging those leases.
 
+## The fix
+
+A repair that has started its own store also asks the masters, before it plans and again before it writes. It refuses if one of them hears a live member that has a slot.
+A node that no master hears has no lease then, and so counts as crashed, like a paused one.
+
+The other tools need no change. With nodes on the disk, `format` refuses and `upgrade --fence-crashed` leaves a volume of today's format alone. `snapshot adopt` refuses its own cluster's volume.
+
+## The cost
+
+Up to 8 s more for such a repair, if etcd or a master is silent.
+
 ## The test
 
-[`repair-without-store-fences-live-nodes`](../../tests/bugs/stuck/repair-without-store-fences-live-nodes.py).
+[`repair-without-store-fences-live-nodes`](../../tests/bugs/stuck/repair-without-store-fences-live-nodes.py) runs the repair, `upgrade` and `adopt`, and sees that each node still has its key.

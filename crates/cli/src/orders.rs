@@ -58,13 +58,14 @@ pub fn fence(arguments: &FenceArguments) -> Result<()> {
         let (began, view) = (now(), current_view(&wiring).await?);
         let victim = find_member(&view, node)?;
         tell_all(&wiring, &view, Order::Fence(victim)).await?;
-        await_view(&wiring, |view| !view.members.contains_key(&victim)).await.with_context(
-            || {
-                format!(
-                    "{node} is not fenced yet, but the order stands; `glockworks status` shows why"
-                )
-            },
-        )?;
+        // Its earlier mounts may have died, and still have their locks.
+        let is_gone = |later: &View| named(&view, node).all(|id| !later.members.contains_key(&id));
+        await_view(&wiring, is_gone).await.with_context(|| {
+            format!(
+                "the locks of {node} are not free yet, but the order stands; `glockworks status` \
+                 shows why"
+            )
+        })?;
         println!(
             "Fenced {node} in {:.1} s, and its locks are free. If it is running, it joins again.",
             began.elapsed().as_secs_f64()
@@ -78,7 +79,7 @@ async fn take_as_off(wiring: &Wiring, node: Option<&str>) -> Result<()> {
     let view = current_view(wiring).await?;
     ensure!(view.level >= LEVEL_OF_0_6, "run `glockworks raise-level` first");
     let is_meant = |duty: &Duty| match (duty, node) {
-        (Duty::Fence(id), Some(node)) => view.members[id].name == node || id.to_string() == node,
+        (Duty::Fence(id), Some(node)) => named(&view, node).any(|it| it == *id),
         (Duty::Fence(_), None) | (Duty::Sweep, Some(_)) => false,
         (Duty::Sweep, None) => true,
     };
@@ -95,9 +96,13 @@ async fn take_as_off(wiring: &Wiring, node: Option<&str>) -> Result<()> {
     Ok(())
 }
 
+fn named(view: &View, node: &str) -> impl Iterator<Item = Incarnation> {
+    let members = view.members.iter();
+    members.filter(move |(id, it)| it.name == node || id.to_string() == node).map(|(&id, _)| id)
+}
+
 fn find_member(view: &View, node: &str) -> Result<Incarnation> {
-    let named = view.members.iter().filter(|(id, it)| it.name == node || id.to_string() == node);
-    let (live, dead): (Vec<_>, Vec<_>) = named.map(|(&id, _)| id).partition(|&id| view.is_live(id));
+    let (live, dead): (Vec<_>, Vec<_>) = named(view, node).partition(|&id| view.is_live(id));
     match (&live[..], &dead[..]) {
         (&[only], _) | ([], &[only, ..]) => Ok(only),
         ([], []) => bail!("no node is called {node}; `glockworks status` lists them"),
@@ -137,27 +142,29 @@ pub fn drain(arguments: &DrainArguments) -> Result<()> {
 }
 
 pub fn raise_level(config: &ConfigArgument) -> Result<()> {
-    let wiring = Wiring::new(&config.load()?, None)?;
+    block_on(reach_newest_level(&Wiring::new(&config.load()?, None)?))?;
     let (release, level) = (Build::this().release, Build::this().levels.newest);
-    block_on(async {
-        let view = current_view(&wiring).await?;
-        if view.level < level {
-            let store = wiring.build_of_store().await?.filter(|build| !build.speaks(level));
-            let behind =
-                some_of(store.map(|_| "store").into_iter().chain(view.unable_to_speak(level)));
-            ensure!(
-                behind.is_empty(),
-                "{behind} cannot speak protocol {level}; install release {release} there, and \
-                 restart each first"
-            );
-            tell_all(&wiring, &view, Order::RaiseLevel(level)).await?;
-            await_view(&wiring, |view| view.level == level)
-                .await
-                .context("the level has not risen; see `glockworks status`, and run this again")?;
-        }
-        println!("The cluster speaks protocol {level}, the newest that release {release} knows.");
-        Ok(())
-    })
+    println!("The cluster speaks protocol {level}, the newest that release {release} knows.");
+    Ok(())
+}
+
+pub async fn reach_newest_level(wiring: &Wiring) -> Result<()> {
+    let (release, level) = (Build::this().release, Build::this().levels.newest);
+    let view = current_view(wiring).await?;
+    if view.level >= level {
+        return Ok(());
+    }
+    let store = wiring.build_of_store().await?.filter(|build| !build.speaks(level));
+    let behind = some_of(store.map(|_| "store").into_iter().chain(view.unable_to_speak(level)));
+    ensure!(
+        behind.is_empty(),
+        "{behind} cannot speak protocol {level}; install release {release} there, and restart each \
+         first"
+    );
+    tell_all(wiring, &view, Order::RaiseLevel(level)).await?;
+    await_view(wiring, |view| view.level == level).await.context(
+        "the level has not risen; see `glockworks status`, and run `glockworks raise-level`",
+    )
 }
 
 async fn current_view(wiring: &Wiring) -> Result<View> {

@@ -16,6 +16,7 @@ use serde::Serialize;
 use crate::claim;
 use crate::config::Config;
 use crate::progress::Stages;
+use crate::wiring::Wiring;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -65,6 +66,7 @@ pub async fn run(
     config: &Config,
     disk: &SalvagingDisk,
     users: usize,
+    has_own_store: bool,
 ) -> Result<()> {
     ensure!(
         users == 0 || arguments.fence_crashed,
@@ -80,6 +82,15 @@ pub async fn run(
     if users > 0 {
         refuse_live_nodes(disk, &cluster_area).await?;
     }
+    let refuse_waiting_nodes = async || {
+        ensure!(
+            !(has_own_store && users > 0 && masters_hear_a_member(config).await?),
+            "the volume is in use by nodes that are waiting for the block store, so nothing was \
+             changed; start the store, and unmount the volume everywhere"
+        );
+        Ok(())
+    };
+    refuse_waiting_nodes().await?;
     let stages = Stages::new();
     let repair = Repair::plan(disk, |progress| stages.show(progress)).await;
     drop(stages);
@@ -131,6 +142,7 @@ pub async fn run(
         if !repair.is_current(disk).await? {
             bail!(RepairError::InUse);
         }
+        refuse_waiting_nodes().await?;
         if arguments.fence_crashed {
             for key in disk.keys().await? {
                 disk.preempt(key).await?;
@@ -172,6 +184,15 @@ pub async fn refuse_live_nodes(disk: &dyn Disk, before: &[u8]) -> Result<()> {
     sleep(LEASE).await;
     ensure!(read_cluster_area(disk).await? == before, RepairError::InUse);
     Ok(())
+}
+
+/// While the block store is down no node can renew its lease, so the disk shows no sign of life.
+/// A node without a slot has written nothing, and loses nothing.
+async fn masters_hear_a_member(config: &Config) -> Result<bool> {
+    let masters = Wiring::new(config, None)?.survey(0).await?.masters;
+    Ok(masters.iter().filter_map(|(_, report)| report.as_ref().ok()).any(|report| {
+        (report.view.live()).any(|(id, it)| it.slot.is_some() && report.members_heard.contains(&id))
+    }))
 }
 
 fn is_confirmed() -> Result<bool> {

@@ -13,7 +13,7 @@ use glockworks_format::{
     FORMAT_VERSION, Features, SuperblockError, Upgrade, check_cluster, read_cluster_area,
     read_superblock,
 };
-use glockworks_net::NetError;
+use glockworks_net::{Build, NetError};
 use glockworks_runtime::{block_on, timeout};
 use nix::fcntl::{AT_FDCWD, RenameFlags, renameat2};
 
@@ -75,6 +75,11 @@ pub fn run(arguments: &Arguments) -> Result<()> {
 async fn upgrade_view(arguments: &Arguments, config: &Config, still_mounted: usize) -> Result<()> {
     let store = Wiring::new(config, None)?.view_store()?;
     match read_view(&*store).await {
+        Ok(Some(view)) if view.level < Build::this().levels.newest => println!(
+            "The cluster still speaks protocol {}. Once it runs again, end the upgrade with \
+             `glockworks raise-level`.",
+            view.level
+        ),
         Ok(_) => println!("The view in etcd needs no change."),
         Err(StoreError::EarlierView) => {
             refuse_mounted(arguments, still_mounted)?;

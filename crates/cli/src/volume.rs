@@ -258,7 +258,9 @@ pub fn fsck(arguments: &FsckArguments) -> Result<()> {
         check_cluster(&*disk, config.cluster_id).await?;
         let users = users(&config, &*disk).await?;
         if arguments.repair.repair {
-            repair::run(&arguments.repair, arguments.json, &config, &disk, users).await
+            let has_own_store = own_store.is_some();
+            repair::run(&arguments.repair, arguments.json, &config, &disk, users, has_own_store)
+                .await
         } else {
             if config.disk_has_keys() {
                 name_tool_keys(&*disk).await?;

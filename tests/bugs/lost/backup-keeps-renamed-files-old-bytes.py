@@ -5,6 +5,7 @@ Frames of one size come out of a `tar`, which keeps whole seconds. After a backu
 Every later backup has the old frame under each name that stayed in use, and so has the restored volume. One frame is then in none of them.
 Right: a backup that is made and restored by the manual's steps has every file of its snapshot (P172), and any but the latest can be deleted (P332).
 Cause: rsync's --link-dest goes by name, size and time of modification, and a rename changes neither of the last two.
+Likewise two names of one file that are parted by `cp -p` and `mv` stay linked.
 With CONTROL=1 each frame has a second of its own."""
 from tools import *
 import io, tarfile
@@ -28,21 +29,24 @@ def delivery():
 
 
 def frames_in(folder):
-    return {name: open(f"{folder}/{name}").read(4) for name in sorted(os.listdir(folder))}
+    return {name: open(f"{folder}/{name}").read(4) for name in sorted(os.listdir(folder)) if name.endswith(".dpx")}
 
 
 def main():
     subprocess.run(["sed", "-i", r"s/^\(# \)\?hold_seconds = .*/hold_seconds = 10/", DIR + "/cluster.toml"], check=True), os.mkdir(VIEW), os.mkdir(BACKUPS)
     sync = lambda: subprocess.run(["sync", "-f", M[0]], check=True)
     subprocess.run(["tar", "--extract", "--directory", M[0]], input=delivery(), check=True), sync()
+    save(M[0] + "/take", b"good"), os.link(M[0] + "/take", M[0] + "/twin"), os.link(M[0] + "/take", M[0] + "/parted\n one"), sync()
     follow("Back up the files", NAME="monday")
+    if not os.environ.get("CONTROL"): subprocess.run("cp -p take draft && mv draft parted*", shell=True, check=True, cwd=M[0])
     for frame in reversed(FRAMES): os.rename(f"{M[0]}/plate.{frame}.dpx", f"{M[0]}/plate.{frame + 1}.dpx")
     sync(), follow("Back up the files", NAME="tuesday")
     gw("up", NEW, "--nodes=1", "--size=1G").check_returncode(), follow("Restore the files", MOUNT=NEW + "/mnt/0")
     live, restored = frames_in(M[1]), frames_in(NEW + "/mnt/0")
     print("the volume:", live, "\nrestored:  ", restored)
     assert live == {f"plate.{frame + 1}.dpx": str(frame) for frame in FRAMES} and list(restored) == list(live)
-    return restored != live
+    links = [[os.stat(f"{mount}/{name}").st_nlink for name in ["take", "twin", "parted\n one"]] for mount in [M[1], NEW + "/mnt/0"]]; print("links:", links)
+    return restored != live or links[0] != links[1]
 
 
 run(main, "--size", "1G")

@@ -8,10 +8,11 @@ from upgraded import *
 
 
 def main():
+    assert level() == 14
     gw("raise-level", "--config", DIR).check_returncode(), gw("down", DIR).check_returncode(), shutil.rmtree(DIR + "/etcd-0")
     if not os.environ.get("CONTROL"): unpack("etcd-0")
-    start()
+    keep_level(), start()
     return level() == 14
 
 
-unpack(), run(main)
+unpack(), keep_level(), run(main)

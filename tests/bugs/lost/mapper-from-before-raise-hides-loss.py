@@ -16,4 +16,4 @@ del M[2:]
 older, count = re.subn(rb"(?s)(glockworks build.{6}\x0e\0)\x0f\0", rb"\1\016\0", open(BIN, "rb").read()); assert count == 1
 rig.BIN = "/dev/shm/glockworks"; save(rig.BIN, older), os.chmod(rig.BIN, 0o755)
 start("--size", "1G"), gw("down", DIR).check_returncode(), os.unlink(rig.BIN); rig.BIN = BIN
-run(main, "--size", "1G")
+keep_level(), run(main, "--size", "1G")

@@ -12,7 +12,10 @@ def main():
         store = pid("store"); os.kill(store, signal.SIGKILL); until(lambda: not os.path.exists(f"/proc/{store}"))
     repair = gw("fsck", "--repair", "--fence-crashed", "--yes", "--config", DIR); print(repair.stdout, repair.stderr)
     assert "Repaired." in repair.stdout or "in use" in repair.stderr
-    return "Repaired." in repair.stdout
+    if "Repaired." in repair.stdout: return True
+    for tool in [["upgrade", "--fence-crashed"], ["snapshot", "adopt"]]: print(gw(*tool, "--config", DIR))
+    print(keys := gw("fsck", "--repair", "--config", DIR).stderr)
+    return f"mounted on {len(M)} nodes" not in keys
 
 
 run(main, "--size", "1G")

@@ -1,4 +1,4 @@
-# needs: kind=waits cores=2 seconds=10
+# needs: kind=waits cores=2 seconds=38
 """With no fence agent, a node's three processes are killed together, and it is mounted again. The dead one's locks wait for proof, since a program still maps its file.
 `glockworks fence NODE` then fences only the new, healthy mount, says "its locks are free" and exits with 0. The locks are still held.
 Right: it returns when the node's locks are free (P70), or says why they are not.

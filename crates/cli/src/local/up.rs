@@ -12,6 +12,7 @@ use glockworks_cluster::{
 };
 use glockworks_disk::DiskError;
 use glockworks_format::{SuperblockError, VolumeError, read_geometry};
+use glockworks_net::Build;
 use glockworks_runtime::{block_on, sleep, timeout};
 
 use super::addresses::Block;
@@ -148,8 +149,16 @@ impl Up {
         }
         self.take_over_view(&wiring, was_running).await?;
         self.start(&nodes).await?;
-        self.wait_for_masters(&wiring, &servers).await?;
-        self.wait_for_mounts(&nodes).await
+        let view = self.wait_for_masters(&wiring, &servers).await?;
+        self.wait_for_mounts(&nodes).await?;
+        // Every process is then of this release, and an older level has bugs that the newest cures.
+        if !was_running
+            && view.is_some_and(|view| view.level < Build::this().levels.newest)
+            && let Err(error) = crate::orders::reach_newest_level(&wiring).await
+        {
+            eprintln!("The upgrade is not finished: {error:#}.");
+        }
+        Ok(())
     }
 
     async fn start(&self, services: &[Service]) -> Result<()> {
@@ -294,9 +303,12 @@ impl Up {
         }
     }
 
-    async fn wait_for_masters(&self, wiring: &Wiring, servers: &[Service]) -> Result<()> {
+    /// Returns the view as it last saw it.
+    async fn wait_for_masters(&self, wiring: &Wiring, servers: &[Service]) -> Result<Option<View>> {
+        let mut seen = None;
         self.wait(async || {
             let ClusterStatus { view, masters, .. } = wiring.survey(0).await?;
+            seen.clone_from(&view);
             let has_its_share = |report: &MasterReport, view: &View| {
                 (view.is_serving(report.id) || super::is_drained(&self.config, report.id))
                     && view.shards_of(report.id).len() == report.shards.len()
@@ -306,7 +318,8 @@ impl Up {
             });
             Ok(late.map(|(master, _)| master).filter(|master| servers.contains(master)).collect())
         })
-        .await
+        .await?;
+        Ok(seen)
     }
 
     async fn wait_for_mounts(&self, nodes: &[Service]) -> Result<()> {

@@ -36,13 +36,6 @@ pub async fn first_view(store: &dyn ViewStore) -> Result<View, WrongLevel> {
     }
 }
 
-/// A new era in place of two lines of views, which keeps the higher level and serial.
-fn dawn_after(one: &View, other: &View) -> View {
-    let mut view = dawn(one.disk_serial.max(other.disk_serial));
-    view.level = one.level.max(other.level);
-    view
-}
-
 /// Whether a starting master has made this view for an empty store, and no member has entered it.
 /// Replacing it loses nothing. An era that is begun on purpose keeps the disk's serial.
 fn is_blank(view: &View) -> bool {
@@ -94,7 +87,8 @@ async fn propose(server: &Server) -> Result<Proposal, StoreError> {
             return Ok(Proposal::NotBefore(*adopted_at + spacing));
         } else if evidence.saw_fork() {
             tracing::error!("the disk shows changes that the view store has forgotten");
-            (dawn_after(&view, &view), Vec::new())
+            // At the newest level, like any new era: a raise may be among what was forgotten.
+            (dawn(view.disk_serial), Vec::new())
         } else if let Some(draft) = server.judge.decide(&view, evidence, server.clock.now()) {
             let changes = draft.changes().to_vec();
             // Longer, so that one master's routine cannot crowd out another's urgent change.
@@ -144,7 +138,7 @@ async fn reconcile(server: &Server) -> Result<bool, StoreError> {
         Kinship::Later | Kinship::FarLater | Kinship::OtherEra => server.adopt(stored),
         Kinship::Fork => {
             tracing::error!("the view store went back in time, and has been changed since");
-            let dawn = dawn_after(&view, &stored);
+            let dawn = dawn(view.disk_serial.max(stored.disk_serial));
             swap_view(&*server.store, Some(&stored), &dawn).await?;
             return Ok(false);
         }
