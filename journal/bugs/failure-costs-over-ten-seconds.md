@@ -13,7 +13,7 @@ One failure has cost other nodes 12.6 s, and 22.5 s on a SAN, at the farm's peak
 
 ## The cause
 
-It is not traced. The promise is 10 s. One such case, in the simulator, [has been mended](lossy-link-is-graded-late.md).
+Those waits are not traced. [Some are planned](../../docs/failures.md#nodes): 18 s for a node that has lost a SAN, the dropping of a large cache, and a fence agent's own time. The promise is 10 s. One such case, in the simulator, [has been mended](lossy-link-is-graded-late.md).
 
 The background is in [Checking the SAN from outside](../checking-the-san-from-outside.md).
 

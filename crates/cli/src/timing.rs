@@ -84,7 +84,7 @@ impl TimingTable {
                 key: "disk_silence",
                 given: self.disk_silence,
                 value: &mut timing.disk_silence,
-                comment: "So is one that alone is without the disk for this long. Allow 3 s more than a path takes to fail over.",
+                comment: "So is one that alone is without the disk for this long. Allow 3 s more than a path takes to fail over. On a SAN the default is 18.",
             },
             Setting {
                 key: "boot",

@@ -14,7 +14,7 @@ ro, rw, noexec, exec: as for any file system. remount changes them.
 
 name=NAME: what `glockworks status` calls this node. The default is the machine's name.
 
-address=IP: where other nodes reach it. The default is the address that reaches the store.
+address=IP: where other nodes reach it. The default is the address that reaches the store, or else the masters.
 
 timeout=SECONDS: how long to wait for the cluster. The default is 60, and 0 waits for good, for the machine's power controller too.
 

@@ -25,7 +25,7 @@ pub struct Arguments {
     /// What `status` and the logs call this node [default: the machine's name]
     #[arg(long)]
     name: Option<String>,
-    /// Where it connects from, and other nodes reach it [default: the one that reaches the servers]
+    /// Where it connects from, and other nodes reach it [default: the one that reaches the store, or else the masters]
     #[arg(long, value_name = "IP", value_parser = crate::config::ip_address)]
     address: Option<IpAddr>,
     // This keeps a machine's programs from changing the volume. It is only the kernel's flag: the
