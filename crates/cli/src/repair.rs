@@ -48,6 +48,12 @@ pub struct Arguments {
     /// Make a repair even if an interruption of it would do more damage
     #[arg(long, requires = "repair")]
     risk_interruption: bool,
+    // This lets a repair end on a disk with bad sectors. No gain was measured. It is off because the
+    // disk may give such a sector later, and the repair writes over it. Turn it on when a rescue tool
+    // cannot read it either. See journal/bugs/tools-stop-at-bad-block.md.
+    /// Take sectors that the disk cannot read for damaged, and write over them
+    #[arg(long, requires = "repair")]
+    pub give_up_unreadable: bool,
 }
 
 #[derive(Serialize)]
@@ -58,6 +64,7 @@ struct Outcome<'a> {
     found: &'a Report,
     actions: &'a [Action],
     rotten_sectors: &'a [u64],
+    unreadable_sectors: &'a [u64],
 }
 
 pub async fn run(
@@ -66,7 +73,6 @@ pub async fn run(
     config: &Config,
     disk: &SalvagingDisk,
     users: usize,
-    has_own_store: bool,
 ) -> Result<()> {
     ensure!(
         users == 0 || arguments.fence_crashed,
@@ -82,32 +88,27 @@ pub async fn run(
     if users > 0 {
         refuse_live_nodes(disk, &cluster_area).await?;
     }
-    let refuse_waiting_nodes = async || {
-        ensure!(
-            !(has_own_store && users > 0 && masters_hear_a_member(config).await?),
-            "the volume is in use by nodes that are waiting for the block store, so nothing was \
-             changed; start the store, and unmount the volume everywhere"
-        );
-        Ok(())
-    };
-    refuse_waiting_nodes().await?;
     let stages = Stages::new();
     let repair = Repair::plan(disk, |progress| stages.show(progress)).await;
     drop(stages);
-    let (planned, rotten) = (now(), disk.salvaged());
+    let (planned, rotten, unreadable) = (now(), disk.rotten(), disk.unreadable());
+    let has_bad_sectors = !disk.salvaged().is_empty();
     // A node may have woken or joined just before the plan, and not have renewed its lease since.
-    if !repair.as_ref().is_ok_and(|repair| repair.actions.is_empty() && rotten.is_empty()) {
+    if !repair.as_ref().is_ok_and(|repair| repair.actions.is_empty() && !has_bad_sectors) {
         refuse_live_nodes(disk, &cluster_area).await?;
     }
     let repair = repair?;
     if !json {
         println!("{}", repair.found);
-        print_rotten(&rotten);
+        print_bad_sectors(disk);
         repair.actions.iter().for_each(|action| println!("{action}"));
         if !rotten.is_empty() {
             println!(
                 "mend: keep the rotten sectors that pass their own checksums, though they may be out of date"
             );
+        }
+        if !unreadable.is_empty() {
+            println!("loss: write over the sectors that cannot be read");
         }
     }
 
@@ -123,7 +124,7 @@ pub async fn run(
          make sure that it has ended or its machine is off, and add --fence-crashed"
     );
 
-    let is_needed = !repair.actions.is_empty() || !rotten.is_empty();
+    let is_needed = !repair.actions.is_empty() || has_bad_sectors;
     // A node that was killed while it joined leaves a key that no member will ever preempt.
     let keys = if arguments.fence_crashed { disk.keys().await? } else { Vec::new() };
     let follows_tool = claimant.is_some() || keys.iter().copied().any(is_tool_key);
@@ -142,7 +143,6 @@ pub async fn run(
         if !repair.is_current(disk).await? {
             bail!(RepairError::InUse);
         }
-        refuse_waiting_nodes().await?;
         if arguments.fence_crashed {
             for key in disk.keys().await? {
                 disk.preempt(key).await?;
@@ -160,6 +160,7 @@ pub async fn run(
             found: &repair.found,
             actions: &repair.actions,
             rotten_sectors: &rotten,
+            unreadable_sectors: &unreadable,
         };
         println!("{}", serde_json::to_string(&outcome)?);
     } else if goes_ahead {
@@ -170,8 +171,14 @@ pub async fn run(
     if clean { Ok(()) } else { Err(crate::AlreadyReported.into()) }
 }
 
-pub fn print_rotten(sectors: &[u64]) {
-    if let [first, ..] = sectors {
+pub fn print_bad_sectors(disk: &SalvagingDisk) {
+    if let sectors @ [first, ..] = &disk.unreadable()[..] {
+        println!(
+            "Sectors of metadata that the disk cannot read: {}, the first at byte {first}. They count as damaged here, and a repair needs --give-up-unreadable.",
+            sectors.len()
+        );
+    }
+    if let sectors @ [first, ..] = &disk.rotten()[..] {
         println!(
             "Sectors of metadata that fail the block store's checksums: {}, the first at byte {first}. Its log names their files.",
             sectors.len()
@@ -186,13 +193,12 @@ pub async fn refuse_live_nodes(disk: &dyn Disk, before: &[u8]) -> Result<()> {
     Ok(())
 }
 
-/// While the block store is down no node can renew its lease, so the disk shows no sign of life.
-/// A node without a slot has written nothing, and loses nothing.
-async fn masters_hear_a_member(config: &Config) -> Result<bool> {
+/// For a command that has started a store of its own, where no node can renew a lease.
+pub async fn refuse_nodes_that_masters_hear(config: &Config) -> Result<()> {
     let masters = Wiring::new(config, None)?.survey(0).await?.masters;
-    Ok(masters.iter().filter_map(|(_, report)| report.as_ref().ok()).any(|report| {
-        (report.view.live()).any(|(id, it)| it.slot.is_some() && report.members_heard.contains(&id))
-    }))
+    let mut reports = masters.into_iter().filter_map(|(_, report)| report.ok());
+    ensure!(reports.all(|report| report.members_heard.is_empty()), RepairError::InUse);
+    Ok(())
 }
 
 fn is_confirmed() -> Result<bool> {
