@@ -211,7 +211,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 They are in the order of the [known issues](../docs/known-issues.md).
 
 **Lost data**
-- [A backup of the files misses renames among files of one size and time](bugs/backup-keeps-renamed-files-old-bytes.md)
+- [A rename after a fencing publishes a file whose write was lost](bugs/rename-publishes-lost-write.md)
 - [Damage that a SAN does not report is believed](bugs/silent-damage-is-believed.md)
 - [A store to a pinned page of a mapping is lost, though `msync` returns 0](bugs/unseen-pin-loses-store.md)
 - [A workstation's append overwrites the farm's line](bugs/workstations-append-overwrites-line.md)
@@ -222,7 +222,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A lone writer's loss is told only on its own machine](bugs/lone-writer-hides-loss.md)
 - [A dead mount fails one `syncfs` for each handle](bugs/old-kernels-dead-handle.md)
 - [A page can be missed by its catch](bugs/old-kernels-miss-a-page.md)
-- [Another node's rename publishes a file whose write was lost](bugs/other-node-publishes-lost-write.md)
 - [A hole that was mapped in an outage of the masters has no room](bugs/outage-leaves-hole-without-room.md)
 - [A replica of the disk that lags by a moment is believed after a crash of everything](bugs/recent-replica-of-disk-believed.md)
 - [An `msync` of a job's own pages hides another node's loss in them](bugs/shared-page-hides-loss.md)
@@ -248,8 +247,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 **Stale or wrong data**
 - [Another node's truncate or write comes between the pieces of a long write](bugs/long-write-is-split.md)
 - [A listing by NFS ends early, with no error](bugs/nfs-listing-ends-early.md)
-- [An upgrade that stops the farm leaves it at the old level](bugs/stopped-upgrade-keeps-old-level.md)
-- [A backup of etcd lowers the protocol's level](bugs/etcd-backup-lowers-level.md)
 - [A hot file grows after an append has given `EIO`](bugs/failed-write-is-seen-late.md)
 - [A fenced node's kernel goes by a false size](bugs/fenced-node-shows-false-size.md)
 - [`FIONREAD` on two nodes disagrees during a third's append](bugs/fionread-beside-growth.md)
@@ -343,7 +340,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A call gives `EIO` before its 25 s](bugs/early-eio-in-outage.md)
 - [A damaged group map, or an outage of reads, can give a false `ENOSPC`](bugs/false-enospc-beside-damage.md)
 - [A write through an `io_uring` at 2^62 gives `EFBIG`](bugs/far-ring-write-gives-efbig.md)
-- [`fence` says that locks are free while they wait for proof](bugs/fence-says-held-locks-are-free.md)
 - [A full `/run` fails changes and locks](bugs/full-run-refuses-changes.md)
 - [A write gives `ENOSPC` though it has room](bugs/full-store-refuses-allocated-space.md)
 - [Filling the volume gave other nodes `EIO` and `SIGBUS`](bugs/full-volume-gives-eio.md)
@@ -352,6 +348,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [An unused `O_RDWR` handle keeps a file from being cached on two nodes](bugs/idle-writer-empties-readers-caches.md)
 - [`link` can give `ENOENT` if its node stalls for a second](bugs/link-count-still-too-low.md)
 - [A lost lock kills processes that never worked under it](bugs/lost-lock-kills-bystanders.md)
+- [Writable mappings use up the room that is kept for deletions](bugs/mappers-use-up-reserve.md)
 - [A former holder is killed with a lock's holders, after all of its node's processes were](bugs/massacre-kills-former-holders.md)
 - [A directory's move gives `ESTALE` beside a cut](bugs/move-beside-cut-gives-estale.md)
 - [A mount by NFS 4.2 is refused](bugs/nfs-4-2-is-refused.md)
@@ -396,6 +393,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A long append was torn after one that had ended early](bugs/append-after-a-fault-is-torn.md)
 - [The file position was wrong after an append](bugs/append-position-is-wrong.md): the file position was wrong after an append that followed another node's
 - [Every second backup of the files to XFS has no access control lists](bugs/backup-drops-access-lists.md)
+- [A backup of the files misses renames among files of one size and time](bugs/backup-keeps-renamed-files-old-bytes.md)
 - [A bad sector in a free slot kept nodes from working](bugs/bad-free-slot-blocks-mounts.md)
 - [A restart uncovered the mount point](bugs/bare-mount-point.md)
 - [Mappings and `sendfile` show old data for seconds](bugs/big-cache-stale-mapping.md)
@@ -471,6 +469,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A waiter for a `flock` let the holder's background job outlive the lock](bugs/ended-waiter-spares-holder.md)
 - [The write of a holder that was already ending overwrote its successor's data](bugs/ending-holders-write-lands.md)
 - [Running nodes never found a master again after the masters and etcd were rebuilt from a backup of an earlier era](bugs/era-backup-with-new-masters.md)
+- [A backup of etcd lowers the protocol's level](bugs/etcd-backup-lowers-level.md)
 - [An etcd backup from an earlier era got every node fenced](bugs/etcd-backup-of-earlier-era.md)
 - [The runbook's cure for a majority of etcd that had lost its data did not work](bugs/etcd-majority-does-not-start-empty.md)
 - [Closes that each had a deadline of their own](bugs/exit-outlasts-deadline.md)
@@ -487,6 +486,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [An `fcntl` deadlock over two files was never found](bugs/fcntl-deadlock-of-two-files.md)
 - [`fdatasync` after a prefetch left out other nodes' stores to a mapping](bugs/fdatasync-after-prefetch-misses-store.md)
 - [`msync` and `fdatasync` left out other nodes' stores to a mapping](bugs/fdatasync-skips-other-nodes-stores.md)
+- [`fence` says that locks are free while they wait for proof](bugs/fence-says-held-locks-are-free.md)
 - [A node was fenced for losing the disk after it had the disk again](bugs/fenced-after-disk-returned.md)
 - [A handle that outlived a fencing was not told of a loss from meanwhile](bugs/fenced-collector-misses-loss.md)
 - [`fstat` gave a size of 2^62 after a fencing](bugs/fenced-fstat-gives-huge-size.md)
@@ -626,7 +626,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [On a full volume, stores into a mapping's holes were dropped with no `SIGBUS`](bugs/mapped-store-lost-on-full-volume.md)
 - [A mapper whose stores were durable got `SIGBUS` for a lost `touch`](bugs/mapper-broken-by-lost-touch.md)
 - [Writable pages from before `raise-level` were in no record](bugs/mapper-from-before-raise-hides-loss.md)
-- [Writable mappings used up the room that is kept for deletions](bugs/mappers-use-up-reserve.md)
 - [A reader is killed with a lock's holders, after all of its node's processes were](bugs/massacre-kills-readers.md)
 - [A master that cannot reach etcd can keep a dead node from being fenced](bugs/master-without-etcd-vetoes-fencing.md)
 - [Another member's message could abort a node](bugs/members-message-aborts-node.md)
@@ -725,7 +724,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A rename waited for a truncate that had landed](bugs/rename-beside-truncate-stalls.md)
 - [A rename gave `EINVAL` just after another node had moved a directory](bugs/rename-gives-einval.md)
 - [A rename that was judged by a directory which had moved](bugs/rename-onto-moved-directory-gives-eisdir.md)
-- [A rename after a fencing published a file whose write was lost](bugs/rename-publishes-lost-write.md)
 - [In a hot directory, a synced file's rename to a name that was just freed dies with its node](bugs/rename-to-freed-name-is-undone.md)
 - [A repair told the operator to format a sound volume on which a node was at work](bugs/repair-condemns-live-volume.md)
 - [A repair still called a sound volume damaged if a node woke just before the plan](bugs/repair-condemns-waking-node.md)
@@ -813,6 +811,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A wait for a file lock never ends if all masters are stopped together](bugs/stopped-masters-leave-waiter.md)
 - [A machine is switched off if its mount is stopped while it waits to begin](bugs/stopped-mount-loses-power.md)
 - [The ends of open files were hidden late, or never](bugs/stopped-node-gives-old-end.md)
+- [An upgrade that stops the farm leaves it at the old level](bugs/stopped-upgrade-keeps-old-level.md)
 - [Every node emptied its cache when the store was away](bugs/store-restart-empties-caches.md)
 - [The block store served rot](bugs/store-serves-rot.md)
 - [A store under a write lease failed the next sync](bugs/store-under-lease-fails-sync.md)
