@@ -211,7 +211,6 @@ An entry tells how things stood when it was written, and its figures are of the 
 They are in the order of the [known issues](../docs/known-issues.md).
 
 **Lost data**
-- [A rename after a fencing publishes a file whose write was lost](bugs/rename-publishes-lost-write.md)
 - [Damage that a SAN does not report is believed](bugs/silent-damage-is-believed.md)
 - [A store to a pinned page of a mapping is lost, though `msync` returns 0](bugs/unseen-pin-loses-store.md)
 - [A workstation's append overwrites the farm's line](bugs/workstations-append-overwrites-line.md)
@@ -222,6 +221,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A lone writer's loss is told only on its own machine](bugs/lone-writer-hides-loss.md)
 - [A dead mount fails one `syncfs` for each handle](bugs/old-kernels-dead-handle.md)
 - [A page can be missed by its catch](bugs/old-kernels-miss-a-page.md)
+- [Another node's rename publishes a file whose write was lost](bugs/other-node-publishes-lost-write.md)
 - [A hole that was mapped in an outage of the masters has no room](bugs/outage-leaves-hole-without-room.md)
 - [A replica of the disk that lags by a moment is believed after a crash of everything](bugs/recent-replica-of-disk-believed.md)
 - [An `msync` of a job's own pages hides another node's loss in them](bugs/shared-page-hides-loss.md)
@@ -348,7 +348,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [An unused `O_RDWR` handle keeps a file from being cached on two nodes](bugs/idle-writer-empties-readers-caches.md)
 - [`link` can give `ENOENT` if its node stalls for a second](bugs/link-count-still-too-low.md)
 - [A lost lock kills processes that never worked under it](bugs/lost-lock-kills-bystanders.md)
-- [Writable mappings use up the room that is kept for deletions](bugs/mappers-use-up-reserve.md)
 - [A former holder is killed with a lock's holders, after all of its node's processes were](bugs/massacre-kills-former-holders.md)
 - [A directory's move gives `ESTALE` beside a cut](bugs/move-beside-cut-gives-estale.md)
 - [A mount by NFS 4.2 is refused](bugs/nfs-4-2-is-refused.md)
@@ -626,6 +625,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [On a full volume, stores into a mapping's holes were dropped with no `SIGBUS`](bugs/mapped-store-lost-on-full-volume.md)
 - [A mapper whose stores were durable got `SIGBUS` for a lost `touch`](bugs/mapper-broken-by-lost-touch.md)
 - [Writable pages from before `raise-level` were in no record](bugs/mapper-from-before-raise-hides-loss.md)
+- [Writable mappings used up the room that is kept for deletions](bugs/mappers-use-up-reserve.md)
 - [A reader is killed with a lock's holders, after all of its node's processes were](bugs/massacre-kills-readers.md)
 - [A master that cannot reach etcd can keep a dead node from being fenced](bugs/master-without-etcd-vetoes-fencing.md)
 - [Another member's message could abort a node](bugs/members-message-aborts-node.md)
@@ -724,6 +724,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A rename waited for a truncate that had landed](bugs/rename-beside-truncate-stalls.md)
 - [A rename gave `EINVAL` just after another node had moved a directory](bugs/rename-gives-einval.md)
 - [A rename that was judged by a directory which had moved](bugs/rename-onto-moved-directory-gives-eisdir.md)
+- [A rename after a fencing published a file whose write was lost](bugs/rename-publishes-lost-write.md)
 - [In a hot directory, a synced file's rename to a name that was just freed dies with its node](bugs/rename-to-freed-name-is-undone.md)
 - [A repair told the operator to format a sound volume on which a node was at work](bugs/repair-condemns-live-volume.md)
 - [A repair still called a sound volume damaged if a node woke just before the plan](bugs/repair-condemns-waking-node.md)
