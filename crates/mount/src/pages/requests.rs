@@ -35,7 +35,6 @@ impl<F: Operations> FileData<F> {
         if self.cache.cached_writes.has(inode) {
             Box::pin(self.wait_for_cached_write(call)).await?;
         }
-        self.cache.readers.borrow_mut().note_use(handle, call.thread());
         self.handles.borrow_mut().note_fill(handle, &pages);
         // The kernel is given nothing for our own fills.
         let is_ours = self.cache.own_calls.aim_of(call.thread()).is_some();

@@ -27,9 +27,7 @@ const LONGEST_NAME: u32 = 255;
 impl<F: Operations> Session<F> {
     pub(crate) async fn get_attributes(self: &Rc<Self>, call: &mut Call) -> Outcome {
         let GetAttributesIn { handle, .. } = call.request.peek()?;
-        // A cached read comes here first, and may need no other request.
         self.check_handle(handle).await?;
-        self.cache.readers.borrow_mut().note_use(handle, call.thread());
         if self.cache.cached_writes.has(call.inode) {
             in_time(Box::pin(self.cache.outwait_copy(call.inode))).await?;
         }

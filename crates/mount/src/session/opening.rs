@@ -228,7 +228,7 @@ impl<F: Operations> Session<F> {
             Access::Write | Access::Both => opened::DIRECT,
         };
         if kind & opened::DIRECT == 0 {
-            self.cache.note_cached_open(inode, handle, call.thread());
+            self.cache.note_cached_open(inode, handle);
         }
         // Even a handle that only reads needs its flushes. Closing it drops all of the process's
         // locks on the file, including those that it takes later.

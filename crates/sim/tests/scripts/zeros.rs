@@ -1,6 +1,6 @@
-//! Readers that stand still between a page and the file's size, and are not waited for.
+//! Readers that stand still between a page and the file's size.
 //!
-//! These show open bugs, which `journal/bugs/unknown-reader-sees-zeros.md` and `journal/bugs/zeros-past-the-end.md` describe.
+//! The second shows an open bug, which `journal/bugs/zeros-past-the-end.md` describes.
 
 use std::time::Duration;
 
@@ -24,7 +24,6 @@ async fn sees_zeros(stage: &Stage, reader: &Actor, delay: Duration) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "the reader saw zeros")]
 fn a_reader_that_64_others_have_followed_sees_no_zeros_in_place_of_an_append() {
     play(4, async |stage, _| {
         let writer = open(stage, 1, O_CREAT | O_WRONLY, Temper::PROMPT).await;

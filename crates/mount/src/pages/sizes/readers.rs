@@ -5,6 +5,9 @@
 //! and the size rises meanwhile, it copies the zeros that followed the old end. It does not sleep
 //! there, so it is enough to see that each reader has run, or sleeps, once the page has gone.
 //! One that is waiting for a processor is also harmless if its stack shows that it is in no read.
+//!
+//! Such a read sends no request, and any thread can have been handed a descriptor. So all of the
+//! machine's threads count as readers.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -22,8 +25,8 @@ use crate::callers::watches::{Caller, Watch, processor_time_of};
 use crate::linux::blocking::Lane;
 use crate::machine::{Machine, Worker};
 
-/// For each file. Those that were heard from last are kept.
-const MOST_THREADS: usize = 64;
+/// Stands for all of the machine's threads, among those that are awaited. No thread has this number.
+const EVERYONE: u32 = u32::MAX;
 /// Far more than a reader needs to get from its pages to the size, even if interrupts are billed to it.
 const ENOUGH_TIME: Duration = Duration::from_millis(1);
 /// It must not grow with the wait: a program that cuts its loans short needs hundreds of them.
@@ -43,11 +46,9 @@ pub struct Readers {
     turn_at_stacks: Arc<Mutex<()>>,
 }
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 struct ReadFile {
     handles: usize,
-    /// Those that have opened the handles, or have sent a request through one.
-    threads: Vec<u32>,
     /// Where the file may end in any last page that a reader may have.
     ends: Option<RangeInclusive<u64>>,
 }
@@ -77,15 +78,6 @@ impl Readers {
         self.files.contains_key(&inode)
     }
 
-    pub fn note_use(&mut self, handle: u64, thread: u32) {
-        let file = self.handles.get(&handle).and_then(|inode| self.files.get_mut(inode));
-        if let Some(file) = file.filter(|_| thread != 0) {
-            file.threads.retain(|&other| other != thread);
-            file.threads.drain(..file.threads.len().saturating_sub(MOST_THREADS - 1));
-            file.threads.push(thread);
-        }
-    }
-
     /// The kernel is about to have a page with zeros from `end` on.
     pub fn note_last_page(&mut self, inode: InodeId, end: u64) {
         if let Some(file) = self.files.get_mut(&inode) {
@@ -105,7 +97,7 @@ impl Readers {
 }
 
 impl SizeCache {
-    pub fn note_cached_open(&self, inode: InodeId, handle: u64, thread: u32) {
+    pub fn note_cached_open(&self, inode: InodeId, handle: u64) {
         let mut readers = self.readers.borrow_mut();
         let first = || {
             let bounds = self.size_bounds(inode);
@@ -114,7 +106,6 @@ impl SizeCache {
         };
         readers.files.entry(inode).or_insert_with(first).handles += 1;
         readers.handles.insert(handle, inode);
-        readers.note_use(handle, thread);
     }
 
     /// Whether a reader may have a page that would be wrong if the kernel's size were `size`.
@@ -133,11 +124,8 @@ impl SizeCache {
         if !self.is_growth_unsafe(inode, size) {
             return;
         }
-        let ReadFile { threads, ends, .. } = self.readers.borrow().files[&inode].clone();
-        let callers = threads.into_iter().map(|thread| Caller { thread, inode, may_block: false });
-        let running = callers.filter(|&it| !Watch::new(it, now()).has_run(&*self.machine));
-        let runs = running.map(|caller| self.next_run(caller));
-        join_all(runs).await;
+        let ends = self.readers.borrow().files[&inode].ends.clone();
+        let _dropped = self.next_run(Caller { thread: EVERYONE, inode, may_block: false }).await;
         if let Some(file) =
             self.readers.borrow_mut().files.get_mut(&inode).filter(|it| it.ends == ends)
         {
@@ -155,16 +143,38 @@ impl SizeCache {
             let cache = self.shared();
             spawn(async move {
                 while let Some(waiters) = cache.take_waiters(caller.thread) {
-                    tokio::select! {
-                        biased;
-                        () = cache.watch_reader(caller) => {}
-                        () = cache.see_outside_any_read(caller.thread) => {}
+                    match caller.thread {
+                        EVERYONE => cache.outwait_everyone(caller).await,
+                        _ => cache.outwait(caller).await,
                     }
                     drop(waiters);
                 }
             });
         }
         run
+    }
+
+    async fn outwait_everyone(&self, caller: Caller) {
+        let find_awake = async |worker: &dyn Worker| {
+            let mut awake = Vec::new();
+            for thread in worker.threads().await {
+                // Only a sleeping thread shows a place.
+                let place = worker.read_about_thread(thread, "wchan").await.unwrap_or_default();
+                awake.extend(matches!(&place[..], b"" | b"0").then_some(thread));
+            }
+            awake
+        };
+        let mut awake = self.machine.start_in(Lane::Look, find_awake).await;
+        awake.retain(|&thread| !self.machine.is_our_thread(thread));
+        join_all(awake.into_iter().map(|thread| self.outwait(Caller { thread, ..caller }))).await;
+    }
+
+    async fn outwait(&self, caller: Caller) {
+        tokio::select! {
+            biased;
+            () = self.watch_reader(caller) => {}
+            () = self.see_outside_any_read(caller.thread) => {}
+        }
     }
 
     /// `None` ends the watch.
