@@ -6,7 +6,7 @@ topic = "kernel"
 
 **Conclusion.** Before the kernel's size of a file rises, we wait until each thread that reads it through the page cache has run or
 sleeps (`cache/sizes/readers.rs`). That ends the zeros which a log's reader could see in place of an append, for every reader that we
-know of. `SEEK_END` also no longer gives a size from before a truncate, and nor does `fstat`.
+can see. `SEEK_END` also no longer gives a size from before a truncate, and nor does `fstat`.
 [Other nodes are told of growth](telling-readers-of-growth.md) by the same raise.
 
 ## Zeros in place of an append
@@ -18,7 +18,7 @@ The simulator showed this once (`mounts` seed 6 at bcd8cf7), and then a correcti
 lose its processor at that point. Now it can. Without the fix, `followers::a_starved_reader_sees_no_zeros_in_place_of_an_append` fails on
 its first seed. We have not seen it on a real mount. Our machine boots with `preempt=none`, which all but closes the gap.
 
-Only the last of these options was built.
+Only the last of these options was built at first.
 
 | Option | Against it |
 |---|---|
@@ -33,11 +33,10 @@ A reader that sleeps costs one look. One that computes costs two ticks of the sc
 Whoever grows the file waits for that, on any node, so a reader that takes over 20 ms is lent a processor. Otherwise any user who can read a log could hold
 up each append for seconds.
 
-### What is left
+### Every thread counts
 
-We know the thread that opened a cached handle, and those that have sent a request through one: the latest 64 for each file. A reader that
-has inherited or shares a descriptor, and so far has been served wholly from the kernel's caches, is unknown. So is one outside the daemon's
-process namespace that was handed a descriptor.
+At first we knew only the thread that opened a cached handle, and the latest 64 that had sent a request through one. That [missed readers](bugs/unknown-reader-sees-zeros.md), so the fourth option has replaced the last, at the cost that the bug's file gives.
+A reader outside the daemon's process namespace that was handed a descriptor is still not seen.
 
 ## Zeros past the end
 

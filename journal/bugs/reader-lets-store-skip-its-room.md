@@ -21,7 +21,9 @@ A fill set room aside only if the asking handle could be mapped writable. But al
 
 [Every hole that is handed out writable is lent a block](../lending-blocks-to-holes.md), whoever asked for it.
 
-d8cefd58 had tried that without the reserve. The job then got `SIGBUS`, but `cat` got `ENOSPC`, so it was undone. That now needs [a reserve that stores have used up](spent-reserve-fails-holes.md).
+d8cefd58 had tried that without the reserve. The job then got `SIGBUS`, but `cat` got `ENOSPC`, so it was undone.
+
+Still open: once [stores have used the reserve up](spent-reserve-fails-holes.md), a reader's page has no room for the instant until it is recalled.
 
 ## The test
 

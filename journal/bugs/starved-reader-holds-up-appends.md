@@ -1,7 +1,7 @@
 +++
 status = "open"
 class = "users"
-issue = "**A reader that is starved within a read slows a log's appends on all nodes** by seconds if its user cuts its loans of a processor short, or until they give `EIO` if none reaches it. Open such a log with `O_DIRECT` to read it."
+issue = "**A thread that is starved within a read, on a node that follows a log, slows that log's appends on all nodes** by seconds if its user cuts its loans of a processor short, or until they give `EIO` if none reaches it. Open such a log with `O_DIRECT` to read it."
 races = ["starved-reader-holds-up-appends"]
 +++
 
@@ -15,7 +15,7 @@ without `CAP_SYS_NICE` on a kernel that cannot map direct handles. They then giv
 
 ## The cause
 
-Each growth waits until the file's readers have run or are seen to be in no read, since they could otherwise see zeros.
+Each growth of a file that has a cached reader waits until [all of that machine's threads](unknown-reader-sees-zeros.md) have run or are seen to be in no read, since they could otherwise see zeros.
 
 The background is in [Telling readers of growth](../telling-readers-of-growth.md).
 

@@ -27,7 +27,7 @@ The simulator's `followers::a_reader_that_is_starved_for_seconds_sees_no_zeros_e
 
 ## What is left
 
-[A reader that the daemon does not know](unknown-reader-sees-zeros.md) is not waited for.
+[A reader that the daemon does not know](unknown-reader-sees-zeros.md) is waited for too now.
 
 ## Attempts to break it
 

@@ -26,6 +26,8 @@ A truncate now [lowers every watcher's size](fionread-gives-old-size.md) before 
 Refusing the page was built, and run in the simulator. A writer was starved after its reply, another node cut its bytes off, and a starved reader sent the last page, 400 times.
 Without the refusal all 400 answers were right. With it, 362 were `EIO`, which a mapping would get as `SIGBUS`. So it was taken out.
 
+The refusal was restored once more, in an attempt whose code was not kept. It cut reads short, and did not lower the rate of zeros on real mounts.
+
 No fix is left to try but to keep the truncate from taking the lock until the writer has run, and a recall may not wait for that.
 
 A second reader agrees. `fuse_direct_write_iter` raises the size in the writer's own thread, after the reply, and `filemap_read` never checks that a page which it has taken is still the file's.

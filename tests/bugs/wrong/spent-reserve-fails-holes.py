@@ -9,7 +9,7 @@ def main():
     def store(): mmap.mmap(frame, SIZE)[:] = b"x" * SIZE
     assert wait(fork(store)) == -signal.SIGBUS
     end = wait(fork(lambda: mmap.mmap(frame, SIZE)[-1])); print("the reader ended with", end); assert end in (0, -signal.SIGBUS)
-    assert os.pread(frame, 4096, SIZE - 4096) == bytes(4096)
+    for file in frame, os.open(M[0] + "/frame", os.O_RDONLY): assert os.pread(file, 1 << 16, SIZE - (1 << 16)) == bytes(1 << 16)
     return end != 0
 del M[1:]
 run(main, "--size", "1G")

@@ -47,6 +47,8 @@ const OUTAGE_POLL: Duration = Duration::from_millis(100);
 pub(crate) struct Loans {
     files: RefCell<BTreeMap<InodeId, RangeSet<u64>>>,
     pages: Cell<u64>,
+    /// Each demote that is giving blocks back has a share in it.
+    repayments: Rc<()>,
 }
 
 impl Loans {
@@ -76,8 +78,8 @@ impl Loans {
         self.files.borrow().contains_key(&inode)
     }
 
-    pub(crate) fn is_empty(&self) -> bool {
-        self.pages.get() == 0
+    pub(crate) fn may_bring_room(&self) -> bool {
+        self.pages.get() > 0 || Rc::strong_count(&self.repayments) > 1
     }
 }
 
@@ -142,6 +144,7 @@ impl Hosts {
             false => (None, Some(repaying.0.read().await)),
         };
         let runs = Vec::from_iter(self.loans.take(state.id, pages).into_iter().flat_map(pieces_of));
+        let _under_way = (!runs.is_empty()).then(|| Rc::clone(&self.loans.repayments));
         for runs in runs.chunks(MOST_RUNS) {
             let repay = async || self.perform(state, Work::Repay(runs.to_vec())).await;
             if Box::pin(self.call_patiently(repay)).await.is_err() {

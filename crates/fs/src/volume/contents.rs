@@ -14,7 +14,7 @@ use super::clearing::require_zeros_up_to;
 use super::file::{PAGE, check_growth, pages_of, regular_file};
 use super::growth::require_last_page;
 use super::shortage::Search;
-use super::space::{self, Room};
+use super::space;
 use super::{Step, Stop, Transaction, Want};
 use crate::interface::{InodeId, PAGE_BYTES};
 
@@ -87,7 +87,7 @@ pub(crate) fn fill_hole(
     let run = space::allocate(change, change.room, goal.map(|goal| goal.run().end()), wanted)?;
     let extent = Extent { logical: hole.start, physical: run.start, length: run.length, unwritten };
     extents::insert(change, tree, extent)?;
-    if change.room == Room::Blocks && change.space.backing.grain_bytes().is_some() {
+    if change.space.backing.grain_bytes().is_some() {
         // A long allocation writes nothing else, but each new group's header can count for megabytes.
         let group = change.geometry.group_of_block(run.start).expect("it came from a group");
         change.claim_backing(change.geometry.group_place(group).address, 1)?;

@@ -205,9 +205,10 @@ impl<'a> Transaction<'a> {
         Ok(&mut self.changes.copies.last_mut().expect("it was just pushed").bytes)
     }
 
-    /// Call for bytes that go where the disk holds nothing yet, unless they serve a deletion.
+    /// Call for bytes that go where the disk holds nothing yet, unless they serve a deletion, or a
+    /// fault that may only read.
     pub(crate) fn claim_backing(&mut self, address: u64, bytes: u64) -> Step<()> {
-        if self.may_use_reserve {
+        if self.may_use_reserve || self.room == Room::Loans {
             return Ok(());
         }
         self.space.backing.add_to(&mut self.changes.bill, address..address + bytes);
@@ -366,7 +367,7 @@ impl BlocksMut for Transaction<'_> {
         let urgent = self.may_use_reserve || self.geometry.group_of_inode(owner).is_none();
         let room = if urgent { Room::Reserve } else { self.room };
         let address = super::space::allocate(self, room, None, 1)?.start * BLOCK_BYTES;
-        if room == Room::Blocks {
+        if !urgent {
             self.claim_backing(address, BLOCK_BYTES)?;
         }
         let place = Place { address, kind: BlockKind::TreeNode, owner };

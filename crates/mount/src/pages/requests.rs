@@ -16,7 +16,7 @@ use super::file_data::FileData;
 use super::streams::Found;
 use crate::admission::deadlines::in_time;
 use crate::barriers::own_calls::Purpose;
-use crate::callers::call::{Call, Outcome};
+use crate::callers::call::{Call, Failure, Outcome};
 use crate::fuse::abi::{self, LengthOut, SeekIn, TransferIn};
 
 /// A raise of the kernel's size that takes longer is waiting for a caller that has no processor.
@@ -52,12 +52,23 @@ impl<F: Operations> FileData<F> {
         } else {
             self.read_ahead(inode, &pages);
         }
-        let (mut passed, mut checks) = (Vec::new(), 0);
+        let (mut passed, mut checks, mut needs_room) = (Vec::new(), 0, !is_ours);
         let (mut parts, writable) = loop {
             let punch =
                 Box::pin(self.wait_for_punch((inode, handle), &pages, call.thread())).await?;
             let unwiped = self.cache.unwiped_punches.get();
-            let (parts, writable) = self.fetch_pages(inode, &pages, is_ours).await?;
+            let (parts, writable) = match self.fetch_pages(inode, &pages, needs_room).await {
+                // A reader must not fail for lack of room. Its page is recalled at once instead.
+                Err(Failure::Filesystem(Error::NoSpace))
+                    if needs_room
+                        && pages.end - pages.start == 1
+                        && !self.handles.borrow().can_map(handle) =>
+                {
+                    needs_room = false;
+                    continue;
+                }
+                fetched => fetched?,
+            };
             if writable && !is_ours && !self.may_mappers_go_on(inode) {
                 Box::pin(self.judge_mappers(inode)).await?;
                 continue;
@@ -141,6 +152,9 @@ impl<F: Operations> FileData<F> {
         // At the very last offset, the kernel asks for one byte less than a page.
         let [data, more] = parts;
         call.deliver(&data[..data.len().min(length as usize)], &more);
+        if !needs_room && !is_ours {
+            drop(self.cache.recall_pages(inode, pages, true));
+        }
         Ok(())
     }
 
@@ -149,7 +163,7 @@ impl<F: Operations> FileData<F> {
         &self,
         inode: InodeId,
         pages: &Range<u64>,
-        is_ours: bool,
+        needs_room: bool,
     ) -> Outcome<([Bytes; 2], bool)> {
         loop {
             let writable = self.fills_writable(inode);
@@ -167,7 +181,7 @@ impl<F: Operations> FileData<F> {
             let _turn =
                 if writable { Some(in_time(self.cache.turn_to_fill(inode)).await?) } else { None };
             // Failing a read of several pages makes the kernel ask for just the one that it needs.
-            let data = match writable && !is_ours {
+            let data = match writable && needs_room {
                 true => self.filesystem.fill_for_stores(inode, pages.clone()).await?,
                 false => self.filesystem.fill(inode, pages.clone(), writable).await?,
             };

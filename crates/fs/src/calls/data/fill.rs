@@ -50,8 +50,11 @@ impl Data {
             if pages.end - pages.start != 1 {
                 return self.lock_and_fill(inode, pages.clone(), aim).await;
             }
+            let had_loans = self.loans.may_bring_room();
             match self.fill_one_page(inode, pages.start, aim).await {
-                Err(Setback::Failed(Error::NoSpace)) if !self.loans.is_empty() => {
+                Err(Setback::Failed(Error::NoSpace))
+                    if had_loans || self.loans.may_bring_room() =>
+                {
                     Box::pin(self.call_in_loans()).await;
                     Err(Setback::Changed)
                 }
