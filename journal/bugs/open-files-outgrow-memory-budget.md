@@ -21,7 +21,8 @@ is a constant, whatever the budget. With CONTROL=1 each file is closed at once.
 
 ## What was tried
 
-Nothing yet.
+Nothing was built. At 3 KiB each, the 131,072 files that P57 allows one user are 384 MiB, so that promise and P9 cannot both hold at the default budget.
+A limit that followed the budget would refuse opens that work today, from about 50,000 files, to save some memory. What is left to try is to bring an open file down to about 1 KiB, and then to limit all users together.
 
 ## The test
 

@@ -16,4 +16,6 @@ It takes a hostile user. The promises: P173.
 
 ## What is left to try
 
-A Ceph user for each node. On a SAN, fail until the operator confirms.
+A Ceph user for each node, which `certify` would make and `revoke` remove. Both would need Ceph's administrative key, which they do not have today. It was not built.
+
+On a SAN only the array can shut a machine out, since root there can register a key of its own. To have `revoke` fail until the operator confirms would stop no write. It already says that the machine can still reach the disk.

@@ -34,6 +34,7 @@ A second trial counted a file's reads from the disk among the hindrances of its 
 So the second form works, but it is too wide to trust on so little testing, and was not kept. In those last two runs no recall stood still for 3 s, so they did not try the new rule.
 By reading, a recall can still wait honestly with no hindrance counted: for a request that the supervisor holds during an outage, or for a read ahead that is queued behind those of other files.
 A node that was fenced for that would lose its unsynced work, where today others get an error. What is left to try is to count those two waits as well, and to soak the result.
+A later reading found a third such wait, which counting one file's reads would miss: a call can have this file's page locked while it faults on a buffer in another file, whose read is slow. Nothing more was built.
 
 ## The test
 

@@ -213,8 +213,7 @@ async fn supervise_over(
     let cover = holders.end_with_the_mount(&supervisor.machine, &supervisor.board).await;
     sentry::prepare_farewell(&*supervisor.machine, &device, &supervisor.board, &cover, daemon);
     supervisor.abort(&cover)?;
-    let proof = supervisor.proof.as_ref().expect("it was given one");
-    sentry::linger(&supervisor.board, sentry, &post, proof).await;
+    sentry::linger(&supervisor.board, sentry, &post, &proof).await;
     Ok(())
 }
 
