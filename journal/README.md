@@ -194,6 +194,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [The soak runs](soak-runs.md)
 - [A tester of the gateways' clients](testers-clients.md): NFS and SMB with Linux's own clients: the finds, which settings cure them, and the leads
 - [A tester of the operator's tools, for 0.6.0](testers-operator.md): backups, repairs, etcd and the upgrade from 0.5.0, and the leads that are left
+- [A tester of the core's promises](testers-promises.md): what was covered in 0.6.0, and the leads that are left
 - [Independent testers](testers.md): what they found, and the leads that are left
 - [Two gaps in the audit: syncs of names, and slow runs](two-gaps-in-the-audit.md)
 
@@ -210,7 +211,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 They are in the order of the [known issues](../docs/known-issues.md).
 
 **Lost data**
-- [A backup of the files misses renames among files of one size and time](bugs/backup-keeps-renamed-files-old-bytes.md)
+- [A rename after a fencing publishes a file whose write was lost](bugs/rename-publishes-lost-write.md)
 - [Damage that a SAN does not report is believed](bugs/silent-damage-is-believed.md)
 - [A store to a pinned page of a mapping is lost, though `msync` returns 0](bugs/unseen-pin-loses-store.md)
 - [A workstation's append overwrites the farm's line](bugs/workstations-append-overwrites-line.md)
@@ -229,6 +230,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [After an SMB reconnection, a descriptor writes to another file](bugs/smb-reconnection-opens-other-file.md)
 - [A rename by SMB replaces a file that the farm has just made](bugs/smb-rename-replaces-new-file.md)
 - [A second open by SMB gets the file that the farm has replaced](bugs/smb-second-open-gets-old-file.md)
+- [Once mappings have used the reserve, a hole cannot be read](bugs/spent-reserve-fails-holes.md)
 - [The block store misses a sector that goes back with its checksum](bugs/store-misses-paired-rot.md)
 - [A workstation's append brings an old page back](bugs/workstations-append-brings-old-page-back.md)
 
@@ -246,8 +248,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 **Stale or wrong data**
 - [Another node's truncate or write comes between the pieces of a long write](bugs/long-write-is-split.md)
 - [A listing by NFS ends early, with no error](bugs/nfs-listing-ends-early.md)
-- [An upgrade that stops the farm leaves it at the old level](bugs/stopped-upgrade-keeps-old-level.md)
-- [A backup of etcd lowers the protocol's level](bugs/etcd-backup-lowers-level.md)
 - [A hot file grows after an append has given `EIO`](bugs/failed-write-is-seen-late.md)
 - [A fenced node's kernel goes by a false size](bugs/fenced-node-shows-false-size.md)
 - [`FIONREAD` on two nodes disagrees during a third's append](bugs/fionread-beside-growth.md)
@@ -263,7 +263,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A write through an `io_uring` that races a growth is in doubt](bugs/racing-ring-write-is-in-doubt.md)
 - [SMB gives an open file's old time](bugs/smb-shows-old-time.md)
 - [`FIONREAD` is old on the dead mount of a machine that was spared](bugs/spared-machine-gives-old-fionread.md)
-- [A reader that the daemon does not know sees zeros in place of an append](bugs/unknown-reader-sees-zeros.md)
 - [A dead mount's locks move while a ring that `/proc` does not show holds a file](bugs/unlisted-ring-is-not-seen.md)
 - [A new inode that the disk wipes can look deleted](bugs/wiped-young-inode-looks-deleted.md)
 - [A cached read shows zeros past the end](bugs/zeros-past-the-end.md)
@@ -337,12 +336,10 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A dead node's clean pages fail another node's sync](bugs/dead-mapper-fails-others-sync.md)
 - [On a dead mount, a file handle gives `ESTALE` though its file has a name](bugs/dead-mount-makes-handle-stale.md)
 - [An open file description's lock is misreported](bugs/description-lock-is-misreported.md)
-- [A new mount's sync fails while the detached node is still at work](bugs/detached-node-fails-new-sync.md)
 - [A healthy node's move once gave `EIO` after 2.7 s, beside a cut link](bugs/early-eio-beside-cut.md)
 - [A call gives `EIO` before its 25 s](bugs/early-eio-in-outage.md)
 - [A damaged group map, or an outage of reads, can give a false `ENOSPC`](bugs/false-enospc-beside-damage.md)
 - [A write through an `io_uring` at 2^62 gives `EFBIG`](bugs/far-ring-write-gives-efbig.md)
-- [`fence` says that locks are free while they wait for proof](bugs/fence-says-held-locks-are-free.md)
 - [A full `/run` fails changes and locks](bugs/full-run-refuses-changes.md)
 - [A write gives `ENOSPC` though it has room](bugs/full-store-refuses-allocated-space.md)
 - [Filling the volume gave other nodes `EIO` and `SIGBUS`](bugs/full-volume-gives-eio.md)
@@ -351,6 +348,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [An unused `O_RDWR` handle keeps a file from being cached on two nodes](bugs/idle-writer-empties-readers-caches.md)
 - [`link` can give `ENOENT` if its node stalls for a second](bugs/link-count-still-too-low.md)
 - [A lost lock kills processes that never worked under it](bugs/lost-lock-kills-bystanders.md)
+- [Writable mappings use up the room that is kept for deletions](bugs/mappers-use-up-reserve.md)
 - [A former holder is killed with a lock's holders, after all of its node's processes were](bugs/massacre-kills-former-holders.md)
 - [A directory's move gives `ESTALE` beside a cut](bugs/move-beside-cut-gives-estale.md)
 - [A mount by NFS 4.2 is refused](bugs/nfs-4-2-is-refused.md)
@@ -377,7 +375,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A slot that rots while its node has it](bugs/slot-rots-under-its-node.md)
 - [Symbolic links cannot be used by SMB](bugs/smb-links-are-refused.md)
 - [A name in another case is not found by SMB](bugs/smb-other-case-is-refused.md)
-- [Once mappings have used the reserve, a hole cannot be read](bugs/spent-reserve-fails-holes.md)
 - [SQLite's WAL mode is refused to a second node](bugs/sqlite-wal-is-refused.md)
 - [A program's store to a mapping breaks its own write lease](bugs/store-breaks-own-lease.md)
 - [A mapper was killed though its last store survived](bugs/surviving-stores-kill-mapper.md)
@@ -395,6 +392,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A long append was torn after one that had ended early](bugs/append-after-a-fault-is-torn.md)
 - [The file position was wrong after an append](bugs/append-position-is-wrong.md): the file position was wrong after an append that followed another node's
 - [Every second backup of the files to XFS has no access control lists](bugs/backup-drops-access-lists.md)
+- [A backup of the files misses renames among files of one size and time](bugs/backup-keeps-renamed-files-old-bytes.md)
 - [A bad sector in a free slot kept nodes from working](bugs/bad-free-slot-blocks-mounts.md)
 - [A restart uncovered the mount point](bugs/bare-mount-point.md)
 - [Mappings and `sendfile` show old data for seconds](bugs/big-cache-stale-mapping.md)
@@ -457,6 +455,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`FIONREAD` misses what other nodes have written since its own node died or was fenced](bugs/dead-mount-gives-old-fionread.md)
 - [A zeroing that ran out of time was left half done](bugs/deadline-leaves-punch-half-done.md)
 - [An open file description's lock gave `EDEADLK`](bugs/description-lock-gives-edeadlk.md)
+- [A new mount's sync failed while the detached node was still at work](bugs/detached-node-fails-new-sync.md)
 - [A long append through an `io_uring` was torn if its file had `O_DIRECT`](bugs/direct-ring-append-is-torn.md)
 - [A node that walks many directories grows past its memory budget](bugs/directories-outgrow-memory-budget.md)
 - [After a repair had discarded a journal, a file held another user's bytes](bugs/discarded-journal-shows-other-file.md)
@@ -469,6 +468,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A waiter for a `flock` let the holder's background job outlive the lock](bugs/ended-waiter-spares-holder.md)
 - [The write of a holder that was already ending overwrote its successor's data](bugs/ending-holders-write-lands.md)
 - [Running nodes never found a master again after the masters and etcd were rebuilt from a backup of an earlier era](bugs/era-backup-with-new-masters.md)
+- [A backup of etcd lowers the protocol's level](bugs/etcd-backup-lowers-level.md)
 - [An etcd backup from an earlier era got every node fenced](bugs/etcd-backup-of-earlier-era.md)
 - [The runbook's cure for a majority of etcd that had lost its data did not work](bugs/etcd-majority-does-not-start-empty.md)
 - [Closes that each had a deadline of their own](bugs/exit-outlasts-deadline.md)
@@ -485,6 +485,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [An `fcntl` deadlock over two files was never found](bugs/fcntl-deadlock-of-two-files.md)
 - [`fdatasync` after a prefetch left out other nodes' stores to a mapping](bugs/fdatasync-after-prefetch-misses-store.md)
 - [`msync` and `fdatasync` left out other nodes' stores to a mapping](bugs/fdatasync-skips-other-nodes-stores.md)
+- [`fence` says that locks are free while they wait for proof](bugs/fence-says-held-locks-are-free.md)
 - [A node was fenced for losing the disk after it had the disk again](bugs/fenced-after-disk-returned.md)
 - [A handle that outlived a fencing was not told of a loss from meanwhile](bugs/fenced-collector-misses-loss.md)
 - [`fstat` gave a size of 2^62 after a fencing](bugs/fenced-fstat-gives-huge-size.md)
@@ -809,6 +810,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A wait for a file lock never ends if all masters are stopped together](bugs/stopped-masters-leave-waiter.md)
 - [A machine is switched off if its mount is stopped while it waits to begin](bugs/stopped-mount-loses-power.md)
 - [The ends of open files were hidden late, or never](bugs/stopped-node-gives-old-end.md)
+- [An upgrade that stops the farm leaves it at the old level](bugs/stopped-upgrade-keeps-old-level.md)
 - [Every node emptied its cache when the store was away](bugs/store-restart-empties-caches.md)
 - [The block store served rot](bugs/store-serves-rot.md)
 - [A store under a write lease failed the next sync](bugs/store-under-lease-fails-sync.md)
@@ -856,6 +858,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A process of root's that inherited a lost lock goes on while it cannot be examined](bugs/unexamined-root-heir-goes-on.md)
 - [A lock was refused after a close that its holder's daemon could not wait for](bugs/unheard-close-refuses-lock.md)
 - [A holder that could not be examined went on](bugs/unjudged-holder-goes-on.md)
+- [A reader that the daemon does not know sees zeros in place of an append](bugs/unknown-reader-sees-zeros.md)
 - [A change that could not be listed in `/run` was accepted, and an unreadable list was taken for empty](bugs/unlisted-change-is-accepted.md)
 - [A lock that could not be listed was granted, and a list that could not be read was taken for empty](bugs/unlisted-holder-goes-on.md)
 - [A machine that the agent could not find was let in](bugs/unlisted-machine-is-never-fenced.md)
