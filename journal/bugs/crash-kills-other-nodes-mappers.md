@@ -1,8 +1,8 @@
 +++
 status = "open"
 class = "false-errors"
-issue = "**If a node dies with a writable page of a file, that file's writable mappers are killed on every node on which it is locked**, as LMDB's users are, even if nothing was stored. A node gives up the pages of a small locked file within 4 s of their last use. Run them again."
-races = ["crash-kills-other-nodes-mappers"]
+issue = "**If a node dies with a writable page of a file, that file's writable mappers are killed on every node on which it is locked**, as LMDB's users are, even if nothing was stored. Run them again."
+scripts = ["crash-kills-other-nodes-mappers"]
 +++
 
 # One node's crash kills a locked file's mappers on healthy nodes
@@ -19,11 +19,13 @@ A store sends no request, so nobody knows whether the dead node's page was dirty
 
 ## What was tried
 
-Every 2 s, a node now gives up its writable pages of each locked file that another node may have open, if they are at most 256 (`mount::pages::settling`). It leaves the record within 2 s more.
-So only the death of a node that has used the file in its last 4 s kills anybody, where the last user's did however long it had rested. That costs a busy program one more fault and two commits in 2 s.
+Commit 2e001f10 had a node give up its writable pages of each small locked file every 2 s, if another node had it open. The death of a node whose programs had rested for 4 s then killed nobody, in 12 of 12 runs.
 
-For such a recent page [nothing is known](dead-mapper-fails-others-sync.md#what-was-tried).
+It was undone. An independent tester showed that the timer also recalled pinned pages. With no fault, a direct read into such a mapping left old bytes there 9 times in 25 s, where the build before had none in 7,000 reads.
+To give up only pages that have been found clean would make that rarer, but a pin can begin just after the look. A wrong byte is worse than a needless kill.
+
+For a page that has just been used, [nothing can be known](dead-mapper-fails-others-sync.md#what-was-tried) after a power cut.
 
 ## The test
 
-[`crash-kills-other-nodes-mappers`](../../tests/bugs/wrong/crash-kills-other-nodes-mappers.py) is a race, since the page can be given up just before the crash. [`idle-mapper-kills-others`](../../tests/bugs/wrong/idle-mapper-kills-others.py) has the case that is cured.
+[`crash-kills-other-nodes-mappers`](../../tests/bugs/wrong/crash-kills-other-nodes-mappers.py) is expected to fail.

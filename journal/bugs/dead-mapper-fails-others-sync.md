@@ -17,7 +17,7 @@ A store sends no request, so nobody can know whether a dead node's writable page
 
 ## What was tried
 
-A node withdraws at each sync, as its lock leaves, and every 2 s, unless it still has writable pages. A sync of a hot file takes those away, and so does [a rest, if the file is locked](crash-kills-other-nodes-mappers.md).
+A node withdraws at each sync, as its lock leaves, and every 2 s, unless it still has writable pages. A sync of a hot file takes those away. A timer that did so [was undone](crash-kills-other-nodes-mappers.md#what-was-tried).
 It also withdraws as the file's last mapper closes it. Since [later openers are told](later-opener-misses-loss.md), the alarm can reach the first of those who writes nothing.
 
 No cure is possible for a machine that loses power. Two runs that differ only in one store to a cached page send the same messages and write the same disk, and one of them has a loss.

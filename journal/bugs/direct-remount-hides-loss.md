@@ -23,7 +23,8 @@ The helper makes a `syncfs` of its own first.
 
 `umount` is cured. A remount's sync no longer uses up the error, so the node's mark in `/run/glockworks` stays set, and the helper reads that for a read-only mount.
 
-No fix is known for `syncfs`, which never reaches the daemon.
+`syncfs` never reaches the daemon, but by reading it still reports a failed writeback. So [the alarm of old kernels](../a-bell-for-sync.md#failing) could be sounded at each loss, on every kernel.
+It cannot wait for the remount, which by then admits no writer. And its open file would make an unmount or a remount busy meanwhile, and it cannot be taken back. That was not built.
 
 ## The test
 

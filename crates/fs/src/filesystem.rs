@@ -548,10 +548,6 @@ impl Operations for Filesystem {
         call!(self.node.note_losses_told(file, told))
     }
 
-    fn may_be_open_elsewhere(&self, file: InodeId) -> bool {
-        self.node().inodes.get(file).is_some_and(|it| self.node().may_be_open_elsewhere(&it))
-    }
-
     async fn is_answered_by(&self, other: Incarnation) -> bool {
         let root = self.root();
         self.node().tell::<bool>(other, root, Message::ReportStores(root)).await.is_some()

@@ -753,11 +753,6 @@ pub trait Operations: 'static {
         Ok(())
     }
 
-    /// For a file whose lock is here.
-    fn may_be_open_elsewhere(&self, _file: InodeId) -> bool {
-        false
-    }
-
     /// Whether `other` answers, and so has kept its locks until now. It has no deadline.
     async fn is_answered_by(&self, _other: Incarnation) -> bool {
         false

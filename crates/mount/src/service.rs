@@ -207,7 +207,6 @@ impl Service {
                 never = when_woken(session.cache.shed_directories()) => match never {},
                 never = when_woken(session.follow_moves()) => match never {},
                 never = when_woken(session.tend_retained_pages()) => match never {},
-                never = when_woken(session.give_up_shared_pages()) => match never {},
                 never = when_woken(session.watch_over_mappers(&session.cache.closes)) => match never {},
             }
         };

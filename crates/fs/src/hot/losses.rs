@@ -61,7 +61,7 @@ impl Hosts {
     }
 
     /// A node that is fenced loses its watches, but not its handles.
-    pub(crate) fn may_be_open_elsewhere(&self, state: &InodeState) -> bool {
+    fn may_be_open_elsewhere(&self, state: &InodeState) -> bool {
         state.is_deferred()
             || !self.member.watchers(lock_of(Kind::Inode, state.id)).is_empty()
             || !state.only_here.get() && self.member.view().has_absentees()

@@ -620,10 +620,6 @@ impl Handles {
         Some(self.locked_and_mapped(inode)?.storers_outlived)
     }
 
-    pub fn locked_and_mapped_files(&self) -> Vec<InodeId> {
-        self.files.keys().copied().filter(|&it| self.locked_and_mapped(it).is_some()).collect()
-    }
-
     pub fn locked_mappers_killed_at(&self, inode: InodeId) -> Option<Instant> {
         self.locked_and_mapped(inode)?.mappers_killed_at
     }

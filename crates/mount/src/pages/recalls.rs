@@ -350,10 +350,6 @@ impl PageCache {
         })
     }
 
-    pub(crate) fn count_writable_pages(&self, inode: InodeId) -> u64 {
-        self.look(inode, |pages| pages.writable.iter().map(|run| run.end - run.start).sum())
-    }
-
     /// Whether the kernel, the supervisor in our place, or a pinned page may have stores that we
     /// have not seen.
     pub fn may_have_unseen_stores(&self, inode: InodeId) -> bool {

@@ -1,38 +1,14 @@
 //! What closes and syncs must do about stores to mappings, which may be in the kernel, in a retained
 //! page or in the backlog.
 
-use std::convert::Infallible;
-use std::time::Duration;
-
 use glockworks_fs::interface::{InodeId, Operations};
-use glockworks_runtime::beat;
 
 use super::WHOLE_FILE;
 use super::file_data::FileData;
 use crate::admission::deadlines::in_time;
 use crate::callers::call::Outcome;
 
-const GIVING_UP_INTERVAL: Duration = Duration::from_secs(2);
-/// A file with more is no table of locks, and they would take long to bring back.
-const MOST_PAGES_GIVEN_UP: u64 = 256;
-
 impl<F: Operations> FileData<F> {
-    /// If this node dies with a writable page of a locked file, other nodes kill its mappers. So it
-    /// keeps none that its programs have done with.
-    pub async fn give_up_shared_pages(&self) -> Infallible {
-        loop {
-            beat(GIVING_UP_INTERVAL).await;
-            let files = self.handles.borrow().locked_and_mapped_files();
-            for inode in files {
-                if (1..=MOST_PAGES_GIVEN_UP).contains(&self.cache.count_writable_pages(inode))
-                    && self.filesystem.may_be_open_elsewhere(inode)
-                {
-                    self.cache.recall_pages(inode, WHOLE_FILE, true).await;
-                }
-            }
-        }
-    }
-
     /// For a close, before which the kernel has written its dirty pages back.
     pub(crate) async fn settle_stores(&self, inode: InodeId) -> Outcome {
         self.await_punches(Some(inode)).await?;
