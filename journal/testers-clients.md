@@ -8,7 +8,7 @@ about = "NFS and SMB with Linux's own clients: the finds, which settings cure th
 An independent tester ran 64a21240 with [the manual's settings](../docs/gateways.md). An earlier tester's scripts had been lost, and ten names were left. All ten were reproduced, and eight more bugs were found.
 
 Linux 6.1 and 6.12 ran in QEMU as workstations, by SMB and by NFS 3, 4.0 and 4.2. [`by-linux.py`](../tests/bugs/by-linux.py) repeats that, outside `make test`.
-Each bug but the second open also has a light script with a control. Nearly all lie in the servers, the clients or the protocols, and none was run against a local disk.
+Each bug but the second open also has a light script with a control. Nearly all lie in the servers, the clients or the protocols, and each bug's file says what a local disk does, if that has been tried.
 
 | Bug | Fault | A setting of the gateway that cures it |
 |---|---|---|

@@ -20,6 +20,8 @@ Samba puts a deletion off until the last close. Unlike in [the case of a renamed
 ## What was tried
 
 `vfs objects = recycle` does not cure it: the name still goes, and a `.recycle` folder appears.
+The node hears nothing of the deletion before the last close.
+With `LOCAL_DISK=FOLDER` the script shows the same on ext4, with no cluster.
 
 ## The test
 

@@ -1,13 +1,10 @@
 +++
-status = "open"
-class = "two-holders"
-issue = "**If two programs on one workstation have a shared lock by SMB, the first one's close lets the farm lock the file exclusively.** Lock by NFS 4."
-scripts = ["smb-close-frees-others-lock"]
+status = "fixed"
 +++
 
 # One program's SMB close frees another's shared lock
 
-Found by an independent tester of the gateways, with [the manual's settings](../../docs/gateways.md).
+Found by an independent tester of the gateways, with [the manual's earlier settings](../../docs/gateways.md).
 
 ## How it shows
 
@@ -15,12 +12,18 @@ It takes no fault. Samba 4.17 and 4.22 both show it. Linux's own clients, 6.1 an
 
 ## The cause
 
-Samba seems to take no lock in the kernel for a range that the same connection has locked already, though the first lock ends with the first handle's description.
+Samba takes no lock in the kernel for a range that the same connection has locked already, though the first lock ends with the first handle's description.
 
-## What was tried
+## The fix
 
-`smbd:force process locks = yes` does not cure it, in the share or among the global settings.
+The node gives Samba's locks to its process, and keeps them until it unlocks them or closes its last handle of the file: see [a gateway's locks](../a-gateways-locks.md).
+`smbd:force process locks = yes` was no cure, in the share or among the global settings.
+
+## The cost
+
+A look at `/proc` once a second for each thread that takes record locks.
 
 ## The test
 
-[`smb-close-frees-others-lock`](../../tests/bugs/lost/smb-close-frees-others-lock.py) is expected to fail, and passes with `CONTROL=1`.
+[`smb-close-frees-others-lock`](../../tests/bugs/lost/smb-close-frees-others-lock.py) showed it before the fix, and passes now. With `LOCAL_DISK=FOLDER` it shows on ext4 too.
+[`smb-second-holder-outlives-fencing`](../../tests/bugs/lost/smb-second-holder-outlives-fencing.py) checks that the lock's loss still kills that process.

@@ -1,13 +1,10 @@
 +++
-status = "open"
-class = "two-holders"
-issue = "**A workstation's exclusive lock by SMB becomes a shared one if its holder asks `F_GETLK` about a read lock there.** Lock by NFS 4."
-scripts = ["smb-lock-test-weakens-lock"]
+status = "fixed"
 +++
 
 # `F_GETLK` by SMB turns its caller's exclusive lock into a shared one
 
-Found by an independent tester of the gateways, with [the manual's settings](../../docs/gateways.md).
+Found by an independent tester of the gateways, with [the manual's earlier settings](../../docs/gateways.md).
 
 ## How it shows
 
@@ -17,10 +14,14 @@ The farm is then granted a shared lock. It takes no fault. Samba 4.17 and 4.22 b
 
 SMB has no such question, so Linux's client seems to take a shared lock and unlock it. An unlock takes the exclusive lock first.
 
-## What was tried
+## The fix
 
-No setting is known to cure it. The node sees an ordinary change of mode.
+The node makes no downgrade for Samba, so a range stays exclusive until it is unlocked: see [a gateway's locks](../a-gateways-locks.md). No setting was known to cure it.
+
+## The cost
+
+[A true downgrade stays exclusive too](smb-downgrade-stays-exclusive.md).
 
 ## The test
 
-[`smb-lock-test-weakens-lock`](../../tests/bugs/lost/smb-lock-test-weakens-lock.py) is expected to fail, and passes with `CONTROL=1`. It sends what Linux's client does, so a change in that client would not show in it.
+[`smb-lock-test-weakens-lock`](../../tests/bugs/lost/smb-lock-test-weakens-lock.py) showed it before the fix, and passes now. With `LOCAL_DISK=FOLDER` it shows on ext4 too.

@@ -21,6 +21,8 @@ Linux's client opens its files again by name, and does not check that they are t
 ## What was tried
 
 No setting is known to cure it. Durable handles need the leases that the manual turns off, and were not tried.
+The node cannot cure it: a new program that opens the new file sends the very same requests, and must succeed.
+With `LOCAL_DISK=FOLDER` the script shows the same on ext4, with no cluster.
 
 ## The test
 

@@ -21,6 +21,8 @@ The lock ends with that process. Linux's client connects again and asks for its 
 ## What was tried
 
 No setting is known to cure it. [NFS had the same bug](nfs-lock-returns-after-another-holder.md), but there a client says that it is reclaiming.
+The node cannot cure it: a new program that takes the free lock sends the very same requests, and must succeed.
+With `LOCAL_DISK=FOLDER` the script shows the same on ext4, with no cluster.
 
 ## The test
 

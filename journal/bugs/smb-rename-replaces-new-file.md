@@ -1,13 +1,10 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**A rename by SMB that must replace nothing can replace a file that the farm makes at that moment.** Do not let workstations and the farm race for one name."
-races = ["smb-rename-replaces-new-file"]
+status = "fixed"
 +++
 
 # A rename by SMB replaces a file that the farm has just made
 
-Found by an independent tester of the gateways, with [the manual's settings](../../docs/gateways.md).
+Found by an independent tester of the gateways, with [the manual's earlier settings](../../docs/gateways.md).
 
 ## How it shows
 
@@ -18,10 +15,15 @@ It takes no fault: with nothing held up, 2 of 500 races lost the file. Samba 4.1
 
 Samba looks at the name, and then calls `renameat`, without `RENAME_NOREPLACE`. Its own lock keeps only its own clients out.
 
-## What was tried
+## The fix
 
-No setting is known to cure it. A module that passes the flag on would, and was not tried.
+Samba keeps a descriptor of whatever it has found under the new name, as `strace` shows. Unless its process has one of the present file, the node [renames as with `RENAME_NOREPLACE`](../../crates/mount/src/names/samba.rs).
+So if Samba found the name free, the check and the rename are one step. No setting was known to cure it.
+
+## The cost
+
+A rename over a file reads Samba's list of descriptors. [One that may replace is refused if the farm races it](smb-rename-is-refused-beside-farm.md).
 
 ## The test
 
-[`smb-rename-replaces-new-file`](../../tests/bugs/lost/smb-rename-replaces-new-file.py) is expected to fail, and passes with `CONTROL=1`. It needs a machine that allows its filter.
+[`smb-rename-replaces-new-file`](../../tests/bugs/lost/smb-rename-replaces-new-file.py) showed it before the fix, and passes now. With `LOCAL_DISK=FOLDER` it shows on ext4 too.

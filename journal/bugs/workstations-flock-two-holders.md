@@ -1,14 +1,10 @@
 +++
-status = "open"
-class = "two-holders"
-grave = true
-issue = "**A workstation's `flock`, by NFS or SMB, does not exclude a `flock` on the farm.** Use `fcntl` locks on the farm for whatever workstations lock too."
-scripts = ["workstations-flock-two-holders"]
+status = "fixed"
 +++
 
 # A workstation's `flock` does not exclude the farm's
 
-Found by an independent tester of the gateways, with [the manual's settings](../../docs/gateways.md).
+Found by an independent tester of the gateways, with [the manual's earlier settings](../../docs/gateways.md).
 
 ## How it shows
 
@@ -18,10 +14,15 @@ It takes no fault. Linux's own clients, 6.1 and 6.12 in QEMU, gave the same resu
 
 Neither protocol has `flock`, so the client asks for a lock on the whole range, and the server takes a record lock. The two kinds do not exclude each other, as on a local disk.
 
-## What was tried
+## The fix
 
-No setting is known to cure it. A node could take a `flock` too when a gateway's server locks a whole file. That was not tried.
+When a server takes a record lock that has no end, its node takes a `flock` with it: see [a gateway's locks](../a-gateways-locks.md).
+
+## The cost
+
+One more message to a master for each such lock and unlock. [A true record lock with no end now meets the farm's `flock`s too](workstations-record-lock-meets-flock.md).
 
 ## The test
 
-[`workstations-flock-two-holders`](../../tests/bugs/lost/workstations-flock-two-holders.py) is expected to fail, and passes with `CONTROL=1`. It sends what Linux's client does, so a change in that client would not show in it.
+[`workstations-flock-two-holders`](../../tests/bugs/lost/workstations-flock-two-holders.py) showed it before the fix, and passes now. With `LOCAL_DISK=FOLDER` it shows on ext4 too.
+[`nfs-flock-two-holders`](../../tests/bugs/lost/nfs-flock-two-holders.py) follows a lock through an upgrade that fails, a downgrade, an unlock and the server's death.

@@ -40,10 +40,10 @@ class Remote:
 def make(name, data, mode=0o666): save(M[1] + name, data), os.chmod(M[1] + name, mode)
 def contents(name):
     with open(M[1] + name, "rb") as file: return file.read()
-def farm_may_lock(name, mode=fcntl.LOCK_EX):
-    """Whether another node is granted a record lock on the whole file, which it gives back."""
+def farm_may_lock(name, mode=fcntl.LOCK_EX, take=fcntl.lockf):
+    """Whether another node is granted a lock on the whole file, which it gives back."""
     with open(M[1] + name, "r+b") as file:
-        try: return not fcntl.lockf(file, mode | fcntl.LOCK_NB)
+        try: return not take(file, mode | fcntl.LOCK_NB)
         except BlockingIOError: return False
 def add_one(counter, lock=None):
     """A job on the farm adds to a counter, under a lock on it or on another file."""
@@ -53,9 +53,11 @@ def fence_gateway():
     joins = len(logged("joined", "node-0"))
     os.kill(pid("node-0"), signal.SIGSTOP), time.sleep(10), os.kill(pid("node-0"), signal.SIGCONT)
     until(lambda: len(logged("joined", "node-0")) > joins), os.listdir(M[0])
-def run_gateway(main, backports=True):
-    """The nodes keep lists in /run, so that is replaced before they start."""
+def run_gateway(main, backports=True, room_for_lists=None):
+    """The nodes keep lists in /run, so that is replaced before they start. With LOCAL_DISK=FOLDER there is no cluster, and that empty folder stands for every mount."""
     for folder in ("/run", "/var/log"): sh("mount", "-t", "tmpfs", "-o", "mode=755", "none", folder, check=True)
     os.mkdir(HERE, 0o755), os.mkdir("/run/rpcbind"), os.mkdir("/var/log/samba"), serve(111, "rpcbind", "-f")
+    if room_for_lists: os.mkdir("/run/glockworks"), sh("mount", "-t", "tmpfs", "-o", f"mode=700,size={room_for_lists}", "none", "/run/glockworks", check=True)
     if backports and not os.environ.get("OLD_SERVERS"): use_backports()
-    run(main, "--size", "1G")
+    if not (disk := os.environ.get("LOCAL_DISK")): run(main, "--size", "1G")
+    M[:] = [disk] * len(M); os.umask(0), verdict(main())

@@ -72,8 +72,9 @@ class Station:
     def read(self, file, length=99): return self.must(8, struct.pack("<HxxIQ16s17x", 49, length, 0, file))[16:]
     def size(self, file): return struct.unpack_from("<16xQ", self.must(16, struct.pack("<HBBI16x16sx", 41, 1, 5, 24, file)))[0]
     def flush(self, file): return self.ask(7, struct.pack("<H6x16s", 24, file))[0]
-    def close(self, file): self.must(6, struct.pack("<H6x16s", 24, file))
-    def lock(self, file, mode, length=1): return self.ask(10, struct.pack("<HH4x16sQQI4x", 48, 1, file, 0, length, mode))[0]
+    def try_to_close(self, file): return self.ask(6, struct.pack("<H6x16s", 24, file))[0]
+    def close(self, file): status = self.try_to_close(file); assert status == 0, hex(status)
+    def lock(self, file, mode, length=1, at=0): return self.ask(10, struct.pack("<HH4x16sQQI4x", 48, 1, file, at, length, mode))[0]
 
     def rename(self, file, name, replace=False):
         wish = struct.pack("<?15xI", replace, 2 * len(name)) + wide(name)

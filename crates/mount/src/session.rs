@@ -117,7 +117,7 @@ impl<F: Operations> Session<F> {
             return call.fail(Errno::ENOTCONN);
         }
 
-        if self.refuse_stand_in(&mut call) {
+        if self.refuse_stand_in(&mut call) || self.walks.likenesses.answer(&mut call) {
             return;
         }
         let opens = matches!(code, opcode::OPEN | opcode::CREATE | opcode::TMPFILE);

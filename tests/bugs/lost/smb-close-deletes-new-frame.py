@@ -18,7 +18,7 @@ def main():
     save(M[1] + "/draft", b"good take"), os.rename(M[1] + "/draft", M[1] + "/frame"), os.fsync(os.open(M[1], os.O_RDONLY))
     with open(M[2] + "/frame", "rb") as file: assert file.read() == b"good take"
     print("a workstation reads:", smbclient("get frame -"))
-    if not os.environ.get("CONTROL"): viewer.close(shown)
+    if not os.environ.get("CONTROL"): assert viewer.try_to_close(shown) in (0, 0xc0000034)   # OBJECT_NAME_NOT_FOUND
     print("the folder has:", left := os.listdir(M[2]))
     return "frame" not in left
 

@@ -3,7 +3,7 @@
 
 Right: the workstation is refused (P30).
 
-Cause: neither protocol has `flock`, so the server takes a record lock, and the two kinds do not exclude each other.
+Cause: neither protocol has `flock`, so the server takes a record lock, and the two kinds did not exclude each other.
 
 With CONTROL=1 the job takes a record lock."""
 from smb_client import *

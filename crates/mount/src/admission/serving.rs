@@ -91,25 +91,7 @@ impl<F: Operations> Serving<F> {
         if attributes.links == 0 {
             self.cache.protections.borrow_mut().note_loss_of_a_name(attributes.inode);
         }
-        let Attributes { accessed, modified, changed, .. } = attributes;
-        Stat {
-            inode: attributes.inode.0,
-            size: if attributes.parent.is_some() { DIRECTORY_BYTES } else { attributes.size },
-            sectors: attributes.allocated_bytes.div_ceil(512),
-            accessed: accessed.seconds,
-            modified: modified.seconds,
-            changed: changed.seconds,
-            accessed_nanoseconds: accessed.nanoseconds,
-            modified_nanoseconds: modified.nanoseconds,
-            changed_nanoseconds: changed.nanoseconds,
-            mode: attributes.mode,
-            links: attributes.links,
-            user: attributes.user,
-            group: attributes.group,
-            device: attributes.device,
-            block_bytes: PREFERRED_TRANSFER_BYTES,
-            flags: 0,
-        }
+        stat_of(attributes)
     }
 
     /// For a reply that has had to wait since it was first [shown](Self::show), and that the kernel
@@ -119,5 +101,27 @@ impl<F: Operations> Serving<F> {
             (attributes.mode, attributes.lists) = (newest.mode, newest.lists);
             (attributes.user, attributes.group) = (newest.user, newest.group);
         }
+    }
+}
+
+pub(crate) fn stat_of(attributes: &Attributes) -> Stat {
+    let Attributes { accessed, modified, changed, .. } = attributes;
+    Stat {
+        inode: attributes.inode.0,
+        size: if attributes.parent.is_some() { DIRECTORY_BYTES } else { attributes.size },
+        sectors: attributes.allocated_bytes.div_ceil(512),
+        accessed: accessed.seconds,
+        modified: modified.seconds,
+        changed: changed.seconds,
+        accessed_nanoseconds: accessed.nanoseconds,
+        modified_nanoseconds: modified.nanoseconds,
+        changed_nanoseconds: changed.nanoseconds,
+        mode: attributes.mode,
+        links: attributes.links,
+        user: attributes.user,
+        group: attributes.group,
+        device: attributes.device,
+        block_bytes: PREFERRED_TRANSFER_BYTES,
+        flags: 0,
     }
 }

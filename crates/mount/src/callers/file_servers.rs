@@ -7,22 +7,44 @@
 use super::Callers;
 use crate::linux::procfs::field_of;
 
-/// Samba may add a client's address to the name of the process that serves it.
-fn is_a_servers(name: &str) -> bool {
-    matches!(name, "ganesha.nfsd" | "nfsd" | "smbd") || name.starts_with("smbd[")
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum FileServer {
+    Ganesha,
+    /// One process serves each connection.
+    Samba {
+        process: u32,
+    },
+    /// The kernel's own, or a thread that cannot be seen. A needless commit costs only time.
+    Other,
 }
 
 impl Callers {
-    pub fn is_file_server(&self, thread: u32) -> bool {
+    pub fn file_server(&self, thread: u32) -> Option<FileServer> {
         let look = || {
             let mut status = self.machine.glance(thread, "status").ok()?;
             let process = field_of(&status, "Tgid:")?.parse().ok()?;
             if process != thread {
                 status = self.machine.glance(process, "status").ok()?;
             }
-            Some(field_of(&status, "Name:").is_some_and(is_a_servers))
+            Some(match field_of(&status, "Name:").unwrap_or_default() {
+                "ganesha.nfsd" => Some(FileServer::Ganesha),
+                "nfsd" => Some(FileServer::Other),
+                // It may add its client's address.
+                name if name == "smbd" || name.starts_with("smbd[") => {
+                    Some(FileServer::Samba { process })
+                }
+                _ => None,
+            })
         };
-        // A needless commit costs only time.
-        *self.file_servers.borrow_mut().entry(thread).or_insert_with(|| look().unwrap_or(true))
+        let mut known = self.file_servers.borrow_mut();
+        *known.entry(thread).or_insert_with(|| look().unwrap_or(Some(FileServer::Other)))
+    }
+
+    pub fn is_file_server(&self, thread: u32) -> bool {
+        self.file_server(thread).is_some()
+    }
+
+    pub fn is_samba(&self, thread: u32) -> bool {
+        matches!(self.file_server(thread), Some(FileServer::Samba { .. }))
     }
 }

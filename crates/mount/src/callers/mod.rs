@@ -4,7 +4,7 @@ pub(crate) mod ages;
 pub(crate) mod call;
 mod credentials;
 pub(crate) mod detentions;
-mod file_servers;
+pub(crate) mod file_servers;
 pub(crate) mod glances;
 pub(crate) mod intents;
 pub(crate) mod stacks;
@@ -18,6 +18,7 @@ use std::rc::Rc;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::detentions::Detentions;
+use self::file_servers::FileServer;
 use self::turns::Turns;
 use crate::machine::Machine;
 
@@ -28,8 +29,8 @@ pub struct Callers {
     late: RefCell<FxHashSet<u32>>,
     looks: Turns,
     detentions: Detentions,
-    /// Whether each thread is part of one, until the next sweep.
-    file_servers: RefCell<FxHashMap<u32, bool>>,
+    /// Which of them each thread is part of, until the next sweep.
+    file_servers: RefCell<FxHashMap<u32, Option<FileServer>>>,
 }
 
 impl Callers {

@@ -18,6 +18,7 @@ use glockworks_cluster::records::{
 use glockworks_fs::interface::{Deadline, InodeId, Operations};
 use glockworks_runtime::{sleep, timeout};
 use nix::errno::Errno;
+use scopeguard::ScopeGuard;
 use tokio::sync::oneshot;
 
 use super::OpenFiles;
@@ -34,6 +35,7 @@ use crate::linux::tags::Lead;
 
 /// The last offset that a file can have, where a range that has no end ends.
 const LAST_BYTE: u64 = i64::MAX as u64;
+const WHOLE_FILE: Range = Range { first: 0, last: LAST_BYTE };
 /// How long a signal is put off to learn whether a lock that was taken has become free.
 const SIGNAL_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -61,7 +63,7 @@ impl Wanted {
         Self { target: Target { file: inode.0, family }, owner, mode, range }
     }
 
-    fn locker(&self) -> Locker {
+    pub(super) fn locker(&self) -> Locker {
         Locker { family: self.target.family, owner: self.owner.id }
     }
 }
@@ -69,6 +71,7 @@ impl Wanted {
 /// A lock of which its taker has yet to hear.
 struct Granted {
     set: RecordCall,
+    twin: Option<RecordCall>,
     taker: Taker,
 }
 
@@ -93,13 +96,17 @@ fn errno(error: RecordError) -> Errno {
 
 impl<F: Operations> OpenFiles<F> {
     pub(crate) async fn test_lock(&self, call: &mut Call) -> Outcome {
-        let request = call.request.take()?;
+        let request = self.take_lock_request(call)?;
         let (wanted, _) = self.place_lock(call, request).await?;
         let found = match wanted.mode {
             // A description asks for its own locks in this way.
             None => self.records.own(wanted.target, wanted.owner.id, wanted.range).zip(Some(0)),
             Some(_) => {
-                let conflict = self.find_conflict(&wanted).await.map_err(errno)?;
+                let mut conflict = self.find_conflict(&wanted).await.map_err(errno)?;
+                if let (None, Some(twin)) = (conflict, self.twin_of(call, &wanted)) {
+                    let flock = Box::pin(self.find_conflict(&twin)).await.map_err(errno)?;
+                    conflict = flock.map(|it| Conflict { range: WHOLE_FILE, ..it });
+                }
                 conflict.map(|it| ((it.range, it.mode), it.pid))
             }
         };
@@ -122,7 +129,7 @@ impl<F: Operations> OpenFiles<F> {
             Err(_) if wanted.mode.is_none() => LockIntent::PLAIN,
             intent => intent?,
         };
-        let is_whole = wanted.range == Range { first: 0, last: LAST_BYTE };
+        let is_whole = wanted.range == WHOLE_FILE;
         match intent.whence {
             libc::SEEK_END => {
                 self.handles.borrow().check(request.handle)?;
@@ -140,7 +147,7 @@ impl<F: Operations> OpenFiles<F> {
             }
             _ => {}
         }
-        Ok((wanted, intent.is_of_a_description))
+        Ok((wanted, intent.is_of_a_description && wanted.locker().process_of_samba().is_none()))
     }
 
     fn holds_outside(&self, &Wanted { target, owner, range, .. }: &Wanted) -> bool {
@@ -211,20 +218,28 @@ impl<F: Operations> OpenFiles<F> {
     }
 
     pub(crate) async fn set_lock(self: &Rc<Self>, call: &mut Call) -> Outcome {
-        let request: LockIn = call.request.take()?;
+        let request = self.take_lock_request(call)?;
         self.lock_calls.update(|count| count + 1);
         let outcome = match request.lock.kind as i32 {
             libc::F_UNLCK => self.unlock(call, request).await,
             _ => self.lock(call, request).await,
         };
-        self.lock_calls.update(|count| count - 1);
         let wanted = Wanted::new(call.inode, request);
+        self.lower_twin(call.inode, wanted.locker()).await;
+        self.lock_calls.update(|count| count - 1);
         // After fencing, the record must stay, to show which handles have lost a lock.
         if !self.records.are_lost() && !self.records.holds_any(wanted.target, wanted.owner.id) {
             self.handles.borrow_mut().remove_locker(call.inode, wanted.locker());
         }
-        // Only an unlock is still owed its reply.
-        outcome.and_then(|()| call.reply(&()))
+        match outcome {
+            // Only an unlock is still owed its reply.
+            Ok(()) => call.reply(&()),
+            // Samba takes this for a limit on offsets, and tells its client that it has a far lock.
+            Err(Failure::Errno(Errno::ENOLCK)) if self.cache.callers.is_samba(call.thread()) => {
+                Err(Errno::EIO.into())
+            }
+            failed => failed,
+        }
     }
 
     async fn unlock(&self, call: &Call, request: LockIn) -> Outcome {
@@ -241,7 +256,7 @@ impl<F: Operations> OpenFiles<F> {
 
     /// Replies if it succeeds. A caller that is told of an error will not unlock, and so gains nothing.
     async fn lock(self: &Rc<Self>, call: &mut Call, request: LockIn) -> Outcome {
-        let Granted { set, taker } = match call.request.header.opcode {
+        let Granted { set, twin, taker } = match call.request.header.opcode {
             opcode::SETLKW => self.obtain_unless_interrupted(call, request).await?,
             _ => self.obtain(call, request, false).await?,
         };
@@ -249,7 +264,7 @@ impl<F: Operations> OpenFiles<F> {
         let now = ticks(self.cache.machine.uptime());
         let listed = self.handles.borrow_mut().list_lock(request.handle, locker, taker, now);
         if listed.is_err() || !call.deliver(&[], &[]) {
-            set.undo();
+            [set].into_iter().chain(twin).for_each(RecordCall::undo);
         }
         Ok(listed?)
     }
@@ -318,11 +333,17 @@ impl<F: Operations> OpenFiles<F> {
         }
         self.part_from_namesake((call.inode, request.handle), wanted.locker(), taker);
         self.handles.borrow().check(request.handle)?;
-        let set = match may_wait {
-            true => self.wait_for_lock(&wanted, taker).await,
-            false => self.try_lock(&wanted, taker.account).await,
+        let take = async |wanted| match may_wait {
+            true => self.wait_for_lock(&wanted, taker).await.map_err(errno),
+            false => self.try_lock(&wanted, taker.account).await.map_err(errno),
         };
-        Ok(Granted { set: set.map_err(errno)?, taker })
+        let wanted = self.without_sambas_downgrade(wanted);
+        let twin = match self.twin_of(call, &wanted) {
+            Some(twin) => Some(scopeguard::guard(Box::pin(take(twin)).await?, RecordCall::undo)),
+            None => None,
+        };
+        let set = take(wanted).await?;
+        Ok(Granted { set, twin: twin.map(ScopeGuard::into_inner), taker })
     }
 
     /// An owner that has locked only through other handles may be a closed description, whose number
@@ -364,9 +385,10 @@ impl<F: Operations> OpenFiles<F> {
         inode: InodeId,
         lockers: L,
     ) -> impl Future<Output = Vec<RecordResult>> + use<F, L> {
-        join_all(lockers.into_iter().map(|Locker { family, owner }| {
-            let owner = Owner { id: owner, pid: 0 };
-            self.records.unlock(Target { file: inode.0, family }, owner, Range::WHOLE)
+        let with_twin = |locker| [Some(locker), self.held_twin(inode, locker)];
+        join_all(lockers.into_iter().flat_map(with_twin).flatten().map(|locker| {
+            let owner = Owner { id: locker.owner, pid: 0 };
+            self.records.unlock(locker.target(inode), owner, Range::WHOLE)
         }))
     }
 }

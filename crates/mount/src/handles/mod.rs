@@ -9,6 +9,7 @@ pub(crate) mod long_appends;
 mod mappers;
 pub(crate) mod programs;
 mod reopening;
+mod server_locks;
 pub(crate) mod table;
 
 use std::cell::{Cell, RefCell};

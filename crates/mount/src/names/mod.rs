@@ -3,12 +3,14 @@
 mod counts;
 pub(crate) mod entries;
 pub(crate) mod file_handles;
+pub(crate) mod likenesses;
 mod moves;
 mod pairs;
 mod placing;
 mod removals;
 pub(crate) mod requests;
 pub(crate) mod retries;
+mod samba;
 mod sightings;
 mod stand_ins;
 pub(crate) mod walks;

@@ -24,6 +24,7 @@ use crate::metadata::changes::Place;
 impl<F: Operations> Names<F> {
     pub(crate) async fn unlink(&self, call: &mut Call, trail: Option<Trail>) -> Outcome {
         let place = (call.inode, &call.request.take_name()?);
+        self.check_sambas_unlink(call, place).await?;
         let believed = self.beliefs(call, trail.as_ref(), place);
         let _falling = self.walks.recounts.expect_fall(&believed);
         self.note_locked(&believed);
@@ -76,6 +77,7 @@ impl<F: Operations> Names<F> {
                 .start_over(call.thread(), Race::Change(vec![(to.0, to.1.clone())]))
                 .into());
         }
+        let meant = self.mode_of_sambas_rename(call, to, mode).await?;
         let sources = self.beliefs(call, trail.as_ref(), from);
         let targets = match mode {
             // With this flag the kernel asks only if it has found nothing there.
@@ -105,7 +107,7 @@ impl<F: Operations> Names<F> {
         }
         let rename = async |caller: &_| {
             let (from, to) = ((from.0, &**from.1), (to.0, &**to.1));
-            self.filesystem.rename(caller, from, to, mode, expected.clone()?).await
+            self.filesystem.rename(caller, from, to, meant, expected.clone()?).await
         };
         let outcome = self.on_behalf_of(call, &[from.0, to.0], rename).await;
         let mut outcome = self.unless_unexpected(call, &[from, to], outcome)?;

@@ -100,6 +100,7 @@ impl<F: Operations> Names<F> {
         self.sweep_attempts();
         self.walks.departures.sweep();
         self.sweep_retries();
+        self.walks.likenesses.sweep();
     }
 
     /// Its attributes get no timeout. Only a lookup can add one, since only that can be taken back.
@@ -238,12 +239,15 @@ impl<F: Operations> Names<F> {
             let mut attributes = match found.value {
                 Some(attributes) => attributes,
                 None => {
-                    let timeout = self.cache.names.give_name(
-                        (call.inode, &name),
-                        None,
-                        found.keep_for,
-                        call.caller(),
-                    );
+                    if let Some(outcome) = self.give_likeness(call, place) {
+                        return outcome;
+                    }
+                    let timeout = match self.walks.likenesses.may_be_needed_in(place.0) {
+                        true => Duration::ZERO,
+                        false => {
+                            self.cache.names.give_name(place, None, found.keep_for, call.caller())
+                        }
+                    };
                     return call.reply(&missing_entry(timeout));
                 }
             };
@@ -381,10 +385,12 @@ impl<F: Operations> Names<F> {
     }
 
     pub(crate) async fn list(&self, call: &mut Call) -> Outcome {
-        let TransferIn { offset, length, .. } = call.request.take()?;
+        let TransferIn { handle, offset, length, .. } = call.request.take()?;
         let room = length as usize;
-        let entries =
-            self.filesystem.list(call.inode, offset, room / SMALLEST_LISTED_BYTES).await?;
+        let entries = match self.needs_likenesses(call) {
+            true => Box::pin(self.list_with_likenesses(call, handle, offset)).await?,
+            false => self.filesystem.list(call.inode, offset, room / SMALLEST_LISTED_BYTES).await?,
+        };
         let mut listing = Vec::new();
         for entry in entries {
             let header = DirectoryEntryOut {

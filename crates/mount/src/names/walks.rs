@@ -8,6 +8,7 @@ use glockworks_fs::interface::InodeId;
 use super::counts::Recounts;
 use super::entries::Departures;
 use super::file_handles::Seekers;
+use super::likenesses::Likenesses;
 use super::moves::Attempts;
 use super::pairs::Trails;
 use super::placing::Plans;
@@ -27,6 +28,7 @@ pub struct Walks {
     pub(super) departures: Departures,
     pub(super) recounts: Recounts,
     pub(super) stand_ins: StandIns,
+    pub(crate) likenesses: Likenesses,
     pub(super) seekers: Seekers,
 }
 
@@ -51,5 +53,6 @@ impl Walks {
 
     pub fn forget(&self, node: u64) {
         self.stand_ins.forget(node);
+        self.likenesses.forget(node);
     }
 }

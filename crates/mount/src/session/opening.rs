@@ -251,6 +251,9 @@ impl<F: Operations> Session<F> {
     }
 
     pub(crate) fn release_directory(&self, mut call: Call) {
+        if let Ok(handle) = call.request.peek() {
+            self.walks.likenesses.end_listing(handle);
+        }
         // Those that our own threads open were not counted.
         if call.request.peek().is_ok_and(|handle| !self.cache.closes.markers.note_release(handle)) {
             self.cache.protections.borrow_mut().count_directory_opens(call.inode, -1);
