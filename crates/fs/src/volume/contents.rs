@@ -14,7 +14,7 @@ use super::clearing::require_zeros_up_to;
 use super::file::{PAGE, check_growth, pages_of, regular_file};
 use super::growth::require_last_page;
 use super::shortage::Search;
-use super::space::{self, Room};
+use super::space;
 use super::{Step, Stop, Transaction, Want};
 use crate::interface::{InodeId, PAGE_BYTES};
 
@@ -84,7 +84,7 @@ pub(crate) fn fill_hole(
     let before = extents::floor(change, tree, hole.start)?;
     let goal = before.filter(|before| before.logical_end() == hole.start);
     let wanted = (hole.end - hole.start).try_into().unwrap_or(u32::MAX);
-    let run = space::allocate(change, Room::Blocks, goal.map(|goal| goal.run().end()), wanted)?;
+    let run = space::allocate(change, change.room, goal.map(|goal| goal.run().end()), wanted)?;
     let extent = Extent { logical: hole.start, physical: run.start, length: run.length, unwritten };
     extents::insert(change, tree, extent)?;
     if change.space.backing.grain_bytes().is_some() {

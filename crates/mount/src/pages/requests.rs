@@ -16,7 +16,7 @@ use super::file_data::FileData;
 use super::streams::Found;
 use crate::admission::deadlines::in_time;
 use crate::barriers::own_calls::Purpose;
-use crate::callers::call::{Call, Outcome};
+use crate::callers::call::{Call, Failure, Outcome};
 use crate::fuse::abi::{self, LengthOut, SeekIn, TransferIn};
 
 /// A raise of the kernel's size that takes longer is waiting for a caller that has no processor.
@@ -35,7 +35,6 @@ impl<F: Operations> FileData<F> {
         if self.cache.cached_writes.has(inode) {
             Box::pin(self.wait_for_cached_write(call)).await?;
         }
-        self.cache.readers.borrow_mut().note_use(handle, call.thread());
         self.handles.borrow_mut().note_fill(handle, &pages);
         // The kernel is given nothing for our own fills.
         let is_ours = self.cache.own_calls.aim_of(call.thread()).is_some();
@@ -45,9 +44,6 @@ impl<F: Operations> FileData<F> {
                 self.retained().note_user(inode, call.thread());
                 self.settle_claim_of_mappers(inode).await?;
             }
-            if !is_ours && self.handles.borrow().can_map(handle) {
-                Box::pin(self.filesystem.set_room_aside(inode, pages.clone())).await?;
-            }
             in_time(self.cache.backlog.has_room()).await?;
             in_time(self.cache.backlog.landed(inode, &pages)).await?;
             if self.cache.kernel.get().writes_from_copies && !is_ours {
@@ -56,12 +52,23 @@ impl<F: Operations> FileData<F> {
         } else {
             self.read_ahead(inode, &pages);
         }
-        let (mut passed, mut checks) = (Vec::new(), 0);
+        let (mut passed, mut checks, mut needs_room) = (Vec::new(), 0, !is_ours);
         let (mut parts, writable) = loop {
             let punch =
                 Box::pin(self.wait_for_punch((inode, handle), &pages, call.thread())).await?;
             let unwiped = self.cache.unwiped_punches.get();
-            let (parts, writable) = self.fetch_pages(inode, &pages).await?;
+            let (parts, writable) = match self.fetch_pages(inode, &pages, needs_room).await {
+                // A reader must not fail for lack of room. Its page is recalled at once instead.
+                Err(Failure::Filesystem(Error::NoSpace))
+                    if needs_room
+                        && pages.end - pages.start == 1
+                        && !self.handles.borrow().can_map(handle) =>
+                {
+                    needs_room = false;
+                    continue;
+                }
+                fetched => fetched?,
+            };
             if writable && !is_ours && !self.may_mappers_go_on(inode) {
                 Box::pin(self.judge_mappers(inode)).await?;
                 continue;
@@ -145,11 +152,19 @@ impl<F: Operations> FileData<F> {
         // At the very last offset, the kernel asks for one byte less than a page.
         let [data, more] = parts;
         call.deliver(&data[..data.len().min(length as usize)], &more);
+        if !needs_room && !is_ours {
+            drop(self.cache.recall_pages(inode, pages, true));
+        }
         Ok(())
     }
 
     /// Also says whether they may be changed. They must be handed out in the same poll.
-    async fn fetch_pages(&self, inode: InodeId, pages: &Range<u64>) -> Outcome<([Bytes; 2], bool)> {
+    async fn fetch_pages(
+        &self,
+        inode: InodeId,
+        pages: &Range<u64>,
+        needs_room: bool,
+    ) -> Outcome<([Bytes; 2], bool)> {
         loop {
             let writable = self.fills_writable(inode);
             let found = self.cache.streams.borrow().find(inode, pages);
@@ -166,7 +181,10 @@ impl<F: Operations> FileData<F> {
             let _turn =
                 if writable { Some(in_time(self.cache.turn_to_fill(inode)).await?) } else { None };
             // Failing a read of several pages makes the kernel ask for just the one that it needs.
-            let data = self.filesystem.fill(inode, pages.clone(), writable).await?;
+            let data = match writable && needs_room {
+                true => self.filesystem.fill_for_stores(inode, pages.clone()).await?,
+                false => self.filesystem.fill(inode, pages.clone(), writable).await?,
+            };
             if writable || !self.fills_writable(inode) {
                 return Ok(([data, Bytes::new()], writable));
             }
@@ -225,6 +243,7 @@ impl<F: Operations> FileData<F> {
         let write =
             Write { offset, data, handle_appends: appends, is_direct, is_cached, drop_privileges };
         let Placed { offset: placed, may_be_an_append } = self.place_write(call, &write).await?;
+        self.handles.borrow_mut().note_write(call.inode);
         landed.await;
         let may_mend = appends && may_be_an_append && self.handles.borrow().is_astray(handle);
         if placed != offset || may_mend && Box::pin(call.append_moves_position()).await {

@@ -26,6 +26,16 @@ impl<F: Operations> FileData<F> {
         self.cache.at_risk.expect_stores(inode, begin).or(Err(Errno::EIO))
     }
 
+    /// Call for a new handle that can be mapped writable. Pages that are still cached need no fill,
+    /// unless the kernel drops them at each `mmap`.
+    pub(crate) async fn expect_stores_to_cached_pages(&self, inode: InodeId) -> Outcome {
+        if !self.cache.kernel.get().maps_direct_handles && self.cache.has_writable_pages(inode) {
+            self.expect_stores(inode)?;
+            Box::pin(self.filesystem.expect_stores(inode)).await?;
+        }
+        Ok(())
+    }
+
     /// The kernel is never told of a failure, since its next `close` would then send no flush, and
     /// so keep the process's locks. The flush and the syncs report the loss instead.
     pub(crate) async fn write_back(self: &Rc<Self>, call: &mut Call) -> Outcome {
@@ -77,9 +87,9 @@ impl<F: Operations> FileData<F> {
     ) -> Result<(), Errno> {
         self.write_backs.update(|count| count + 1);
         scopeguard::defer!(self.write_backs.update(|count| count - 1));
-        self.handles.borrow_mut().note_write_back(inode);
-        let change = (self.begin_change(inode), self.cache.at_risk.add(inode));
         let pages = offset / PAGE_BYTES..(offset + data.len() as u64).div_ceil(PAGE_BYTES);
+        self.handles.borrow_mut().note_write_back(inode, &pages);
+        let change = (self.begin_change(inode), self.cache.at_risk.add(inode));
         if !self.cache.may_be_dirty(inode, pages.start) {
             return Err(self.lose_stores(inode, &Error::Fenced));
         }

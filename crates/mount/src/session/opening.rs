@@ -209,6 +209,8 @@ impl<F: Operations> Session<F> {
         if access == Access::Both {
             let recalled = in_time(self.cache.expect_mapping(inode, call.thread())).await;
             recalled.inspect_err(|_| self.drop_handle(handle))?;
+            let expected = self.expect_stores_to_cached_pages(inode).await;
+            expected.inspect_err(|_| self.drop_handle(handle))?;
         }
         // Pages that it brought in would serve the broken handle's mappings too.
         let has_broken = self.handles.borrow().has_broken_reader(inode);
@@ -226,7 +228,7 @@ impl<F: Operations> Session<F> {
             Access::Write | Access::Both => opened::DIRECT,
         };
         if kind & opened::DIRECT == 0 {
-            self.cache.note_cached_open(inode, handle, call.thread());
+            self.cache.note_cached_open(inode, handle);
         }
         // Even a handle that only reads needs its flushes. Closing it drops all of the process's
         // locks on the file, including those that it takes later.
