@@ -5,7 +5,7 @@ pub(crate) mod entries;
 pub(crate) mod file_handles;
 pub(crate) mod likenesses;
 mod moves;
-mod pairs;
+pub(crate) mod pairs;
 mod placing;
 mod removals;
 pub(crate) mod requests;
