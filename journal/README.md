@@ -358,6 +358,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A punch is said to have wiped stores that nobody made](bugs/punch-raises-false-alarm.md)
 - [`msync` has given `EIO` in races with no fault](bugs/races-fail-msync.md)
 - [After a rack is lost, calls on the survivors can fail](bugs/rack-loss-fails-calls.md)
+- [Reading holes takes the room that a writer needs](bugs/read-holes-fill-volume.md)
 - [An `exec` gives `ETXTBSY`](bugs/refused-writer-refuses-exec.md)
 - [A call in a removed directory can give another error than `ENOENT`](bugs/removed-directory-wrong-error.md)
 - [A removed inode behind `O_PATH` or a working directory gives `ESTALE`](bugs/removed-inode-gives-estale.md)
@@ -600,6 +601,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A bystander's children lost their niceness](bugs/loan-resets-niceness.md)
 - [A lock from the position after an append covered the wrong bytes](bugs/lock-after-append-two-holders.md)
 - [A lock from `SEEK_END` covered the wrong bytes](bugs/lock-from-end-two-holders.md)
+- [A timer took a locked mapping's pages in the middle of a direct read](bugs/locked-mapping-drops-direct-read.md)
 - [A starved thread's page got its node fenced](bugs/locked-page-fences-node.md)
 - [`sendfile` stops at a file's old end while one of its pages is locked](bugs/locked-page-keeps-old-end.md)
 - [The connection was aborted before the kernel's cache was empty](bugs/lone-daemon-stale-mapping.md)
@@ -674,6 +676,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [One name in `cluster.toml` that does not resolve stops every command and mount](bugs/one-unknown-name-stops-every-command.md)
 - [An open for writing gave `EIO` while the masters were away](bugs/open-for-writing-needs-master.md)
 - [A node failed its calls for a thread that was waiting on another node's mount](bugs/other-mounts-caller-fails-calls.md)
+- [A locked file's mapper died in an outage of the masters](bugs/outage-kills-locked-mapper.md)
 - [In an outage of over 25 s, a file handle gives `ESTALE` though its file has a name](bugs/outage-makes-handle-stale.md)
 - [The daemon guessed for callers that it could not see](bugs/outsiders-are-refused.md)
 - [A dead mount's locks move while a program reads it through an overlay](bugs/overlay-reader-is-not-seen.md)
