@@ -116,6 +116,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 
 **Running it**
 - [A certificate for a node](a-certificate-for-a-node.md): keeping a node's key out of etcd and the operator's chair, and revoking it
+- [A gateway's locks](a-gateways-locks.md): what the node makes of an NFS or SMB server's record locks
 - [A hostile user](a-hostile-user.md)
 - [A short queue in the kernel](a-short-queue-in-the-kernel.md)
 - [An NFS or SMB server's changes](an-nfs-servers-changes.md): why each is committed before its reply, and how the node knows the server
@@ -194,6 +195,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [The soak runs](soak-runs.md)
 - [A tester of the gateways' clients](testers-clients.md): NFS and SMB with Linux's own clients: the finds, which settings cure them, and the leads
 - [A tester of the operator's tools, for 0.6.0](testers-operator.md): backups, repairs, etcd and the upgrade from 0.5.0, and the leads that are left
+- [A tester of the core's promises](testers-promises.md): what was covered in 0.6.0, and the leads that are left
 - [Independent testers](testers.md): what they found, and the leads that are left
 - [Two gaps in the audit: syncs of names, and slow runs](two-gaps-in-the-audit.md)
 
@@ -210,7 +212,6 @@ An entry tells how things stood when it was written, and its figures are of the 
 They are in the order of the [known issues](../docs/known-issues.md).
 
 **Lost data**
-- [A backup of the files misses renames among files of one size and time](bugs/backup-keeps-renamed-files-old-bytes.md)
 - [Damage that a SAN does not report is believed](bugs/silent-damage-is-believed.md)
 - [A store to a pinned page of a mapping is lost, though `msync` returns 0](bugs/unseen-pin-loses-store.md)
 - [A workstation's append overwrites the farm's line](bugs/workstations-append-overwrites-line.md)
@@ -221,33 +222,28 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A lone writer's loss is told only on its own machine](bugs/lone-writer-hides-loss.md)
 - [A dead mount fails one `syncfs` for each handle](bugs/old-kernels-dead-handle.md)
 - [A page can be missed by its catch](bugs/old-kernels-miss-a-page.md)
+- [Another node's rename publishes a file whose write was lost](bugs/other-node-publishes-lost-write.md)
 - [A hole that was mapped in an outage of the masters has no room](bugs/outage-leaves-hole-without-room.md)
 - [A replica of the disk that lags by a moment is believed after a crash of everything](bugs/recent-replica-of-disk-believed.md)
 - [An `msync` of a job's own pages hides another node's loss in them](bugs/shared-page-hides-loss.md)
-- [An SMB close deletes the farm's new frame](bugs/smb-close-deletes-new-frame.md)
+- [An SMB close deletes the farm's new frame, if that workstation has opened it too](bugs/smb-close-deletes-reopened-frame.md)
 - [An SMB close deletes a frame that the farm has rewritten](bugs/smb-close-deletes-rewritten-frame.md)
 - [After an SMB reconnection, a descriptor writes to another file](bugs/smb-reconnection-opens-other-file.md)
-- [A rename by SMB replaces a file that the farm has just made](bugs/smb-rename-replaces-new-file.md)
 - [A second open by SMB gets the file that the farm has replaced](bugs/smb-second-open-gets-old-file.md)
+- [Once mappings have used the reserve, a hole cannot be read](bugs/spent-reserve-fails-holes.md)
 - [The block store misses a sector that goes back with its checksum](bugs/store-misses-paired-rot.md)
 - [A workstation's append brings an old page back](bugs/workstations-append-brings-old-page-back.md)
 
 **Two holders of one lock**
 - [A `flock` on a directory holds only within one node](bugs/directory-lock-two-holders.md)
-- [A workstation's `flock` does not exclude the farm's](bugs/workstations-flock-two-holders.md)
 - [A job that has detached itself from a lock's holder outlives the lock](bugs/detached-job-outlives-lock.md)
 - [A lease (`F_SETLEASE`) can have a holder on each node](bugs/lease-two-holders.md)
 - [A workstation's job goes on after it has lost its NFS lock](bugs/nfs-job-outlives-lock.md)
-- [One program's SMB close frees another's shared lock](bugs/smb-close-frees-others-lock.md)
 - [An exclusive lock by SMB is only shared, if the file is open for reading](bugs/smb-exclusive-lock-is-shared.md)
-- [`F_GETLK` by SMB turns its caller's exclusive lock into a shared one](bugs/smb-lock-test-weakens-lock.md)
 - [An SMB client takes its lock again after another holder has had it](bugs/smb-reconnection-takes-lock-again.md)
 
 **Stale or wrong data**
 - [Another node's truncate or write comes between the pieces of a long write](bugs/long-write-is-split.md)
-- [A listing by NFS ends early, with no error](bugs/nfs-listing-ends-early.md)
-- [An upgrade that stops the farm leaves it at the old level](bugs/stopped-upgrade-keeps-old-level.md)
-- [A backup of etcd lowers the protocol's level](bugs/etcd-backup-lowers-level.md)
 - [A hot file grows after an append has given `EIO`](bugs/failed-write-is-seen-late.md)
 - [A fenced node's kernel goes by a false size](bugs/fenced-node-shows-false-size.md)
 - [`FIONREAD` on two nodes disagrees during a third's append](bugs/fionread-beside-growth.md)
@@ -259,26 +255,21 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A store to a pinned page reaches the file late](bugs/late-store-is-merged-late.md)
 - [After `msync`, inotify reports an open, a read and a close that no program made](bugs/mapping-gives-false-close-event.md)
 - [A cached write shows early](bugs/old-kernels-write-shows-early.md)
-- [A dead mount's locks move while a program reads it through an overlay](bugs/overlay-reader-is-not-seen.md)
-- [The proof on one machine can miss a reader](bugs/proof-misses-a-reader.md)
 - [The file position is wrong after appends that race](bugs/racing-append-position-is-wrong.md)
 - [A write through an `io_uring` that races a growth is in doubt](bugs/racing-ring-write-is-in-doubt.md)
 - [SMB gives an open file's old time](bugs/smb-shows-old-time.md)
 - [`FIONREAD` is old on the dead mount of a machine that was spared](bugs/spared-machine-gives-old-fionread.md)
-- [A reader that the daemon does not know sees zeros in place of an append](bugs/unknown-reader-sees-zeros.md)
+- [A dead mount's locks move while a ring that `/proc` does not show holds a file](bugs/unlisted-ring-is-not-seen.md)
 - [A new inode that the disk wipes can look deleted](bugs/wiped-young-inode-looks-deleted.md)
 - [A cached read shows zeros past the end](bugs/zeros-past-the-end.md)
 
 **What one user can do to others**
 - [NFS-Ganesha lets in a user whom only a list's mask bars](bugs/ganesha-misreads-mask.md)
-- [A check that overlaps a list's removal goes by the old mode](bugs/list-removal-lets-barred-user-in.md)
 - [Files that are moved onto a volume without lists can be read by users whom those barred](bugs/listless-volume-widens-access.md)
 - [A starved program keeps real-time priority](bugs/loan-outlives-undertaker.md)
 - [A starved program's `sched_setscheduler` gives `EPERM`, and its child can shed niceness](bugs/loan-refuses-scheduler-calls.md)
 - [Debian 12's own NFS-Ganesha lets a barred user read](bugs/old-ganesha-ignores-lists.md)
-- [A process that has just started accepts a revoked certificate](bugs/restarted-master-admits-revoked-node.md)
 - [A revoked machine can still write a SAN or Ceph](bugs/revoked-node-keeps-disk.md)
-- [Whoever can read or flood the sentry's datagrams can hasten or delay a fencing](bugs/sentry-secret-in-clear.md)
 - [A server's key cannot be revoked without stopping the farm](bugs/server-key-cannot-be-revoked.md)
 - [A starved reader slows a log's appends on all nodes](bugs/starved-reader-holds-up-appends.md)
 - [A user holds up a directory on all nodes, 3 s at a time](bugs/starved-second-pass-holds-directory.md)
@@ -290,13 +281,12 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A node stops if its supervisor dies while it has no lease](bugs/busy-supervisor-is-not-replaced.md)
 - [A saturated farm of 96 nodes went on giving `EIO` after a fault had ended](bugs/crowded-farm-stays-jammed.md)
 - [Calls give `EIO`](bugs/dead-master-stays-without-etcd.md)
-- [A node that walks many directories grows past its memory budget](bugs/directories-outgrow-memory-budget.md)
 - [A member of etcd that rejoins two emptied ones can diverge](bugs/etcd-member-diverges.md)
 - [A node can stand still, and be fenced](bugs/event-loop-waits-for-starved-program.md)
 - [Calls have taken up to 35 s while some node could not be fenced](bugs/excused-waits-over-30-s.md)
 - [One failure has cost other nodes 12.6 s, and 22.5 s on a SAN](bugs/failure-costs-over-ten-seconds.md)
 - [A machine on Linux 6.1 once hung after its mounts were forced off](bugs/guest-does-not-end.md)
-- [After `umount -l`, or once etcd has lost its data, sound machines can be switched off](bugs/healthy-machine-loses-power.md)
+- [Directories that the kernel will not drop take a node past its memory budget](bugs/kept-directories-outgrow-memory-budget.md)
 - [Programs cannot be killed](bugs/killed-node-leaves-unkillable-programs.md)
 - [A large `fallocate` outlasts 30 s, and holds up its node's writes to the file](bugs/large-fallocate-outlasts-deadline.md)
 - [A late backup of etcd gets every node fenced, and the disk refused](bugs/late-etcd-backup-stops-farm.md)
@@ -305,8 +295,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A call outlasts 30 s](bugs/long-queue-outlasts-deadline.md)
 - [Many nodes that mount on a full store can use up a small reserve](bugs/many-late-nodes-eat-reserve.md)
 - [Without `CAP_SYS_RESOURCE`, a node can stall when memory is short](bugs/memory-shortage-stalls-node.md)
-- [A crashed daemon keeps its locks if its fencing starts a second late](bugs/missed-farewell-keeps-locks.md)
-- [`up` never mounts again after its container is replaced](bugs/new-container-waits-for-proof.md)
 - [An overloaded machine can collapse](bugs/nice-farm-collapses.md)
 - [Three races stalled on old kernels](bugs/old-kernels-stalled-races.md)
 - [A node with many open files grows past its memory budget](bugs/open-files-outgrow-memory-budget.md)
@@ -331,7 +319,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Others get `EIO` while a node with one stuck recall is excused](bugs/stuck-holder-is-excused.md)
 - [Some tests fail now and then on a busy machine](bugs/suite-fails-now-and-then.md)
 - [On a detached or read-only mount point, `syncfs` and a truncate can wait for each other until `EIO`](bugs/syncfs-deadlocks-truncate.md)
-- [A machine is switched off after a clean unmount](bugs/unmounted-machine-loses-power.md)
+- [A new era switches off a machine that had unmounted](bugs/unmounted-machine-is-off-in-new-era.md)
 - [A block that the disk cannot read stops a replay](bugs/unreadable-block-stops-replay.md)
 - [A wait of 10.9 s, 270 broken connections, an abort of the store and a soak that did not end were each seen once](bugs/untraced-failures.md)
 - [A writable mapping is dropped whole](bugs/writable-mapping-is-dropped-whole.md)
@@ -344,12 +332,10 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A dead node's clean pages fail another node's sync](bugs/dead-mapper-fails-others-sync.md)
 - [On a dead mount, a file handle gives `ESTALE` though its file has a name](bugs/dead-mount-makes-handle-stale.md)
 - [An open file description's lock is misreported](bugs/description-lock-is-misreported.md)
-- [A new mount's sync fails while the detached node is still at work](bugs/detached-node-fails-new-sync.md)
 - [A healthy node's move once gave `EIO` after 2.7 s, beside a cut link](bugs/early-eio-beside-cut.md)
 - [A call gives `EIO` before its 25 s](bugs/early-eio-in-outage.md)
 - [A damaged group map, or an outage of reads, can give a false `ENOSPC`](bugs/false-enospc-beside-damage.md)
 - [A write through an `io_uring` at 2^62 gives `EFBIG`](bugs/far-ring-write-gives-efbig.md)
-- [`fence` says that locks are free while they wait for proof](bugs/fence-says-held-locks-are-free.md)
 - [A full `/run` fails changes and locks](bugs/full-run-refuses-changes.md)
 - [A write gives `ENOSPC` though it has room](bugs/full-store-refuses-allocated-space.md)
 - [Filling the volume gave other nodes `EIO` and `SIGBUS`](bugs/full-volume-gives-eio.md)
@@ -361,6 +347,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A former holder is killed with a lock's holders, after all of its node's processes were](bugs/massacre-kills-former-holders.md)
 - [A directory's move gives `ESTALE` beside a cut](bugs/move-beside-cut-gives-estale.md)
 - [A mount by NFS 4.2 is refused](bugs/nfs-4-2-is-refused.md)
+- [A listing by libnfs and NFS 4 fails if a name goes during it](bugs/nfs-4-listing-gives-estale.md)
 - [Before Linux 6.18, a detached mount with only read-only users is still ended](bugs/old-kernels-end-read-only-detached-mount.md)
 - [A long cached write is cut short](bugs/old-kernels-long-write-is-cut.md)
 - [In the simulator, a `close` on an old kernel once gave `EIO`](bugs/old-mounts-close-gives-eio.md)
@@ -371,6 +358,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A punch is said to have wiped stores that nobody made](bugs/punch-raises-false-alarm.md)
 - [`msync` has given `EIO` in races with no fault](bugs/races-fail-msync.md)
 - [After a rack is lost, calls on the survivors can fail](bugs/rack-loss-fails-calls.md)
+- [Reading holes takes the room that a writer needs](bugs/read-holes-fill-volume.md)
 - [An `exec` gives `ETXTBSY`](bugs/refused-writer-refuses-exec.md)
 - [A call in a removed directory can give another error than `ENOENT`](bugs/removed-directory-wrong-error.md)
 - [A removed inode behind `O_PATH` or a working directory gives `ESTALE`](bugs/removed-inode-gives-estale.md)
@@ -382,9 +370,10 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A lock gives `ENOLCK` if its `struct flock` is in secret memory](bugs/secret-range-gives-enolck.md)
 - [A 32-bit program's `mkdir` gives `ESTALE`](bugs/short-pointers-mkdir-gives-estale.md)
 - [A slot that rots while its node has it](bugs/slot-rots-under-its-node.md)
+- [An exclusive lock by SMB cannot be made shared](bugs/smb-downgrade-stays-exclusive.md)
 - [Symbolic links cannot be used by SMB](bugs/smb-links-are-refused.md)
 - [A name in another case is not found by SMB](bugs/smb-other-case-is-refused.md)
-- [Once mappings have used the reserve, a hole cannot be read](bugs/spent-reserve-fails-holes.md)
+- [A rename by SMB is refused if the farm has just taken its new name](bugs/smb-rename-is-refused-beside-farm.md)
 - [SQLite's WAL mode is refused to a second node](bugs/sqlite-wal-is-refused.md)
 - [A program's store to a mapping breaks its own write lease](bugs/store-breaks-own-lease.md)
 - [A mapper was killed though its last store survived](bugs/surviving-stores-kill-mapper.md)
@@ -392,6 +381,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [The handle of a file that a crash undid can give `EIO` for `ESTALE`](bugs/undone-files-handle-gives-eio.md)
 - [The simulator has seen refusals that no order of calls explains](bugs/unexplained-refusals.md)
 - [A range of user numbers that a node does not know of can deny everybody record locks](bugs/unknown-user-numbers-deny-locks.md)
+- [A workstation's record lock with no end excludes the farm's `flock`](bugs/workstations-record-lock-meets-flock.md)
 - [A zeroing gives `EBUSY` during another node's truncate](bugs/zeroing-beside-truncate-gives-ebusy.md)
 
 ## Fixed bugs
@@ -402,6 +392,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A long append was torn after one that had ended early](bugs/append-after-a-fault-is-torn.md)
 - [The file position was wrong after an append](bugs/append-position-is-wrong.md): the file position was wrong after an append that followed another node's
 - [Every second backup of the files to XFS has no access control lists](bugs/backup-drops-access-lists.md)
+- [A backup of the files misses renames among files of one size and time](bugs/backup-keeps-renamed-files-old-bytes.md)
 - [A bad sector in a free slot kept nodes from working](bugs/bad-free-slot-blocks-mounts.md)
 - [A restart uncovered the mount point](bugs/bare-mount-point.md)
 - [Mappings and `sendfile` show old data for seconds](bugs/big-cache-stale-mapping.md)
@@ -464,7 +455,9 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`FIONREAD` misses what other nodes have written since its own node died or was fenced](bugs/dead-mount-gives-old-fionread.md)
 - [A zeroing that ran out of time was left half done](bugs/deadline-leaves-punch-half-done.md)
 - [An open file description's lock gave `EDEADLK`](bugs/description-lock-gives-edeadlk.md)
+- [A new mount's sync failed while the detached node was still at work](bugs/detached-node-fails-new-sync.md)
 - [A long append through an `io_uring` was torn if its file had `O_DIRECT`](bugs/direct-ring-append-is-torn.md)
+- [A node that walks many directories grows past its memory budget](bugs/directories-outgrow-memory-budget.md)
 - [After a repair had discarded a journal, a file held another user's bytes](bugs/discarded-journal-shows-other-file.md)
 - [A burst of discards stalled the block store, leases included](bugs/discards-stall-leases.md)
 - [`down` and `umount -f` cut a long purge short](bugs/down-cuts-purge-short.md)
@@ -475,6 +468,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A waiter for a `flock` let the holder's background job outlive the lock](bugs/ended-waiter-spares-holder.md)
 - [The write of a holder that was already ending overwrote its successor's data](bugs/ending-holders-write-lands.md)
 - [Running nodes never found a master again after the masters and etcd were rebuilt from a backup of an earlier era](bugs/era-backup-with-new-masters.md)
+- [A backup of etcd lowers the protocol's level](bugs/etcd-backup-lowers-level.md)
 - [An etcd backup from an earlier era got every node fenced](bugs/etcd-backup-of-earlier-era.md)
 - [The runbook's cure for a majority of etcd that had lost its data did not work](bugs/etcd-majority-does-not-start-empty.md)
 - [Closes that each had a deadline of their own](bugs/exit-outlasts-deadline.md)
@@ -491,6 +485,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [An `fcntl` deadlock over two files was never found](bugs/fcntl-deadlock-of-two-files.md)
 - [`fdatasync` after a prefetch left out other nodes' stores to a mapping](bugs/fdatasync-after-prefetch-misses-store.md)
 - [`msync` and `fdatasync` left out other nodes' stores to a mapping](bugs/fdatasync-skips-other-nodes-stores.md)
+- [`fence` says that locks are free while they wait for proof](bugs/fence-says-held-locks-are-free.md)
 - [A node was fenced for losing the disk after it had the disk again](bugs/fenced-after-disk-returned.md)
 - [A handle that outlived a fencing was not told of a loss from meanwhile](bugs/fenced-collector-misses-loss.md)
 - [`fstat` gave a size of 2^62 after a fencing](bugs/fenced-fstat-gives-huge-size.md)
@@ -545,6 +540,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`grow` wipes live files if both superblocks have gone back and the group map is damaged](bugs/grow-still-wipes-live-groups.md)
 - [`grow` wiped live groups if both superblocks had gone back](bugs/grow-wipes-live-groups.md)
 - [A device that returns after a growth is taken for another](bugs/grown-device-is-never-reopened.md)
+- [After `umount -l`, or once etcd has lost its data, sound machines can be switched off](bugs/healthy-machine-loses-power.md)
 - [Writeback waited behind reads that the daemon held](bugs/held-writeback-may-wait.md)
 - [`stat` or `SEEK_END` gives 2^62](bugs/hidden-end-is-seen.md)
 - [An append under `RLIMIT_FSIZE` gets `SIGXFSZ`](bugs/hidden-end-kills-appender.md)
@@ -595,6 +591,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A mapping loses a store, and shows the bytes from before it again](bugs/lent-page-brings-old-bytes-back.md)
 - [A `link` that found its file without a name](bugs/link-beside-unlink-gives-enoent.md)
 - [`link` gave `ENOENT` beside the removal of a name that the kernel had not counted](bugs/link-count-too-low.md)
+- [A check that overlaps a list's removal goes by the old mode](bugs/list-removal-lets-barred-user-in.md)
 - [A listing of a hot directory can be old just after its host changes](bugs/listing-misses-names-at-a-new-host.md)
 - [A copy of a mounted volume succeeded, and was damaged](bugs/live-image-is-damaged.md)
 - [LMDB lost synced commits if a node crashed while another had the database open](bugs/lmdb-loses-synced-commits.md)
@@ -604,6 +601,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A bystander's children lost their niceness](bugs/loan-resets-niceness.md)
 - [A lock from the position after an append covered the wrong bytes](bugs/lock-after-append-two-holders.md)
 - [A lock from `SEEK_END` covered the wrong bytes](bugs/lock-from-end-two-holders.md)
+- [A timer took a locked mapping's pages in the middle of a direct read](bugs/locked-mapping-drops-direct-read.md)
 - [A starved thread's page got its node fenced](bugs/locked-page-fences-node.md)
 - [`sendfile` stops at a file's old end while one of its pages is locked](bugs/locked-page-keeps-old-end.md)
 - [The connection was aborted before the kernel's cache was empty](bugs/lone-daemon-stale-mapping.md)
@@ -628,15 +626,18 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [On a full volume, stores into a mapping's holes were dropped with no `SIGBUS`](bugs/mapped-store-lost-on-full-volume.md)
 - [A mapper whose stores were durable got `SIGBUS` for a lost `touch`](bugs/mapper-broken-by-lost-touch.md)
 - [Writable pages from before `raise-level` were in no record](bugs/mapper-from-before-raise-hides-loss.md)
+- [Writable mappings used up the room that is kept for deletions](bugs/mappers-use-up-reserve.md)
 - [A reader is killed with a lock's holders, after all of its node's processes were](bugs/massacre-kills-readers.md)
 - [A master that cannot reach etcd can keep a dead node from being fenced](bugs/master-without-etcd-vetoes-fencing.md)
 - [Another member's message could abort a node](bugs/members-message-aborts-node.md)
+- [A crashed daemon keeps its locks if its fencing starts a second late](bugs/missed-farewell-keeps-locks.md)
 - [A mistyped fence agent passed in silence](bugs/mistyped-fence-agent-stops-farm.md)
 - [`mkdir` of a name that existed gave `ESTALE`](bugs/mkdir-gives-estale.md)
 - [An `mmap` that deadlocked with a write](bugs/mmap-beside-write-deadlocks.md)
 - [A node mounted another farm's disk](bugs/mount-of-other-farms-disk.md)
 - [A directory's file handle can give `ESTALE` while another node renames it](bugs/moving-directorys-handle-is-stale.md)
 - [After a crash a neighbour's `fsync` took the one error, and the author's gave 0](bugs/neighbour-uses-up-crash-error.md)
+- [`up` never mounts again after its container is replaced](bugs/new-container-waits-for-proof.md)
 - [Once etcd has lost its data, a frozen machine that is not listed keeps its power, and reads old data](bugs/new-era-spares-unclean-machine.md)
 - [Once etcd has lost its data, a machine's second mount vouches for a first that reads old data](bugs/new-era-trusts-second-mount.md)
 - [A new mount kills the holders of locks that were never lost](bugs/new-mount-kills-live-holders.md)
@@ -645,6 +646,8 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A new volume reported the loss of the last one on its folder](bugs/new-volume-inherits-false-alarm.md)
 - [NFS 4.2 gives Linux 6.12 zeros for a file's bytes](bugs/nfs-4-2-reads-zeros.md)
 - [After a gateway is fenced, an NFS client's COMMIT can succeed over lost writes](bugs/nfs-commit-hides-lost-writes.md)
+- [A listing by NFS ends early, with no error](bugs/nfs-listing-ends-early.md)
+- [A listing by NFS 3 never ended while its folder was changing](bugs/nfs-listing-never-ends.md)
 - [An NFS client gets a lock back after another holder has had it](bugs/nfs-lock-returns-after-another-holder.md)
 - [A rename that a gateway has answered is undone if the gateway fails](bugs/nfs-rename-is-undone.md)
 - [A script that was saved by NFS gave `ETXTBSY` for minutes](bugs/nfs-upload-cannot-be-run.md)
@@ -673,8 +676,10 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [One name in `cluster.toml` that does not resolve stops every command and mount](bugs/one-unknown-name-stops-every-command.md)
 - [An open for writing gave `EIO` while the masters were away](bugs/open-for-writing-needs-master.md)
 - [A node failed its calls for a thread that was waiting on another node's mount](bugs/other-mounts-caller-fails-calls.md)
+- [A locked file's mapper died in an outage of the masters](bugs/outage-kills-locked-mapper.md)
 - [In an outage of over 25 s, a file handle gives `ESTALE` though its file has a name](bugs/outage-makes-handle-stale.md)
 - [The daemon guessed for callers that it could not see](bugs/outsiders-are-refused.md)
+- [A dead mount's locks move while a program reads it through an overlay](bugs/overlay-reader-is-not-seen.md)
 - [Through a container's overlay, a file whose mode was changed on that node gives `EACCES`](bugs/overlay-refuses-changed-file.md)
 - [A `syncfs` waited for a punch that could be waiting for it](bugs/own-calls-wait-for-syncfs.md)
 - [A node whose flushes alone stalled was never fenced](bugs/own-flushes-stall.md)
@@ -688,6 +693,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [After a power cut, machines that are still booting can be switched off](bugs/power-cut-is-forgotten.md)
 - [A ring's read into private memory is refused](bugs/private-ring-read-is-refused.md)
 - [A user could lock a folder of `/proc`, and the daemon waited for it](bugs/proc-read-stops-daemon.md)
+- [The proof on one machine can miss a reader](bugs/proof-misses-a-reader.md)
 - [A short page that lowered the kernel's size unseen](bugs/punch-beside-shrink.md)
 - [A punch that starts or ends within a page can wipe a store that another thread makes during the call](bugs/punch-edge-is-not-atomic.md)
 - [A punch made plain reads give `EIO`](bugs/punch-fails-plain-readers.md)
@@ -722,6 +728,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A rename waited for a truncate that had landed](bugs/rename-beside-truncate-stalls.md)
 - [A rename gave `EINVAL` just after another node had moved a directory](bugs/rename-gives-einval.md)
 - [A rename that was judged by a directory which had moved](bugs/rename-onto-moved-directory-gives-eisdir.md)
+- [A rename after a fencing published a file whose write was lost](bugs/rename-publishes-lost-write.md)
 - [In a hot directory, a synced file's rename to a name that was just freed dies with its node](bugs/rename-to-freed-name-is-undone.md)
 - [A repair told the operator to format a sound volume on which a node was at work](bugs/repair-condemns-live-volume.md)
 - [A repair still called a sound volume damaged if a node woke just before the plan](bugs/repair-condemns-waking-node.md)
@@ -737,6 +744,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A SAN's reservation ended when its holder was retired](bugs/reservation-ends-with-its-holder.md)
 - [A second restart forgot a loss that nobody had been told of](bugs/restart-forgets-untold-loss.md)
 - [After a daemon's restart, only the process that took a lost lock is stopped](bugs/restart-spares-holders-helpers.md)
+- [A process that has just started accepts a revoked certificate](bugs/restarted-master-admits-revoked-node.md)
 - [A program that had lost its lock with its daemon spoiled the next holder's data](bugs/restarted-mount-forgets-lost-locks.md)
 - [The search for starved threads spent its rests in a busy loop](bugs/resting-reliever-spins.md)
 - [A name gave `ENOENT` after another node had put it back](bugs/restored-name-gives-enoent.md)
@@ -765,6 +773,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Searches of the machine's threads waited for the table of mounts](bugs/searches-wait-for-mount-table.md)
 - [A second mount spared a machine the fence agent](bugs/second-mount-spares-fence-agent.md)
 - [The job of a script that locks itself goes on beside the lock's next holder](bugs/self-locking-script-outlives-lock.md)
+- [Whoever can read or flood the sentry's datagrams can hasten or delay a fencing](bugs/sentry-secret-in-clear.md)
 - [A node that must shed very many locks after a master's death is fenced](bugs/shedding-after-a-masters-death-fences-node.md)
 - [A call outlasted 30 s in a long queue of short waits](bugs/short-waits-make-long-queue.md)
 - [A free lock gives `EINTR` while its master is silent](bugs/silent-master-gives-eintr.md)
@@ -779,9 +788,14 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A node that was slow to open its files again gave their handles up for good](bugs/slow-reopen-breaks-handles.md)
 - [A small punch that wiped a later store](bugs/small-punch-wipes-later-store.md)
 - [A gateway's crash undoes a rename that SMB had answered](bugs/smb-change-is-undone.md)
+- [An SMB close deletes the farm's new frame](bugs/smb-close-deletes-new-frame.md)
+- [One program's SMB close frees another's shared lock](bugs/smb-close-frees-others-lock.md)
+- [Samba granted a far lock that the node had refused](bugs/smb-far-lock-is-not-held.md)
 - [An SMB flush of a lost write is never answered](bugs/smb-flush-is-never-answered.md)
+- [`F_GETLK` by SMB turns its caller's exclusive lock into a shared one](bugs/smb-lock-test-weakens-lock.md)
 - [Removing a folder by SMB empties the folders that it links to](bugs/smb-removal-follows-link.md)
 - [A rename by SMB replaces what a link points to](bugs/smb-rename-follows-link.md)
+- [A rename by SMB replaces a file that the farm has just made](bugs/smb-rename-replaces-new-file.md)
 - [A save by SMB overwrites a name that differs in case](bugs/smb-save-overwrites-other-case.md)
 - [A hot directory in a snapshot can have times from before its last change](bugs/snapshot-has-old-directory-times.md)
 - [A hot directory in a snapshot can have another time at each mount](bugs/snapshot-has-times-from-its-future.md)
@@ -807,6 +821,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A wait for a file lock never ends if all masters are stopped together](bugs/stopped-masters-leave-waiter.md)
 - [A machine is switched off if its mount is stopped while it waits to begin](bugs/stopped-mount-loses-power.md)
 - [The ends of open files were hidden late, or never](bugs/stopped-node-gives-old-end.md)
+- [An upgrade that stops the farm leaves it at the old level](bugs/stopped-upgrade-keeps-old-level.md)
 - [Every node emptied its cache when the store was away](bugs/store-restart-empties-caches.md)
 - [The block store served rot](bugs/store-serves-rot.md)
 - [A store under a write lease failed the next sync](bugs/store-under-lease-fails-sync.md)
@@ -854,6 +869,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A process of root's that inherited a lost lock goes on while it cannot be examined](bugs/unexamined-root-heir-goes-on.md)
 - [A lock was refused after a close that its holder's daemon could not wait for](bugs/unheard-close-refuses-lock.md)
 - [A holder that could not be examined went on](bugs/unjudged-holder-goes-on.md)
+- [A reader that the daemon does not know sees zeros in place of an append](bugs/unknown-reader-sees-zeros.md)
 - [A change that could not be listed in `/run` was accepted, and an unreadable list was taken for empty](bugs/unlisted-change-is-accepted.md)
 - [A lock that could not be listed was granted, and a list that could not be read was taken for empty](bugs/unlisted-holder-goes-on.md)
 - [A machine that the agent could not find was let in](bugs/unlisted-machine-is-never-fenced.md)
@@ -863,6 +879,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [An unmount left a few blocks waiting to be freed](bugs/unmount-leaves-blocks-pending.md)
 - [After an unmount while etcd is away, `rmdir` and `chown` give `EIO` on other nodes](bugs/unmount-without-etcd-fails-rmdir.md)
 - [A reader's unmount while etcd is away freezes a shared log](bugs/unmount-without-etcd-freezes-log.md)
+- [A machine is switched off after a clean unmount](bugs/unmounted-machine-loses-power.md)
 - [A program whose file was out of reach runs new bytes before it is killed](bugs/unreachable-program-runs-new-bytes.md)
 - [A block that the disk cannot read stopped `fsck` and `grow` with no advice](bugs/unreadable-block-stops-repair.md)
 - [With one unreadable group header, a full volume stalled a mapped file](bugs/unreadable-header-stalls-full-volume.md)
@@ -886,5 +903,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [SQLite's WAL mode lets a second node in beside a reader who cannot write, and a crash then loses commits](bugs/wal-viewer-lets-second-node-in.md)
 - [A walk found a name that another node had renamed, beside a starved thread](bugs/walk-passes-late-guard.md)
 - [A fenced node's write could land, and a failed agent was ignored](bugs/weak-reservations-late-write.md)
+- [A workstation's `flock` does not exclude the farm's](bugs/workstations-flock-two-holders.md)
 - [A call waited for one writeback after another](bugs/writebacks-wait-in-turn.md)
 - [After a crash, a synced young file had times from before it was made](bugs/young-file-has-early-times.md)

@@ -2,7 +2,7 @@
 status = "open"
 class = "false-errors"
 issue = "**If a node dies with a writable page of a file, that file's writable mappers are killed on every node on which it is locked**, as LMDB's users are, even if nothing was stored. Run them again."
-no_test_yet = "`lmdb-loses-synced-commits` allows the kill. A test would have the dead node only read, and demand that the idler lives."
+scripts = ["crash-kills-other-nodes-mappers"]
 +++
 
 # One node's crash kills a locked file's mappers on healthy nodes
@@ -17,6 +17,15 @@ A job that begins after the crash [can be killed too](late-locker-is-killed-for-
 
 A store sends no request, so nobody knows whether the dead node's page was dirty, and a mapper cannot be told in any other way.
 
-## What is left to try
+## What was tried
 
-Nothing is known for a page that was stored to. A clean page could be recalled once it has been idle, which would make the needless kills rarer.
+Commit 2e001f10 had a node give up its writable pages of each small locked file every 2 s, if another node had it open. The death of a node whose programs had rested for 4 s then killed nobody, in 12 of 12 runs.
+
+It was undone. An independent tester showed that the timer also recalled pinned pages. With no fault, a direct read into such a mapping left old bytes there 9 times in 25 s, where the build before had none in 7,000 reads.
+To give up only pages that have been found clean would make that rarer, but a pin can begin just after the look. A wrong byte is worse than a needless kill.
+
+For a page that has just been used, [nothing can be known](dead-mapper-fails-others-sync.md#what-was-tried) after a power cut.
+
+## The test
+
+[`crash-kills-other-nodes-mappers`](../../tests/bugs/wrong/crash-kills-other-nodes-mappers.py) is expected to fail.

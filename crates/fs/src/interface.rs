@@ -753,6 +753,11 @@ pub trait Operations: 'static {
         Ok(())
     }
 
+    /// Whether `other` answers, and so has kept its locks until now. It has no deadline.
+    async fn is_answered_by(&self, _other: Incarnation) -> bool {
+        false
+    }
+
     /// Call before writable pages that are still cached can be mapped again.
     async fn expect_stores(&self, _file: InodeId) -> Result<()> {
         Ok(())

@@ -24,6 +24,8 @@ pub(crate) struct Statement {
     pub(crate) loss: Option<Loss>,
     /// Those that a sync has reported there.
     pub(crate) told: LossCounts,
+    /// The entry may take a block of the room that is kept for deletions.
+    pub(crate) may_use_reserve: bool,
 }
 
 pub(crate) fn record_of(reading: &mut Transaction, inode: InodeId) -> Step<LossRecord> {
@@ -99,7 +101,10 @@ pub(crate) fn dismiss_keepers(
 pub(crate) fn enter(
     change: &mut Transaction,
     inode: InodeId,
-    (Incarnation(incarnation), Statement { unsaved, loss, told }): (Incarnation, Statement),
+    (Incarnation(incarnation), Statement { unsaved, loss, told, may_use_reserve }): (
+        Incarnation,
+        Statement,
+    ),
     reader: Reader,
 ) -> Step<LossTally> {
     if change.inode(inode)?.has_flag(Inode::DYING) {
@@ -116,9 +121,8 @@ pub(crate) fn enter(
     if unsaved != Unsaved::Nothing {
         record.exposed.push(Exposed { incarnation, stores: unsaved == Unsaved::Stores });
     }
-    // A full volume is where losses are likeliest. But a write can do without an entry, by waiting
-    // for its commit, and must not use up the room that deletions need.
-    change.may_use_reserve = unsaved != Unsaved::Writes || loss.is_some();
+    // A full volume is where losses are likeliest.
+    change.may_use_reserve = may_use_reserve || unsaved == Unsaved::Nothing || loss.is_some();
     losses::put(change, change.tree(inode), &record)?;
     Ok(tally)
 }

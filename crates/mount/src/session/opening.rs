@@ -228,7 +228,7 @@ impl<F: Operations> Session<F> {
             Access::Write | Access::Both => opened::DIRECT,
         };
         if kind & opened::DIRECT == 0 {
-            self.cache.note_cached_open(inode, handle, call.thread());
+            self.cache.note_cached_open(inode, handle);
         }
         // Even a handle that only reads needs its flushes. Closing it drops all of the process's
         // locks on the file, including those that it takes later.
@@ -253,6 +253,9 @@ impl<F: Operations> Session<F> {
     }
 
     pub(crate) fn release_directory(&self, mut call: Call) {
+        if let Ok(handle) = call.request.peek() {
+            self.walks.likenesses.end_listing(handle);
+        }
         // Those that our own threads open were not counted.
         if call.request.peek().is_ok_and(|handle| !self.cache.closes.markers.note_release(handle)) {
             self.cache.protections.borrow_mut().count_directory_opens(call.inode, -1);

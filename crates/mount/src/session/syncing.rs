@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use futures::future::join_all;
 use glockworks_fs::interface::{Error, InodeId, Loss, LossCounts, Operations, PAGE_BYTES};
 use nix::errno::Errno;
 use rangemap::RangeSet;
@@ -9,12 +10,16 @@ use rangemap::RangeSet;
 use crate::admission::deadlines::in_time;
 use crate::callers::call::{Call, Failure, Outcome};
 use crate::callers::watches::SystemCall;
+use crate::durability::at_risk::PUBLISHER;
 use crate::fuse::abi::opcode;
 use crate::linux::procfs::{Unseen, field_of};
 use crate::linux::regions::Region;
 use crate::machine::{Lane, Worker};
+use crate::names::pairs::Trail;
 use crate::pages::WHOLE_FILE;
 use crate::session::Session;
+
+const SAVED_AT_ONCE: usize = 64;
 
 /// An outsider stands for itself.
 async fn process_of(worker: &dyn Worker, thread: u32) -> Option<u32> {
@@ -28,6 +33,7 @@ impl<F: Operations> Session<F> {
     pub(crate) async fn sync(self: &Rc<Self>, call: &mut Call) -> Outcome {
         let handle = call.request.take()?;
         self.check_handle(handle).await?;
+        self.try_to_acquit_predecessor().await;
         let is_of_a_file = call.request.header.opcode == opcode::FSYNC;
         if is_of_a_file {
             Box::pin(self.filesystem.gather_stores(call.inode)).await?;
@@ -88,6 +94,7 @@ impl<F: Operations> Session<F> {
 
     /// For a truncate to nothing, as by a job that is run again. What was lost before would be gone anyway.
     pub(crate) fn note_emptied(self: &Rc<Self>, inode: InodeId) {
+        self.cache.at_risk.tell_publisher(inode);
         let known = self.handles.borrow_mut().pass_over_earlier_losses(inode);
         if let Some(known) = known {
             let session = Rc::clone(self);
@@ -107,10 +114,48 @@ impl<F: Operations> Session<F> {
     }
 
     pub(crate) async fn commit_everything(&self) -> Outcome<Result<(), Error>> {
+        self.try_to_acquit_predecessor().await;
         self.settle_all_stores().await?;
         let synced = self.filesystem.sync_all().await;
         self.collect_losses();
         Ok(synced)
+    }
+
+    /// For a rename or a link, which fail for a file that has lost a write.
+    pub(crate) async fn publish(&self, call: &mut Call, trail: Option<Trail>) -> Outcome {
+        if self.cache.at_risk.owes_anybody() {
+            self.try_to_acquit_predecessor().await;
+            self.collect_losses();
+        }
+        match call.request.header.opcode {
+            opcode::LINK => Box::pin(self.link(call)).await,
+            _ => self.rename(call, trail).await,
+        }
+    }
+
+    /// Whatever the last mount here had listed counts as lost. But if that was only detached, its node
+    /// can be made to save it all.
+    async fn try_to_acquit_predecessor(&self) {
+        let hopeful = self.handles.borrow().exposure.hopeful_predecessor();
+        let Some((node, inodes)) = hopeful else { return };
+        let is_saved = async |inode| {
+            self.filesystem.gather_stores(inode).await?;
+            self.filesystem.sync(inode).await?;
+            self.filesystem.count_losses(inode).await.map(|it| it.told == it.counts)
+        };
+        let trial = async {
+            for some in inodes.chunks(SAVED_AT_ONCE) {
+                for outcome in join_all(some.iter().copied().map(&is_saved)).await {
+                    if outcome != Err(Error::Stale) && !outcome? {
+                        return Ok(false);
+                    }
+                }
+            }
+            Outcome::Ok(in_time(self.filesystem.is_answered_by(node)).await?)
+        };
+        if let Ok(has_lived) = Box::pin(trial).await {
+            self.handles.borrow_mut().exposure.judge_predecessor(has_lived);
+        }
     }
 
     async fn make_all_durable(&self, call: &mut Call) -> Outcome {
@@ -142,10 +187,13 @@ impl<F: Operations> Session<F> {
             return;
         }
         let (session, thread) = (Rc::clone(self), call.thread());
+        let publisher = (call.request.header.opcode == opcode::WRITE).then_some(PUBLISHER);
         call.before_reply = Some(Box::new(move || {
             for inode in changed.into_iter().flatten().map(|node| session.cache.inode_of(node)) {
                 if !session.filesystem.is_durable(inode) {
-                    session.cache.at_risk.add_author(inode, thread).or(Err(Errno::EIO))?;
+                    for author in [thread].into_iter().chain(publisher) {
+                        session.cache.at_risk.add_author(inode, author).or(Err(Errno::EIO))?;
+                    }
                 }
             }
             Ok(())
