@@ -16,11 +16,11 @@ After a signal the lock was tried once, for a second.
 
 ## The fix
 
-That second now applies only to a caller that the master had told to wait, or that has been killed. For any other the try lasts until the call's deadline, and gives `EINTR` only if the lock is taken.
+That second now applies only to a caller that the master had told to wait, or that has been killed. For any other the try lasts until the call's deadline.
 
 ## The cost
 
-The signal's handler is put off for as long as the master is silent, up to 25 s, as it is in any other call. The call then gives `ENOLCK`.
+The signal's handler is put off for as long as the master is silent, up to 25 s, as it is in any other call. The call then gives `EINTR`. At first it gave `ENOLCK`, which [broke long waits](signal-at-grant-gives-enolck.md).
 
 ## The test
 

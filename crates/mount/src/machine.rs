@@ -25,6 +25,7 @@ use futures::stream::LocalBoxStream;
 use glockworks_fs::access::Protection;
 use glockworks_fs::interface::InodeId;
 use nix::errno::Errno;
+use rustc_hash::FxHashSet;
 use tokio::sync::oneshot;
 
 use crate::fuse::abi::Stat;
@@ -191,9 +192,9 @@ pub trait Worker {
     /// Empty if it cannot be had.
     fn family_tree(&self) -> Blocking<'_, Tree>;
 
-    /// False only if the lock's taker is seen not to have its description. Any program can block this.
-    fn may_taker_hold(&self, _lock: Stake) -> Blocking<'_, bool> {
-        Box::pin(async { true })
+    /// Those whose descriptions their taker is seen not to have. Any program can block this.
+    fn locks_let_go(&self, _taker: u32, _locks: Vec<Stake>) -> Blocking<'_, FxHashSet<Stake>> {
+        Box::pin(async { FxHashSet::default() })
     }
 
     /// Kills the programs that have lost one of these.

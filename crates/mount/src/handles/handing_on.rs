@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use glockworks_fs::interface::Operations;
 use glockworks_runtime::sleep;
+use rustc_hash::FxHashMap;
 
 use super::OpenFiles;
 use crate::linux::blocking::Lane;
@@ -34,32 +35,52 @@ impl<F: Operations> OpenFiles<F> {
         };
         let Some(taker) = taker else { return };
         let now = ticks(self.cache.machine.uptime());
-        if self.takers_closes.borrow_mut().insert((handle, taker), now).is_none() {
-            self.parked.spawn(Rc::clone(self).watch_taker(handle, taker));
+        let mut closes = self.takers_closes.borrow_mut();
+        let is_watched = closes.contains_key(&taker);
+        closes.entry(taker).or_default().insert(handle, now);
+        drop(closes);
+        if !is_watched {
+            self.parked.spawn(Rc::clone(self).watch_taker(taker));
         }
     }
 
-    /// Looks again for as long as it closes more.
-    async fn watch_taker(self: Rc<Self>, handle: u64, taker: u32) {
-        let (last_close, device) =
-            (|| self.takers_closes.borrow()[&(handle, taker)], self.cache.device.get());
-        loop {
-            let closed_at = last_close();
+    /// A look reads all of the taker's descriptors, so one serves all that it has closed since the last.
+    async fn watch_taker(self: Rc<Self>, taker: u32) {
+        let device = self.cache.device.get();
+        while let Some(closes) = self.take_closes(taker) {
             sleep(TIME_FOR_A_RELEASE).await;
-            let locks = self.handles.borrow().locks_with_takers(handle);
-            for (locker, stake) in locks.into_iter().filter(|(_, it)| it.taker == taker) {
-                let look = self.cache.machine.start_in(Lane::Search, async move |worker| {
-                    worker.may_taker_hold(Stake { device, ..stake }).await
-                });
-                if !look.await && last_close() == closed_at && self.is_healthy() {
+            let mut locks = Vec::new();
+            for (handle, closed_at) in closes {
+                let taken = self.handles.borrow().locks_with_takers(handle);
+                let own = taken.into_iter().filter(|(_, it)| it.taker == taker);
+                locks.extend(own.map(|(locker, stake)| (handle, closed_at, locker, stake)));
+            }
+            if locks.is_empty() {
+                continue;
+            }
+            let stakes = Vec::from_iter(locks.iter().map(|&(.., stake)| Stake { device, ..stake }));
+            let look = self.cache.machine.start_in(Lane::Search, async move |worker| {
+                worker.locks_let_go(taker, stakes).await
+            });
+            let let_go = look.await;
+            for (handle, closed_at, locker, stake) in locks {
+                let has_closed_again = self.takers_closes.borrow()[&taker].contains_key(&handle);
+                if let_go.contains(&Stake { device, ..stake })
+                    && !has_closed_again
+                    && self.is_healthy()
+                {
                     self.handles.borrow_mut().locked.note_letting_go(locker, stake, closed_at);
                 }
             }
-            if last_close() == closed_at {
-                self.takers_closes.borrow_mut().remove(&(handle, taker));
-                return;
-            }
         }
+    }
+
+    /// With none left, the taker is no longer watched.
+    fn take_closes(&self, taker: u32) -> Option<FxHashMap<u64, u64>> {
+        let mut all = self.takers_closes.borrow_mut();
+        let closes = all.remove(&taker).filter(|it| !it.is_empty())?;
+        all.insert(taker, FxHashMap::default());
+        Some(closes)
     }
 
     /// Otherwise a close may not have come to us.

@@ -26,7 +26,7 @@ use super::lockers::Locker;
 use super::table::Taker;
 use crate::admission::deadlines::in_time;
 use crate::barriers::own_calls::Purpose;
-use crate::callers::call::{Call, Failure, Outcome};
+use crate::callers::call::{Call, Outcome};
 use crate::callers::intents::LockIntent;
 use crate::fuse::abi::{self, FileLock, LockIn, opcode};
 use crate::linux::killer::has_been_killed;
@@ -308,14 +308,12 @@ impl<F: Operations> OpenFiles<F> {
         };
         let once = Box::pin(self.obtain(call, request, false));
         let status = || self.cache.machine.glance(call.thread(), "status");
-        if has_waited || status().is_ok_and(|it| has_been_killed(&it)) {
-            let granted = timeout(SIGNAL_PATIENCE, once).await.ok().and_then(Result::ok);
-            return granted.ok_or(Errno::EINTR.into());
-        }
-        match in_time(once).await.or(Err(Errno::ENOLCK))? {
-            Err(Failure::Errno(Errno::EAGAIN)) => Err(Errno::EINTR.into()),
-            outcome => outcome,
-        }
+        let granted = match has_waited || status().is_ok_and(|it| has_been_killed(&it)) {
+            true => timeout(SIGNAL_PATIENCE, once).await.ok(),
+            // A wait that has just been granted is in no queue either, and may be past its deadline.
+            false => in_time(once).await.ok(),
+        };
+        granted.and_then(Result::ok).ok_or(Errno::EINTR.into())
     }
 
     async fn obtain(

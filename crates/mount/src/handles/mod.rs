@@ -41,8 +41,8 @@ pub struct OpenFiles<F> {
     lock_waiters: RefCell<FxHashMap<u64, oneshot::Sender<()>>>,
     lock_calls: Cell<usize>,
     killing_mappers: Mutex<()>,
-    /// By handle and taker, while that is being looked at: when it last closed a descriptor.
-    takers_closes: RefCell<FxHashMap<(u64, u32), u64>>,
+    /// By taker, while it is watched, and by handle: its last close since the latest look began.
+    takers_closes: RefCell<FxHashMap<u32, FxHashMap<u64, u64>>>,
 }
 
 rests_on!(OpenFiles<F>, serving: Rc<Serving<F>>);

@@ -16,6 +16,7 @@ use nix::errno::Errno;
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use nix::sys::sendfile::sendfile;
 use nix::time::ClockId;
+use rustc_hash::FxHashSet;
 use rustix::fs::{
     AtFlags, RenameFlags, StatxFlags, Timespec, Timestamps, UTIME_NOW, UTIME_OMIT, makedev,
     renameat_with, statx, utimensat,
@@ -205,8 +206,8 @@ impl Worker for Linux {
         Box::pin(async { Tree::at_present().unwrap_or_default() })
     }
 
-    fn may_taker_hold(&self, lock: Stake) -> Blocking<'_, bool> {
-        Box::pin(async move { killer::may_taker_hold(lock) })
+    fn locks_let_go(&self, taker: u32, locks: Vec<Stake>) -> Blocking<'_, FxHashSet<Stake>> {
+        Box::pin(async move { killer::locks_let_go(taker, locks) })
     }
 
     fn kill_losers(&self, stakes: Vec<Stake>, earlier: Tree) -> Blocking<'_, Barred> {

@@ -36,7 +36,7 @@ impl Kind {
 }
 
 /// Other processes, which may be of another release, read these as they lie in memory. All zeros is none.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, TryFromBytes, IntoBytes, Immutable)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, TryFromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub struct Stake {
     pub device: u64,

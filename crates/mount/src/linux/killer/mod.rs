@@ -8,7 +8,7 @@
 mod families;
 mod looks;
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -161,12 +161,17 @@ fn is_dying(process: u32) -> bool {
     procfs::threads_of(process).into_iter().any(|thread| fate_of(thread) == Ok(Fate::Dying))
 }
 
-/// False only if the lock's taker is running, and is seen not to have its description.
-pub fn may_taker_hold(lock: Stake) -> bool {
-    let (losses, is_clear) = (Losses::new(vec![lock]), Cell::new(true));
-    let Ok(Some((taker, threads))) = losses.suspect(lock.taker) else { return true };
-    let note = |_, verdict| is_clear.update(|so_far| so_far && verdict == Verdict::Clear);
-    losses.examine(&taker, &threads, note).is_err() || !is_clear.get()
+/// Those of its `locks` whose descriptions the taker is seen not to have. None unless it is running.
+pub fn locks_let_go(taker: u32, locks: Vec<Stake>) -> FxHashSet<Stake> {
+    let clear = RefCell::new(FxHashSet::from_iter(locks.iter().copied()));
+    let losses = Losses::new(locks);
+    let Ok(Some((taker, threads))) = losses.suspect(taker) else { return FxHashSet::default() };
+    let note = |lock, verdict| {
+        if verdict != Verdict::Clear {
+            clear.borrow_mut().remove(&lock);
+        }
+    };
+    losses.examine(&taker, &threads, note).map(|()| clear.take()).unwrap_or_default()
 }
 
 /// A process that is not judged within [`LONGEST_SEARCH`] still will be. `daemon` is the node's.
