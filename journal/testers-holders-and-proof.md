@@ -23,7 +23,7 @@ A model that had not written the code tested c99eac45 for about 20 minutes, on f
 | A mix with 0.5.0 | A new node under old masters through 6 faults, and an old node among new masters through 4. The new node's holders outlived their locks only in a pause and a cut, as documented for level 14 |
 | Outages of 30 s | 26 kinds of unlock, close and conversion, in 3 outages. Each left the right locks, and nobody was killed |
 | Conversions | 24,000 changes from a write lock to a read lock, each followed at once by another program's request or test |
-| A machine with its own boot and `/run` | 15 kinds of crash, stop, pause and cut. Where the locks moved, no last sentry stayed behind |
+| A machine with its own boot and `/run` | 16 kinds of crash, stop, pause and cut. Where the locks moved, no last sentry stayed behind |
 | Access lists | 314 removals beside six users on three nodes, with no false refusal, and no stand-in list shown to `getxattr` |
 | Shed directories | A walk of 20,000 directories on a node with 32 MiB, beside renames, mappings, `O_PATH` handles and watches |
 
