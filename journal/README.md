@@ -194,6 +194,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [The simulator: how it judges, and what it has run](simulator-runs.md)
 - [The soak runs](soak-runs.md)
 - [A tester of the gateways' clients](testers-clients.md): NFS and SMB with Linux's own clients: the finds, which settings cure them, and the leads
+- [A tester of the fixes for holders and proof, for 0.6.0](testers-holders-and-proof.md): kills for lost locks, the last sentry, access lists and shed directories, and the leads that are left
 - [A tester of the operator's tools, for 0.6.0](testers-operator.md): backups, repairs, etcd and the upgrade from 0.5.0, and the leads that are left
 - [A tester of the core's promises](testers-promises.md): what was covered in 0.6.0, and the leads that are left
 - [Independent testers](testers.md): what they found, and the leads that are left
@@ -281,6 +282,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A node stops if its supervisor dies while it has no lease](bugs/busy-supervisor-is-not-replaced.md)
 - [A saturated farm of 96 nodes went on giving `EIO` after a fault had ended](bugs/crowded-farm-stays-jammed.md)
 - [Calls give `EIO`](bugs/dead-master-stays-without-etcd.md)
+- [A daemon that crashes after `umount -l` keeps its locks](bugs/detached-crash-keeps-locks.md)
 - [A member of etcd that rejoins two emptied ones can diverge](bugs/etcd-member-diverges.md)
 - [A node can stand still, and be fenced](bugs/event-loop-waits-for-starved-program.md)
 - [Calls have taken up to 35 s while some node could not be fenced](bugs/excused-waits-over-30-s.md)
@@ -620,6 +622,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [One user's idle lost lock stalled another user's server](bugs/lost-lock-stalls-busy-server.md)
 - [One user's lock on an inherited descriptor stopped all users' jobs](bugs/lost-lock-stops-launchers-jobs.md)
 - [A lock's new holder was taken for the old one](bugs/lost-lock-stops-new-holder.md)
+- [A program with thousands of locks stalled its node](bugs/many-locks-stall-their-node.md)
 - [Somebody with a range of user numbers could deny everybody record locks](bugs/many-user-numbers-deny-locks.md)
 - [On a full volume a mapped hole cannot be read](bugs/mapped-hole-cannot-be-read.md)
 - [A mapped dynamic loader gave writers `ETXTBSY`](bugs/mapped-loader-gives-etxtbsy.md)
@@ -776,6 +779,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Whoever can read or flood the sentry's datagrams can hasten or delay a fencing](bugs/sentry-secret-in-clear.md)
 - [A node that must shed very many locks after a master's death is fenced](bugs/shedding-after-a-masters-death-fences-node.md)
 - [A call outlasted 30 s in a long queue of short waits](bugs/short-waits-make-long-queue.md)
+- [A signal at the end of a long wait for a lock gave `ENOLCK`](bugs/signal-at-grant-gives-enolck.md)
 - [A free lock gives `EINTR` while its master is silent](bugs/silent-master-gives-eintr.md)
 - [A slow data connection, a slow path and a slightly slow master were all kept](bugs/slow-data-connection-is-kept.md)
 - [On a slow disk, what a dead node deleted is not freed](bugs/slow-discards-keep-a-left-nodes-space.md)

@@ -26,7 +26,7 @@ use super::lockers::Locker;
 use super::table::Taker;
 use crate::admission::deadlines::in_time;
 use crate::barriers::own_calls::Purpose;
-use crate::callers::call::{Call, Outcome};
+use crate::callers::call::{Call, Failure, Outcome};
 use crate::callers::intents::LockIntent;
 use crate::fuse::abi::{self, FileLock, LockIn, opcode};
 use crate::linux::killer::has_been_killed;
