@@ -7,7 +7,6 @@ use std::cell::{Cell, OnceCell};
 use std::fs::File;
 use std::io;
 use std::os::fd::OwnedFd;
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::Duration;
 
@@ -126,11 +125,7 @@ impl Leftovers {
             return false;
         }
         let Some((connection, own)) = self.switch.get() else { return false };
-        // The number may be another mount's by now.
-        let is_mounted = match abort_switch::open(*connection).and_then(|it| it.metadata()) {
-            Ok(found) => own.metadata().is_ok_and(|own| own.ino() == found.ino()),
-            Err(error) => error.kind() != io::ErrorKind::NotFound,
-        };
+        let is_mounted = !abort_switch::has_gone(*connection, own);
         if !is_mounted {
             self.proof.note_empty();
         }

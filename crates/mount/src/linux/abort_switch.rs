@@ -3,6 +3,7 @@
 
 use std::fs::File;
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -34,6 +35,11 @@ impl AbortSwitch {
         Self { file, mount_point: mount_point.into(), connection, bell }
     }
 
+    /// Whether the kernel has let go of the mount, and so of all its pages.
+    pub fn has_gone(&self) -> bool {
+        self.file.as_ref().is_some_and(|own| has_gone(self.connection, own))
+    }
+
     /// Ends every call on the mount with `ENOTCONN`, now and later, but leaves it in place.
     pub fn abort(self, device: &Device) -> io::Result<()> {
         // Afterwards, so that no `syncfs` finds the bell gone before the alarm has sounded.
@@ -51,6 +57,14 @@ pub fn open(connection: u64) -> io::Result<File> {
     let path = path_of(connection);
     let name = path.strip_prefix("/").expect("it begins at the root");
     Ok(openat(controls, name, flags | OFlag::O_CLOEXEC, Mode::empty())?.into())
+}
+
+/// The kernel takes a switch away with the last use of its mount. Its number may then be another's.
+pub fn has_gone(connection: u64, own: &File) -> bool {
+    match open(connection).and_then(|it| it.metadata()) {
+        Ok(found) => own.metadata().is_ok_and(|own| own.ino() != found.ino()),
+        Err(error) => error.kind() == io::ErrorKind::NotFound,
+    }
 }
 
 /// What `/proc` shows for an open switch.

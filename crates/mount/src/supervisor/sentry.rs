@@ -15,11 +15,14 @@ use super::cover::Cover;
 use super::undertaker::{Life, life_of};
 use super::{Proof, Word, last_sentry};
 use crate::fuse::device::Device;
+use crate::linux::abort_switch::AbortSwitch;
 use crate::linux::machine::Linux;
 use crate::machine::Machine;
 
 /// A node is usually being fenced within a tenth of this after its death.
 const LINGERING: Duration = Duration::from_millis(750);
+/// The kernel takes the switch away just after it has ended the connection.
+const UNMOUNTING: Duration = Duration::from_secs(2);
 const LOOK_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The supervisor and the undertaker both do this, since either may be the last. It takes a thread
@@ -70,15 +73,39 @@ pub fn prepare_farewell(
     }
 }
 
+/// Call after [`prepare_farewell`]. A detached mount ends with its last user, who may just have been
+/// killed. That leaves no connection to purge through, but unlike an abort it leaves no pages either.
+pub async fn prepare_farewell_if_unmounted(
+    (switch, device): (&AbortSwitch, &Device),
+    board: &Board,
+    socket: &OwnedFd,
+    daemon: u32,
+) {
+    let end = now() + UNMOUNTING;
+    if !is_far(socket) || device.is_connected() || life_of(daemon) == Life::Running {
+        return;
+    }
+    while !board.is_farewell(Farewell::Ready) && now() < end {
+        match switch.has_gone() {
+            true => board.advance_farewell(Farewell::Ready),
+            false => sleep(LOOK_INTERVAL).await,
+        }
+    }
+}
+
+/// Whether the farm may have other machines.
+fn is_far(socket: &OwnedFd) -> bool {
+    let address = socket.try_clone().and_then(|it| UdpSocket::from(it).local_addr());
+    address.is_ok_and(|it| !it.ip().is_loopback())
+}
+
 /// Keeps a sentry for a farewell that is ready. On a farm of one machine that only saves time, since the
 /// fencer can read the proof. On any other it is the proof, and may not be asked for until much later.
 pub async fn linger(board: &Board, sentry: Option<Sentry>, socket: &OwnedFd, proof: &Proof) {
     if !board.is_farewell(Farewell::Ready) {
         return;
     }
-    let address = socket.try_clone().and_then(|it| UdpSocket::from(it).local_addr());
-    let is_far = address.is_ok_and(|it| !it.ip().is_loopback());
-    if let Some(sentry) = sentry.filter(|_| is_far && proof.get(Word::Guarded).is_some()) {
+    if let Some(sentry) = sentry.filter(|_| is_far(socket) && proof.get(Word::Guarded).is_some()) {
         match last_sentry::start(sentry, socket, proof) {
             Ok(()) => return,
             Err(error) => tracing::error!(%error, "cannot leave a sentry behind"),

@@ -107,6 +107,13 @@ pub fn run(socket: UnixStream) -> io::Result<()> {
             proof.note_purge(&device);
         }
         sentry::prepare_farewell(&*machine, &device, &board, &cover, charge.processes[0]);
+        sentry::prepare_farewell_if_unmounted(
+            (&switch, &device),
+            &board,
+            &post,
+            charge.processes[0],
+        )
+        .await;
         board.forsake();
         starvation::end_loans(&loans);
         switch.abort(&device)?;
