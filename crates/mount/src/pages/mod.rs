@@ -12,6 +12,7 @@ mod fallocate;
 pub(crate) mod file_data;
 mod late_stores;
 mod merging;
+mod positions;
 mod punches;
 mod recalls;
 mod requests;
