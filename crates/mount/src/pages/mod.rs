@@ -12,7 +12,6 @@ mod fallocate;
 pub(crate) mod file_data;
 mod late_stores;
 mod merging;
-mod positions;
 mod punches;
 mod recalls;
 mod requests;
