@@ -183,7 +183,10 @@ pub(crate) fn write_segment(
     } else {
         if offset < size {
             require_new_version(change, inode)?;
-            change.claim_backing_to_overwrite((size - offset).min(data.len() as u64))?;
+            // A mapping's stores have been accepted already, so their commit waits for room instead.
+            if segment.may_grow {
+                change.claim_backing_to_overwrite((size - offset).min(data.len() as u64))?;
+            }
         }
         write_blocks(change, inode, offset, &data, size)?;
     }

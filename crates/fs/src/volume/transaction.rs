@@ -215,7 +215,7 @@ impl<'a> Transaction<'a> {
         self.require_backing()
     }
 
-    /// Call for bytes that replace others.
+    /// Call for bytes that replace others, and whose writer can still be refused.
     pub(crate) fn claim_backing_to_overwrite(&mut self, bytes: u64) -> Step<()> {
         if !self.space.backing.charges_overwrites() {
             return Ok(());
