@@ -179,6 +179,8 @@ pub(crate) struct Hosts {
     pub(crate) claims: Claims,
     pub(crate) refusals: Refusals,
     pub(crate) loans: Loans,
+    /// Shared with each entry in a record of losses that may have taken a block of the reserve.
+    shares_of_reserve: Rc<()>,
     host_clocks: HostClocks,
 }
 
@@ -191,6 +193,7 @@ impl Hosts {
             claims: Default::default(),
             refusals: Default::default(),
             loans: Default::default(),
+            shares_of_reserve: Default::default(),
             host_clocks: Default::default(),
         })
     }
