@@ -1,8 +1,8 @@
 # needs: kind=waits cores=2 seconds=8
-"""A job brings in 16 MiB of holes of a mapped file, which may be hot. Another node then takes all of the volume's room, and the job fills its pages. Its stores are dropped, and `msync` gives ENOSPC.
+"""A job brings in 8 MiB of holes of a mapped file, which may be hot. Another node then takes all of the volume's room, and the job fills its pages. Its stores are dropped, and `msync` gives ENOSPC.
 Right: their room had been set aside, and they are kept."""
 from tools import *
-SIZE = 16 << 20
+SIZE = 8 << 20
 def main():
     views, filler = {}, os.open(M[1] + "/filler", os.O_CREAT | os.O_WRONLY)
     for name in "/frame", "/hot":

@@ -39,6 +39,10 @@ pub(super) const MOST_RUNS: usize = 1024;
 /// A node calls its loans in beyond this, or beyond this share of a small volume.
 const MOST_LENT_BYTES: u64 = 16 << 30;
 const LARGEST_SHARE: u64 = 16;
+/// So it does beyond its part of a quarter of the free room, since writers need that. But with less
+/// than this, its mappers would take each other's pages away.
+const LEAST_ALLOWANCE_BYTES: u64 = 16 << 20;
+const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
 /// A master that is silent for so long is not just being replaced.
 const OUTAGE: Duration = Duration::from_secs(3);
 const OUTAGE_POLL: Duration = Duration::from_millis(100);
@@ -49,6 +53,7 @@ pub(crate) struct Loans {
     pages: Cell<u64>,
     /// Each demote that is giving blocks back has a share in it.
     repayments: Rc<()>,
+    is_under_review: Cell<bool>,
 }
 
 impl Loans {
@@ -76,6 +81,10 @@ impl Loans {
 
     pub(crate) fn has_any_of(&self, inode: InodeId) -> bool {
         self.files.borrow().contains_key(&inode)
+    }
+
+    fn bytes(&self) -> u64 {
+        self.pages.get() * PAGE_BYTES
     }
 
     pub(crate) fn may_bring_room(&self) -> bool {
@@ -117,12 +126,35 @@ impl Hosts {
             let lent = answer!(Lent, self.perform(state, Work::Lend(pages)).await?);
             lent.into_iter().for_each(|run| self.loans.add(state.id, run));
         }
-        let share = self.storage.latest_geometry().volume_bytes() / LARGEST_SHARE;
-        if self.loans.pages.get() * PAGE_BYTES > MOST_LENT_BYTES.min(share) {
-            drop(self.call_in_loans());
+        self.keep_within_allowance().await;
+        if self.loans.bytes() > LEAST_ALLOWANCE_BYTES && !self.loans.is_under_review.replace(true) {
+            self.tasks.spawn(Rc::clone(self).review_loans());
         }
         self.confirm_lease().await;
         Ok(())
+    }
+
+    async fn keep_within_allowance(self: &Rc<Self>) {
+        let mut allowance =
+            MOST_LENT_BYTES.min(self.storage.latest_geometry().volume_bytes() / LARGEST_SHARE);
+        if self.loans.bytes() > LEAST_ALLOWANCE_BYTES
+            && let Ok(usage) = self.usage_given(&Counts::new(), |_| Ok((0, 0))).await
+        {
+            let part = usage.free_bytes / (4 * self.member.view().members.len().max(1) as u64);
+            allowance = allowance.min(part.max(LEAST_ALLOWANCE_BYTES));
+        }
+        if self.loans.bytes() > allowance {
+            drop(self.call_in_loans());
+        }
+    }
+
+    /// Others may fill the volume while this node's mappers are idle.
+    async fn review_loans(self: Rc<Self>) {
+        while self.loans.bytes() > LEAST_ALLOWANCE_BYTES {
+            sleep(REVIEW_INTERVAL).await;
+            self.keep_within_allowance().await;
+        }
+        self.loans.is_under_review.set(false);
     }
 
     /// Gives up the lock of each file that has loans. It starts when this is called.
