@@ -369,6 +369,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A lock gives `ENOLCK` if its `struct flock` is in secret memory](bugs/secret-range-gives-enolck.md)
 - [A 32-bit program's `mkdir` gives `ESTALE`](bugs/short-pointers-mkdir-gives-estale.md)
 - [A slot that rots while its node has it](bugs/slot-rots-under-its-node.md)
+- [Small loans still take room from writers](bugs/small-loans-refuse-write.md)
 - [An exclusive lock by SMB cannot be made shared](bugs/smb-downgrade-stays-exclusive.md)
 - [Symbolic links cannot be used by SMB](bugs/smb-links-are-refused.md)
 - [A name in another case is not found by SMB](bugs/smb-other-case-is-refused.md)
@@ -704,6 +705,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Silent nodes kept dead masters in office](bugs/rack-loss-stops-farm.md)
 - [A read after a punch gave the old bytes](bugs/read-ahead-outlives-punch.md)
 - [A read gave `EIO` beside a `chown` that had waited out a lapse](bugs/read-behind-chown-gives-eio.md)
+- [Readers of holes took the room that writers needed](bugs/read-holes-fill-volume.md)
 - [`snapshot create` fails if its command makes a read-only copy](bugs/read-only-snapshot-is-refused.md)
 - [A passing failure of reads left a node giving `ENOSPC`](bugs/read-outage-leaves-enospc.md)
 - [A passing failure of reads made a healthy node call the right disk old](bugs/read-outage-makes-disk-look-old.md)

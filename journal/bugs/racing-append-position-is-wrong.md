@@ -27,11 +27,23 @@ Two kernels with the same size each start an append there, and only one of the a
 Refusing each append that loses such a race would leave no wrong position, but most appends to a busy log would fail.
 For a call through an `io_uring` without `O_DIRECT`, a reply of no bytes [does not restart it either](racing-ring-write-is-in-doubt.md#what-was-tried).
 
-So no fix is possible, and none is left to try. A second reader checked `fuse_direct_write_iter`, `generic_write_checks`, `fuse_direct_io` and `fuse_file_llseek` against the source, and agrees.
+So no reply can cure it. A second reader checked `fuse_direct_write_iter`, `generic_write_checks`, `fuse_direct_io` and `fuse_file_llseek` against the source, and agrees.
+
+**Stopping the caller** was built in ba2d85fe, and taken out again. The daemon detained each thread whose append had raced, and moved a copy of its descriptor before it let go.
+Both scripts then passed, in one run. These figures are from a crowded machine, and a build that is not fit for timing:
+
+| | Without | With |
+|---|---|---|
+| Appends a second to one log, from four nodes | 5,151 and 5,562 | 2,041 and 1,988 |
+| Pauses of the daemon that left the appender stopped | 0 of 40 | 6 of 40 |
+| That appender, 45 s into a pause | Its calls return | Still stopped |
+
+The supervisor cannot let go of another process's tracee, so a frozen daemon hung ordinary loggers for good. That is worse than this bug.
+It is left to try a tracer in a process of its own, which lets go after a time.
 
 ## The verdict
 
-The kernel sets the position before it sends any request, and a write's reply has only a length, in Linux 7.3 too. By reading, GFS2 also picks the offset after it has dropped its lock.
+Within FUSE there is no cure. The kernel sets the position before it sends any request, and a write's reply has only a length, in Linux 7.3 too. By reading, GFS2 also picks the offset after it has dropped its lock.
 
 ## The test
 

@@ -24,9 +24,14 @@ P53: reads go on when the store's own disk fills. `docs/backup.md`: "If it fills
 
 `write_segment` (`crates/fs/src/volume/contents.rs`) charges an overwrite only if `segment.may_grow`, which a page that is written back lacks. So nothing bounds what stores take. They use up the part of the reserve that long writes may have, and the node's commit then waits with the file's lock held.
 
-## A cure to try
+## What was tried
 
-Charge written-back pages too, and refuse them as a store into a hole is refused (P273), so that the next `msync` gives `ENOSPC`. That drops unsynced stores, which waiting does not.
+db415d35 charged written-back pages too, and refused them as P273 says. In one run the `msync` gave `ENOSPC` after 1.7 s, and the other node's reads took no time.
+
+It was taken out again, because it turns this hang into lost data. Stores that now wait, and land once a snapshot is deleted, would be dropped with no `SIGBUS`, so a job that does not sync would end with 0.
+On Ceph P223 promises that they wait, though `ceph-stores-pass-full-ratio` still passed in one run.
+
+Failing the fault instead would fail readers too, since [a fault does not say whether it is a store](spent-reserve-fails-holes.md), and P53 promises that reads go on. That was not built.
 
 ## The test
 
