@@ -22,4 +22,4 @@ Still open: [smaller loans](small-loans-refuse-write.md).
 
 ## The test
 
-[`read-holes-fill-volume`](../../tests/bugs/wrong/read-holes-fill-volume.py).
+[`loans-leave-room`](../../tests/bugs/wrong/loans-leave-room.py). The tester's own script passed in 3 runs of 3. But it needs all but 16 MiB of what the smaller loans leave, and at once, so it is a race of that bug.
