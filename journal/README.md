@@ -358,7 +358,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A punch is said to have wiped stores that nobody made](bugs/punch-raises-false-alarm.md)
 - [`msync` has given `EIO` in races with no fault](bugs/races-fail-msync.md)
 - [After a rack is lost, calls on the survivors can fail](bugs/rack-loss-fails-calls.md)
-- [Reading holes takes the room that a writer needs](bugs/read-holes-fill-volume.md)
 - [An `exec` gives `ETXTBSY`](bugs/refused-writer-refuses-exec.md)
 - [A call in a removed directory can give another error than `ENOENT`](bugs/removed-directory-wrong-error.md)
 - [A removed inode behind `O_PATH` or a working directory gives `ESTALE`](bugs/removed-inode-gives-estale.md)
