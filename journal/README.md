@@ -195,6 +195,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [The soak runs](soak-runs.md)
 - [A tester of the gateways' clients](testers-clients.md): NFS and SMB with Linux's own clients: the finds, which settings cure them, and the leads
 - [A tester of the operator's tools, for 0.6.0](testers-operator.md): backups, repairs, etcd and the upgrade from 0.5.0, and the leads that are left
+- [A tester of the fixes for mappings](testers-pages.md): the record of losses and the loans to holes: what broke, what held, and the leads
 - [A tester of the core's promises](testers-promises.md): what was covered in 0.6.0, and the leads that are left
 - [Independent testers](testers.md): what they found, and the leads that are left
 - [Two gaps in the audit: syncs of names, and slow runs](two-gaps-in-the-audit.md)
@@ -338,6 +339,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A write through an `io_uring` at 2^62 gives `EFBIG`](bugs/far-ring-write-gives-efbig.md)
 - [A full `/run` fails changes and locks](bugs/full-run-refuses-changes.md)
 - [A write gives `ENOSPC` though it has room](bugs/full-store-refuses-allocated-space.md)
+- [On a full volume, a small shared file cannot be read](bugs/full-volume-fails-small-read.md)
 - [Filling the volume gave other nodes `EIO` and `SIGBUS`](bugs/full-volume-gives-eio.md)
 - [NFS-Ganesha keeps a file open for a second too long](bugs/ganesha-closes-a-second-late.md)
 - [After a crash, `fsync` fails for a hot file whose store another node has just synced](bugs/hot-file-fails-fsync.md)
