@@ -24,6 +24,7 @@ use crate::metadata::changes::Place;
 impl<F: Operations> Names<F> {
     pub(crate) async fn unlink(&self, call: &mut Call, trail: Option<Trail>) -> Outcome {
         let place = (call.inode, &call.request.take_name()?);
+        self.check_sambas_unlink(call, place).await?;
         let believed = self.beliefs(call, trail.as_ref(), place);
         let _falling = self.walks.recounts.expect_fall(&believed);
         self.note_locked(&believed);
@@ -76,6 +77,20 @@ impl<F: Operations> Names<F> {
                 .start_over(call.thread(), Race::Change(vec![(to.0, to.1.clone())]))
                 .into());
         }
+        if self.cache.at_risk.owes_anybody() {
+            let moving = [from].into_iter().chain((mode == RenameMode::Exchange).then_some(to));
+            for (directory, name) in moving {
+                // Any other failure is the rename's to report.
+                match Box::pin(self.filesystem.resolve(directory, name)).await {
+                    Ok(Some(inode)) => self.refuse_if_incomplete(inode)?,
+                    Err(error @ (Error::Unavailable(_) | Error::Fenced)) => {
+                        return Err(error.into());
+                    }
+                    Ok(None) | Err(_) => {}
+                }
+            }
+        }
+        let meant = self.mode_of_sambas_rename(call, to, mode).await?;
         let sources = self.beliefs(call, trail.as_ref(), from);
         let targets = match mode {
             // With this flag the kernel asks only if it has found nothing there.
@@ -105,7 +120,7 @@ impl<F: Operations> Names<F> {
         }
         let rename = async |caller: &_| {
             let (from, to) = ((from.0, &**from.1), (to.0, &**to.1));
-            self.filesystem.rename(caller, from, to, mode, expected.clone()?).await
+            self.filesystem.rename(caller, from, to, meant, expected.clone()?).await
         };
         let outcome = self.on_behalf_of(call, &[from.0, to.0], rename).await;
         let mut outcome = self.unless_unexpected(call, &[from, to], outcome)?;
@@ -171,6 +186,19 @@ impl<F: Operations> Names<F> {
             }
         }
         call.reply(&())
+    }
+
+    /// A job that has closed its file counts on a new name not to outlive what it wrote. On one
+    /// machine it would have died with that.
+    pub(super) fn refuse_if_incomplete(&self, file: InodeId) -> Outcome {
+        if self.cache.at_risk.tell_publisher(file) {
+            tracing::warn!(
+                inode = file.0,
+                "refused to name a file that may have lost a write; write it again"
+            );
+            return Err(Errno::EIO.into());
+        }
+        Ok(())
     }
 
     /// For a call that has made its change, and needs nothing kept any more.
