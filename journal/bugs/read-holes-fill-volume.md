@@ -1,27 +1,25 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**A write can give `ENOSPC` because programs have read holes** of files that are open with `O_RDWR` on their nodes. That takes up to 16 GiB for each node, or a sixteenth of a smaller volume. Close those files, or open them only for reading."
-races = ["read-holes-fill-volume"]
+status = "fixed"
 +++
 
-# Reading holes takes the room that a writer needs
+# Readers of holes took the room that writers needed
 
-## How it shows
+An independent tester of [the loans](../lending-blocks-to-holes.md) found it. It was never released.
 
-An independent tester of fixes found it in trying to break [the loans](../lending-blocks-to-holes.md), which cause it. It breaks P19 and P37, with no fault.
+## How it showed
 
-A volume of 1 GiB had 208 MiB free. On each of four nodes a program read 48 MiB of holes, through a read-only mapping of a handle for reading and writing. A fifth node's write of 128 MiB then gave `ENOSPC`.
-With handles for reading only, or with the build from before the loans, it succeeded. With 40 MiB free, one reader was enough to fail a write on its own node.
+A fifth of the volume was free. Programs on four nodes only read the holes of files that were open with `O_RDWR`, and a fifth node's write gave `ENOSPC`. That breaks P52.
 
 ## The cause
 
-Only a fault that finds no room calls loans in, and only its own node's. A write does not.
+Each node could lend a sixteenth of the volume, however little was free.
 
-## What is left to try
+## The fix
 
-Nothing has been tried. A node could call its loans in before it gives `ENOSPC`, and whenever the volume's counts show little room.
+A node with over 16 MiB of loans calls them in if they exceed its part of a quarter of the free room. It checks at each fault, and twice a second.
+
+Still open: [smaller loans](small-loans-refuse-write.md).
 
 ## The test
 
-[`read-holes-fill-volume`](../../tests/bugs/wrong/read-holes-fill-volume.py) is expected to fail. The loans end if a lock leaves for any other reason, so it is listed as a race.
+[`loans-leave-room`](../../tests/bugs/wrong/loans-leave-room.py). The tester's own script passed in 3 runs of 3. But it needs all but 16 MiB of what the smaller loans leave, and at once, so it is a race of that bug.
