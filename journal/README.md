@@ -283,7 +283,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A node stops if its supervisor dies while it has no lease](bugs/busy-supervisor-is-not-replaced.md)
 - [A saturated farm of 96 nodes went on giving `EIO` after a fault had ended](bugs/crowded-farm-stays-jammed.md)
 - [Calls give `EIO`](bugs/dead-master-stays-without-etcd.md)
-- [A daemon that crashes after `umount -l` keeps its locks](bugs/detached-crash-keeps-locks.md)
 - [A member of etcd that rejoins two emptied ones can diverge](bugs/etcd-member-diverges.md)
 - [A node can stand still, and be fenced](bugs/event-loop-waits-for-starved-program.md)
 - [Calls have taken up to 35 s while some node could not be fenced](bugs/excused-waits-over-30-s.md)
@@ -461,6 +460,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`FIONREAD` misses what other nodes have written since its own node died or was fenced](bugs/dead-mount-gives-old-fionread.md)
 - [A zeroing that ran out of time was left half done](bugs/deadline-leaves-punch-half-done.md)
 - [An open file description's lock gave `EDEADLK`](bugs/description-lock-gives-edeadlk.md)
+- [A daemon that crashes after `umount -l` keeps its locks](bugs/detached-crash-keeps-locks.md)
 - [A new mount's sync failed while the detached node was still at work](bugs/detached-node-fails-new-sync.md)
 - [A long append through an `io_uring` was torn if its file had `O_DIRECT`](bugs/direct-ring-append-is-torn.md)
 - [A node that walks many directories grows past its memory budget](bugs/directories-outgrow-memory-budget.md)

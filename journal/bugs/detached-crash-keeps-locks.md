@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**With no fence agent, a daemon that crashes after `umount -l` can keep its locks**, though nothing is left of its mount. Mount there again, or run `glockworks fence NODE --is-off`."
-races = ["detached-crash-keeps-locks"]
+status = "fixed"
 +++
 
 # A daemon that crashes after `umount -l` keeps its locks
@@ -23,6 +20,14 @@ A node that is stopped by `SIGTERM` while it is cut off also leaves no sentry, a
 By reading: the supervisor kills the job, which was the mount's last user, so the kernel ends the connection. `prepare_farewell` (crates/mount/src/supervisor/sentry.rs) gives no farewell without one,
 since it cannot tell this from an abort that leaves pages. `Leftovers::has_unreachable_cache` can, by whether the abort switch has gone.
 
+## The fix
+
+If the daemon is dead and the connection has ended, the supervisor or the undertaker watches the abort switch for up to 2 s. Once that has gone the kernel has no page of the mount, so the farewell is ready.
+
+## The cost
+
+After an abort that has left users, those processes stay for 2 s more. A node on a loopback address does not wait.
+
 ## The test
 
-[`detached-crash-keeps-locks`](../../tests/bugs/stuck/detached-crash-keeps-locks.py) is a race between the job's death and the farewell.
+[`detached-crash-keeps-locks`](../../tests/bugs/stuck/detached-crash-keeps-locks.py), unchanged.
