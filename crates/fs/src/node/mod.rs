@@ -215,7 +215,9 @@ impl Node {
                     fetched.add(place)?;
                     self.load(place).await.or_else(|error| self.space.do_without(place, error))?;
                 }
-                Want::Edge { inode, block } => self.storage.load_edge(inode, block).await?,
+                Want::Edge { inode, block, needed } => {
+                    self.storage.load_edge(inode, block, needed).await?;
+                }
                 Want::Commit(inode) => self.storage.commit(Owner::Inode(inode)).await?,
                 Want::NewVersion(inode) => {
                     self.remedies()?.make_new_version(inode).await?;

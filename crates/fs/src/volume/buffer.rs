@@ -10,12 +10,13 @@ use bytes::Bytes;
 use glockworks_disk::extents::{Content, Extent, ExtentMap};
 use glockworks_format::{BLOCK_BYTES, Run};
 
-use super::{BLOCK, Loading};
+use super::BLOCK;
+use super::edges::{Loaded, Loading, Sectors};
 use crate::interface::InodeId;
 
 enum Edge {
     Loading(Loading),
-    Ready(Bytes),
+    Ready(Loaded),
 }
 
 type Edges = BTreeMap<(InodeId, u64), Edge>;
@@ -49,7 +50,8 @@ impl DataBuffer {
         (self.gathered.bytes() + self.sealed.bytes()) as usize
     }
 
-    pub(super) fn get(&self, inode: InodeId, block: u64) -> Option<Bytes> {
+    /// Only its `needed` sectors are to be believed.
+    pub(super) fn get(&self, inode: InodeId, block: u64, needed: Sectors) -> Option<Bytes> {
         let address = block * BLOCK_BYTES;
         let find =
             |generation: &ExtentMap| generation.within(address..address + BLOCK_BYTES).next();
@@ -57,7 +59,7 @@ impl DataBuffer {
             return Some(data_of(&unwritten));
         }
         match self.edge(inode, block)? {
-            Edge::Ready(page) => Some(page.clone()),
+            Edge::Ready(loaded) => loaded.with(needed).cloned(),
             Edge::Loading(_) => None,
         }
     }
@@ -76,7 +78,7 @@ impl DataBuffer {
     pub(super) fn write(&mut self, inode: InodeId, block: u64, pages: Bytes, is_edge: bool) {
         self.drop_edges_in(inode, block..=block + (pages.len() / BLOCK - 1) as u64);
         if is_edge {
-            self.set_edge(inode, block, Some(Edge::Ready(pages.clone())));
+            self.set_edge(inode, block, Some(Edge::Ready(Loaded::whole(pages.clone()))));
         }
         self.gathered.insert(Extent {
             offset: block * BLOCK_BYTES,
@@ -142,11 +144,11 @@ impl DataBuffer {
         inode: InodeId,
         block: u64,
         ended: &Loading,
-        page: Option<&Bytes>,
+        page: Option<&Loaded>,
     ) {
         if matches!(self.edge(inode, block), Some(Edge::Loading(loading)) if loading.ptr_eq(ended))
         {
-            self.set_edge(inode, block, page.map(|page| Edge::Ready(Bytes::copy_from_slice(page))));
+            self.set_edge(inode, block, page.cloned().map(Edge::Ready));
         }
     }
 }

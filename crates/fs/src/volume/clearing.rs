@@ -36,11 +36,13 @@ impl Method {
 /// Zeroes `bytes`, which lie within one page, where they are.
 fn zero_part(change: &mut Transaction, inode: InodeId, bytes: Range<u64>) -> Step<()> {
     let (page, size) = (bytes.start / PAGE_BYTES, regular_file(change, inode)?.size.get());
+    let start = page * PAGE_BYTES;
+    let zeroed = (bytes.start - start) as usize..(bytes.end - start) as usize;
     if bytes.start < bytes.end.min(size)
-        && let Some(mut contents) = page_contents(change, inode, page, size)?
+        && let Some(mut contents) = page_contents(change, inode, page, size, zeroed.clone())?
     {
-        let (start, tree) = (page * PAGE_BYTES, change.tree(inode));
-        contents[(bytes.start - start) as usize..(bytes.end - start) as usize].fill(0);
+        let tree = change.tree(inode);
+        contents[zeroed].fill(0);
         match if page == 0 { inline::read(change, tree)?.len() } else { 0 } {
             0 => store_pages(change, inode, page, vec![(contents.freeze(), true)])?,
             length => inline::write(change, tree, &contents[..length])?,

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::attributes::{drop_privileges, may_be_running, touch};
 use super::clearing::require_zeros_up_to;
+use super::edges::Sectors;
 use super::file::{PAGE, check_growth, pages_of, regular_file};
 use super::growth::require_last_page;
 use super::shortage::Search;
@@ -23,18 +24,22 @@ pub(crate) const INLINE_BYTES_MAX: u64 = 256;
 /// The block store caches new files for their first readers, but that halves a stream's speed.
 const CACHED_BYTES_MAX: u64 = 64 << 20;
 
-/// A page as it reads now, zero-padded, or `None` if it is a hole.
+/// A page as it reads now, zero-padded, or `None` if it is a hole. The caller must overwrite its
+/// `replaced` bytes, which may have rotted.
 pub(crate) fn page_contents(
     reading: &mut Transaction,
     inode: InodeId,
     page: u64,
     size: u64,
+    replaced: Range<usize>,
 ) -> Step<Option<BytesMut>> {
     let valid = size.saturating_sub(page * PAGE_BYTES).min(PAGE_BYTES) as usize;
     let tree = reading.tree(inode);
+    let kept =
+        Sectors::touching(0..replaced.start.min(valid)) | Sectors::touching(replaced.end..valid);
     let stored = match extents::map(reading, tree, page..page + 1)?.first() {
         _ if valid == 0 => return Ok(None),
-        Some(extent) if !extent.unwritten => reading.edge(inode, extent.physical)?,
+        Some(extent) if !extent.unwritten => reading.edge(inode, extent.physical, kept)?,
         None if page == 0 => inline::read(reading, tree)?.into(),
         _ => return Ok(None),
     };
@@ -134,8 +139,8 @@ pub(crate) fn clear_tail(change: &mut Transaction, inode: InodeId, size: u64) ->
     if used > 0
         && let Some(extent) = extents::map(change, change.tree(inode), page..page + 1)?.first()
         && !extent.unwritten
-        && change.edge(inode, extent.physical)?[used..].iter().any(|&byte| byte != 0)
-        && let Some(contents) = page_contents(change, inode, page, size)?
+        && change.edge(inode, extent.physical, Sectors::ALL)?[used..].iter().any(|&byte| byte != 0)
+        && let Some(contents) = page_contents(change, inode, page, size, 0..0)?
     {
         change.require_shrink_committed(inode)?;
         change.write_data(inode, extent.physical, contents.freeze(), true);
@@ -225,9 +230,14 @@ fn write_blocks(
         let to = end.min(start + PAGE_BYTES);
         let new = rest.split_to((to - from) as usize);
         let keeps_some = from > start || to < size;
-        let old = if keeps_some { page_contents(change, inode, page, size)? } else { None };
+        let replaced = (from - start) as usize..(to - start) as usize;
+        let old = if keeps_some {
+            page_contents(change, inode, page, size, replaced.clone())?
+        } else {
+            None
+        };
         let mut merged = old.unwrap_or_else(|| BytesMut::zeroed(PAGE));
-        merged[(from - start) as usize..][..new.len()].copy_from_slice(&new);
+        merged[replaced].copy_from_slice(&new);
         contents.push((merged.freeze(), true));
     }
     store_pages(change, inode, pages.start, contents)

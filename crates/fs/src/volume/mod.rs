@@ -13,6 +13,7 @@ pub(crate) mod claimed;
 pub(crate) mod clearing;
 mod commit;
 pub(crate) mod contents;
+mod edges;
 mod effort;
 pub(crate) mod entries;
 pub(crate) mod file;
@@ -47,6 +48,7 @@ use self::buffer::DataBuffer;
 use self::cache::Cache;
 pub(crate) use self::commit::Committer;
 use self::commit::Demand;
+use self::edges::Sectors;
 pub(crate) use self::patient::PatientDisk;
 pub(crate) use self::transaction::{Step, Stop, Transaction, Want};
 use crate::Settings;
@@ -421,8 +423,13 @@ impl Storage {
     }
 
     /// As [`Self::load`], for a data block that a write covers only part of.
-    pub(crate) async fn load_edge(&self, inode: InodeId, block: u64) -> Result<()> {
-        let start = || self.disk.read(block * BLOCK_BYTES, BLOCK).shared();
+    pub(crate) async fn load_edge(
+        &self,
+        inode: InodeId,
+        block: u64,
+        needed: Sectors,
+    ) -> Result<()> {
+        let start = || edges::load(Rc::clone(&self.disk), block * BLOCK_BYTES, needed);
         let loading = self.buffer.borrow_mut().join_load(inode, block, start);
         let outcome = loading.clone().await;
         self.buffer.borrow_mut().end_load(inode, block, &loading, outcome.as_ref().ok());

@@ -57,7 +57,7 @@ pub(crate) fn allocate_ahead(
     let (size, tree) = (regular_file(change, inode)?.size.get(), change.tree(inode));
     if pages.start == 0
         && extents::floor(change, tree, 0)?.is_none()
-        && let Some(inline) = page_contents(change, inode, 0, size)?
+        && let Some(inline) = page_contents(change, inode, 0, size, 0..0)?
     {
         store_pages(change, inode, 0, vec![(inline.freeze(), true)])?;
     }

@@ -17,6 +17,7 @@ use smallvec::SmallVec;
 use super::backing::Bill;
 use super::buffer::DataBuffer;
 use super::cache::Cache;
+use super::edges::Sectors;
 use super::shortage::Search;
 use super::space::{Room, Space};
 use super::{BLOCK, View};
@@ -29,6 +30,7 @@ pub(crate) enum Want {
     Edge {
         inode: InodeId,
         block: u64,
+        needed: Sectors,
     },
     /// That all changes so far to this inode be durable.
     Commit(InodeId),
@@ -230,13 +232,17 @@ impl<'a> Transaction<'a> {
         }
     }
 
-    /// The contents of a data block that a write will cover only part of.
-    pub(crate) fn edge(&self, inode: InodeId, block: u64) -> Step<Bytes> {
+    /// The contents of a data block that a write will cover only part of. Only its `needed` sectors
+    /// are to be believed.
+    pub(crate) fn edge(&self, inode: InodeId, block: u64, needed: Sectors) -> Step<Bytes> {
         let own = self.changes.data.iter().rfind(|write| write.blocks().contains(&block));
         let own =
             own.map(|it| it.pages.slice((block - it.block) as usize * BLOCK..).split_to(BLOCK));
-        own.or_else(|| self.buffer.get(inode, block))
-            .ok_or(Stop::Wants(Want::Edge { inode, block }))
+        own.or_else(|| self.buffer.get(inode, block, needed)).ok_or(Stop::Wants(Want::Edge {
+            inode,
+            block,
+            needed,
+        }))
     }
 
     /// Call before writing the block in which a file ends.
