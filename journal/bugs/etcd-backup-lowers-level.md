@@ -23,6 +23,8 @@ Every new era begins at the newest level, as one in an empty etcd always did. Th
 
 The ledger's records could carry the level instead. That would spare the cost below, but needs a new field on the disk and a new message, which a cluster at the old level may not send.
 
+Still open: [a raise that no node has seen](idle-raise-is-forgotten.md).
+
 ## The cost
 
 If etcd goes back during an upgrade, while no master runs, the machines that still have the old release are refused until they get the new one. An empty etcd did that already.

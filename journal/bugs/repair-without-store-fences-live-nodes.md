@@ -17,7 +17,7 @@ The command starts a store of its own, and looked for life only in the ledger, w
 
 It then asks the masters too, and refuses if any of them hears a node. So does `upgrade --fence-crashed`. That takes up to 4 s more if they are silent.
 A node that reaches no master and no disk cannot be told from a crashed one, as a paused one never could.
-`snapshot adopt` refuses its own cluster's volume in any case.
+`snapshot adopt` [needed another cure](adopt-takes-live-volume.md).
 
 ## The test
 

@@ -37,6 +37,7 @@ pub use self::error::StoreError;
 use self::export::Export;
 use self::loops::{Loops, Message};
 
+pub use self::provenance::is_original;
 pub use self::reserve::RESERVE_FILE;
 pub use self::traffic::Traffic;
 pub use self::waits::Waits;

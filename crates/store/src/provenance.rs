@@ -26,6 +26,23 @@ struct Identity {
     born: Option<SystemTime>,
 }
 
+impl Identity {
+    fn of(directory: &Path) -> Result<Self, StoreError> {
+        let log = directory.join(LOG_FILE);
+        let found = log.metadata().at(&log)?;
+        Ok(Self { inode: found.ino(), born: found.created().ok() })
+    }
+
+    fn is_saved_in(self, path: &Path) -> bool {
+        host::load(path).ok() == Some(self)
+    }
+}
+
+/// Whether a store has served these very files. Ask before starting one on them.
+pub fn is_original(directory: &Path) -> bool {
+    Identity::of(directory).is_ok_and(|identity| identity.is_saved_in(&directory.join(FILE)))
+}
+
 pub struct Provenance {
     path: PathBuf,
     identity: Identity,
@@ -39,10 +56,8 @@ impl Provenance {
         was_in_use: bool,
         spare_room: Arc<Reserve>,
     ) -> Result<Self, StoreError> {
-        let (path, log) = (directory.join(FILE), directory.join(LOG_FILE));
-        let found = log.metadata().at(&log)?;
-        let identity = Identity { inode: found.ino(), born: found.created().ok() };
-        let is_same = path.exists().then(|| host::load(&path).ok() == Some(identity));
+        let (path, identity) = (directory.join(FILE), Identity::of(directory)?);
+        let is_same = path.exists().then(|| identity.is_saved_in(&path));
         let is_in_doubt = was_in_use && is_same == Some(false);
         let provenance = Self { path, identity, spare_room, is_in_doubt: is_in_doubt.into() };
         if !is_in_doubt && is_same != Some(true) {

@@ -9,12 +9,22 @@ use crate::config::Config;
 use crate::volume::{open_offline, users};
 
 pub async fn run(config: &Config) -> Result<()> {
+    let original = config.store_folder().ok().filter(|it| glockworks_store::is_original(it));
     let (disk, _own_store) = open_offline(config, None).await?;
     let theirs = read_cluster_id(&*disk).await?;
     ensure!(
         theirs != config.cluster_id,
         "the volume is this cluster's already; to restore a copy, make a new cluster for it"
     );
+    // Its store may only be down, while the nodes wait for it.
+    if let Some(folder) = original {
+        ensure!(
+            users(config, &*disk).await? == 0,
+            "nodes of the cluster {theirs:032x} are using this disk or have crashed, and its folder \
+             looks like that cluster's own; if it is a copy, or they are gone for good, remove {}",
+            folder.join("provenance").display()
+        );
+    }
     if config.store.is_some() {
         // The keys came with the folder. Their owners cannot reach a store of this cluster.
         for key in disk.keys().await? {
