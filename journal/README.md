@@ -254,6 +254,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`getcwd` gives `ENOENT` or tildes, and mounts beneath a directory are detached](bugs/getcwd-fails-beside-moves.md)
 - [`getcwd` can give an old path just after another node's rename](bugs/getcwd-lags-behind-rename.md)
 - [A deleted file's handle fits a new file once in 4 million uses of its sector](bugs/handle-names-another-file.md)
+- [A raise that no node has seen is forgotten with etcd](bugs/idle-raise-is-forgotten.md)
 - [A store to a pinned page reaches the file late](bugs/late-store-is-merged-late.md)
 - [After `msync`, inotify reports an open, a read and a close that no program made](bugs/mapping-gives-false-close-event.md)
 - [A cached write shows early](bugs/old-kernels-write-shows-early.md)
@@ -370,7 +371,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Retained pages get a job killed in its cgroup](bugs/retained-pages-kill-job.md)
 - [A rename is refused for two files that were never there together](bugs/returning-name-gives-eexist.md)
 - [A ring's read into a page that was recalled is refused](bugs/ring-read-into-recalled-page-is-refused.md)
-- [A rotten sector cannot be mended by writing only that sector](bugs/rotten-sector-cannot-be-rewritten.md)
+- [A rotten sector fails writes to the rest of its block](bugs/rotten-neighbour-blocks-write.md)
 - [A lock gives `ENOLCK` if its `struct flock` is in secret memory](bugs/secret-range-gives-enolck.md)
 - [A 32-bit program's `mkdir` gives `ESTALE`](bugs/short-pointers-mkdir-gives-estale.md)
 - [A signal at the end of a long wait for a lock gives `ENOLCK`](bugs/signal-at-grant-gives-enolck.md)
@@ -395,6 +396,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A node that was killed whole could not be started again](bugs/abandoned-mount-blocks-restart.md)
 - [A purge of an aborted mount counted as proof](bugs/abort-during-purge-counts-as-proof.md)
 - [Mappings show old data for good](bugs/aborted-connection-stale-mapping.md)
+- [`snapshot adopt` took a volume from nodes that were waiting for their store](bugs/adopt-takes-live-volume.md)
 - [A long append was torn after one that had ended early](bugs/append-after-a-fault-is-torn.md)
 - [The file position was wrong after an append](bugs/append-position-is-wrong.md): the file position was wrong after an append that followed another node's
 - [Every second backup of the files to XFS has no access control lists](bugs/backup-drops-access-lists.md)
@@ -771,6 +773,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Rot in a journal's last record lost fsynced changes silently](bugs/rot-in-last-record.md)
 - [A rotten inode is taken for a deleted one](bugs/rotten-inode-looks-deleted.md)
 - [One rotten record kept a crashed node's locks until a repair](bugs/rotten-journal-holds-locks.md)
+- [A rotten sector cannot be written again by itself](bugs/rotten-sector-cannot-be-rewritten.md)
 - [A rotten block in a slot's tree cripples each node that takes the slot](bugs/rotten-slot-tree-cripples-node.md)
 - [`fsck` refuses a volume whose superblock has rotted](bugs/rotten-superblock-blocks-repair.md)
 - [A running program could be written to after a fencing, or by a user with very many open files](bugs/running-program-can-be-written.md)
