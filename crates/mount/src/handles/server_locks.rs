@@ -36,13 +36,6 @@ impl<F: Operations> OpenFiles<F> {
                 self.cache.callers.file_server(call.thread())
         {
             request.owner = Locker::samba(process).owner;
-            // Through such a handle it asks for a shared lock, whichever its client wants.
-            if request.lock.kind == libc::F_RDLCK as u32
-                && call.request.header.opcode != abi::opcode::GETLK
-                && self.handles.borrow().is_only_for_reading(request.handle)
-            {
-                request.lock.kind = libc::F_WRLCK as u32;
-            }
         }
         Ok(request)
     }

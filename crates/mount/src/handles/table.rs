@@ -230,10 +230,6 @@ impl Handles {
         theirs.filter(|handle| handle.access == Access::Both).map(|handle| handle.inode).collect()
     }
 
-    pub fn is_only_for_reading(&self, handle: u64) -> bool {
-        self.handles.get(&handle).is_some_and(|it| it.access == Access::Read)
-    }
-
     pub fn opener_of(&self, handle: u64) -> Option<Opener> {
         Some(self.handles.get(&handle)?.opener)
     }
