@@ -15,7 +15,7 @@ Debian 12 builds Ganesha 4.3 [without its support for lists](../handles-that-las
 ## The fix
 
 The manual and the tests take Ganesha 5.9 from Debian's backports, which has that support. It costs the operator an upgrade.
-[Nothing yet stops 4.3](old-ganesha-ignores-lists.md), and 5.9 [misreads one kind of mask](ganesha-misreads-mask.md).
+[Nothing yet stops 4.3](old-ganesha-ignores-lists.md), and 5.9 [is kept from one kind of mask](ganesha-misreads-mask.md).
 
 ## The test
 

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "users"
-issue = "**Through NFS-Ganesha, a list's mask does not take away a right that others have.** Take it from the user's own entry."
-scripts = ["ganesha-misreads-mask"]
+status = "fixed"
 +++
 
 # NFS-Ganesha lets in a user whom only a list's mask bars
@@ -15,10 +12,15 @@ It was found by widening the test of lists for Ganesha 5.9. A file has `user:art
 
 By reading: Ganesha turns the list into NFSv4's entries. It denies a right that the user's entry lacks, but not one that only the mask takes away. So the user gets what others have.
 
-## What is left to try
+## The fix
 
-A later Ganesha, or having the node refuse an NFS server any file whose mask lacks a right that others have. Neither has been tried.
+The node refuses Ganesha any open of a file or folder that has a list whose mask lacks a right that others have. Ganesha opens a file to read its list, so it serves nothing of it.
+Showing it a list with the mask worked in was not built: the kernel keeps one copy of a list for all programs.
+
+## The cost
+
+[Such a file is refused to every NFS client](nfs-refuses-narrow-mask.md). One that Ganesha has open [is not yet protected](ganesha-misreads-new-mask.md).
 
 ## The test
 
-[`ganesha-misreads-mask`](../../tests/bugs/users/ganesha-misreads-mask.py) is expected to fail.
+[`ganesha-misreads-mask`](../../tests/bugs/users/ganesha-misreads-mask.py) showed it before the fix, and passes now. With `LOCAL_DISK=FOLDER` it shows on ext4 too.

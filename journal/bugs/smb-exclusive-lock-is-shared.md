@@ -15,11 +15,13 @@ Two workstations, on two gateways, are both granted it. It takes no fault. Samba
 
 ## The cause
 
-The kernel gives no write lock through a descriptor for reading, so Samba seems to take a read lock there.
+The kernel gives no write lock through a descriptor for reading, so Samba takes a read lock there.
 
 ## What was tried
 
 No setting is known to cure it. Keeping a show's workstations on one gateway leaves only the farm's shared locks.
+Commit e69213e4 took each of Samba's locks through a handle for reading as exclusive. The script then passed, but a second workstation was refused an ordinary shared lock (one run of each), so it was undone.
+The node gets the very same request for both kinds. With `LOCAL_DISK=FOLDER` the script shows the same on ext4, with no cluster.
 
 ## The test
 

@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use glockworks_cluster::records::Family;
-use glockworks_fs::access::{Credentials, Rights};
+use glockworks_fs::access::{Credentials, ListKind, Rights};
 use glockworks_fs::interface::{Error, InodeId, Opened, Operations};
+use nix::errno::Errno;
 use zerocopy::IntoBytes;
 
 use crate::admission::deadlines::in_time;
 use crate::callers::call::{Call, Outcome};
+use crate::callers::file_servers::FileServer;
 use crate::fuse::abi::{self, CreateIn, EntryOut, FlushIn, OpenIn, OpenOut, opened};
 use crate::fuse::inodes::has_type;
 use crate::handles::lockers::Locker;
@@ -39,6 +41,7 @@ impl<F: Operations> Session<F> {
     pub(crate) async fn open(self: &Rc<Self>, call: &mut Call) -> Outcome {
         self.cache.names.renew_decoy().await;
         let OpenIn { flags, .. } = call.request.take()?;
+        self.keep_misread_mask_from_ganesha(call)?;
         let rights = rights_to_open(flags);
         let watch = self.watch_size(call.inode, flags);
         let open = async |caller: &_| self.filesystem.open(caller, call.inode, rights).await;
@@ -176,6 +179,21 @@ impl<F: Operations> Session<F> {
         }
     }
 
+    /// Ganesha judges for its clients, and gives a user whom only the mask bars what others have.
+    /// It opens a file to read its list, so it can serve nothing of one that it cannot open.
+    fn keep_misread_mask_from_ganesha(&self, call: &Call) -> Outcome {
+        // The kernel has just checked these, as it does before any open.
+        let shown = self.cache.protections.borrow().get(call.inode);
+        let is_misread = shown.is_some_and(|(it, _)| {
+            it.lists.has(ListKind::Access) && it.mode & !(it.mode >> 3) & 0o7 != 0
+        });
+        if is_misread && self.cache.callers.file_server(call.thread()) == Some(FileServer::Ganesha)
+        {
+            return Err(Errno::EACCES.into());
+        }
+        Ok(())
+    }
+
     fn watch_size(&self, inode: InodeId, flags: u32) -> SizeWatch {
         self.cache.watch_size(
             inode,
@@ -239,6 +257,7 @@ impl<F: Operations> Session<F> {
     /// as the directory's modification time stays the same, and programs can set that time.
     pub(crate) async fn open_directory(&self, call: &mut Call) -> Outcome {
         self.cache.names.renew_decoy().await;
+        self.keep_misread_mask_from_ganesha(call)?;
         // Root is spared the lock, because threads of our own open the mount point on their way.
         if call.request.header.user != 0 {
             let may_list = async |caller: &Credentials| {
