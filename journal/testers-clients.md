@@ -25,7 +25,7 @@ Each bug but the second open also has a light script with a control. Nearly all 
 | A reconnection [opens another file](bugs/smb-reconnection-opens-other-file.md), or [takes a lock again](bugs/smb-reconnection-takes-lock-again.md) | Samba's process dies | |
 | [A job outlives its NFS lock](bugs/nfs-job-outlives-lock.md) | Ganesha dies | |
 
-Five of the older scripts of the gateways gave their usual verdicts with all three cures together. The manual has them.
+Five of the older scripts of the gateways gave their usual verdicts with all three cures together. The manual has them. Several of the others have since been fixed on the node, as their files say.
 
 ## What held
 

@@ -20,7 +20,7 @@ The lock ends with Ganesha. Linux's client fails only reads and writes of the lo
 
 ## What was tried
 
-No setting is known to cure it. With a grace period the client would [take the lock back](nfs-lock-returns-after-another-holder.md), which is no better.
+No setting is known to cure it, and a mount with `noac,sync` does not. With a grace period the client would [take the lock back](nfs-lock-returns-after-another-holder.md), which is no better.
 The node cannot cure it: a program that never had the lock sends the very same write, and must succeed. Keeping the lock for a dead server would stop the farm for good.
 With `LOCAL_DISK=FOLDER` the script shows the same on ext4, with no cluster.
 

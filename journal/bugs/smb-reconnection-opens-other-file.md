@@ -20,7 +20,8 @@ Linux's client opens its files again by name, and does not check that they are t
 
 ## What was tried
 
-No setting is known to cure it. Durable handles need the leases that the manual turns off, and were not tried.
+With durable handles, leases, `posix locking = no` and a mount with `resilienthandles`, Linux 6.1's write gave `EINVAL`, and both files stayed whole. But leases let a client cache what the farm changes, and its locks would no longer reach the farm. So that was dropped.
+With the manual's settings, `resilienthandles` does not cure it. Each was run once.
 The node cannot cure it: a new program that opens the new file sends the very same requests, and must succeed.
 With `LOCAL_DISK=FOLDER` the script shows the same on ext4, with no cluster.
 

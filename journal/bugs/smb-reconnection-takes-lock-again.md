@@ -20,7 +20,7 @@ The lock ends with that process. Linux's client connects again and asks for its 
 
 ## What was tried
 
-No setting is known to cure it. [NFS had the same bug](nfs-lock-returns-after-another-holder.md), but there a client says that it is reclaiming.
+Durable handles, with leases and a mount with `resilienthandles`, did not cure it for Linux 6.1, in one run. A mount with `persistenthandles` failed. [NFS had the same bug](nfs-lock-returns-after-another-holder.md), but there a client says that it is reclaiming.
 The node cannot cure it: a new program that takes the free lock sends the very same requests, and must succeed.
 With `LOCAL_DISK=FOLDER` the script shows the same on ext4, with no cluster.
 

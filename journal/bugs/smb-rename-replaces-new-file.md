@@ -17,12 +17,12 @@ Samba looks at the name, and then calls `renameat`, without `RENAME_NOREPLACE`. 
 
 ## The fix
 
-Samba keeps a descriptor of whatever it has found under the new name, as `strace` shows. Unless its process has one of the present file, the node [renames as with `RENAME_NOREPLACE`](../../crates/mount/src/names/samba.rs).
+Samba 4.22 keeps a descriptor of whatever it has found under the new name, as `strace` shows. Unless its process has one of the present file, the node [renames as with `RENAME_NOREPLACE`](../../crates/mount/src/names/samba.rs).
 So if Samba found the name free, the check and the rename are one step. No setting was known to cure it.
 
 ## The cost
 
-A rename over a file reads Samba's list of descriptors. [One that may replace is refused if the farm races it](smb-rename-is-refused-beside-farm.md).
+A rename over a file reads Samba's list of descriptors. [One that may replace is refused if the farm races it](smb-rename-is-refused-beside-farm.md). [Samba 4.17 keeps the bug](old-samba-replaces-new-file.md).
 
 ## The test
 

@@ -20,7 +20,7 @@ The client seems to widen a write to the whole of its cached page, so the node s
 
 ## What was tried
 
-Mounting SMB with `cache=none` cured it. Mounting NFS with `noac` did not. No setting of the gateway is known to cure it.
+Mounting SMB with `cache=none` cured it. Mounting NFS with `noac` did not, nor with `noac,sync`. No setting of the gateway is known to cure it.
 No gateway can cure it: a program that means to put the old line back sends the very same requests, and must succeed.
 With `LOCAL_DISK=FOLDER` the script shows the same on ext4, with no cluster.
 

@@ -20,7 +20,7 @@ The client chooses the place, so the node sees an ordinary write.
 
 ## What was tried
 
-Mounting NFS with `noac` kept the line, but must leave a race between the question and the write. Mounting SMB with `cache=none,actimeo=0` did not keep it. No setting of the gateway is known to cure it.
+Mounting NFS with `noac` kept the line, but must leave a race between the question and the write. Mounting SMB with `cache=none,actimeo=0` did not keep it, nor did leases with durable handles. No setting of the gateway is known to cure it.
 No gateway can cure it: a program that means to overwrite that line sends the very same requests, and must succeed.
 With `LOCAL_DISK=FOLDER` the script shows the same on ext4, with no cluster.
 

@@ -13,6 +13,8 @@ pub enum FileServer {
     /// One process serves each connection.
     Samba {
         process: u32,
+        /// It has its client's address in its name, as 4.22 has and 4.17 has not.
+        is_recent: bool,
     },
     /// The kernel's own, or a thread that cannot be seen. A needless commit costs only time.
     Other,
@@ -29,9 +31,9 @@ impl Callers {
             Some(match field_of(&status, "Name:").unwrap_or_default() {
                 "ganesha.nfsd" => Some(FileServer::Ganesha),
                 "nfsd" => Some(FileServer::Other),
-                // It may add its client's address.
-                name if name == "smbd" || name.starts_with("smbd[") => {
-                    Some(FileServer::Samba { process })
+                "smbd" => Some(FileServer::Samba { process, is_recent: false }),
+                name if name.starts_with("smbd[") => {
+                    Some(FileServer::Samba { process, is_recent: true })
                 }
                 _ => None,
             })

@@ -32,7 +32,7 @@ impl<F: Operations> OpenFiles<F> {
     pub(super) fn take_lock_request(&self, call: &mut Call) -> Result<LockIn, Errno> {
         let mut request: LockIn = call.request.take()?;
         if request.flags & abi::LOCK_IS_FLOCK == 0
-            && let Some(FileServer::Samba { process }) =
+            && let Some(FileServer::Samba { process, .. }) =
                 self.cache.callers.file_server(call.thread())
         {
             request.owner = Locker::samba(process).owner;

@@ -8,6 +8,7 @@ use nix::errno::Errno;
 
 use super::Names;
 use crate::callers::call::{Call, Outcome};
+use crate::callers::file_servers::FileServer;
 use crate::metadata::changes::Place;
 
 impl<F: Operations> Names<F> {
@@ -28,9 +29,11 @@ impl<F: Operations> Names<F> {
         to: Place<'_>,
         asked: RenameMode,
     ) -> Outcome<RenameMode> {
-        let may_be_blind =
-            asked == RenameMode::Replace && self.cache.callers.is_samba(call.thread());
-        let is_blind = may_be_blind && !Box::pin(self.has_seen_occupant(call, to)).await?;
+        // An older one keeps no descriptor of what it has found under the new name.
+        let server = self.cache.callers.file_server(call.thread());
+        let is_blind = asked == RenameMode::Replace
+            && matches!(server, Some(FileServer::Samba { is_recent: true, .. }))
+            && !Box::pin(self.has_seen_occupant(call, to)).await?;
         Ok(if is_blind { RenameMode::NoReplace } else { asked })
     }
 
