@@ -4,6 +4,8 @@ status = "fixed"
 
 # A hole that was mapped while there was room has none set aside
 
+Found while making the fix that is named below.
+
 ## How it shows
 
 It is what [the fix for a full volume](mapped-store-lost-on-full-volume.md) has left. Something takes all the room between a page's fault and its writeback.

@@ -7,6 +7,8 @@ scripts = ["dead-mapper-fails-others-sync"]
 
 # A dead node's clean pages fail another node's sync
 
+Found while making the fix that is named below.
+
 ## How it shows
 
 It is the price of [telling other nodes of a loss](sync-hides-other-nodes-loss.md).

@@ -7,6 +7,8 @@ scripts = ["detached-job-outlives-lock"]
 
 # A job that has detached itself from a lock's holder outlives the lock
 
+Found while making the fix that is named below.
+
 ## How it shows
 
 It is what [the fix for a holder's children](holders-child-overwrites-next-holder.md) leaves. A holder starts a job, which closes the descriptor and forks into a session of its own. The node is fenced, and kills the holder.

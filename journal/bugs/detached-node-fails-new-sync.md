@@ -4,6 +4,8 @@ status = "fixed"
 
 # A new mount's sync failed while the detached node was still at work
 
+Found while making the fix that is named below.
+
 ## How it showed
 
 It is what [a fix](new-mount-raises-false-alarm.md) had left. After `umount -l` and a new mount, a `syncfs` there reported a loss while the old node still had unsynced changes.

@@ -1,11 +1,13 @@
 +++
 status = "open"
 class = "lost-data"
-issue = "**A SAN device that has gone back by less than half a second is believed** until a node misses its last renewal, and for good if none does. Replicate synchronously."
+issue = "**A SAN device that has gone back by less than half a second is believed** until a node misses its last renewal, and for good if none does. So can a rollback of Ceph's image that falls inside a renewal. Replicate synchronously, and roll back no image that is mounted."
 races = ["device-goes-back-unnoticed", "device-goes-back-under-writer"]
 +++
 
 # A SAN device that has gone back by a moment is believed
+
+Its finder was not noted when it was listed.
 
 ## How it shows
 

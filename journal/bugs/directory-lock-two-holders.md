@@ -8,6 +8,8 @@ scripts = ["directory-lock-two-holders"]
 
 # A `flock` on a directory holds only within one node
 
+Its finder was not noted when it was listed.
+
 ## How it shows
 
 A `flock` on a directory holds only within one node. Lock a file in the directory.

@@ -4,6 +4,8 @@ status = "fixed"
 
 # A node that opened a file after another's lost store was not told
 
+Found while making the fix that is named below.
+
 ## How it showed
 
 It is what [the fix of a wider bug](sync-hides-other-nodes-loss.md) had left. One node stored to a file and crashed. Another then opened it, and its `fsync` gave 0.

@@ -7,6 +7,8 @@ scripts = ["later-writer-misses-loss"]
 
 # A later opener that writes is not told of a dead node's loss
 
+Found while making the fix that is named below.
+
 ## How it shows
 
 It is what [the fix for later openers](later-opener-misses-loss.md) has left. One node stores to a file and crashes. A job on another opens it and writes another part, and its `fsync` gives 0. So does that of any other handle there, until the file is closed.

@@ -7,6 +7,8 @@ races = ["lease-two-holders"]
 
 # A lease (`F_SETLEASE`) can have a holder on each node
 
+Its finder was not noted when it was listed.
+
 ## How it shows
 
 A lease (`F_SETLEASE`) can have a holder on each node. By default a node now [refuses to mount](../refusing-file-leases.md) while its kernel grants any, so this needs `allow_file_leases`.

@@ -4,6 +4,8 @@ status = "fixed"
 
 # A check that overlaps a list's removal goes by the old mode
 
+Its finder was not noted. [A tester](../testers.md) gave it a script.
+
 ## How it shows
 
 A folder's list lets one named user in and bars the folder's group, so its mode shows the mask: 0770. `setfacl -b` leaves 0700. A member of the group is barred before and after, but a `chdir` that overlaps the change succeeds.

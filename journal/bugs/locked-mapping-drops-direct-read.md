@@ -19,6 +19,10 @@ Every 2 s the node recalled such a file's writable pages, whether or not they we
 
 The timer was taken out again. So [a resting mapper's crash kills others](crash-kills-other-nodes-mappers.md) as before.
 
+## The cost
+
+None beyond the kills that the timer had spared.
+
 ## The test
 
 [`locked-mapping-drops-direct-read`](../../tests/bugs/wrong/locked-mapping-drops-direct-read.py). It showed the bug within its first 1,000 reads, in both of two runs.

@@ -7,6 +7,8 @@ races = ["lone-writer-hides-loss"]
 
 # A lone writer's loss is told only on its own machine
 
+Found while making the fix that is named below.
+
 ## How it shows
 
 It is what [the fix for later openers](later-opener-misses-loss.md) has left. One node writes to a file and crashes. Another then opens it, and its `fsync` gives 0, as on one machine after a reboot.

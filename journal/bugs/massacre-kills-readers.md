@@ -4,6 +4,8 @@ status = "fixed"
 
 # A reader is killed with a lock's holders, after all of its node's processes were
 
+Found while making the fix that is named below.
+
 ## How it showed
 
 It is what [the fix for such readers](reader-is-taken-for-holder.md) left. Two programs had a file open in the same mode, and one locked it. All three of the node's processes were killed. The next daemon killed both programs.

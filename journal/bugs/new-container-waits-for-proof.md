@@ -38,6 +38,10 @@ The badge is the device's limit on its size, and far too large to have any effec
 
 None of those was built.
 
+## The cost
+
+None is known, and none was measured.
+
 ## The test
 
 [`new-container-waits-for-proof`](../../tests/bugs/stuck/new-container-waits-for-proof.py), unchanged. `CONTROL=1` keeps `/run`.

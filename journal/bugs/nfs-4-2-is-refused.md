@@ -7,6 +7,8 @@ scripts = ["nfs-4-2-is-refused"]
 
 # A mount by NFS 4.2 is refused
 
+Found while making the fix that is named below.
+
 ## How it shows
 
 It is the known cost of [a fix](nfs-4-2-reads-zeros.md). A client that asks for 4.2 is told that the version is not offered. By 4.1 there is no `SEEK_HOLE`, `fallocate` or punching.

@@ -7,6 +7,8 @@ scripts = ["nfs-refuses-narrow-mask"]
 
 # NFS refuses everybody a file whose mask gives less than others have
 
+Found while making the fix that is named below.
+
 ## How it shows
 
 It is the known cost of [a fix](ganesha-misreads-mask.md). Even the owner gets `EACCES`. Linux's clients still list the folder that holds it, but libnfs does so only by version 3.

@@ -28,7 +28,7 @@ Only the loss of power is certain, which is why [a farm must now choose this by 
 
 Still open: [with no fence agent, a dead machine's locks wait for an operator](locks-wait-for-operator.md).
 
-Still open: [the proof on one machine can miss a reader](proof-misses-a-reader.md).
+Still open: [the proof on one machine can miss a reader](unlisted-ring-is-not-seen.md).
 
 ## The tests
 

@@ -16,6 +16,10 @@ The node let Samba replace only a file of which it has a descriptor. Version 4.2
 
 The rule holds only for a process that is named `smbd[ADDRESS]`, as 4.22's are and 4.17's are not. So 4.17 [keeps the first bug](old-samba-replaces-new-file.md). The versions between them were not tried.
 
+## The cost
+
+Samba 4.17 goes without the first fix.
+
 ## The test
 
 [`old-samba-cannot-replace`](../../tests/bugs/answers/old-samba-cannot-replace.py) showed it before this fix, and passes now.

@@ -7,6 +7,8 @@ races = ["old-samba-replaces-new-file"]
 
 # With Debian 12's own Samba, a rename replaces a file that the farm has just made
 
+Found while making the fix that is named below.
+
 ## How it shows
 
 It is what is left of [a wider bug](smb-rename-replaces-new-file.md), for a gateway that does not have the manual's version.

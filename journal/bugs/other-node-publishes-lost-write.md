@@ -7,6 +7,8 @@ races = ["other-node-publishes-lost-write"]
 
 # Another node's rename publishes a file whose write was lost
 
+Found while making the fix that is named below.
+
 ## How it shows
 
 It is what [the fix for the writer's own machine](rename-publishes-lost-write.md) has left. One node writes a temporary file and crashes. Another renames it over a good one, with no error. It breaks P201.

@@ -19,6 +19,10 @@ With no lock, or with the build from before the change, it ran through the outag
 
 The timer was taken out again. In one more run of the same script, the job then went on.
 
+## The cost
+
+None beyond the kills that the timer had spared.
+
 ## The test
 
 [`locked-mapping-drops-direct-read`](../../tests/bugs/wrong/locked-mapping-drops-direct-read.py) catches a return of the timer. The script with the outage took 40 s, and was not kept.

@@ -9,6 +9,8 @@ races = ["outage-leaves-hole-without-room"]
 
 It is what [lending blocks to holes](../lending-blocks-to-holes.md) has left, and the simulator found the choice behind it.
 
+## The cause
+
 A node that has used up its groups can take no other without a master. The first version failed the fault then, so an outage ended every job that was filling a sparse file.
 `stores_to_a_hole_outlast_a_group_lock_that_is_refused_at_once` demands that they go on, as they did in release 0.5.0. So the page comes with no block, provided that an eighth of the volume is free.
 

@@ -27,6 +27,10 @@ By reading, `Intent::fits` lets a list fit only its first piece. So from the sec
 
 [A writeback alone no longer refuses a read](ring-read-into-mapping-is-refused.md). Still open: [a mapping whose pages are recalled](ring-read-into-recalled-page-is-refused.md) does.
 
+## The cost
+
+None is known, and none was measured.
+
 ## The test
 
 [`private-ring-read-is-refused`](../../tests/bugs/wrong/private-ring-read-is-refused.py).

@@ -4,7 +4,13 @@ status = "fixed"
 
 # A punch interrupts a mapper's wait
 
-This is the cost of [detaining a punched range's mappers](../detaining-a-late-fault.md). `PTRACE_INTERRUPT` wakes a thread as `SIGSTOP` does, and a few calls are not restarted after that.
+Found while making the fix that is named below.
+
+This is the cost of [detaining a punched range's mappers](../detaining-a-late-fault.md).
+
+## The cause
+
+`PTRACE_INTERRUPT` wakes a thread as `SIGSTOP` does, and a few calls are not restarted after that.
 
 A sleeping thread cannot be left out, since it may wake and store before the wipe.
 

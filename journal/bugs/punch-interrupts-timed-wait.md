@@ -7,7 +7,11 @@ races = ["punch-interrupts-timed-wait"]
 
 # A punch interrupts a mapper's timed wait
 
+Found while making the fix that is named below.
+
 It is what [the fix for other waits](punch-interrupts-mappers-wait.md) has left.
+
+## The cause
 
 The kernel does not keep the time that such a call has left, so a repetition would start its timeout afresh. Beside steady punches it would never end, which is worse than an error that callers must expect after any `SIGSTOP`.
 A write that has moved some bytes cannot be repeated at all. On Arm the kernel decides on a repetition before the thread stops, and the tracer would have to move the program counter itself. None of these was built.

@@ -7,6 +7,8 @@ races = ["racing-append-position-is-wrong", "unlock-at-wrong-position-is-refused
 
 # The file position is wrong after appends that race
 
+Its finder was not noted when it was listed.
+
 ## How it shows
 
 The file position is wrong after an append that overlaps another node's change of the file's size, or that begins while its node is fenced. The bytes are in the right place.

@@ -20,6 +20,10 @@ A node with over 16 MiB of loans calls them in if they exceed its part of a quar
 
 Still open: [smaller loans](small-loans-refuse-write.md).
 
+## The cost
+
+A mapper whose loans were called in faults again, and gets `SIGBUS` if the volume has filled meanwhile.
+
 ## The test
 
 [`loans-leave-room`](../../tests/bugs/wrong/loans-leave-room.py). The tester's own script passed in 3 runs of 3. But it needs all but 16 MiB of what the smaller loans leave, and at once, so it is a race of that bug.

@@ -25,6 +25,10 @@ d8cefd58 had tried that without the reserve. The job then got `SIGBUS`, but `cat
 
 Still open: once [stores have used the reserve up](spent-reserve-fails-holes.md), a reader's page has no room for the instant until it is recalled.
 
+## The cost
+
+That of [lending](../lending-blocks-to-holes.md#the-cost).
+
 ## The test
 
 [`reader-lets-store-skip-its-room`](../../tests/bugs/lost/reader-lets-store-skip-its-room.py).

@@ -4,6 +4,8 @@ status = "fixed"
 
 # An old copy of the disk is believed
 
+Its finder was not noted when it was listed.
+
 ## How it shows
 
 An old copy of the disk is believed if all processes crash at once and the copy is under 5 s older.

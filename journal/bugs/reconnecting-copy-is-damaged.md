@@ -4,6 +4,8 @@ status = "fixed"
 
 # A tool that reconnects across a whole mount makes a damaged copy
 
+Its finder was not noted when it was listed.
+
 ## How it shows
 
 A standard NBD client reads part of the disk, and loses its connection. A node mounts, writes and unmounts. The client connects again and reads the rest, so its copy has parts of two moments.

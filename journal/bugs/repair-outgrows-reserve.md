@@ -4,6 +4,8 @@ status = "fixed"
 
 # A very large repair of a full volume went ahead though it was unsafe to interrupt
 
+Its finder was not noted when it was listed.
+
 ## How it showed
 
 A volume is full, and a repair's new trees fit neither in its reserve, a five-hundredth of its blocks, nor in half of its journals. An interruption would damage those trees.

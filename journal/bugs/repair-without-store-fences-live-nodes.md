@@ -19,6 +19,10 @@ It then asks the masters too, and refuses if any of them hears a node. So does `
 A node that reaches no master and no disk cannot be told from a crashed one, as a paused one never could.
 `snapshot adopt` [needed another cure](adopt-takes-live-volume.md).
 
+## The cost
+
+Only that wait for silent masters.
+
 ## The test
 
 [`repair-without-store-fences-live-nodes`](../../tests/bugs/stuck/repair-without-store-fences-live-nodes.py).

@@ -14,6 +14,10 @@ no_test_yet = "It needs a Ceph with a user for each node."
 An independent reader of the journal and the documents found that it had no entry. It is told in [docs/security.md](../../docs/security.md).
 It takes a hostile user. The promises: P173.
 
+## The cause
+
+`revoke` takes away a certificate, and neither a SAN nor Ceph asks for one.
+
 ## What is left to try
 
 A Ceph user for each node, which `certify` would make and `revoke` remove. Both would need Ceph's administrative key, which they do not have today. It was not built.

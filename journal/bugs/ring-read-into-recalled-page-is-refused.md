@@ -7,7 +7,11 @@ races = ["ring-read-into-recalled-page-is-refused"]
 
 # A ring's read into a page that was recalled is refused
 
+Found while making the fix that is named below.
+
 It is what [the fix for pages that were only written back](ring-read-into-mapping-is-refused.md) has left.
+
+## The cause
 
 The read's pages may belong to no file any more, so the daemon would have to write the bytes itself. Only the ring's entry says where, and [trusting that overwrote files](ring-read-overwrites-mapped-file.md).
 The retained pages would keep most such stores, but other nodes could [see them a second late](late-store-is-merged-late.md). An error is better than that.

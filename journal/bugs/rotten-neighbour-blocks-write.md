@@ -7,6 +7,8 @@ scripts = ["rotten-neighbour-blocks-write"]
 
 # A rotten sector fails writes to the rest of its block
 
+Found while making the fix that is named below.
+
 ## How it shows
 
 It is what [the fix for one rotten sector](rotten-sector-cannot-be-rewritten.md) leaves. If two sectors of a block have rotted, neither can be written by itself, though P296 says that a write ends the error. No wrong bytes are read.

@@ -24,6 +24,10 @@ A sentry still answers the unsigned question of release 0.5.0, which nobody send
 
 Whoever can drop or flood a node's traffic can still cut it off, with all that follows from that.
 
+## The cost
+
+A signature for each datagram. It was not measured.
+
 ## The test
 
 `whoever_reads_the_datagrams_can_neither_forge_an_answer_nor_repeat_one`, in crates/cluster/src/sentry. It uses the new form, so it cannot be run against the old code. No test puts a proxy before a real node.

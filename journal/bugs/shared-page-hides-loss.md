@@ -7,6 +7,8 @@ scripts = ["shared-page-hides-loss"]
 
 # An `msync` of a job's own pages hides another node's loss in them
 
+Found while making the fix that is named below.
+
 ## How it shows
 
 It is what [the fix for a partial `msync`](tile-mapper-misses-loss.md) has left. Two nodes store to one page, and the first crashes. The second's `msync` of that page gives 0. The loss stays in the record for any other sync.

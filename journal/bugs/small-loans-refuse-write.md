@@ -7,6 +7,8 @@ races = ["small-loans-refuse-write", "read-holes-fill-volume"]
 
 # Small loans still take room from writers
 
+Found while making the fix that is named below.
+
 It is what [the limit on loans](read-holes-fill-volume.md) has left, and a cost of [lending](../lending-blocks-to-holes.md). `statfs` counts that room as used.
 
 It is left to try to have a call that finds no room ask every node to call its loans in, and then start again. That needs a new message, and takes pages from mappers that were about to store to them, which then get `SIGBUS`.

@@ -7,6 +7,8 @@ scripts = ["smb-downgrade-stays-exclusive"]
 
 # An exclusive lock by SMB cannot be made shared
 
+Found while making the fix that is named below.
+
 ## How it shows
 
 It is the known cost of [a fix](smb-lock-test-weakens-lock.md). The range stays exclusive until it is unlocked.

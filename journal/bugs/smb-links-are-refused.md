@@ -7,6 +7,8 @@ scripts = ["smb-links-are-refused"]
 
 # Symbolic links cannot be used by SMB
 
+Found while making the fix that is named below.
+
 ## How it shows
 
 It is the known cost of the fixes of [a removal](smb-removal-follows-link.md) and [a rename](smb-rename-follows-link.md) that followed links. Opening a file through a link gives an error.

@@ -7,6 +7,8 @@ scripts = ["smb-rename-is-refused-beside-farm"]
 
 # A rename by SMB is refused if the farm has just taken its new name
 
+Found while making the fix that is named below.
+
 ## How it shows
 
 It is the known cost of [a fix](smb-rename-replaces-new-file.md). The client is told that the name exists, and nothing is changed.

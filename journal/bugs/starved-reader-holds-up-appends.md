@@ -7,6 +7,8 @@ races = ["starved-reader-holds-up-appends"]
 
 # A starved reader slows a log's appends on all nodes
 
+Its finder was not noted when it was listed.
+
 ## How it shows
 
 A reader that is starved in the middle of a read slows a log's appends on all nodes. Delays of up to 1 s were seen, and of 2.7 s when its user kept cutting its loans of a processor short.

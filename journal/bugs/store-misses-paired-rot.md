@@ -7,6 +7,8 @@ stories = ["a_sector_that_goes_back_with_its_sum_is_noticed"]
 
 # The block store misses a sector that goes back with its checksum
 
+Its finder was not noted when it was listed.
+
 ## How it shows
 
 A confirmed write is gone, and the older bytes are read with no error. The host has lost both the write of a sector and that of its checksum, which are in different files.

@@ -21,6 +21,10 @@ The counts of other nodes' usage lag, so the test for a shortage fell back on wh
 
 That test is gone: [every hole that is handed out writable is lent a block](../lending-blocks-to-holes.md).
 
+## The cost
+
+That of [lending](../lending-blocks-to-holes.md#the-cost).
+
 ## The test
 
 [`sudden-fill-loses-store`](../../tests/bugs/lost/sudden-fill-loses-store.py).

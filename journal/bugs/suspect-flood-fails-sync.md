@@ -1,7 +1,7 @@
 +++
 status = "open"
 class = "false-errors"
-issue = "**`msync` gives `EIO` though nothing is lost** if a program that uses AIO, or has a ring or an `ioctl` at work, stores to more of a mapping than the daemon can retain, or one direct read fills that much. Give the node more memory, or read in smaller pieces."
+issue = "**`msync` gives `EIO` though nothing is lost** if a program that uses AIO, or has a ring or an `ioctl` at work, stores to more of a mapping than the daemon can retain, or one direct read fills that much. While any other program of the machine has a pinned page, rewriting a small mapping counts each time. Give the node more memory, or read in smaller pieces."
 races = ["suspect-flood-fails-sync"]
 +++
 
@@ -27,3 +27,5 @@ On a real mount it then picked out nothing, since the program has all of its pag
 ## The test
 
 `suspect-flood-fails-sync` has the case with AIO.
+
+`ring-read-overwrites-mapped-file` met this bug when it rewrote one mapping of 4 MiB ten times beside a stranger's pin, and now spreads those turns over five files. So no test demands that all ten syncs of one file succeed. A fix should put that back.

@@ -31,5 +31,5 @@ after 25 s without a master, even if this node's own changes were committed when
 
 ## What it does not cover
 
-Another node's stores to a mapping of a hot file are still for that node's `msync`, since taking them would end the file's hosting at each sync. That is [an open bug](fsync-misses-store-after-one-open.md).
+Another node's stores to a mapping of a hot file are still for that node's `msync`, since taking them would end the file's hosting at each sync. That has [since been fixed](fsync-misses-store-after-one-open.md).
 A change that another node has lost already is reported only on that node. `syncfs` covers its own node's changes.

@@ -4,6 +4,8 @@ status = "fixed"
 
 # An `msync` of part of a file never reported a dead node's changes
 
+Found while making the fix that is named below.
+
 ## How it showed
 
 It is what the fixes for [LMDB](lmdb-loses-synced-commits.md) and for [`fsync`](sync-hides-other-nodes-loss.md) had left. A node stored to a page and crashed, and another's `msync` of that page gave 0.

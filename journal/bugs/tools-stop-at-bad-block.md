@@ -11,6 +11,10 @@ status = "fixed"
 An independent reader of the journal and the documents found that it had no entry. It is told in [`unreadable-block-stops-repair`](unreadable-block-stops-repair.md).
 It takes one fault. The promises: P117, P118.
 
+## The cause
+
+A sector that cannot be read now may be read later, so no tool took it for damage.
+
 ## The fix
 
 `fsck` writes nothing, so it now takes such a sector for damaged, counts it, and checks the rest.

@@ -7,6 +7,8 @@ scripts = ["unmounted-machine-is-off-in-new-era"]
 
 # A new era switches off a machine that had unmounted
 
+Found while making the fix that is named below.
+
 ## How it shows
 
 It is what [the fix for sound machines](healthy-machine-loses-power.md) has left. A listed machine unmounts cleanly. The masters and etcd then die under the other nodes, and etcd comes back empty. After 15 s the agent switches that machine off. That breaks P73.

@@ -7,6 +7,8 @@ scripts = ["workstations-record-lock-meets-flock"]
 
 # A workstation's record lock with no end excludes the farm's `flock`
 
+Found while making the fix that is named below.
+
 ## How it shows
 
 It is the known cost of [a fix](workstations-flock-two-holders.md).
