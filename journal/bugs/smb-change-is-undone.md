@@ -27,7 +27,8 @@ Samba syncs no change of names, and Linux's client seems to send nothing for a f
 
 ## The cost
 
-A commit for each change by SMB, writes included.
+A commit for each change by SMB, writes included. In two runs on a busy machine, with the volume in memory, 300 small files took 1.5 and 2.3 s against 1.0 and 1.5 s before, and 200 MiB took 1.8 and 1.7 s against 1.2 and 1.3 s.
+The earlier build was also the more optimized one. A real disk was not measured, and should cost more.
 
 ## The test
 

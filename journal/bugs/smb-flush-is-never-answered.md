@@ -29,3 +29,4 @@ The module is out of the manual. So clients have no named streams, and those tha
 ## The test
 
 [`smb-flush-is-never-answered`](../../tests/bugs/hangs/smb-flush-is-never-answered.py). `STREAMS=1` puts the module back.
+Samba's writes [are now committed](smb-change-is-undone.md), so the script's write can no longer be lost, and it should pass with the module too.
