@@ -1,7 +1,7 @@
 +++
 status = "open"
 class = "false-errors"
-issue = "**On a full volume, reading a small file can give `ENOSPC` or `SIGBUS`,** if its node has over 64 such files open with `O_RDWR`, and other nodes have them open too. Free some room, or read it on another node."
+issue = "**On a full volume, reading a small file can give `ENOSPC` or `SIGBUS`,** if its node has over 1,024 such files open with `O_RDWR`, and other nodes have them open too. Free some room, or read it on another node."
 races = ["full-volume-fails-small-read"]
 +++
 
@@ -18,9 +18,13 @@ With no handles on node 1, or with the build from before every writable page was
 
 While a file can be mapped writable, any page that its node reads is handed out writable. That needs an entry in the [record of losses](../a-record-of-losses.md), which here needs a block.
 
+## What was tried
+
+A node's shares of the reserve were raised from 64 to 1,024, which is under half of that volume's. The script now has 1,100 files, and demands that the first 100 are read.
+
 ## What is left to try
 
-Nothing has been tried. A read-only handle could get the page for an instant, as it does [a hole with no block](spent-reserve-fails-holes.md).
+A read-only handle could get the page for an instant, as it does [a hole with no block](spent-reserve-fails-holes.md).
 
 ## The test
 

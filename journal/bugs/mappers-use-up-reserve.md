@@ -17,11 +17,11 @@ A node's entry for stores in a [record of losses](../a-record-of-losses.md) coul
 
 ## The fix
 
-An entry first tries without the reserve. If there is no room, it takes one of its node's 64 shares of that, until it is withdrawn. Beyond those the fault fails.
+An entry first tries without the reserve. If there is no room, it takes one of its node's 1,024 shares of that, until it is withdrawn. Beyond those the fault fails.
 
 ## The cost
 
-On a full volume, a node's 65th such file gives `SIGBUS`. It takes a file that another node has open, and whose tree has no room for 40 bytes or so.
+On a full volume, a node's 1,025th such file [cannot be read](full-volume-fails-small-read.md). The limit was 64 at first, which a tester reached with plain reads. It takes a file that another node has open, and whose tree has no room for 40 bytes or so.
 
 ## The test
 

@@ -36,7 +36,7 @@ use crate::volume::{Owner, Step, Transaction, View};
 const REVIEW_INTERVAL: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// For each node, of blocks from the room that is kept for deletions.
-const MOST_SHARES: usize = 64;
+const MOST_SHARES: usize = 1024;
 const RECALLS_AT_ONCE: usize = 16;
 
 /// This node's part in one file's record, until the lock's mode falls.
