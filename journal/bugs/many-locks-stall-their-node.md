@@ -1,13 +1,10 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**A program that holds thousands of `flock`s, and closes a second descriptor of each, stalls its node's other calls for tens of seconds.** Python's `mmap` closes such a descriptor. Use `fcntl` locks, or fewer."
-races = ["many-locks-stall-their-node"]
+status = "fixed"
 +++
 
-# A program with thousands of locks stalls its node
+# A program with thousands of locks stalled its node
 
-## How it shows
+## How it showed
 
 An independent tester of the fix for [a launcher's other jobs](launchers-other-jobs-are-killed.md) found it. That fix caused it.
 
@@ -26,8 +23,15 @@ No call failed, and nobody was fenced. A turn is several calls, which were not t
 ## The cause
 
 `note_close` (crates/mount/src/handles/handing_on.rs) starts a watcher for each handle. Each looks through all of the taker's descriptors, so the work grows with the square of their number. Up to 1,024 looks run at once.
-One look for all of a taker's locks would do.
+
+## The fix
+
+A taker has one watcher, and each look serves all that it has closed since the last.
+
+## The cost
+
+A close that comes during a look is judged by the next one. Until then the taker's new children still die with a lost lock.
 
 ## The test
 
-[`many-locks-stall-their-node`](../../tests/bugs/users/many-locks-stall-their-node.py) stops as soon as the daemon has 100 threads. `WATCH=60` times the other's calls.
+[`many-locks-stall-their-node`](../../tests/bugs/users/many-locks-stall-their-node.py) stops as soon as the daemon has 100 threads, as it did without the fix. `WATCH=60` times the other's calls.

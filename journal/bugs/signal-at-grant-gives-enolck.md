@@ -1,13 +1,10 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**A wait of over 25 s for a file lock can give `ENOLCK` if a signal is handled just as the lock is granted.** Try the call again."
-races = ["signal-at-grant-gives-enolck"]
+status = "fixed"
 +++
 
-# A signal at the end of a long wait for a lock gives `ENOLCK`
+# A signal at the end of a long wait for a lock gave `ENOLCK`
 
-## How it shows
+## How it showed
 
 An independent tester of the fix for [a silent master](silent-master-gives-eintr.md) found it. That fix caused it.
 
@@ -26,6 +23,14 @@ A program has waited 27 s for a `flock` or an `fcntl` lock. Another node unlocks
 `obtain_unless_interrupted` (crates/mount/src/handles/locks.rs) asks whether the caller is queuing when the signal comes. One whose grant has just arrived no longer is, and is taken never to have waited.
 Its grant is undone, and its second try runs under the call's deadline, which is long past.
 
+## The fix
+
+Any failure of the try after a signal is `EINTR`, as it was before. Only the length of the try depends on whether the caller was queuing.
+
+## The cost
+
+A signalled wait whose master stays silent for 25 s ends in `EINTR`, and learns of the silence from its next call.
+
 ## The test
 
-[`signal-at-grant-gives-enolck`](../../tests/bugs/answers/signal-at-grant-gives-enolck.py) is a race, and showed it in 12 runs of 12.
+[`signal-at-grant-gives-enolck`](../../tests/bugs/answers/signal-at-grant-gives-enolck.py) showed it in 12 runs of 12 without the fix.
