@@ -1279,3 +1279,55 @@ Another model that had written none of these read them, and ran nothing.
 | The other scripts of the gateways, and the two `locked-page` scripts | Yes. `ganesha-ignores-lists` is stricter. No test runs Samba 4.17 any more |
 
 `getcwd-fails-in-a-ring-of-renames` had to pass, and is now a race of an open bug. That is weaker, and the reader was not shown it.
+
+## From 64a21240 to the release of 0.6.0
+
+A model that had written none of these read them, and ran only what is said here. No change makes a judge accept wrong bytes or a false success.
+
+### Weaker
+
+| Change | Was the old test wrong? | Verdict |
+|---|---|---|
+| `no_call_waits_for_as_long_as_an_outage_holds_up_a_punch` loads its page before the outage | No | It avoids a new wait. The old demand is now the story of [an open bug](bugs/first-fault-waits-for-disk.md) |
+| `ring-read-overwrites-mapped-file` has two turns on each of five files | No. It met a real bug | As strict for the bytes. Ten syncs of one file need no longer succeed, which [that bug](bugs/suspect-flood-fails-sync.md) now says |
+| `smb-close-deletes-new-frame` | No | It must now pass, but the last close may give an error. [An open bug](bugs/smb-rename-is-refused-beside-farm.md) now lists that |
+| `rig.py` gives eight scripts from 420 to 660 s, in place of 400 | In part: 400 s was under twice one script's usual time | A limit was eased after a timeout. None of the eight has a verdict that goes by it, and a hang still fails. A slow setup or call can pass that did not. [It is listed](bugs/suite-fails-now-and-then.md) |
+| `records_after_a_torn_one_are_never_replayed_even_by_a_later_run` | Yes. It tore a batch that now has a receipt | Its first new form cut the receipt off, which is an earlier release's log and no torn one. **Restored:** it puts the earlier batch's receipt back |
+| `smb-flush-is-never-answered`, which had not changed | No | Samba's writes are committed, so its flush cannot fail. **Restored in part:** it demands that the manual lack the module |
+| `unreadable-header-stalls-full-volume`, which has not changed | No | Its stores now have room, so only its write searches for any. [An open bug](bugs/outage-leaves-hole-without-room.md) lists the rest |
+| The recorder allows a sync's `EIO` for another node's death | Yes, since P48 now asks for that | It allows one for each handle and death, and under load only needs a change that *may* have been lost. `sudden` knows, and now demands the error. A false one is still flagged |
+| The recorder passes over the log line `locks wait for proof` and the step `proof`, and takes a new era's sweep for a fencing | Yes. They follow the protocol | Waits are judged as before. The sweep is believed on the log's word |
+| The recorder put two violations down to bugs that are fixed | No | A relapse would have looked known. **Restored** |
+
+### The others
+
+| Change | Was the old test wrong? | As strict? |
+|---|---|---|
+| `full-volume-store`, `close-that-fails-keeps-lock`, `outsiders-syncfs-hears-of-loss`, `fsync-hides-other-nodes-refused-store` and two in `mishaps.rs` fill the store's disk | Out of date: their stores are now kept | Yes, with the same stores and verdicts, and two assert the refusal. `close-that-fails-keeps-lock` does not, but its close gave `ENOSPC` in a run. None has a refusal by the volume any more |
+| `ending-holders-write-lands` | Out of date: its holders would be dead before they wrote | Yes. It was seen to fail with its fix undone |
+| `cached-hole-loses-store`, `mapped-hole-cannot-be-read` | No, but a reserve would have satisfied them | Stricter, and the old forms passed in one run each. Only the new case of a hot file allows `SIGBUS`. The first had 16 MiB for a while, which [the limit on loans](bugs/read-holes-fill-volume.md) no longer keeps |
+| `repair-outgrows-reserve` has one file | Out of date: eight are now repaired | Yes. `repair-unsafe-to-interrupt` has the old volume, and demands more |
+| `a_streams_second_connection_is_replaced_if_it_falls_silent_and_nothing_of_it_lands_later` repeats its setup | Yes. An idle connection may close | Yes. It repeats only if no data was held, and fails after 120 s if it never gets to its case |
+| `an_undo_restores_what_was_held_but_raises_nothing` | Yes. It recorded a bug as right | Stricter |
+| `lost-lock-ends-its-holders`, `missed-farewell-keeps-locks`, `ring-read-into-mapping-is-refused`, and all that were expected to fail and must now pass | No | Stricter |
+| `full-volume-fails-small-read`, which is new, has 1,100 files in place of 100 | No | Stricter. The first 100 must now be read |
+| The sentry's unit tests | No | Yes. They keep the unsigned form, and a new one has the signed. None has a stranger or an endless purge at level 15 |
+| The recorder's `twin` names a punch's `EBUSY`, and its judge a mapper's kill | No | Yes. Both are still violations |
+| `gateway.py`, `smb_client.py`, `holders.py`, `power.py`, `proofs.py`, the `seconds` of three scripts, and the rest | No | They only add or move |
+
+### Promises that became weaker
+
+| What was given up | Its open bug |
+|---|---|
+| NFS 4.2, and files with a narrow mask by NFS | [One](bugs/nfs-4-2-is-refused.md), and [the other](bugs/nfs-refuses-narrow-mask.md) |
+| By SMB: links, names in another case, downgrades, and some renames and closes | [Links](bugs/smb-links-are-refused.md), [case](bugs/smb-other-case-is-refused.md), [downgrades](bugs/smb-downgrade-stays-exclusive.md), [the rest](bugs/smb-rename-is-refused-beside-farm.md) |
+| A workstation's record lock is independent of `flock` | [It is not](bugs/workstations-record-lock-meets-flock.md) |
+| Reading a hole takes no room (P52) | [Loans](bugs/small-loans-refuse-write.md), and [the reserve](bugs/spent-reserve-fails-holes.md) |
+| A write mends a rotten sector (P296) | [Not beside another](bugs/rotten-neighbour-blocks-write.md) |
+| A failed node returns no old data | [A ring](bugs/unlisted-ring-is-not-seen.md), and [`FIONREAD`](bugs/spared-machine-gives-old-fionread.md) |
+| Nodes stop within a renewal of Ceph's rollback | [Added to its bug](bugs/device-goes-back-unnoticed.md) |
+| A dead mount's locks wait only for its own readers (P87) | [Added to its bug](bugs/locks-wait-for-operator.md) |
+| A farm starts by itself after a crash of everything (P87) | [Newly listed](bugs/moved-store-keeps-nodes-waiting.md) |
+| Any NBD tool can read the store (P108) | [Newly listed](bugs/killed-copy-refuses-next-reader.md) |
+
+Some lines now state a limit that the product had before: 1,280 slots with sectors of 4 KiB, no `grow` from a server that has a shared device mounted, and Ceph's library for `status`. They have no open bug.

@@ -21,3 +21,4 @@ Room was set aside only while the volume was short of it.
 ## The test
 
 [`cached-hole-loses-store`](../../tests/bugs/lost/cached-hole-loses-store.py). It had two pages, which a reserve would have hidden. It now has 8 MiB, in a plain file and in a hot one.
+An independent reader ran the form with two pages once more, and it passed.

@@ -20,3 +20,5 @@ Each thread of an ending process has a `SIGKILL` of its own until it leaves its 
 ## The test
 
 [`ending-holders-write-lands`](../../tests/bugs/lost/ending-holders-write-lands.py) has all three ends, beside a plain write and one by `io_uring`. Writes by `io_submit` were refused even before, also from a thread that then ended.
+
+Its writes now [begin while the masters are paused](cut-off-holder-dies-late.md#the-tests). An independent reader undid this fix alone, and in one run of that form all three ending holders' writes landed. With the fix none did.

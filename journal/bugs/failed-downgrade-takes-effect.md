@@ -26,4 +26,5 @@ The master hears of the change just after the call returns. Nobody is refused fo
 ## The test
 
 The unit test `an_undo_restores_what_was_held_but_raises_nothing` had recorded the bug as the right outcome, and now demands that the write lock stays. `a_write_lock_is_lowered_only_once_its_owner_has_heard` covers other threads' calls.
+An independent reader had a grant lower the lock at once again, and both tests then failed.
 The bug was never shown on a real mount. There, with the fix, a read lock that followed such a change at once was granted 2,100 times of 2,100.

@@ -22,3 +22,4 @@ The host decides how long a file may be. On ext4, 64 files reach 64 MiB short of
 ## The test
 
 `a_disk_grows_to_nearly_a_pebibyte_and_a_refusal_says_why`, in `crates/store/tests/store/growing.rs`.
+An independent reader put the limit of 8 TiB a file back, and its first `grow` was then refused.

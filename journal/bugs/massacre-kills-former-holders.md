@@ -30,3 +30,5 @@ Clear the mark at each unlock, and set it at each lock. Each would cost a look a
 ## The test
 
 [`massacre-kills-former-holders`](../../tests/bugs/wrong/massacre-kills-former-holders.py) is expected to fail.
+
+The mark is itself a difference from a local disk (P19): `F_GETOWN_EX` shows it. No test demands otherwise.

@@ -17,3 +17,5 @@ A node that has used up its groups can take no other without a master. The first
 It is left to try to lend those pages their blocks, or to recall them, once the masters are back.
 
 [`outage-leaves-hole-without-room`](../../tests/bugs/lost/outage-leaves-hole-without-room.py) shows it.
+
+Such pages are now the main way in which a full volume refuses a store after its fault. No other script has one, so nothing demands any more that [they are refused quickly beside an unreadable header](unreadable-header-stalls-full-volume.md).

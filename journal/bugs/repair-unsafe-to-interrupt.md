@@ -24,5 +24,5 @@ It costs nothing if one pass is enough. Still open: [one tree that is larger tha
 
 ## The tests
 
-`a_repair_with_no_free_block_can_be_cut_short_if_its_trees_need_several_passes`, in `crates/format/tests/format/repairing.rs`, cuts the power at every request.
+`a_repair_with_no_free_block_can_be_cut_short_if_its_trees_need_several_passes`, in `crates/format/tests/format/repairing.rs`, cuts the power at every request. An independent reader turned the division into passes off, and it then failed: the plan could not be interrupted.
 [`repair-unsafe-to-interrupt`](../../tests/bugs/wrong/repair-unsafe-to-interrupt.py) has the volume that `repair-outgrows-reserve` had, and requires a repair. That script now puts the same bytes in one file, and demands what it did.

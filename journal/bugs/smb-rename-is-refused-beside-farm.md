@@ -1,7 +1,7 @@
 +++
 status = "open"
 class = "false-errors"
-issue = "**A rename by SMB that may replace a file is refused if the farm makes or replaces that file at the same moment.** Try it again."
+issue = "**A rename by SMB that may replace a file is refused if the farm makes or replaces that file at the same moment.** Try it again. The last close of a deleted file also reports that its name was not found, if the farm has replaced it. That can be ignored."
 scripts = ["smb-rename-is-refused-beside-farm"]
 +++
 
@@ -24,3 +24,4 @@ A Samba that passes `RENAME_NOREPLACE` on.
 ## The test
 
 [`smb-rename-is-refused-beside-farm`](../../tests/bugs/answers/smb-rename-is-refused-beside-farm.py) is expected to fail.
+The close's error is [another cost](smb-close-deletes-new-frame.md#the-fix). `smb-close-deletes-new-frame` used to demand that it succeed, and now allows it.

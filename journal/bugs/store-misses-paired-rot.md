@@ -27,7 +27,7 @@ The loss now passes unseen only if the receipt goes too.
 
 By reading, that doubles the host's share of a commit's time. It was not measured. It needs no new version of the folder: an earlier release never reads that block, and a receipt counts only for the run that it names.
 
-`records_after_a_torn_one_are_never_replayed_even_by_a_later_run` tears a batch after it was confirmed, so it now removes the receipt too, which a torn batch never has. What it demands is unchanged.
+`records_after_a_torn_one_are_never_replayed_even_by_a_later_run` tears a batch after it was confirmed, so it now puts the earlier batch's receipt back, as a torn batch leaves it. What it demands is unchanged.
 
 ## What is left to try
 
@@ -37,3 +37,4 @@ A host that went back as a whole would still pass. It was not built.
 ## The tests
 
 They are in `crates/store/src/volume/rot_tests.rs`. `a_sector_that_goes_back_with_its_sum_is_noticed` is expected to fail. `rot_in_two_blocks_of_the_last_batch_is_noticed` was, and passes now.
+An independent reader took out the receipt's write. That test then failed, and so did `a_last_batch_that_has_gone_without_a_trace_stops_the_store`.

@@ -17,3 +17,5 @@ It takes plain use, under load. The promises: P136.
 ## The cause
 
 It has not been traced.
+
+`shedding-after-a-masters-death-fences-node` was once killed in its setup, at 400 s, on a busy machine, and once took 373 s. So the eight longest scripts now have three times their usual time, and none is held to 400 s.

@@ -10,6 +10,7 @@ from smb_client import *
 
 
 def main():
+    assert "streams_xattr" not in settings("samba")              # Samba's writes are committed, so no flush below fails any more
     start_samba(lambda text: text + "vfs objects = streams_xattr\n" if os.environ.get("STREAMS") else text)
     for turn in range(3):                                        # a commit may come between the write and the fencing
         name = f"scene-{turn}"; save(f"{M[0]}/{name}", b"old"), os.chmod(f"{M[0]}/{name}", 0o666)

@@ -123,6 +123,28 @@ fn a_truncate_whose_caller_is_starved_for_long_finds_no_dirty_page() {
     });
 }
 
+/// It shows the open bug of `journal/bugs/first-fault-waits-for-disk.md`.
+#[test]
+#[should_panic(expected = "the first store failed")]
+fn a_lone_mappers_first_store_outlasts_a_stall_of_commits() {
+    play(1, async |stage, _| {
+        let storer = map(stage, 0, Temper::PROMPT).await;
+        stage.call(&storer, Call::Write(64, OLD)).await.unwrap();
+        stage.call(&storer, Call::Sync).await.unwrap();
+        let store = async {
+            world().sleep(Duration::from_secs(1)).await;
+            assert!(
+                stage.call(&storer, Call::Store(0, NEW)).await.is_ok(),
+                "the first store failed"
+            );
+        };
+        let farm = &stage.simulation.farm;
+        let outage = farm.disk.stall_flushes(0, world().sleep(Duration::from_secs(40)));
+        farm.episode(vec![], true, join(outage, store)).await;
+        sync_and_close(stage, [storer]).await;
+    });
+}
+
 /// A punch cannot end once the commit is full, and a store that followed its wipe must wait for it.
 #[test]
 fn no_call_waits_for_as_long_as_an_outage_holds_up_a_punch() {

@@ -84,10 +84,12 @@ pub(super) fn overwrite(path: &Path, offset: usize, data: &[u8]) {
     OpenOptions::new().write(true).open(path).unwrap().write_all_at(data, offset as u64).unwrap();
 }
 
+const RECEIPT: usize = 32 * MIB + 4096;
+
 /// Leaves the log as long as an earlier release made it.
 pub(super) fn drop_receipt(directory: &TempDir) {
     let log = OpenOptions::new().write(true).open(directory.path().join(LOG_FILE)).unwrap();
-    log.set_len((32 * MIB + 4096) as u64).unwrap();
+    log.set_len(RECEIPT as u64).unwrap();
 }
 
 /// All of the disk, and the offsets of its rotten sectors.
@@ -228,8 +230,9 @@ fn records_that_were_given_up_are_never_replayed_even_by_a_later_run() {
 #[test]
 fn records_after_a_torn_one_are_never_replayed_even_by_a_later_run() {
     let directory = new_disk();
-    let torn = run(&directory, async |volume| {
+    let (torn, earlier_receipt) = run(&directory, async |volume| {
         write(volume, 0, 512, 1, Lane::Bulk).await;
+        let receipt = fs::read(directory.path().join(LOG_FILE)).unwrap().split_off(RECEIPT);
         let change = async |offset, byte, length| {
             let content = Content::Data(vec![byte; length].into());
             volume.change(offset, content, Lane::Bulk, Route::Direct).await.unwrap()
@@ -239,11 +242,11 @@ fn records_after_a_torn_one_are_never_replayed_even_by_a_later_run() {
         let padding = Record::Padding { length: 4096 - 552 - 40 };
         volume.log.append(volume.log.reserve(Lane::Bulk, &padding).await, &padding);
         volume.commit(change(1024, 3, 512).await).await;
-        torn
+        (torn, receipt)
     });
     overwrite(&directory.path().join(LOG_FILE), torn as usize - 1, &[0]);
-    // Its parity has not landed either, and so it has no receipt.
-    drop_receipt(&directory);
+    // Its parity has not landed either, and so the receipt is still the earlier batch's.
+    overwrite(&directory.path().join(LOG_FILE), RECEIPT, &earlier_receipt);
     overwrite(&directory.path().join(LOG_FILE), 3 * 4096, &[0; 4096]);
     // The next run's batch ends exactly where the stale record starts.
     write_before_stale_record(&directory);

@@ -126,6 +126,17 @@ fn a_reader_is_refused_once_another_has_changed_the_disk_and_while_a_writer_is_c
 }
 
 #[test]
+#[should_panic(expected = "a new reader was refused")]
+fn a_new_reader_may_begin_anywhere_after_a_copy_was_killed() {
+    run(async {
+        let mut rig = Rig::with(8 * MIB, |settings| settings.transport.tls = None);
+        assert_eq!(Plain::connect(&rig).ask(command::READ, 0), 0);
+        rig.restart();
+        assert_eq!(Plain::connect(&rig).ask(command::READ, 512), 0, "a new reader was refused");
+    });
+}
+
+#[test]
 fn a_reader_that_reconnects_after_a_whole_mount_is_refused() {
     run(async {
         let mut rig = Rig::with(8 * MIB, |settings| settings.transport.tls = None);
