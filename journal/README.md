@@ -194,6 +194,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [The simulator: how it judges, and what it has run](simulator-runs.md)
 - [The soak runs](soak-runs.md)
 - [A tester of the gateways' clients](testers-clients.md): NFS and SMB with Linux's own clients: the finds, which settings cure them, and the leads
+- [A tester of the fixes for the disk, the tools and the gateways](testers-disk-fixes.md): the fixes for old copies, tools and gateways: two finds, what held, and the leads
 - [A tester of the fixes for holders and proof, for 0.6.0](testers-holders-and-proof.md): kills for lost locks, the last sentry, access lists and shed directories, and the leads that are left
 - [A tester of the operator's tools, for 0.6.0](testers-operator.md): backups, repairs, etcd and the upgrade from 0.5.0, and the leads that are left
 - [A tester of the fixes for mappings](testers-pages.md): the record of losses and the loans to holes: what broke, what held, and the leads
@@ -217,6 +218,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Damage that a SAN does not report is believed](bugs/silent-damage-is-believed.md)
 - [A store to a pinned page of a mapping is lost, though `msync` returns 0](bugs/unseen-pin-loses-store.md)
 - [A workstation's append overwrites the farm's line](bugs/workstations-append-overwrites-line.md)
+- [A recent copy that is written over the store's folder is believed](bugs/copy-over-the-folder-believed.md)
 - [A SAN device that has gone back by a moment is believed](bugs/device-goes-back-unnoticed.md)
 - [A read-only remount that bypasses the helper hides a loss from `syncfs`](bugs/direct-remount-hides-loss.md)
 - [A repair of one very large tree on a full volume is refused, or is unsafe to interrupt](bugs/huge-tree-repair-is-unsafe.md)
@@ -387,6 +389,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [The handle of a file that a crash undid can give `EIO` for `ESTALE`](bugs/undone-files-handle-gives-eio.md)
 - [The simulator has seen refusals that no order of calls explains](bugs/unexplained-refusals.md)
 - [A range of user numbers that a node does not know of can deny everybody record locks](bugs/unknown-user-numbers-deny-locks.md)
+- [A node that has waited on a copy calls the right disk an old copy](bugs/waiting-node-refuses-right-disk.md)
 - [A workstation's record lock with no end excludes the farm's `flock`](bugs/workstations-record-lock-meets-flock.md)
 - [A zeroing gives `EBUSY` during another node's truncate](bugs/zeroing-beside-truncate-gives-ebusy.md)
 
