@@ -30,4 +30,4 @@ The module is out of the manual. So clients have no named streams, and those tha
 
 [`smb-flush-is-never-answered`](../../tests/bugs/hangs/smb-flush-is-never-answered.py). `STREAMS=1` puts the module back.
 Samba's writes [are now committed](smb-change-is-undone.md), so the script's write can no longer be lost, and it should pass with the module too.
-[Samba's writes are now committed](smb-change-is-undone.md), so by reading its flush no longer fails, and the module would go unnoticed. The script therefore also demands that the manual does not have it.
+It therefore also demands that the manual does not have it.
