@@ -301,6 +301,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A call outlasts 30 s](bugs/long-queue-outlasts-deadline.md)
 - [Many nodes that mount on a full store can use up a small reserve](bugs/many-late-nodes-eat-reserve.md)
 - [Without `CAP_SYS_RESOURCE`, a node can stall when memory is short](bugs/memory-shortage-stalls-node.md)
+- [A store that was moved after a crash keeps nodes waiting](bugs/moved-store-keeps-nodes-waiting.md)
 - [An overloaded machine can collapse](bugs/nice-farm-collapses.md)
 - [Three races stalled on old kernels](bugs/old-kernels-stalled-races.md)
 - [A node with many open files grows past its memory budget](bugs/open-files-outgrow-memory-budget.md)
@@ -342,6 +343,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A call gives `EIO` before its 25 s](bugs/early-eio-in-outage.md)
 - [A damaged group map, or an outage of reads, can give a false `ENOSPC`](bugs/false-enospc-beside-damage.md)
 - [A write through an `io_uring` at 2^62 gives `EFBIG`](bugs/far-ring-write-gives-efbig.md)
+- [A lone mapper's first fault waits for the disk](bugs/first-fault-waits-for-disk.md)
 - [A full `/run` fails changes and locks](bugs/full-run-refuses-changes.md)
 - [A write gives `ENOSPC` though it has room](bugs/full-store-refuses-allocated-space.md)
 - [On a full volume, a small shared file cannot be read](bugs/full-volume-fails-small-read.md)
@@ -349,6 +351,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [NFS-Ganesha keeps a file open for a second too long](bugs/ganesha-closes-a-second-late.md)
 - [After a crash, `fsync` fails for a hot file whose store another node has just synced](bugs/hot-file-fails-fsync.md)
 - [An unused `O_RDWR` handle keeps a file from being cached on two nodes](bugs/idle-writer-empties-readers-caches.md)
+- [After a killed copy, a new NBD reader is refused](bugs/killed-copy-refuses-next-reader.md)
 - [`link` can give `ENOENT` if its node stalls for a second](bugs/link-count-still-too-low.md)
 - [A lost lock kills processes that never worked under it](bugs/lost-lock-kills-bystanders.md)
 - [A former holder is killed with a lock's holders, after all of its node's processes were](bugs/massacre-kills-former-holders.md)
