@@ -9,7 +9,7 @@ no_test_yet = "It has no known trigger."
 
 ## How it shows
 
-The last whole run passed 716 of 718. These have also failed: `clients_work_on_while_others_are_killed_paused_and_cut_off`, `sqlite_written_from_four_nodes`, `the_kernel_follows_what_other_nodes_do_to_directories`, the first test of `starved-thread-is-handed-a-directory`, two tests of deadlines, and the bad links of `audit short`.
+These have failed: `clients_work_on_while_others_are_killed_paused_and_cut_off`, `sqlite_written_from_four_nodes`, `the_kernel_follows_what_other_nodes_do_to_directories`, the first test of `starved-thread-is-handed-a-directory`, two tests of deadlines, and the bad links of `audit short`.
 
 An independent reader of the journal and the documents found that it had no entry. It is told in [journal/soak-runs.md](../soak-runs.md), [journal/changes-to-tests.md](../changes-to-tests.md).
 It takes plain use, under load. The promises: P136.
@@ -19,3 +19,18 @@ It takes plain use, under load. The promises: P136.
 It has not been traced.
 
 `shedding-after-a-masters-death-fences-node` was once killed in its setup, at 400 s, on a busy machine, and once took 373 s. So the eight longest scripts now have three times their usual time, and none is held to 400 s.
+
+## What whole runs on a crowded machine showed
+
+Two sets of fixes passed the whole suite once, failed their next run, and were not kept. Neither run's output was saved, so the tests that failed are not known.
+The suite was then run beside builds and other clusters, at loads of 200 to 900, to make marginal tests fail. Two runs were of a fresh clone under a long path that only root can enter, which broke nothing.
+One had a stranger's page pinned throughout, since the count of pins is the one figure of the whole machine that the daemon goes by.
+
+| Test | Failed, of three runs | Cause |
+|---|---|---|
+| `long-queue-outlasts-deadline` | 2 | [A bug, now fixed](own-stall-hides-long-queue.md) |
+| `hot-moves-give-eio` | 1 | A bug: see the files that name it |
+| `shedding-after-a-masters-death-fences-node` | 2 | The rig's limit, above |
+| `a_streams_second_connection_is_replaced…` | 1 | The test's: an idle second connection had closed before it was held up, in 8 of 120 runs. The setup is now repeated if the relay held no data |
+| `ring-read-overwrites-mapped-file` | 1 | A neighbour's pin, and [an open bug](suspect-flood-fails-sync.md) |
+| `certify-signs-stand-in-address` | 1 | Not traced. One `status` had no answer from any process, as if it had been starved itself |

@@ -156,7 +156,9 @@ impl Deadlines {
     async fn watch(&self, link: &Link, silences: &dyn Fn() -> Silences) -> Infallible {
         loop {
             self.until_needed().await;
+            let due = now() + TICK;
             sleep(TICK).await;
+            self.jams.borrow_mut().note_own_stall(due.elapsed());
             self.follow_renewals();
             let earliest = self.parked.borrow().iter().map(|(_, it)| it.came).min();
             let busy = self.jams.borrow().busy_since(now()).filter(|it| it.elapsed() >= CALM);

@@ -53,6 +53,17 @@ impl Jams {
         }
     }
 
+    /// Call before [`Self::observe`]. While we did not look, a queue neither emptied nor moved.
+    pub fn note_own_stall(&mut self, length: Duration) {
+        for (waits, (since, end)) in &mut self.0 {
+            match waits {
+                Waits::Queued => (*since, *end) = (*since + length, *end + length),
+                Waits::For(_) | Waits::All => *end = *end + length,
+                Waits::LongOf(_) | Waits::Long => {}
+            }
+        }
+    }
+
     /// Call after [`Self::observe`], if a call that is waiting has come out of a queue in the kernel.
     pub fn note_queued_call(&mut self, now: Instant) {
         self.0.entry(Waits::Queued).or_insert((now, now)).1 = now + LULL;
@@ -140,6 +151,17 @@ mod tests {
         jams.note_queued_call(at(120));
         assert!(!jams.has_long_queue(FILE, at(121)));
         assert_eq!(jams.earliest_in_a_queue(at(121)), at(121) - ONE_FAILURE);
+    }
+
+    #[test]
+    fn our_own_stall_neither_ends_a_queue_nor_shows_one() {
+        for were_queued in [true, false] {
+            let mut jams = after_waits_of(Duration::from_millis(50), were_queued);
+            jams.note_queued_call(at(120));
+            jams.note_own_stall(Duration::from_secs(6));
+            jams.observe([(FILE, at(126), Some(USER))].into_iter(), at(126));
+            assert_eq!(jams.has_long_queue(FILE, at(126)), were_queued);
+        }
     }
 
     #[test]

@@ -187,7 +187,9 @@ impl<F: Operations> Session<F> {
             return;
         }
         let (session, thread) = (Rc::clone(self), call.thread());
-        let publisher = (call.request.header.opcode == opcode::WRITE).then_some(PUBLISHER);
+        let changes_bytes = call.request.is_truncate()
+            || matches!(call.request.header.opcode, opcode::WRITE | opcode::FALLOCATE);
+        let publisher = changes_bytes.then_some(PUBLISHER);
         call.before_reply = Some(Box::new(move || {
             for inode in changed.into_iter().flatten().map(|node| session.cache.inode_of(node)) {
                 if !session.filesystem.is_durable(inode) {
