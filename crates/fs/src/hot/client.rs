@@ -222,7 +222,8 @@ impl Hosts {
             let (peer, tenure) = match self.find_host(state.id, deferred).await? {
                 Host::There(peer, tenure) => (peer, tenure),
                 Host::Here(tenure, pass) => {
-                    let stay = Some(pass).filter(|_| !work.locks_other_inodes());
+                    // Work that has had to take over must get somewhere, or two would do so for ever.
+                    let stay = Some(pass).filter(|_| !work.locks_other_inodes() || oustings > 0);
                     match self
                         .host(
                             state,

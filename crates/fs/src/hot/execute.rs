@@ -278,9 +278,18 @@ impl<'a> Site<'a> {
         Ok(tail.map_or(Answer::Met((file, word.interest)), |it| Answer::EarlyMet(file, it)))
     }
 
-    /// Lets the host lock go, for work that has only its answer left to give.
-    pub(super) fn leave(&self) {
-        self.stay.take();
+    /// Lets the host lock go, for work that has only its answer left to give, or that is about to
+    /// wait for another inode. True if the work was keeping it.
+    pub(super) fn leave(&self) -> bool {
+        self.stay.take().is_some()
+    }
+
+    /// Keeps the host lock here until [`Self::leave`], even if it is called back meanwhile.
+    pub(super) fn stay(&self) -> Attempt<()> {
+        if let Some(pass) = self.enter()? {
+            self.stay.replace(Some(pass));
+        }
+        Ok(())
     }
 
     /// Keeps the host lock here, if this work depends on it.

@@ -17,10 +17,13 @@ use crate::volume::{Owner, Transaction, View, entries};
 
 /// The sender holds locks while this node waits for one, in no order. So it must soon give up.
 const PATIENCE: Duration = Duration::from_millis(700);
+/// Host locks are taken in order, so this need only end before the sender stops waiting for an answer.
+const HOST_PATIENCE: Duration = Duration::from_millis(2800);
 
 impl Site<'_> {
     /// Takes a directory's lock for a moment. When its user takes it back, that will make it hot.
     pub(super) async fn attract(&self, directory: InodeId) -> Attempt<Answer> {
+        self.leave();
         drop(timeout(PATIENCE, self.node.lock(directory, Mode::Exclusive)).await);
         Ok(Answer::Done)
     }
@@ -35,19 +38,35 @@ impl Site<'_> {
         if (self.inspect(View::Current, find).await? == Some(*child)) != is_source {
             return Ok(Answer::Done);
         }
-        let take_other = async {
-            let held = self.node.lock(other, Mode::Exclusive).await.ok()?;
+        let has_taken_over = self.leave();
+        let take_both = async {
+            let held =
+                timeout(PATIENCE, self.node.lock(other, Mode::Exclusive)).await.ok()?.ok()?;
             // Under any other mode, this node's kernel may have the names cached.
             let deferred = held.deferred()?;
+            // Two hosts that each gave up their own directory for the other's would swap for ever.
+            // So the lower is kept, which is the order in which all callers take host locks.
+            self.stay().ok()?;
+            if other < here {
+                self.leave();
+            }
             let pass = self.node.become_host(other, &deferred).await.ok()?;
+            self.stay().ok()?;
             Some((held, deferred, pass))
         };
-        let Ok(Some((_held, deferred, pass))) = timeout(PATIENCE, take_other).await else {
+        let Ok(Some((_held, deferred, pass))) = timeout(HOST_PATIENCE, take_both).await else {
+            // A sender that is declined takes both directories for itself, which upsets all other
+            // moves. So it is sent on to the next host, unless it has given up on hosts already.
+            self.leave();
+            if !has_taken_over {
+                self.enter()?;
+            }
             return Ok(Answer::Declined);
         };
         let rename = |at: &mut Transaction| rename_once(at, from, to, *child, *replaced);
         let outcome = self.transact(rename).await;
         drop(pass);
+        self.leave();
         self.node.storage.commit(Owner::Inode(other)).await?;
         if matches!(outcome, Ok(Answer::Done)) {
             deferred.activity.note_shared_use();
