@@ -19,6 +19,7 @@ Four programs on each of 16 nodes made files in four nested directories, and mov
 
 A host that is handing over keeps its refusal back until the lock has left, so the caller goes straight to the next host. A caller that has missed eight hosts in that way queues as before.
 A move goes to the directory that more of its node's moves have had in common.
+That left [a rarer collapse](hot-hosts-swap-for-ever.md).
 
 | In 28 to 30 s, one or two runs each | Calls | The longest |
 |---|---|---|
