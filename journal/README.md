@@ -194,6 +194,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [The simulator: how it judges, and what it has run](simulator-runs.md)
 - [The soak runs](soak-runs.md)
 - [A tester of the gateways' clients](testers-clients.md): NFS and SMB with Linux's own clients: the finds, which settings cure them, and the leads
+- [A tester of the fixes for the disk, the tools and the gateways](testers-disk-fixes.md): the fixes for old copies, tools and gateways: two finds, what held, and the leads
 - [A tester of the fixes for holders and proof, for 0.6.0](testers-holders-and-proof.md): kills for lost locks, the last sentry, access lists and shed directories, and the leads that are left
 - [A tester of the operator's tools, for 0.6.0](testers-operator.md): backups, repairs, etcd and the upgrade from 0.5.0, and the leads that are left
 - [A tester of the fixes for mappings](testers-pages.md): the record of losses and the loans to holes: what broke, what held, and the leads
@@ -217,6 +218,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Damage that a SAN does not report is believed](bugs/silent-damage-is-believed.md)
 - [A store to a pinned page of a mapping is lost, though `msync` returns 0](bugs/unseen-pin-loses-store.md)
 - [A workstation's append overwrites the farm's line](bugs/workstations-append-overwrites-line.md)
+- [A recent copy that is written over the store's folder is believed](bugs/copy-over-the-folder-believed.md)
 - [A SAN device that has gone back by a moment is believed](bugs/device-goes-back-unnoticed.md)
 - [A read-only remount that bypasses the helper hides a loss from `syncfs`](bugs/direct-remount-hides-loss.md)
 - [A repair of one very large tree on a full volume is refused, or is unsafe to interrupt](bugs/huge-tree-repair-is-unsafe.md)
@@ -299,6 +301,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A call outlasts 30 s](bugs/long-queue-outlasts-deadline.md)
 - [Many nodes that mount on a full store can use up a small reserve](bugs/many-late-nodes-eat-reserve.md)
 - [Without `CAP_SYS_RESOURCE`, a node can stall when memory is short](bugs/memory-shortage-stalls-node.md)
+- [A store that was moved after a crash keeps nodes waiting](bugs/moved-store-keeps-nodes-waiting.md)
 - [An overloaded machine can collapse](bugs/nice-farm-collapses.md)
 - [Three races stalled on old kernels](bugs/old-kernels-stalled-races.md)
 - [A node with many open files grows past its memory budget](bugs/open-files-outgrow-memory-budget.md)
@@ -340,6 +343,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A call gives `EIO` before its 25 s](bugs/early-eio-in-outage.md)
 - [A damaged group map, or an outage of reads, can give a false `ENOSPC`](bugs/false-enospc-beside-damage.md)
 - [A write through an `io_uring` at 2^62 gives `EFBIG`](bugs/far-ring-write-gives-efbig.md)
+- [A lone mapper's first fault waits for the disk](bugs/first-fault-waits-for-disk.md)
 - [A full `/run` fails changes and locks](bugs/full-run-refuses-changes.md)
 - [A write gives `ENOSPC` though it has room](bugs/full-store-refuses-allocated-space.md)
 - [On a full volume, a small shared file cannot be read](bugs/full-volume-fails-small-read.md)
@@ -347,6 +351,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [NFS-Ganesha keeps a file open for a second too long](bugs/ganesha-closes-a-second-late.md)
 - [After a crash, `fsync` fails for a hot file whose store another node has just synced](bugs/hot-file-fails-fsync.md)
 - [An unused `O_RDWR` handle keeps a file from being cached on two nodes](bugs/idle-writer-empties-readers-caches.md)
+- [After a killed copy, a new NBD reader is refused](bugs/killed-copy-refuses-next-reader.md)
 - [`link` can give `ENOENT` if its node stalls for a second](bugs/link-count-still-too-low.md)
 - [A lost lock kills processes that never worked under it](bugs/lost-lock-kills-bystanders.md)
 - [A former holder is killed with a lock's holders, after all of its node's processes were](bugs/massacre-kills-former-holders.md)
@@ -387,6 +392,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [The handle of a file that a crash undid can give `EIO` for `ESTALE`](bugs/undone-files-handle-gives-eio.md)
 - [The simulator has seen refusals that no order of calls explains](bugs/unexplained-refusals.md)
 - [A range of user numbers that a node does not know of can deny everybody record locks](bugs/unknown-user-numbers-deny-locks.md)
+- [A node that has waited on a copy calls the right disk an old copy](bugs/waiting-node-refuses-right-disk.md)
 - [A workstation's record lock with no end excludes the farm's `flock`](bugs/workstations-record-lock-meets-flock.md)
 - [A zeroing gives `EBUSY` during another node's truncate](bugs/zeroing-beside-truncate-gives-ebusy.md)
 
