@@ -566,6 +566,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A holder outlives its detached node](bugs/holder-outlives-detached-node.md)
 - [A holder that waited long for a fault elsewhere was fenced](bugs/holder-outwaits-its-excuses.md)
 - [A child with no descriptor of a lost lock goes on beside the next holder](bugs/holders-child-overwrites-next-holder.md)
+- [Moves between hot directories still gave `EIO` on a busy machine](bugs/hot-hosts-swap-for-ever.md)
 - [A rename between hot directories gave `EIO` with no fault](bugs/hot-moves-give-eio.md)
 - [A hot file could be opened while it was being freed](bugs/hot-open-of-dying-inode.md)
 - [A hung node made a `chown` give `EIO` after it had taken effect](bugs/hung-node-holds-up-chown.md)
