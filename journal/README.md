@@ -701,6 +701,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Through a container's overlay, a file whose mode was changed on that node gives `EACCES`](bugs/overlay-refuses-changed-file.md)
 - [A `syncfs` waited for a punch that could be waiting for it](bugs/own-calls-wait-for-syncfs.md)
 - [A node whose flushes alone stalled was never fenced](bugs/own-flushes-stall.md)
+- [A daemon's own stall hid a long queue, and calls outlasted 30 s](bugs/own-stall-hides-long-queue.md)
 - [Any sleep in state D was taken for an old call](bugs/own-thread-taken-for-overdue-call.md)
 - [A direct read that ended while the daemon was paused lost its store in silence](bugs/paused-daemon-loses-pinned-store.md)
 - [A rename or a removal was refused by a new mode and an old name](bugs/permission-refused-wrongly.md)
@@ -747,6 +748,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A rename waited for a truncate that had landed](bugs/rename-beside-truncate-stalls.md)
 - [A rename gave `EINVAL` just after another node had moved a directory](bugs/rename-gives-einval.md)
 - [A rename that was judged by a directory which had moved](bugs/rename-onto-moved-directory-gives-eisdir.md)
+- [A rename published a file whose truncate or punch was lost](bugs/rename-publishes-lost-truncate.md)
 - [A rename after a fencing published a file whose write was lost](bugs/rename-publishes-lost-write.md)
 - [In a hot directory, a synced file's rename to a name that was just freed dies with its node](bugs/rename-to-freed-name-is-undone.md)
 - [A repair told the operator to format a sound volume on which a node was at work](bugs/repair-condemns-live-volume.md)
