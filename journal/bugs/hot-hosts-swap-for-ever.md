@@ -41,6 +41,8 @@ The test's load, with six or eight farms on four cores of a busy machine. A run 
 | Before | 2 of 12 | 25 s, and 19 s in a run that passed |
 | After | 0 of 12 | 9.4 s |
 
+Under a far heavier load the test [still failed in 3 of 12 runs](hot-moves-on-starved-machine.md).
+
 The first guess was that refusals for 0.1 s still set it off. But all 411 takeovers by refused callers that were counted came after eight missed hosts.
 
 ## The test
