@@ -15,6 +15,40 @@ functions were replaced: `mkfs` makes a volume, the check is `fsck`, and both it
 `kill -9` of the node and of a store that loses unflushed writes. That let 64 crash tests run and pass. In them the suite's `syncfs`
 became an `fsync` of every file, since the mount did not yet [hear of `syncfs`](hearing-of-syncfs.md).
 
+## At ed48f36f
+
+An independent tester wrote the rig again as at f5e8b610, with one master and one node for each volume, and the stores in memory. The kernel's settings were read-only, and tests that drop its caches were left out.
+Five to nine tests ran at a time on four cores, which others used too, with the machine's load at 130 to 680. Tests of the quick group had 90 s, and the others 120 or 150 s. No test failed for a reason that was not known.
+
+pjdfstest ran through one of three mounted nodes, in two parts, since the rig stopped it after 600 s. All 238 scripts passed, and `fsck` was clean. It was not spread over three nodes.
+
+| xfstests | Count | Which |
+|---|---|---|
+| Passed | 264 | 59 are crash tests. [269](#a-failed-umount-on-a-full-volume) now passes, in its one run, and so does 469 |
+| Failed | 11 | 003, 093, 184, 192, 306, 394, 434, 504, 631, 633 and 688, all of which had failed before |
+| Ran out of time | 12 | 027, 069, 074, 077, 127, 311, 416, 438, 520, 615, 616 and 705 |
+| Could not drop caches | 5 | 426, 467, 477, 756 and 777. That complaint was their only difference, but they prove little without it |
+| Skipped themselves | 54 | |
+| Left out, by a search of their text | 452 | 363 for features, 56 for devices, 32 for the machine's settings or caches, and one that is marked dangerous |
+| Not run, for lack of time | 17 | 089, 208, 320, 323, 363, 371, 449, 476, 521, 522, 551, 559, 560, 561, 619, 707 and 747 |
+
+The ten crash tests that had failed on the warning of `umount` pass only because this rig sent that warning to its own log. Every `fsck` after a finished test was clean.
+
+Four tests that ran out of time passed when given more, and count among the passes. They and 615 were also run on the code from before the latest fixes. 616 was not. The load varied too much for the times to say more than that neither build is stuck.
+
+| Test | Before | At ed48f36f |
+|---|---|---|
+| 041 | 136 s | 137 s |
+| 100 | 134 s | 81 s, after a try that had not ended in 150 s |
+| 129 | 107 s | 113 s |
+| 344 | 202 s | 218 s |
+| 615 | Not ended in 200 s | Not ended in 200 s |
+
+Two failures were the rig's. 062 needs GNU awk, and passed with it. 346 was started twice at once with one file for its output, so the first to end was judged by the other's; the second passed.
+
+**One lead did not repeat.** In 224, a thousand programs make a file each in one directory, and fill the volume. It passed, but it throws their errors away, and the node logged that it had failed three creates
+and 117 calls that others were queued behind, with no fault and the machine's load at some 500. It looks like [the 25 s limit](../docs/semantics.md#the-four-promises) in an overload. One more run on each build logged nothing of the kind.
+
 ## At f5e8b610
 
 The rig was written again as above, except that `sync` became a `syncfs` of the test's two mounts, loop devices were left out, and no volume was under 1 GiB. pjdfstest was not run through three nodes.
