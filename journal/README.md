@@ -350,6 +350,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Filling the volume gave other nodes `EIO` and `SIGBUS`](bugs/full-volume-gives-eio.md)
 - [NFS-Ganesha keeps a file open for a second too long](bugs/ganesha-closes-a-second-late.md)
 - [After a crash, `fsync` fails for a hot file whose store another node has just synced](bugs/hot-file-fails-fsync.md)
+- [Calls in hot directories give `EIO` on a starved machine](bugs/hot-moves-on-starved-machine.md)
 - [An unused `O_RDWR` handle keeps a file from being cached on two nodes](bugs/idle-writer-empties-readers-caches.md)
 - [After a killed copy, a new NBD reader is refused](bugs/killed-copy-refuses-next-reader.md)
 - [`link` can give `ENOENT` if its node stalls for a second](bugs/link-count-still-too-low.md)
@@ -566,6 +567,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A holder outlives its detached node](bugs/holder-outlives-detached-node.md)
 - [A holder that waited long for a fault elsewhere was fenced](bugs/holder-outwaits-its-excuses.md)
 - [A child with no descriptor of a lost lock goes on beside the next holder](bugs/holders-child-overwrites-next-holder.md)
+- [Moves between hot directories still gave `EIO` on a busy machine](bugs/hot-hosts-swap-for-ever.md)
 - [A rename between hot directories gave `EIO` with no fault](bugs/hot-moves-give-eio.md)
 - [A hot file could be opened while it was being freed](bugs/hot-open-of-dying-inode.md)
 - [A hung node made a `chown` give `EIO` after it had taken effect](bugs/hung-node-holds-up-chown.md)
@@ -700,6 +702,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Through a container's overlay, a file whose mode was changed on that node gives `EACCES`](bugs/overlay-refuses-changed-file.md)
 - [A `syncfs` waited for a punch that could be waiting for it](bugs/own-calls-wait-for-syncfs.md)
 - [A node whose flushes alone stalled was never fenced](bugs/own-flushes-stall.md)
+- [A daemon's own stall hid a long queue, and calls outlasted 30 s](bugs/own-stall-hides-long-queue.md)
 - [Any sleep in state D was taken for an old call](bugs/own-thread-taken-for-overdue-call.md)
 - [A direct read that ended while the daemon was paused lost its store in silence](bugs/paused-daemon-loses-pinned-store.md)
 - [A rename or a removal was refused by a new mode and an old name](bugs/permission-refused-wrongly.md)
@@ -746,6 +749,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A rename waited for a truncate that had landed](bugs/rename-beside-truncate-stalls.md)
 - [A rename gave `EINVAL` just after another node had moved a directory](bugs/rename-gives-einval.md)
 - [A rename that was judged by a directory which had moved](bugs/rename-onto-moved-directory-gives-eisdir.md)
+- [A rename published a file whose truncate or punch was lost](bugs/rename-publishes-lost-truncate.md)
 - [A rename after a fencing published a file whose write was lost](bugs/rename-publishes-lost-write.md)
 - [In a hot directory, a synced file's rename to a name that was just freed dies with its node](bugs/rename-to-freed-name-is-undone.md)
 - [A repair told the operator to format a sound volume on which a node was at work](bugs/repair-condemns-live-volume.md)
