@@ -296,6 +296,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Programs cannot be killed](bugs/killed-node-leaves-unkillable-programs.md)
 - [A large `fallocate` outlasts 30 s, and holds up its node's writes to the file](bugs/large-fallocate-outlasts-deadline.md)
 - [A late backup of etcd gets every node fenced, and the disk refused](bugs/late-etcd-backup-stops-farm.md)
+- [A node that unmounts during a replay is fenced](bugs/leaving-fencer-is-fenced.md)
 - [With no fence agent, a dead machine's locks wait for an operator](bugs/locks-wait-for-operator.md)
 - [A page that stays locked for a minute gets its node fenced](bugs/long-locked-page-fences-node.md)
 - [A call outlasts 30 s](bugs/long-queue-outlasts-deadline.md)
