@@ -4,6 +4,37 @@ topic = "proof"
 
 # The soak runs
 
+## At ed48f36f
+
+An independent tester ran release builds on eight cores of an overloaded machine, from fresh seeds. No run lost synced data, read old data or left an unclean volume.
+
+| What | Commit | Minutes | Runs | Faults | Failed |
+|---|---|---|---|---|---|
+| `audit soak`, with 3, 4 or 8 nodes | A slightly earlier one, which was not recorded | 10 | 3 | 39 | 0 |
+| The same | ed48f36f | About 29, on two clusters | 9 | 127 | **1** |
+| `audit races` | ed48f36f | 10 | 4,424 | 0 | **4** |
+
+The soak's failure (`any`, seed 1418761502, 3 nodes) is a regression: [a hung daemon delays the proof](bugs/hung-daemon-delays-proof.md), and others waited 13.5 s.
+In all four races [a sync gave `EIO` beside a punch or a zeroing](bugs/races-fail-msync.md), as it did before the latest fixes.
+
+**The Debian package** was unpacked outside the checkout, and not installed. The main job ran twice from it on four nodes, with every answer right, and `fsck` was clean.
+The second run offered 100 tasks a second, which was more than the busy cores carried, so it missed 28 tasks.
+
+**Upgrades from 0.5.0** (1b0ceb9c) followed [the runbook](../docs/runbook.md#upgrading-while-the-farm-works), with signals and the mount helpers in place of systemd.
+The tester's own load had synced appends, renames, mapped stores and locked counters on four nodes, and was read back through each node and after a restart.
+
+| Farm | Steps | Result |
+|---|---|---|
+| `up`, own load | The upgrade, with the main job in the mixed farm and after `raise-level` | No error, and nothing wrong. No round of the load took 0.5 s |
+| The same | Back to 0.5.0 from halfway, and forward again | No error, and nothing wrong |
+| The same | An old and a new node killed halfway, and one after `raise-level` | Nothing wrong. Syncs of the three mapped files failed on the restarted nodes, [as documented](../docs/semantics.md#after-a-crash) |
+| The same | A clean folder of 0.5.0, and one whose processes were all killed under load, opened by `up` | Both whole, and at level 15. After the crash, the same failed syncs |
+| With a fence agent, under [the recorder](../tests/promise-check/README.md) | The upgrade; and again with kills, cuts and power cuts between its steps | No violation in 389,000 calls |
+
+The recorder left out `ring,punch,fionread,pinned,directory,program`. On the earlier build it also met two known bugs after faults: [a needless kill](bugs/crash-kills-other-nodes-mappers.md) and [a false alarm](bugs/dead-mapper-fails-others-sync.md).
+
+Not run: 96 nodes, Ceph, a SAN, the RPM, and the upgrade that stops a farm of separate machines.
+
 ## At f5e8b610
 
 Two clusters of 3, 4 or 8 nodes ran for 14 minutes each, on an overloaded machine. **That is under half of the hour that was wanted.** Seven runs ended, with 82 faults and 8.9 million calls, and **two failed**.
