@@ -33,9 +33,56 @@ Known bugs are not excused. *Kept* means only that these runs did not show other
 | 1b0ceb9c | 256 | 204 | 3,971 | 18.9 million | 14 | 77 | 195 |
 | 0.5.0, with an agent | 82 | 69 | 329 | 5.2 million | 12 | 97 | 177 |
 | 64a21240 | 120 | 79 | 1,488 | 6.5 million | 12 | 129 | 145 |
+| ed48f36f | 126 | 92 | 659 | 4.4 million | 17 | 122 | 145 |
 
 The rows do not compare directly, since they have different shares of runs that were aimed at one kind of call or fault. They give the recorder's own counts, and nothing else.
 Since 4bf0b25, 30 *extra checks* from outside have tried most of the promises that it cannot judge, each on a cluster of its own. Promises are judged by their first wording, and no later note excuses anything.
+
+## At ed48f36f
+
+An independent tester repeated the check near the end of the fixes for 0.6.0, with the recorder unchanged. It had seven of the machine's 32 cores, with about six to twelve clusters at once, and the machine's load average was between 200 and 730.
+The 126 runs include the 29 trials, which all passed. No run showed conflicting modes, a stale read, a loss of what was synced or seen, a panic or an unclean `fsck`.
+The longest call took 3.6 s with no fault, 9.3 s on a bystander of one fault, and 25.5 s in all. Six of the 145,836 histories were too tangled to decide.
+Every violation without a bug's name was read. Of those with one, only samples were.
+
+| Verdict | Promises |
+|---|---|
+| **Broken** | P14, P17, P19, P25, P30, P34, P37, P49, P73, P112, P162, P201, P262, P275 |
+| Kept in these runs | 1 to 6, 12, 13, 15, 16, 18, 20 to 24, 26 to 29, 31 to 33, 35, 36, 38 to 45, 47, 48, 50 to 53, 55, 58 to 64, 67, 69 to 71, 74 to 80, 82 to 89, 92, 94 to 97, 104, 109 to 111, 115, 121 to 123, 132, 135, 138 to 141, 143, 160, 161, 170, 171, 200, 202, 203, 210, 231, 253 to 261, 263, 264, 267, 269, 272, 273, 276, 279 to 282, 284 to 286, 316, 329, 347, 348, 352 |
+| Unjudged | 7 to 11, 46, 54, 56, 57, 65, 68, 72, 81, 90, 91, 93, 98 to 103, 105 to 108, 113, 114, 116 to 120, 124 to 131, 136, 137, 142, 144 to 148, 163, 172, 173, 190, 191, 211, 212, 220 to 224, 230, 232, 240, 241, 250 to 252, 265, 266, 268, 270, 271, 274, 277, 278, 283, 287 to 315, 317 to 328, 330 to 346, 349 to 351, 353 to 363 |
+
+That is 14 broken, 123 kept and 149 unjudged. The scripts of the known issues were not run, and those break more, such as P52 and P53.
+
+| Bug | Promises that it broke | Runs | A seed |
+|---|---|---|---|
+| **New:** [a node that unmounts during a replay is fenced](bugs/leaving-fencer-is-fenced.md) | P73, P112 | 1 | 55990191, `--agent` |
+| **New, from a script:** [a rename publishes a lost truncate or punch](bugs/rename-publishes-lost-truncate.md) | P19, P201 | | |
+| **First seen:** [a file that a fencing undid is logged as damaged](bugs/undone-files-handle-gives-eio.md) | None by its wording | 1 | 607, the seventh line of `aimed` |
+| [A survivor's sync fails though nothing was lost](bugs/dead-mapper-fails-others-sync.md) | P17, P19 | 13 | `sudden`, 301 |
+| [A crash kills another node's mapper](bugs/crash-kills-other-nodes-mappers.md) | P17, P19, P262 | 2 | 55990232 |
+| [A ring's write gives `EAGAIN`](bugs/racing-ring-write-is-in-doubt.md) | P19, P37 | 12 | 55990189, `--device 4096` |
+| [A punch gives `EBUSY`](bugs/punch-beside-faults-gives-ebusy.md), and so does [a zeroing](bugs/zeroing-beside-truncate-gives-ebusy.md) | P19, P37, P275 | 8, 1 | 55990224, `--device 512` |
+| [A punch reports wiped stores](bugs/punch-beside-faults-gives-ebusy.md), and syncs then give `EIO` on all three nodes | P14, P19, P25, P37 | 1 | 55990235, `--agent` |
+| [A lock on a directory](bugs/directory-lock-two-holders.md) | P30 | 7 | 55990238 |
+| [A refused writer refuses an `exec`](bugs/refused-writer-refuses-exec.md) | P34, P37 | 1 | 55990238 |
+| [A handle gives `ESTALE` or `ENOMEM` on a dead mount](bugs/dead-mount-makes-handle-stale.md) | P37, P49, P162 | 2 | 55990231, `--agent` |
+
+The build of 64a21240 shows both new bugs too. The check that logs the false damage has not changed since then.
+The rename's bug has been fixed since. That fix, and the few others that came after ed48f36f, were not in this check.
+
+### Where the verdicts differ from the recorder's
+
+- **P46 and P81 are unjudged.** In the run of 55990196, the recorder's own probe, which is `up` and a synced write on each node, ended 9.9 s after a cut of 35 s had healed. The cause was not traced.
+  That node had joined after 1.7 s, and its clients worked from then on. Three more runs of that fault did not show it.
+- **P80 is kept.** The errors of 55990235 began 2 s after the slow links had healed, just as the node logged `a punch has wiped stores that raced with it`. No debugger was attached, and the judge found no wrong byte.
+  Six runs of punches on slow links did not repeat it, nor did six at 64a21240.
+- **P89 is kept.** The recorder counts the false line about damage against it, but nothing panicked and `fsck` was clean.
+- **P280 is kept.** In 55990208 the client locked a new file, and tested the lock through a descriptor of an earlier file of that name, which a fencing had undone. That is the recorder's mistake, and it is still there.
+- **P112 and P201 are broken** by the two new bugs. The recorder puts the first under overlapping faults, and missed the second.
+
+The fix for [a lost write's rename](bugs/rename-publishes-lost-write.md) held for mappings, appends, `O_DIRECT`, `sendfile`, `copy_file_range` and both sides of an exchange, and after a rename that had failed for another reason.
+
+Not tried: the shared cache served no read, so P190 is unjudged, and no run failed an OSD or a monitor.
 
 ## At 64a21240
 
