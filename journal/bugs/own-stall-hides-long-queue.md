@@ -35,4 +35,4 @@ None is known. No tester has tried to break this fix.
 
 ## The test
 
-`our_own_stall_neither_ends_a_queue_nor_shows_one`, in `crates/mount/src/admission/jams.rs`.
+`our_own_stall_neither_ends_a_queue_nor_shows_one`, in `crates/mount/src/admission/jams.rs`, fails if the runs are not lengthened.

@@ -29,7 +29,7 @@ One had a stranger's page pinned throughout, since the count of pins is the one 
 | Test | Failed, of three runs | Cause |
 |---|---|---|
 | `long-queue-outlasts-deadline` | 2 | [A bug, now fixed](own-stall-hides-long-queue.md) |
-| `hot-moves-give-eio` | 1 | A bug: see the files that name it |
+| `hot-moves-give-eio` | 1 | [A bug, now fixed](hot-hosts-swap-for-ever.md), and [one that is open](hot-moves-on-starved-machine.md) |
 | `shedding-after-a-masters-death-fences-node` | 2 | The rig's limit, above |
 | `a_streams_second_connection_is_replaced…` | 1 | The test's: an idle second connection had closed before it was held up, in 8 of 120 runs. The setup is now repeated if the relay held no data |
 | `ring-read-overwrites-mapped-file` | 1 | A neighbour's pin, and [an open bug](suspect-flood-fails-sync.md) |
