@@ -9,10 +9,13 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 /// Raise `newest` with a release's first new message. Raise `oldest` only in a later release than that.
-const LEVELS: Levels = Levels { oldest: 14, newest: LEVEL_OF_0_6 };
+const LEVELS: Levels = Levels { oldest: 14, newest: LEVEL_OF_0_7 };
 
 /// What release 0.5.0 cannot understand may be sent once the view has this level.
 pub const LEVEL_OF_0_6: u16 = 15;
+
+/// What release 0.6.0 cannot understand may be sent once the view has this level.
+pub const LEVEL_OF_0_7: u16 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[repr(C)]

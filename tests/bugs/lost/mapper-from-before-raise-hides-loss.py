@@ -13,7 +13,7 @@ def main():
     return error is None and found == b"old"
 del M[2:]
 # The cluster is begun by a copy of the program that speaks only level 14.
-older, count = re.subn(rb"(?s)(glockworks build.{6}\x0e\0)\x0f\0", rb"\1\016\0", open(BIN, "rb").read()); assert count == 1
+older, count = re.subn(rb"(?s)(glockworks build.{6}\x0e\0)\x10\0", rb"\1\016\0", open(BIN, "rb").read()); assert count == 1
 rig.BIN = "/dev/shm/glockworks"; save(rig.BIN, older), os.chmod(rig.BIN, 0o755)
 start("--size", "1G"), gw("down", DIR).check_returncode(), os.unlink(rig.BIN); rig.BIN = BIN
 keep_level(), run(main, "--size", "1G")
