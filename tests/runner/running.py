@@ -1,5 +1,5 @@
 """Runs tests side by side as the schedule allows, and reports on them."""
-import dataclasses, os, pathlib, re, subprocess, sys, tempfile, time
+import dataclasses, os, pathlib, re, shutil, subprocess, sys, tempfile, time
 
 from .catalogue import PROJECT, Test
 from .schedule import Schedule
@@ -21,6 +21,15 @@ class Result:
 
     def lines(self):
         return self.log.read_text(errors="replace").splitlines()
+
+    def complaints(self):
+        """The last warnings of a script's daemons."""
+        logs = sorted(daemons_logs(self.log).glob("*"))
+        return [f"{log.stem}: {line}" for log in logs for line in re.findall(r".*(?:WARN|ERROR|panicked).*", log.read_text(errors="replace"))[-5:]]
+
+
+def daemons_logs(log):
+    return log.with_suffix(".daemons")
 
 
 def choose(tests, words):
@@ -47,7 +56,8 @@ def side_by_side(tests, logs):
             # Not a pipe, which a program that cannot be killed would hold open.
             with log.open("a") as output:
                 child = subprocess.Popen(["taskset", "-c", ",".join(map(str, cores)), *test.command], cwd=test.folder,
-                                         env=environment | test.environment, stdin=subprocess.DEVNULL, stdout=output, stderr=output)
+                                         env=environment | test.environment | {"KEPT_LOGS": str(daemons_logs(log))},
+                                         stdin=subprocess.DEVNULL, stdout=output, stderr=output)
             meter.watch(child.pid)
             running[child] = test, log, time.monotonic()
         is_late = lambda child: time.monotonic() - running[child][2] > LIMIT_SECONDS
@@ -83,11 +93,12 @@ def run(tests, renew=False):
                 failures.append(result)
                 continue
             result.log.unlink()
+            shutil.rmtree(daemons_logs(result.log), ignore_errors=True)
             if renew and test.place:
                 test.place.renew(test.needs, usage)
     # Last, since the end of a long log is often all that its reader is shown.
     for result in failures:
-        print(f"\nfailed: {result.test.name}: {result.verdict}", *(line[:200] for line in result.lines()[-25:]), f"All of it: {result.log}", sep="\n    ")
+        print(f"\nfailed: {result.test.name}: {result.verdict}", *(line[:200] for line in result.lines()[-25:] + result.complaints()), f"All of it: {result.log}", sep="\n    ")
     print(f"\nThis took {time.monotonic() - began:.0f} s. What each test used is in {logs / 'usage.tsv'}")
     print("".join(f"failed: {result.test.name}\n" for result in failures), end="")
     print(f"{len(tests) - len(failures)} passed, {len(failures)} failed")
