@@ -8,11 +8,13 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::Builder;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use glockworks_net::{Outbox, SharedStream, Stream};
 use glockworks_runtime::{next_turn, try_block_on, when_woken};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::sync::oneshot;
 
 use crate::nbd::Reply;
 
@@ -127,6 +129,8 @@ async fn read_reply(
 }
 
 /// Lends the connection to a new thread, which ends when this does.
+///
+/// That is only for speed. So the connection stays here unless the thread has got its event loop.
 async fn pump_aside(
     stream: Stream,
     outbox: &Outbox,
@@ -134,11 +138,21 @@ async fn pump_aside(
     mut take: impl FnMut(Reply, Bytes) -> io::Result<()>,
 ) -> io::Result<Stream> {
     let ((outgoing, to_write), (tell, mut news)) = (unbounded_channel(), unbounded_channel());
-    let signs = Arc::clone(signs);
-    std::thread::Builder::new().name("disk-stream".into()).spawn(move || {
-        let outcome = try_block_on(borrow(stream, to_write, &signs, &tell)).flatten();
-        let _nobody_waits = tell.send(News::Over(outcome));
-    })?;
+    let ((ask, asked), its_signs) = (oneshot::channel(), Arc::clone(signs));
+    let _it_then_asks_for_nothing = Builder::new().name("disk-stream".into()).spawn(move || {
+        let outcome = try_block_on(async {
+            let (lend, lent) = oneshot::channel();
+            let _nobody_waits = ask.send(lend);
+            let stream = lent.await.or(Err(io::ErrorKind::ConnectionAborted))?;
+            borrow(stream, to_write, &its_signs, &tell).await
+        });
+        let _nobody_waits = tell.send(News::Over(outcome.flatten()));
+    });
+    let Ok(lend) = asked.await else {
+        signs.streaming.store(false, Ordering::Relaxed);
+        return Ok(stream);
+    };
+    let _the_thread_is_waiting = lend.send(stream);
     let Returned { stream, mut unwritten, mut unfetched } = loop {
         tokio::select! {
             biased;
