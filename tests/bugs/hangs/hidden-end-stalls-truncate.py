@@ -1,4 +1,4 @@
-# needs: kind=busy cores=2 seconds=15
+# needs: kind=waits cores=2 seconds=15
 """A truncate into a page has been answered, and waits in the kernel for a fault on that page. The node then goes without its lease for a moment, and the file's end is hidden.
 The fault waits for the true size, which the kernel does not take during a truncate. Right: both end once the lease is back."""
 from tools import *

@@ -1,4 +1,4 @@
-# needs: seconds=20
+# needs: kind=waits seconds=20
 """A backup that is made by docs/backup.md's "Back up the files" has the wrong bytes under a name that another file of the same size and time has taken. Nothing fails or warns.
 
 Frames of one size come out of a `tar`, which keeps whole seconds. After a backup they are renumbered with `mv`. No program changes a file, or sets a time again.

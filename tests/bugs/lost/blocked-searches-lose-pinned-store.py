@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=18
+# needs: kind=waits cores=4 seconds=18
 """One user keeps hundreds of the daemon's searches for pinned pages blocked. A filter holds their reads of memory here, as memory that is mapped from a stalled
 file system would. Another user's direct read into a mapping is then not found, and meets a flood of stores. Right: the store is kept, or `msync` fails."""
 from pins import *

@@ -1,4 +1,4 @@
-# needs: kind=busy cores=3 seconds=50 gigabytes=3
+# needs: kind=waits cores=3 seconds=50 gigabytes=3
 """Ceph calls its OSDs full, and the image has a snapshot. A program then stores to a mapping of an old file, which no node can refuse. The stores are written, and take new room on the full OSDs.
 Right (P223): they wait, other nodes still read, nobody is fenced, and the stores land once there is room."""
 from tools import *

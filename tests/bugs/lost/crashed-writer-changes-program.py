@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=25
+# needs: kind=waits cores=4 seconds=25
 """A node is fenced while it runs a program. Another node overwrites that in place, and crashes after the bytes have reached the disk but before its journal record has.
 The first node joins again, and the program has the new bytes in its memory. Right: it is killed, whether the bytes were written or stored."""
 from holders import *

@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=7
+# needs: kind=waits cores=4 seconds=7
 """A node loses files in a fencing. A program makes the mount read-only by the `mount` system call, without the helper. `syncfs` and `umount` then succeed.
 Right: one of the three fails."""
 from tools import *

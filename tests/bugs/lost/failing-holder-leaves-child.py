@@ -1,4 +1,4 @@
-# needs: kind=busy cores=2 seconds=25
+# needs: kind=waits cores=2 seconds=25
 """A program takes a lock, starts a child that has no descriptor of it, and keeps a log on the volume. Its node is fenced, crashes or is stopped, and the program ends on its first error.
 The node then finds no holder, and the child goes on. Right: the child is killed. So are those of a holder that forks all the time."""
 from holders import *

@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=9
+# needs: kind=waits cores=4 seconds=9
 """A volume is grown and used. Then the disk's first 64 KiB, which hold both the superblock and its copy, go back to what they were before the growth.
 Every file is still on the disk, and the group map still lists its group. But `grow` takes those groups for abandoned, wipes them, and reports success.
 Right: `grow` gives the volume its size back with every file."""

@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=10
+# needs: kind=waits cores=4 seconds=10
 """A program outside the daemon's process namespace has been handed a file, whose stores a full store then refuses. Such programs cannot be told apart.
 Right: their `syncfs` succeeds before the loss and fails every time after it, they can still `fsync` and close, and a program inside still hears of the loss once."""
 from full_store import *

@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=6
+# needs: kind=waits cores=4 seconds=6
 """A program stores to two pages of a mapping, and another node reads the first or syncs the file, which may strike it off the list of those at risk.
 The program stores again, and its node crashes. Right: the last store is there, or the next `fsync` fails, whether the file is hot or not."""
 from tools import *

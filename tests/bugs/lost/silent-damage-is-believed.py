@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=6
+# needs: kind=waits cores=4 seconds=6
 """A device that keeps no checksums, as the store plays here by being written to, changes a bit of a synced file's data, and puts another file's inode back to a copy from before a synced `chmod`. Both are believed. Right: they give EIO."""
 from tools import *
 TEXT = b"a frame that was synced.".ljust(4096)

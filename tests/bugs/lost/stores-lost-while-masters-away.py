@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=33
+# needs: kind=waits cores=4 seconds=33
 """A healthy node has unsynced stores to holes of a mapped file, and writing them back needs a lock. All masters are away for over 25 s, and the stores are dropped.
 The `msync` says so. Right: they reach the file once a master is back, since the node neither crashed nor was fenced."""
 from tools import *

@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=10
+# needs: kind=waits cores=4 seconds=10
 """A stranger with no certificate opens 1,500 idle connections to each port of a node, a master and the store, and each kept them all.
 Right: no port keeps more than 1,024, a slow caller from another address keeps its connection, and a new node can still join."""
 from rig import *

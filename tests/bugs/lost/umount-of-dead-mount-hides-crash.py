@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=8
+# needs: kind=waits cores=4 seconds=8
 """A node crashes just after files were copied to it, and the job unmounts before another has taken its place. `umount` succeeds, though the files are gone
 and no call has failed. That is so if mount(8) did not start the node, and if it did and the next daemon is still waiting to join. Right: `umount` fails."""
 from tools import *

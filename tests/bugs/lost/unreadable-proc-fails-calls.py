@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=10
+# needs: kind=waits cores=4 seconds=10
 """A daemon with no descriptors left cannot read /proc, and took that for a caller that it must guess for. A `read` into a mapping was lost though `msync`
 confirmed it, and a member of a group was refused. Right: such a call works or fails with EIO, and works again once there are descriptors."""
 from rig import *

@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=20
+# needs: kind=waits cores=4 seconds=20
 """Four users together block all the searches for pinned pages that their block of user numbers may have. A filter holds the daemon's reads of their memory here, as memory
 that is mapped from a stalled file system would. The look at another user's direct read into a mapping then never begins, and a flood of stores comes. Right: the store is kept, or `msync` fails."""
 from pins import *

@@ -1,4 +1,4 @@
-# needs: kind=busy cores=3 seconds=70 gigabytes=3
+# needs: kind=waits cores=3 seconds=70 gigabytes=3
 """Ceph's pool is full, and the image has a snapshot, so writes wait. A program stores to 2,048 scattered pages of a mapping.
 Their writes use up the client's limit of requests, the lease's renewals queue behind them, and the healthy node is fenced.
 Right (P223): nobody is fenced, and the stores land once there is room."""

@@ -1,4 +1,4 @@
-# needs: kind=busy cores=2 seconds=8
+# needs: kind=waits cores=2 seconds=8
 """All masters are away, and a program opens a file for writing and closes it, again and again. Each open leaves a claim waiting in the daemon, which grows
 by kilobytes. Right: a file that has been closed costs nothing."""
 from tools import *

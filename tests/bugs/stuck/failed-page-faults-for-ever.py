@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=4
+# needs: kind=waits cores=4 seconds=4
 """A node is fenced while a program has a file locked and mapped, which breaks its handle. Another program that shares the handle, and whose timer ticks every
 millisecond, loads from the file. Each refusal took longer than a tick, so the fault began afresh for ever. Right: it ends with SIGBUS, and a load through an intact handle works."""
 from holders import *

@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=18
+# needs: kind=waits cores=4 seconds=18
 """A node's daemon, supervisor and undertaker are killed together while it shares a hot, mapped, growing file. A thread of the daemon that waits for a page
 keeps the connection open, and programs cannot be killed until the mount is forced off. Right: they get errors, and end."""
 from tools import *

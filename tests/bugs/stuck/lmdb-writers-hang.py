@@ -1,4 +1,4 @@
-# needs: kind=busy cores=2 seconds=10
+# needs: kind=waits cores=2 seconds=10
 """Two programs on each of two nodes count up in one LMDB database, which they guard with a mutex in its mapped lock file. There is no fault. A waiter is never woken, and hangs.
 Right: all of them end, and no step is lost. It uses python3-lmdb."""
 from rig import *

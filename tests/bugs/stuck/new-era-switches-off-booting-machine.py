@@ -9,7 +9,7 @@ def boot_all():
     """For the processes that this one starts from now on."""
     with open("/dev/shm/boot", "w") as file: print(uuid.uuid4(), file=file)
     subprocess.run(["mount", "--bind", "/dev/shm/boot", "/proc/sys/kernel/random/boot_id"], check=True)   # in this script's own /proc
-    if libc.unshare(0x80) != 0: print("this machine allows no namespace of time"), verdict(False)   # CLONE_NEWTIME
+    if libc.unshare(0x80) != 0: skip("this machine allows no namespace of time")   # CLONE_NEWTIME
     with open("/proc/self/timens_offsets", "w") as file: file.write(f"boottime {10 - int(time.clock_gettime(time.CLOCK_BOOTTIME))} 0")
 
 

@@ -1,4 +1,4 @@
-# needs: kind=busy cores=2 seconds=14
+# needs: kind=waits cores=2 seconds=14
 """A master's packets are all 50 ms late, which is under the limit for a bad link. It is never replaced, though the two others are sound,
 so a third of all locks stay slow. Right: it stands by."""
 from rig import *

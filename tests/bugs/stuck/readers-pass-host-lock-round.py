@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=45
+# needs: kind=waits cores=4 seconds=45
 """The store is 60 ms away. One node writes to files and sets their attributes, while the others read them by `sendfile` and mappings.
 The readers pass a file's host lock round for ever, and are all fenced for keeping its inode's lock. Right: a slow disk gets nobody fenced."""
 from tools import *

@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=30
+# needs: kind=waits cores=4 seconds=30
 """A farm has a fence agent. A node is told to stop just as it joins, or just as it has been fenced, or its folder is removed while it waits to join.
 Its member vanishes, and the agent cuts the power of a healthy machine. Right: it leaves, and the agent is never run."""
 from power import *

@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=5
+# needs: kind=waits cores=4 seconds=5
 """Somebody is given a range of user numbers in `/etc/subuid` after the node has mounted. Each number got an allowance of record locks of its own, so that together
 they could use up the masters' memory. Right: within seconds, they all share one."""
 from tools import *

@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=4
+# needs: kind=waits cores=4 seconds=4
 """A user locks the folders in /proc of a node's processes. The node then never unmounts when it is told to stop, and `umount -f` never returns.
 Right: both end, since they go through a procfs of their own (docs/security.md)."""
 from tools import *

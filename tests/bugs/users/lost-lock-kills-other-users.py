@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=7
+# needs: kind=waits cores=4 seconds=7
 """A user locks files that others have open, and the node then loses the locks, first by a fencing and then by a crash. Root's and other users' programs were killed.
 Right: they go on. The holder dies, and so do its daemon and a server of root's that took a lock in a user's name."""
 from tools import *

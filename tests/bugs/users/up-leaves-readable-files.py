@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=2
+# needs: kind=waits cores=4 seconds=2
 """Another user can read some files in a cluster's folder. Right: that user can reach nothing there but the mounts."""
 from tools import *
 def read():

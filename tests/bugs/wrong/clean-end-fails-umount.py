@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=7
+# needs: kind=waits cores=4 seconds=7
 """A node's supervisor dies while the node has no lease, so the node writes everything back, leaves cleanly, and gives ENOTCONN (P50). Its mark stays as it was,
 so `umount` of the dead mount fails, and says that changes may be lost. Right: it succeeds."""
 from tools import *

@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=30
+# needs: kind=waits cores=4 seconds=30
 """One program has lost a lock in a fencing, and is idle. Others of the same user never lock, but in each a thread opens that file for a moment, again and again.
 The other thread writes to a file of its own, and now and then gets EIO. Right: no write fails."""
 from tools import *

@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=5
+# needs: kind=waits cores=4 seconds=5
 """A disk that has been used is formatted again, and then one bit of the group map goes bad. Every unused group has an old volume's header,
 which is not blank, so a nearly empty volume gives ENOSPC. Right: writes go on."""
 from tools import *

@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=8
+# needs: kind=waits cores=4 seconds=8
 """A program that has never locked anything still has a file open from before its node's daemon was restarted. Later another program of that user
 locks the file, and the node is fenced. The first is taken for a holder, and all its changes give EIO. Right: they work. So they do with an `O_PATH` descriptor."""
 from tools import *

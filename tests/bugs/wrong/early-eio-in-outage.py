@@ -1,4 +1,4 @@
-# needs: kind=busy cores=2 seconds=30
+# needs: kind=waits cores=2 seconds=30
 """A thread waits for the lock of a pipe, and so looks like a call in one of the mount's queues. When it has waited for 17 s, the masters pause for 12 s.
 A call that begins then is queued with nobody, and gives EIO after 8 s. Right: it has 25 s of its own, and so outlasts the outage."""
 from watch import *

@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=8
+# needs: kind=waits cores=4 seconds=8
 """A node has a program open for writing, and is fenced. Another node runs the program meanwhile. The first rejoins, and writes to it through its old handle.
 Right: the write fails."""
 from tools import *

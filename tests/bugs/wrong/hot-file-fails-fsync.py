@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=9
+# needs: kind=waits cores=4 seconds=9
 """Two nodes share a hot file. One stores to its mapping, and the other reads that and syncs it. The first node crashes, and is started again.
 The store is safe, and a sync has confirmed it, but the next fsync there gives EIO. Right: it succeeds."""
 from tools import *

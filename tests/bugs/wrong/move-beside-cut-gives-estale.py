@@ -1,4 +1,4 @@
-# needs: kind=busy cores=2 seconds=30
+# needs: kind=waits cores=2 seconds=30
 """Three nodes race to move one directory between two parents, while a fourth is cut off from its peers for 4 s at a time.
 A move gives ESTALE, though no node is fenced. Right: each succeeds, or gives ENOENT. Either way, a move that fails must have changed nothing."""
 from tools import *

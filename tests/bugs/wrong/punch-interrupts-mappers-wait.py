@@ -1,4 +1,4 @@
-# needs: kind=busy cores=2 seconds=12
+# needs: kind=waits cores=2 seconds=12
 """A process maps a file writable, and only waits in `epoll_wait`. Another reads the file while a third punches it, so the first is detained.
 Right: its wait does not give `EINTR`, since it was sent no signal."""
 from tools import *

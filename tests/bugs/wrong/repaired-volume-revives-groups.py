@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=12
+# needs: kind=waits cores=4 seconds=12
 """A volume is grown a long way and used. Then both superblocks go back. A repair gave the later groups up, with their files, though the map still listed them.
 So the next `grow` did not wipe them, and nodes adopted them with their inodes. Right: the repair loses nothing, and `fsck` stays clean."""
 from tools import *

@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=11
+# needs: kind=waits cores=4 seconds=11
 """A small volume has 31 MiB free, 4% of it, spread evenly over its groups. No other program is running.
 A write of 1 MiB must succeed, wholly or in part, and not give ENOSPC."""
 from tools import *

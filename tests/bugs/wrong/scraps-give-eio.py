@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=12
+# needs: kind=waits cores=4 seconds=12
 """A program asks for much space on a full volume, while others keep freeing a little. Each search for room finds a scrap, so the call neither
 fails for lack of space nor gets enough, and ends with `EIO` when its time is up. The store's answers are 10 ms late, as on a busy farm. Right: `ENOSPC`."""
 from tools import *

@@ -1,7 +1,6 @@
 # needs: kind=waits cores=2 seconds=6
 """`glockworks status` gets no processor for 3 s, as on a busy machine. It then says that sound processes do not answer, or that the cluster is not running.
-Right: it counts no time during which it was itself stalled, as a master does, and says that all is well.
-Cause: each `PATIENCE` of crates/cli/src/inspect and crates/cluster/src/status.rs goes by the plain clock.
+Right: it notices that it stood still, asks again, and says that all is well.
 With CONTROL=1 it is stopped for only 0.1 s."""
 from tools import *
 

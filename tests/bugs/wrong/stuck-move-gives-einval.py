@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=7
+# needs: kind=waits cores=4 seconds=7
 """Node 1 moves a directory out of another. Node 0's kernel cannot follow for 4 s, since a listing holds its lock on the old parent. A program there that works beneath the moved
 directory then moves that old parent into its working directory. It gets EINVAL, as for a directory that is moved into itself. Right: success."""
 from tools import *

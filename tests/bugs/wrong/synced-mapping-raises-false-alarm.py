@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=4
+# needs: kind=waits cores=4 seconds=4
 """A program has synced its stores, and still has the file mapped when the node crashes and is started again.
 Nothing is lost, but the file's next `fsync` gives EIO. Right: it succeeds."""
 from tools import *

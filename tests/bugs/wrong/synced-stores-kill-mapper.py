@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=8
+# needs: kind=waits cores=4 seconds=8
 """A program's only store to a mapping has been synced. A fencing then loses another program's `touch` of that file. Right: the first goes on, since no store was lost.
 One whose store had been written back, but not committed, is killed."""
 from holders import *

@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=7
+# needs: kind=waits cores=4 seconds=7
 """A repair has fenced a paused node, and has marked the volume. The node wakes, joins again, and fenced the repair before it found the mark and gave up.
 Right: the node gives up, and the repair finishes."""
 from tools import *

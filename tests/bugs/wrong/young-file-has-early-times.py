@@ -1,4 +1,4 @@
-# needs: kind=busy cores=2 seconds=4
+# needs: kind=waits cores=2 seconds=4
 """A file is made in a hot directory, the directory is fsynced, and the node crashes. The file's times are then from before it was made. Right: they are those of its making."""
 from tools import *
 def main():

@@ -59,6 +59,7 @@ fn runs_again_whole(farm: &Farm) {
 }
 
 #[test]
+// needs: kind=waits
 fn a_full_volume_of_an_earlier_format_says_what_to_run_and_then_runs_again() {
     for (name, format) in [("49bafaa-full", 1), ("5eb8357-full", 3)] {
         let farm = unpack(name);
@@ -83,6 +84,7 @@ fn a_full_volume_of_an_earlier_format_says_what_to_run_and_then_runs_again() {
 }
 
 #[test]
+// needs: kind=waits
 fn a_crashed_volume_of_an_earlier_format_keeps_all_that_was_synced() {
     for name in ["49bafaa-crashed", "5eb8357-crashed"] {
         let farm = unpack(name);
@@ -93,6 +95,7 @@ fn a_crashed_volume_of_an_earlier_format_keeps_all_that_was_synced() {
 }
 
 #[test]
+// needs: kind=waits
 fn a_folder_of_the_first_release_needs_only_up() {
     for name in ["77438c8-full", "77438c8-crashed"] {
         runs_again_whole(&unpack(name));
@@ -100,6 +103,7 @@ fn a_folder_of_the_first_release_needs_only_up() {
 }
 
 #[test]
+// needs: kind=waits
 fn a_folder_of_release_0_5_needs_only_up() {
     for name in ["1b0ceb9c-full", "1b0ceb9c-crashed"] {
         runs_again_whole(&unpack(name));
@@ -107,6 +111,7 @@ fn a_folder_of_release_0_5_needs_only_up() {
 }
 
 #[test]
+// needs: kind=waits
 fn a_volume_of_the_first_release_gains_features_in_place() {
     let farm = unpack("77438c8-full");
     assert!(farm.run("upgrade").succeeds().contains("now has this release's features"));
@@ -117,6 +122,7 @@ fn a_volume_of_the_first_release_gains_features_in_place() {
 }
 
 #[test]
+// needs: kind=waits
 fn up_replaces_no_view_while_a_process_that_may_be_the_earlier_releases_runs() {
     let farm = unpack("77438c8-full");
     farm.up("--only store,etcd-0").succeeds();
@@ -125,6 +131,7 @@ fn up_replaces_no_view_while_a_process_that_may_be_the_earlier_releases_runs() {
 }
 
 #[test]
+// needs: kind=waits
 fn a_copy_in_another_folder_is_made_again_only_until_it_has_been_used() {
     let farm = unpack("5eb8357-crashed");
     let (earlier, mut later) = (farm.config(), farm.config());
@@ -160,6 +167,7 @@ fn take_image(farm: &Farm, image: &Path) {
 
 /// As on separate machines, so `upgrade` must also see to etcd.
 #[test]
+// needs: kind=waits
 fn a_crashed_volume_on_a_device_is_copied_to_another() {
     let farm = unpack("49bafaa-crashed");
     take_image(&farm, &farm.path("old"));

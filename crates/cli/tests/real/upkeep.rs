@@ -20,6 +20,7 @@ fn wipe(farm: &Farm, addresses: impl Fn(&Geometry) -> Vec<u64>) {
 }
 
 #[test]
+// needs: kind=waits
 fn a_damaged_volume_is_repaired_only_unmounted_and_when_told_and_then_works() {
     let farm = Farm::start("--nodes 2 --size 4G");
     let frame = vec![7; 3 << 20];
@@ -48,6 +49,7 @@ fn a_damaged_volume_is_repaired_only_unmounted_and_when_told_and_then_works() {
 }
 
 #[test]
+// needs: kind=waits
 fn a_journal_that_no_node_can_replay_is_repaired_once_its_node_is_fenced() {
     let farm = Farm::start("--nodes 1 --size 4G");
     fs::write(farm.on(0, "old"), "kept").unwrap();
@@ -76,6 +78,7 @@ fn a_journal_that_no_node_can_replay_is_repaired_once_its_node_is_fenced() {
 }
 
 #[test]
+// needs: kind=waits
 fn a_full_volume_grows_while_mounted_and_takes_more_nodes() {
     let farm = Farm::start("--nodes 2 --size 1G");
     let total_bytes = |node| {
