@@ -36,6 +36,7 @@ mod trace;
 mod view;
 
 pub use agent::{AgentOptions, AgentRefusal, AgentSettings, CommandAgent, FenceAgent, Leash};
+pub use clock::AttentiveClock;
 pub use deadline::Deadline;
 pub use fencing::PROOF_STEP;
 pub use glockworks_lock::{

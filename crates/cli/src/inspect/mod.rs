@@ -9,6 +9,7 @@ mod chain;
 mod contention;
 pub mod locks;
 mod snapshot;
+mod stalls;
 pub mod status;
 #[cfg(test)]
 mod tests;

@@ -5,7 +5,7 @@ mod processes;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use futures::future::{join_all, join5};
 use glockworks_ceph::Review;
 use glockworks_cluster::observer::{FencingProgress, Question, Summary};
@@ -20,6 +20,7 @@ use serde::Serialize;
 
 use self::processes::{Process, State};
 use super::asking::Asker;
+use super::stalls::noting_stalls;
 use super::text::{milliseconds, span, table};
 use super::{Misfit, STUCK, why_no_view};
 use crate::config::{Config, ConfigArgument};
@@ -27,6 +28,8 @@ use crate::wiring::Wiring;
 use crate::wording::some_of;
 
 const PATIENCE: Duration = Duration::from_secs(2);
+/// How often to ask in all, if this process stands still each time.
+const ATTEMPTS: usize = 4;
 const NEARLY_FULL_PERCENT: u64 = 95;
 
 #[derive(clap::Args)]
@@ -109,8 +112,7 @@ struct Space {
 }
 
 pub fn run(arguments: &Arguments) -> Result<()> {
-    let mut status = block_on(gather(&arguments.config.load()?))?;
-    status.problems = status.problems();
+    let mut status = block_on(judge(&arguments.config.load()?))?;
     status.healthy = status.problems.is_empty();
     if arguments.json {
         println!("{}", serde_json::to_string(&status)?);
@@ -121,6 +123,19 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         return Err(crate::AlreadyReported.into());
     }
     super::verdict(status.healthy)
+}
+
+/// Asks again if a problem may be of its own making.
+async fn judge(config: &Config) -> Result<Status> {
+    for _ in 0..ATTEMPTS {
+        let (status, has_stalled) = noting_stalls(gather(config)).await;
+        let mut status = status?;
+        status.problems = status.problems();
+        if status.problems.is_empty() || !has_stalled {
+            return Ok(status);
+        }
+    }
+    bail!("this machine is too busy to tell who answers in time; ask again, or from another one")
 }
 
 async fn gather(config: &Config) -> Result<Status> {
