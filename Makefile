@@ -26,13 +26,18 @@ build-tests:
 	@scripts/install-missing build
 	cargo test --workspace --locked --no-run
 
-# Everything, in one queue (tests/README.md). ONLY names tests or groups, and RENEW=1 writes down what each needed.
-# The builds run side by side, because each has stretches on few cores.
+# Everything in one queue, the builds and the lints too (tests/README.md). RENEW=1 writes down what each test needed.
+# ONLY names tests or groups, and TIMES repeats them.
 test:
 	@scripts/install-missing build run lint test
-	$(if $(ONLY),,scripts/lists --check)
-	@$(MAKE) --no-print-directory --jobs=3 build build-tests $(if $(ONLY),,lint)
-	scripts/isolated tests/run target/release $(if $(RENEW),--renew) $(ONLY)
+ifeq ($(ONLY)$(TIMES),)
+	scripts/lists --check
+	cargo fetch --locked
+	scripts/isolated tests/run target/release --build $(if $(RENEW),--renew)
+else
+	@$(MAKE) --no-print-directory --jobs=2 build build-tests
+	scripts/isolated tests/run target/release $(if $(RENEW),--renew) $(if $(TIMES),--times $(TIMES)) $(ONLY)
+endif
 
 # The known issues and the journal's index, from the keys of the journal's files.
 lists:
@@ -42,7 +47,7 @@ lists:
 # Only the scripts that show bugs (tests/bugs/README.md), on the quick build. ONLY names folders or scripts.
 bugs: quick
 	@scripts/install-missing test
-	scripts/isolated tests/bugs/run target/quick $(ONLY)
+	scripts/isolated tests/bugs/run target/quick $(if $(TIMES),--times $(TIMES)) $(ONLY)
 
 # Faults from fresh seeds, checked against the promises (docs/promises.md).
 MINUTES ?= 60
@@ -56,11 +61,12 @@ soak: build
 races: build
 	scripts/isolated target/release/audit races --minutes $(MINUTES)
 
-# Each fuzz target for this long, from fresh seeds (docs/fuzzing.md).
+# Each fuzz target for this long, and then the property tests, from fresh seeds (docs/fuzzing.md).
 SECONDS_EACH ?= 60
 fuzz:
 	@scripts/install-missing build
 	FUZZ_SECONDS=$(SECONDS_EACH) cargo test --workspace --locked --no-fail-fast -- fuzz --nocapture
+	cargo test --locked --no-fail-fast --package glockworks-format --package glockworks-lock
 
 demo:
 	@scripts/install-missing build run

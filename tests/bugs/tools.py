@@ -126,7 +126,7 @@ def intercept(system_call, judge, spared=None):
     """Has a thread call `judge(thread, arguments, answer)` at each such call of the processes that this one starts from now on (x86-64).
     The call waits until `answer()` lets it go on, or `answer(error)` fails it. One whose first argument is `spared` is let through."""
     listener = add_filter(system_call, 0x7fc00000, spared, 8)
-    if listener < 0: print("this machine allows no such filter"), verdict(False)
+    if listener < 0: skip("this machine allows no seccomp filter that notifies")
     def hear():
         call = bytearray(80); fcntl.ioctl(listener, 0xc0502100, call); number, thread = struct.unpack_from("QI", call)
         answer = lambda error=0: attempt(fcntl.ioctl, listener, 0xc0182101, struct.pack("QqiI", number, 0, -error, not error))

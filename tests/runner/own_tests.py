@@ -1,10 +1,12 @@
 """A queue that shared a busy test's cores, or took a failure for a pass, would spoil every other test unseen."""
-import pathlib, random, tempfile, unittest
+import contextlib, io, pathlib, random, tempfile, unittest, unittest.mock
 
-from .catalogue import Test, by_count, by_verdict
+from . import running
+from .catalogue import Test
 from .needs import BadNeeds, Needs, Place
 from .schedule import SHARERS, Schedule
 from .usage import Usage
+from .verdicts import Outcome, by_count, by_verdict
 
 
 def replay(tests, cores, gigabytes):
@@ -42,7 +44,7 @@ class Scheduling(unittest.TestCase):
             self.assertCountEqual(ran, tests)
 
     def test_tests_that_wait_share(self):
-        self.assertEqual(starts(2, *[Needs("waits", 2, 10)] * 4), [0, 0, 0, 10])
+        self.assertEqual(starts(2, *[Needs("waits", 2, 10)] * (SHARERS + 1)), [0] * SHARERS + [10])
 
     def test_short_tests_do_not_keep_a_wide_one_waiting(self):
         self.assertEqual(starts(8, Needs(seconds=50), Needs(cores=8, seconds=40), Needs(seconds=39)), [0, 50, 90])
@@ -51,15 +53,43 @@ class Scheduling(unittest.TestCase):
 class Judging(unittest.TestCase):
     def test_a_script_passes_only_with_the_verdict_that_its_bug_allows(self):
         endings = [(0, "not shown\n"), (1, "BUG SHOWN\n"), (1, "SyntaxError\n"), (0, ""), (-9, "not shown\n")]
-        passes = lambda *listed: [by_verdict(*listed)(*ending)[0] for ending in endings]
+        passes = lambda *listed: [by_verdict(*listed)(*ending).outcome is Outcome.PASSED for ending in endings]
         self.assertEqual(passes(False, False), [True, False, False, False, False])
         self.assertEqual(passes(True, False), [False, True, False, False, False])
         self.assertEqual(passes(False, True), [True, True, False, False, False])
 
-    def test_a_rust_test_must_have_run(self):
-        self.assertTrue(by_count(0, "test result: ok. 1 passed; 0 failed; 0 ignored")[0])
-        self.assertFalse(by_count(0, "test result: ok. 0 passed; 0 failed; 0 ignored")[0])
-        self.assertFalse(by_count(101, "test result: ok. 1 passed; 0 failed; 0 ignored")[0])
+    def test_a_script_that_cannot_run_here_is_skipped(self) -> None:
+        outcome = lambda status: by_verdict(False, False)(status, "skipped: no filter\n").outcome
+        self.assertEqual([outcome(0), outcome(2)], [Outcome.SKIPPED, Outcome.FAILED])
+
+    def test_a_rust_test_must_have_run(self) -> None:
+        endings = [(0, "ok. 1 passed; 0 failed; 0 ignored"), (0, "ok. 0 passed; 0 failed; 0 ignored"), (101, "ok. 1 passed; 0 failed; 0 ignored")]
+        outcomes = [by_count(status, f"test result: {counts}").outcome for status, counts in endings]
+        self.assertEqual(outcomes, [Outcome.PASSED, Outcome.FAILED, Outcome.FAILED])
+
+
+class Running(unittest.TestCase):
+    def run_queue(self, *tests: Test, is_strict: bool = False) -> tuple[bool, str]:
+        self.runs = pathlib.Path(self.enterContext(tempfile.TemporaryDirectory()))
+        with unittest.mock.patch.object(running, "RUNS", self.runs), contextlib.redirect_stdout(io.StringIO()) as output:
+            return running.run(list(tests), is_strict), output.getvalue()
+
+    def shell(self, name: str, command: str, **more: object) -> Test:
+        return Test(name, ["sh", "-c", command], Needs(cores=1), **more)
+
+    def test_an_open_bug_fails_only_a_strict_run(self) -> None:
+        passes = lambda is_open, is_strict: self.run_queue(self.shell("a", "false", is_of_open_bug=is_open), is_strict=is_strict)[0]
+        self.assertEqual([passes(True, False), passes(True, True), passes(False, False)], [True, False, False])
+
+    def test_a_build_unlocks_its_tests_only_if_it_succeeds(self) -> None:
+        last_line = lambda command: self.run_queue(self.shell("build", command, unlocks=lambda: [self.shell("a", "false")]))[1].splitlines()[-1]
+        self.assertEqual([last_line("true"), last_line("false")], ["1 passed, 1 failed, 0 skipped", "0 passed, 1 failed, 0 skipped"])
+
+    def test_a_failure_keeps_its_evidence_and_ends_the_output(self) -> None:
+        failing = self.shell("bad", 'echo last words; mkdir "$KEPT_LOGS"; echo WARN fenced >"$KEPT_LOGS/node-0.log"; false')
+        output = self.run_queue(failing, self.shell("good", "true"))[1]
+        self.assertRegex(output, r"failed: bad: status 1\n +last words\n +node-0: WARN fenced\n")
+        self.assertCountEqual([path.name for path in self.runs.glob("*/*")], ["bad.log", "bad.daemons", "usage.tsv"])
 
 
 class Comments(unittest.TestCase):

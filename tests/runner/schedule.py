@@ -2,15 +2,18 @@
 import collections
 
 #: How many tests that wait may have one core.
-SHARERS = 3
+SHARERS = 5
 
 
 class Schedule:
     def __init__(self, tests, cores, gigabytes):
-        # One that must run alone goes first, or the whole machine would later drain for it.
-        self.waiting = sorted(tests, key=lambda test: (test.needs.gigabytes <= gigabytes, -test.needs.seconds))
         self.cores, self.gigabytes = sorted(cores), gigabytes
-        self.running = {}
+        self.waiting, self.running = [], {}
+        self.add(tests)
+
+    def add(self, tests: list) -> None:
+        # One that must run alone goes first, or the whole machine would later drain for it.
+        self.waiting = sorted([*self.waiting, *tests], key=lambda test: (test.needs.gigabytes <= self.gigabytes, -test.needs.seconds))
 
     def starts(self):
         """The tests that can start now, each with its cores.

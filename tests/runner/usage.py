@@ -2,7 +2,7 @@
 
 They are sampled, because the kernel tells a parent nothing of the daemons that die with a namespace, nor of a volume in memory.
 """
-import collections, contextlib, dataclasses, os, threading, time
+import collections, contextlib, dataclasses, os, pathlib, threading, time
 
 TICKS, PAGE, GIGABYTE = os.sysconf("SC_CLK_TCK"), os.sysconf("SC_PAGE_SIZE"), 1 << 30
 Process = collections.namedtuple("Process", "pid name started ticks memory")
@@ -26,7 +26,9 @@ def processes_by_parent():
         with contextlib.suppress(OSError, IndexError), open(f"/proc/{pid}/stat", errors="replace") as stat:
             name, _, rest = stat.read().partition("(")[2].rpartition(")")
             fields = rest.split()
-            children[int(fields[1])].append(Process(int(pid), name, fields[19], int(fields[11]) + int(fields[12]), int(fields[21]) * PAGE))
+            # Pages that are shared would count once for each mapping.
+            _, resident, shared, *_ = map(int, pathlib.Path(f"/proc/{pid}/statm").read_text().split())
+            children[int(fields[1])].append(Process(int(pid), name, fields[19], int(fields[11]) + int(fields[12]), (resident - shared) * PAGE))
     return children
 
 
