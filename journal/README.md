@@ -833,6 +833,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`cp` and `sendfile` fail while a broken handle has the file mapped](bugs/stale-mapping-fails-copies.md)
 - [A disk that completed no flush for ten minutes got a holder fenced](bugs/stalled-flushes-fence-holder.md)
 - [A repair that had stood still destroyed files that were synced since](bugs/stalled-repair-writes-late.md)
+- [A `status` that is stalled blames a sound cluster](bugs/stalled-status-blames-cluster.md)
 - [On a device that only an agent fences, a format or a repair that had stood still wrote late](bugs/stalled-tool-cannot-be-fenced.md)
 - [A master that started on an empty etcd got every node fenced](bugs/starting-master-begins-an-era.md)
 - [A starved reader made other nodes' appends fail](bugs/starved-reader-fails-appends.md)
@@ -857,6 +858,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A stranger with many addresses could displace a member's handshake](bugs/stranger-displaces-handshake.md)
 - [A stranger could fill the log](bugs/stranger-fills-log.md)
 - [A stranger could take every descriptor](bugs/stranger-takes-descriptors.md)
+- [A node that is out of descriptors is fenced when a stream begins](bugs/stream-without-descriptors-fences-node.md)
 - [A master without etcd could not have a stuck holder fenced](bugs/stuck-holder-without-etcd.md)
 - [A user who blocked its own list of mappings stopped all of another user's changes](bugs/stuck-maps-stop-others-writes.md)
 - [A rename gave `EINVAL` while its kernel could not follow another node's move](bugs/stuck-move-gives-einval.md)
