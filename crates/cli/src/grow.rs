@@ -10,7 +10,7 @@ use glockworks_runtime::{block_on, now, sleep, timeout};
 use indicatif::HumanBytes;
 
 use crate::config::{Config, ConfigArgument};
-use crate::size::Size;
+use crate::size::{Growth, Size};
 use crate::wiring::Wiring;
 
 /// No sector of the group map has this number.
@@ -21,9 +21,9 @@ const PATIENCE: Duration = Duration::from_secs(30);
 pub struct Arguments {
     #[command(flatten)]
     config: ConfigArgument,
-    /// First make the block store's disk, or Ceph's image, this large [default: fill the disk as it is]
+    /// First make the block store's disk, or Ceph's image, this large, or with a plus this much larger [default: fill the disk as it is]
     #[arg(long)]
-    size: Option<Size>,
+    size: Option<Growth>,
     // Neither is a default, since the disk does not show which is right. See
     // journal/bugs/grow-still-wipes-live-groups.md.
     /// If the volume was larger before a restore, destroy what lies past its end
@@ -51,7 +51,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         let disk = wiring.reach_disk().await?;
         check_cluster(&*disk, config.cluster_id).await?;
         let (geometry, now) = (read_geometry(&*disk).await?, Size(disk.size_bytes()));
-        if let Some(size) = arguments.size {
+        if let Some(size) = arguments.size.map(|growth| growth.from(now)) {
             let limit = Size(geometry.volume_bytes_max() >> 20 << 20);
             ensure!(size.0.is_multiple_of(1 << 20), "give the size in whole M");
             ensure!(size.0 >= now.0, "the disk has {now} already, and cannot shrink");

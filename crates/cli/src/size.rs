@@ -30,6 +30,10 @@ impl FromStr for Size {
             None => (text, 1),
         };
         let digits = digits.trim_end();
+        // Rust takes a plus for a sign, but people mean "this much more" by it.
+        if digits.starts_with('+') {
+            return Err(BadSize);
+        }
         let (whole, decimals) = digits.split_once('.').filter(|_| unit > 1).unwrap_or((digits, ""));
         let count: u64 = format!("{whole}{decimals}").parse().map_err(|_| BadSize)?;
         let divisor = 10_u128.checked_pow(decimals.len() as u32).ok_or(BadSize)?;
@@ -37,6 +41,33 @@ impl FromStr for Size {
             u64::try_from(u128::from(count) * u128::from(unit) / divisor).or(Err(BadSize))?;
         // A volume's size must be in whole M, which 1.1T is not.
         Ok(Self(if unit > 1 << 20 { bytes >> 20 << 20 } else { bytes }))
+    }
+}
+
+/// A size to grow to, or with a plus in front a size to grow by.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Growth {
+    To(Size),
+    By(Size),
+}
+
+impl Growth {
+    pub fn from(self, now: Size) -> Size {
+        match self {
+            Self::To(size) => size,
+            Self::By(more) => Size(now.0.saturating_add(more.0)),
+        }
+    }
+}
+
+impl FromStr for Growth {
+    type Err = BadSize;
+
+    fn from_str(text: &str) -> Result<Self, BadSize> {
+        match text.trim().strip_prefix('+') {
+            Some(more) => more.parse().map(Self::By),
+            None => text.parse().map(Self::To),
+        }
     }
 }
 
@@ -79,7 +110,7 @@ mod tests {
     #[test]
     fn nonsense_and_overflow_are_refused() {
         for text in
-            ["", "T", "-1G", "1,5T", "1.5", "1.2.3G", "1 5T", ".T", "12Q", "99999999P", "1é"]
+            ["", "T", "-1G", "+1G", "1,5T", "1.5", "1.2.3G", "1 5T", ".T", "12Q", "99999999P", "1é"]
         {
             assert_eq!(text.parse::<Size>(), Err(BadSize), "{text}");
         }
