@@ -55,6 +55,8 @@ pub struct CephSettings {
     pub configuration: PathBuf,
     /// Without "client." in front.
     pub user: String,
+    /// In place of the one that Ceph's own file names.
+    pub keyring: Option<PathBuf>,
     pub pool: String,
     pub image: String,
     pub encrypts: bool,
@@ -71,7 +73,10 @@ impl CephSettings {
     fn connect(&self) -> Result<Option<Arc<Pool>>, DiskError> {
         let (Self { user, pool, .. }, file) = (self, self.configuration.display());
         let encryption = self.encrypts.then_some(("ms_client_mode", "secure"));
-        let options = [&fitness::NEEDED_OPTIONS[..], &OPTIONS, encryption.as_slice()].concat();
+        let keyring = self.keyring.as_deref().and_then(|path| Some(("keyring", path.to_str()?)));
+        let options =
+            [&fitness::NEEDED_OPTIONS[..], &OPTIONS, encryption.as_slice(), keyring.as_slice()]
+                .concat();
         let library = library::load()?;
         if let Err(error) = std::fs::File::open(&self.configuration) {
             return Err(DiskError::Unfit(format!(

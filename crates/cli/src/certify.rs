@@ -11,6 +11,7 @@ use glockworks_net::{Authority, CertificateError, Credentials, Role, Serial};
 
 use crate::config::{Config, ConfigArgument};
 use crate::ownership;
+use crate::revoke::ceph::CephAdmin;
 use crate::revoke::register::Register;
 
 /// Beside the configuration, and only on the machine where the cluster was made.
@@ -25,15 +26,20 @@ pub struct Arguments {
     name: String,
     /// A new folder for its cluster.toml and tls; move it to that machine as /etc/glockworks
     folder: PathBuf,
-    // This is off so that a render node cannot give orders or change etcd, and can be revoked. See
+    // This is off so that a render node cannot give orders or change etcd. See
     // journal/a-certificate-for-a-node.md.
-    /// Let it also run a master, etcd or the store, and give orders. It then cannot be revoked
+    /// Let it also run a master, etcd or the store, and give orders
     #[arg(long)]
     server: bool,
+    // This is off because `revoke` can then not take the disk from the machine. Turn it on only if
+    // Ceph's administrative key cannot be had here. See journal/bugs/revoked-node-keeps-disk.md.
+    /// On Ceph, make it no user of its own; it then needs the configured user's keyring
+    #[arg(long)]
+    no_ceph_user: bool,
 }
 
 pub fn run(arguments: &Arguments) -> Result<()> {
-    let Arguments { config, name, folder, server } = arguments;
+    let Arguments { config, name, folder, server, no_ceph_user } = arguments;
     let config = config.load()?;
     check_name(name)?;
     ensure!(config.tls, "this cluster has no certificates; copy {}", config.path().display());
@@ -49,17 +55,20 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         "a server's certificate holds the address of each member of etcd; add their names to /etc/hosts"
     );
 
-    let (authority, serial) = (authority(&config)?, (!server).then(|| Serial(rand::random())));
-    let credentials = match serial {
-        Some(serial) => authority.issue_for(name, Role::Node(serial))?,
-        None => issue(&authority, &config, name)?,
-    };
+    let (authority, serial) = (authority(&config)?, Serial(rand::random()));
+    let credentials = issue(&authority, &config, name, Some(serial), *server)?;
+    let ceph = CephAdmin::of(&config).filter(|_| !no_ceph_user);
+    let ceph_user = ceph.map(|ceph| ceph.add_user(name, serial)).transpose()?;
     let mut register = Register::open(&config)?;
-    register.add(name, serial);
+    register.add(name, serial, *server, ceph_user.as_ref().map(|user| user.name.clone()));
     register.save()?;
 
     ownership::create_folder(folder, 0o755)?;
     save(&credentials, &theirs)?;
+    if let Some(user) = ceph_user {
+        create(theirs.own_ceph_keyring(), &user.keyring)?;
+    }
+    register.save_revoked_servers(&authority, &theirs)?;
     // As it stands, with the operator's own comments.
     let original = if config.path().exists() {
         fs::read_to_string(config.path())?
@@ -85,25 +94,31 @@ pub fn authority(config: &Config) -> Result<Authority> {
         .map_err(|_| anyhow!("{} is not this cluster's key; restore it", path.display()))
 }
 
-/// Makes a new cluster's authority, and the certificate of the machine that keeps it.
+/// Makes a new cluster's authority, and the certificate of the machine that keeps it. That has no
+/// serial: whoever has the machine can issue another.
 pub fn found_authority(config: &Config) -> Result<()> {
     let authority = Authority::generate()?;
-    save(&issue(&authority, config, "glockworks")?, config)?;
+    save(&issue(&authority, config, "glockworks", None, true)?, config)?;
     create(key_path(config), &authority.key_pem())
 }
 
 /// A server's certificate is good for every role, so that a role can move
 /// to another machine together with its address.
-fn issue(
+pub fn issue(
     authority: &Authority,
     config: &Config,
     name: &str,
+    serial: Option<Serial>,
+    is_server: bool,
 ) -> Result<Credentials, CertificateError> {
+    if let Some(serial) = serial.filter(|_| !is_server) {
+        return authority.issue_for(name, Role::Node(serial));
+    }
     let servers =
         config.etcd.addresses.iter().chain(config.store.iter().map(|store| &store.address));
     // etcd checks where its peers connect from, which on one machine is 127.0.0.1.
     let ips: Vec<_> = servers.map(SocketAddr::ip).chain([Ipv4Addr::LOCALHOST.into()]).collect();
-    authority.issue(name, &ips)
+    authority.issue_for(name, Role::Server(&ips, serial))
 }
 
 fn save(credentials: &Credentials, config: &Config) -> Result<()> {

@@ -505,9 +505,12 @@ impl Config {
     pub fn ceph_client(&self) -> Option<CephClient> {
         let Ceph { pool, image, configuration, user, .. } = self.ceph.clone()?;
         let configuration = self.folder.join(configuration);
+        let keyring = std::fs::read_to_string(self.own_ceph_keyring()).unwrap_or_default();
+        let own_user = crate::revoke::ceph::user_of(&keyring).map(str::to_owned);
         Some(CephClient::new(CephSettings {
             configuration,
-            user,
+            keyring: own_user.is_some().then(|| self.own_ceph_keyring()),
+            user: own_user.unwrap_or(user),
             pool,
             image,
             encrypts: self.tls,
@@ -521,6 +524,11 @@ impl Config {
 
     pub fn tls_folder(&self) -> PathBuf {
         self.folder.join("tls")
+    }
+
+    /// From `certify`. Its user takes the place of the configured one.
+    pub fn own_ceph_keyring(&self) -> PathBuf {
+        self.tls_folder().join("ceph.keyring")
     }
 
     pub fn store_folder(&self) -> Result<PathBuf> {

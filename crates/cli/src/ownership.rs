@@ -53,17 +53,17 @@ pub fn create_folder(path: &Path, mode: u32) -> Result<()> {
 }
 
 /// Durably. It replaces the file, since one that is there could have a wider mode.
-pub fn write_secret(path: &Path, text: &str) -> io::Result<()> {
+pub fn write_secret(path: &Path, contents: &(impl AsRef<[u8]> + ?Sized)) -> io::Result<()> {
     fs::remove_file(path).ok();
     let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
-    file.write_all(text.as_bytes())?;
+    file.write_all(contents.as_ref())?;
     file.sync_all()
 }
 
 /// In one step, since processes may be reading the file.
-pub fn replace_secret(path: &Path, text: &str) -> Result<()> {
+pub fn replace_secret(path: &Path, contents: &(impl AsRef<[u8]> + ?Sized)) -> Result<()> {
     let draft = path.with_extension("new");
-    write_secret(&draft, text)
+    write_secret(&draft, contents)
         .and_then(|()| fs::rename(&draft, path))
         .with_context(|| format!("cannot write {}", path.display()))
 }

@@ -7,8 +7,9 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use rcgen::{
-    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
-    Issuer, KeyPair, KeyUsagePurpose, SanType,
+    BasicConstraints, CertificateParams, CertificateRevocationListParams, DistinguishedName,
+    DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyIdMethod, KeyPair, KeyUsagePurpose,
+    RevokedCertParams, SanType,
 };
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
@@ -19,20 +20,33 @@ use serde::{Deserialize, Serialize};
 pub(crate) const MEMBER_NAME: &str = "glockworks";
 /// A node's certificate has a second name: its serial, and then this.
 const NODE_ENDING: &str = ".node.glockworks";
+/// So has a server's, if it can be revoked.
+const SERVER_ENDING: &str = ".server.glockworks";
 
 pub(crate) fn member_name() -> ServerName<'static> {
     ServerName::try_from(MEMBER_NAME).expect("the member name is a valid DNS name")
 }
 
-/// Tells one node's certificate from all others.
+/// Tells one machine's certificate from all others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Serial(pub u64);
 
-impl Serial {
-    /// `None` for a server's certificate.
-    pub(crate) fn of(certificate: &CertificateDer<'_>) -> Option<Self> {
+/// What a certificate that can be revoked says of its machine.
+#[derive(Clone, Copy)]
+pub(crate) struct Identity {
+    pub serial: Serial,
+    pub is_only_a_node: bool,
+}
+
+impl Identity {
+    /// `None` for the machine that has the authority's key, and for a server of a release before 0.7.0.
+    pub fn of(certificate: &CertificateDer<'_>) -> Option<Self> {
         let parsed = webpki::EndEntityCert::try_from(certificate).ok()?;
-        parsed.valid_dns_names().find_map(|name| name.strip_suffix(NODE_ENDING)?.parse().ok())
+        parsed.valid_dns_names().find_map(|name| {
+            let of_node = name.strip_suffix(NODE_ENDING);
+            let serial = of_node.or(name.strip_suffix(SERVER_ENDING))?.parse().ok()?;
+            Some(Self { serial, is_only_a_node: of_node.is_some() })
+        })
     }
 }
 
@@ -57,7 +71,7 @@ pub enum Role<'a> {
     Node(Serial),
     /// Everything. Only etcd and outside tools look at the addresses, and etcd wants those that its
     /// peers connect *from* among them.
-    Server(&'a [IpAddr]),
+    Server(&'a [IpAddr], Option<Serial>),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -108,7 +122,7 @@ impl Authority {
     }
 
     pub fn issue(&self, name: &str, addresses: &[IpAddr]) -> Result<Credentials, CertificateError> {
-        self.issue_for(name, Role::Server(addresses))
+        self.issue_for(name, Role::Server(addresses, None))
     }
 
     pub fn issue_for(&self, name: &str, role: Role) -> Result<Credentials, CertificateError> {
@@ -120,7 +134,11 @@ impl Authority {
             Role::Node(serial) => {
                 names.push(SanType::DnsName(format!("{serial}{NODE_ENDING}").try_into()?))
             }
-            Role::Server(addresses) => {
+            Role::Server(addresses, serial) => {
+                if let Some(serial) = serial {
+                    names.push(SanType::DnsName(format!("{serial}{SERVER_ENDING}").try_into()?));
+                    parameters.serial_number = Some(serial.0.into());
+                }
                 names.extend(addresses.iter().copied().map(SanType::IpAddress));
                 parameters.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth);
             }
@@ -135,6 +153,26 @@ impl Authority {
             certificate_pem: parameters.signed_by(&key, &self.issuer)?.pem(),
             key_pem: key.serialize_pem(),
         })
+    }
+
+    /// A certificate revocation list, in DER form. Like the certificates, it does not expire.
+    pub fn revocation_list(&self, serials: &[Serial]) -> Result<Vec<u8>, CertificateError> {
+        let CertificateParams { not_before, not_after, .. } = CertificateParams::default();
+        let entry = |serial: &Serial| RevokedCertParams {
+            serial_number: serial.0.into(),
+            revocation_time: not_before,
+            reason_code: None,
+            invalidity_date: None,
+        };
+        let list = CertificateRevocationListParams {
+            this_update: not_before,
+            next_update: not_after,
+            crl_number: (serials.len() as u64).into(),
+            issuing_distribution_point: None,
+            revoked_certs: serials.iter().map(entry).collect(),
+            key_identifier_method: KeyIdMethod::Sha256,
+        };
+        Ok(list.signed_by(&self.issuer)?.der().to_vec())
     }
 }
 
@@ -163,10 +201,13 @@ impl Credentials {
     pub const AUTHORITY_FILE: &str = "ca-cert.pem";
     pub const CERTIFICATE_FILE: &str = "client-cert.pem";
     pub const KEY_FILE: &str = "client-key.pem";
+    /// It is there once a server has been revoked.
+    pub const REVOKED_FILE: &str = "revoked-servers.crl";
 
     pub fn is_for_a_node(&self) -> bool {
         let certificate = CertificateDer::from_pem_slice(self.certificate_pem.as_bytes());
-        certificate.is_ok_and(|certificate| Serial::of(&certificate).is_some())
+        certificate
+            .is_ok_and(|certificate| Identity::of(&certificate).is_some_and(|it| it.is_only_a_node))
     }
 
     pub fn load(directory: &Path) -> Result<Self, CertificateError> {

@@ -12,7 +12,7 @@ use rustls::unbuffered::{
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::Serial;
+use crate::certificates::Identity;
 use crate::records::{HEADER_BYTES, record_bytes, refusal};
 use crate::secured::Secured;
 
@@ -44,12 +44,12 @@ macro_rules! side {
 side!(UnbufferedClientConnection, ClientConnectionData);
 side!(UnbufferedServerConnection, ServerConnectionData);
 
-/// Also returns the serial of the peer's certificate, if that is only a node's.
+/// Also returns what the peer's certificate says of it.
 pub async fn shake_hands(
     mut side: impl Side,
     mut socket: Socket,
     buffer_bytes: usize,
-) -> io::Result<(Secured, Option<Serial>)> {
+) -> io::Result<(Secured, Option<Identity>)> {
     let (mut incoming, mut outgoing, mut body_bytes) = (Vec::new(), Vec::new(), None);
     loop {
         let is_done = advance(&mut side, &mut incoming, &mut outgoing);
@@ -63,8 +63,8 @@ pub async fn shake_hands(
         let is_done = is_done?;
         sent?;
         if is_done {
-            let serial = side.peer_certificates().and_then(|chain| Serial::of(chain.first()?));
-            return Ok((Secured::new(socket, Box::new(side), buffer_bytes), serial));
+            let peer = side.peer_certificates().and_then(|chain| Identity::of(chain.first()?));
+            return Ok((Secured::new(socket, Box::new(side), buffer_bytes), peer));
         }
         let start = incoming.len();
         if start > MOST_UNPROCESSED_BYTES {

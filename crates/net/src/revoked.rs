@@ -1,4 +1,4 @@
-//! The nodes' certificates that are no longer good, and the end of the connections made with them.
+//! The certificates that are no longer good, and the end of the connections made with them.
 
 use std::collections::BTreeMap;
 use std::io::{self, IoSlice};
@@ -12,6 +12,7 @@ use glockworks_runtime::{Socket, sleep};
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
 
+use crate::certificates::Identity;
 use crate::stream::Duplex;
 use crate::{Serial, Stream};
 
@@ -30,7 +31,7 @@ struct Flags {
 
 impl Revoked {
     /// For a process that keeps no list of its own. Until [`Self::note_whole_list`], it accepts no
-    /// node's certificate.
+    /// certificate that can be revoked.
     pub fn expect_list(&self) {
         self.0.lock().lacks_list = true;
     }
@@ -68,8 +69,8 @@ impl Revoked {
     }
 
     /// Nothing more is read from the result once its peer's certificate is revoked.
-    pub(crate) fn guard(&self, stream: Stream, serial: Serial) -> Stream {
-        Box::new(NodeStream { stream, is_revoked: self.flag(serial) })
+    pub(crate) fn guard(&self, stream: Stream, peer: Identity) -> Stream {
+        Box::new(RevocableStream { stream, peer, is_revoked: self.flag(peer.serial) })
     }
 
     fn flag(&self, serial: Serial) -> Arc<AtomicBool> {
@@ -77,12 +78,13 @@ impl Revoked {
     }
 }
 
-struct NodeStream {
+struct RevocableStream {
     stream: Stream,
+    peer: Identity,
     is_revoked: Arc<AtomicBool>,
 }
 
-impl NodeStream {
+impl RevocableStream {
     fn readable(&mut self) -> io::Result<Pin<&mut Stream>> {
         match self.is_revoked.load(Relaxed) {
             true => Err(io::Error::other("the peer's certificate has been revoked")),
@@ -91,17 +93,21 @@ impl NodeStream {
     }
 }
 
-impl Duplex for NodeStream {
+impl Duplex for RevocableStream {
     fn socket(&mut self) -> &mut Socket {
         self.stream.socket()
     }
 
     fn is_with_a_node(&self) -> bool {
+        self.peer.is_only_a_node
+    }
+
+    fn can_be_revoked(&self) -> bool {
         true
     }
 }
 
-impl AsyncRead for NodeStream {
+impl AsyncRead for RevocableStream {
     fn poll_read(
         self: Pin<&mut Self>,
         context: &mut Context<'_>,
@@ -111,7 +117,7 @@ impl AsyncRead for NodeStream {
     }
 }
 
-impl AsyncBufRead for NodeStream {
+impl AsyncBufRead for RevocableStream {
     fn poll_fill_buf(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<&[u8]>> {
         self.get_mut().readable()?.poll_fill_buf(context)
     }
@@ -121,7 +127,7 @@ impl AsyncBufRead for NodeStream {
     }
 }
 
-impl AsyncWrite for NodeStream {
+impl AsyncWrite for RevocableStream {
     fn poll_write(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,

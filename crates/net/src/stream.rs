@@ -23,6 +23,10 @@ pub trait Duplex: AsyncBufRead + AsyncWrite + Unpin + Send {
     fn is_with_a_node(&self) -> bool {
         false
     }
+
+    fn can_be_revoked(&self) -> bool {
+        false
+    }
 }
 
 /// Reads are buffered. Writes need a flush.

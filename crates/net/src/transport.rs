@@ -94,8 +94,8 @@ impl Transport {
     ) -> Result<Stream, NetError> {
         let side = |tls: &Tls| UnbufferedServerConnection::new(tls.server.clone());
         let stream = self.secure(side, socket, buffer_bytes).await?;
-        // It is only hung up on, since a refusal would tell a sound node that it is revoked.
-        if stream.is_with_a_node() && self.tls.as_ref().is_some_and(|it| it.revoked.lacks_list()) {
+        // It is only hung up on, since a refusal would tell a sound machine that it is revoked.
+        if stream.can_be_revoked() && self.tls.as_ref().is_some_and(|it| it.revoked.lacks_list()) {
             let why = "this process has yet to learn which certificates are revoked";
             return Err(io::Error::other(why).into());
         }
@@ -116,7 +116,7 @@ impl Transport {
         let side = side(tls).map_err(refusal).map_err(NetError::Tls)?;
         Ok(
             match Box::pin(shake_hands(side, socket, buffer_bytes)).await.map_err(NetError::Tls)? {
-                (stream, Some(serial)) => tls.revoked.guard(Box::new(stream), serial),
+                (stream, Some(peer)) => tls.revoked.guard(Box::new(stream), peer),
                 (stream, None) => Box::new(stream),
             },
         )

@@ -11,8 +11,8 @@ use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Error, SignatureScheme};
 
-use crate::certificates::member_name;
-use crate::{Revoked, Serial};
+use crate::Revoked;
+use crate::certificates::{Identity, member_name};
 
 #[derive(Debug)]
 pub struct MemberVerifier {
@@ -33,7 +33,7 @@ impl ClientCertVerifier for MemberVerifier {
         now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
         self.usual.verify_server_cert(own, chain, &member_name(), &[], now)?;
-        match Serial::of(own).is_some_and(|serial| self.revoked.has(serial)) {
+        match Identity::of(own).is_some_and(|it| self.revoked.has(it.serial)) {
             true => Err(CertificateError::Revoked.into()),
             false => Ok(ClientCertVerified::assertion()),
         }

@@ -115,7 +115,7 @@ impl Members<'_> {
     }
 
     fn spawn(&self, member: u16, state: &str) -> Result<()> {
-        let mut command = role::command(self.config, member.into(), &self.data(member), state);
+        let mut command = role::command(self.config, member.into(), &self.data(member), state)?;
         command.arg("--strict-reconfig-check=false");
         self.folder.start(Service::Etcd(member), command, self.block)
     }

@@ -1,5 +1,6 @@
 //! `revoke`: shuts one machine out, while the farm runs.
 
+pub mod ceph;
 pub mod list;
 pub mod register;
 
@@ -9,12 +10,14 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use glockworks_disk::StoreClient;
-use glockworks_net::{Network, Role, Service, TcpNetwork, Tls, Transport, is_revocation};
+use glockworks_net::{Credentials, Network, Service, TcpNetwork, Tls, Transport, is_revocation};
 use glockworks_runtime::{block_on, sleep, timeout};
 
-use self::register::Register;
+use self::ceph::CephAdmin;
+use self::register::{Entry, Register};
 use crate::certify;
 use crate::config::{Config, ConfigArgument};
+use crate::roles::etcd;
 use crate::wiring::Wiring;
 use crate::wording::some_of;
 
@@ -27,6 +30,9 @@ pub struct Arguments {
     config: ConfigArgument,
     /// The machine's name, as it was given to `certify`
     name: String,
+    /// Give your word that the array, the switch or Ceph has shut the machine out of the disk
+    #[arg(long)]
+    has_no_disk: bool,
 }
 
 pub fn run(arguments: &Arguments) -> Result<()> {
@@ -36,30 +42,71 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         "this cluster has no certificates, so only a firewall can shut a machine out"
     );
     let (authority, mut register) = (certify::authority(&config)?, Register::open(&config)?);
-    let serial = register.revoke(name)?;
+    let entries = register.revoke(name)?;
     // Only the servers' own refusal of such a certificate shows that they have heard.
-    let outcast = Tls::new(&authority.issue_for(name, Role::Node(serial))?)?;
-    let laggards = block_on(async {
+    let mightiest = entries.iter().max_by_key(|entry| entry.is_server).expect("there is one");
+    let outcast = certify::issue(&authority, &config, name, mightiest.serial, mightiest.is_server)?;
+    let (laggards, trusting) = block_on(async {
         let wiring = Wiring::new(&config, None)?;
         let published = list::publish(&wiring, register.revoked()).await;
         published.context("nothing is revoked for sure; see `glockworks status`, and try again")?;
         register.save()?;
-        anyhow::Ok(
-            await_refusals(&config, Transport { tls: Some(outcast), ..wiring.transport }).await,
-        )
+        register.save_revoked_servers(&authority, &config)?;
+        let outcast = Transport { tls: Some(Tls::new(&outcast)?), ..wiring.transport.clone() };
+        let members = (0..config.etcd.addresses.len()).filter(|_| mightiest.is_server);
+        let trusting = members.map(async |member| {
+            let address = etcd::peer_address(&config, member);
+            let admits = async |who| etcd::greet(who, address, None).await.is_ok();
+            (admits(&outcast).await || !admits(&wiring.transport).await).then_some(address.ip())
+        });
+        let trusting = Vec::from_iter(join_all(trusting).await.into_iter().flatten());
+        anyhow::Ok((await_refusals(&config, outcast.clone()).await, trusting))
     })?;
+
+    let mut left = Vec::from_iter(
+        take_disk(&config, &entries, arguments.has_no_disk).err().map(|it| format!("{it:#}")),
+    );
+    if !laggards.is_empty() {
+        left.push(format!(
+            "there is no word from {}; a server learns of it when it next reaches etcd",
+            some_of(&laggards)
+        ));
+    }
+    if !trusting.is_empty() {
+        left.push(format!(
+            "etcd has not been seen to refuse it at {}; on one of those machines at a time, copy \
+             {} to the same place and run `systemctl restart glockworks-etcd`. If it ran a member \
+             itself, replace that",
+            some_of(&trusting),
+            config.tls_folder().join(Credentials::REVOKED_FILE).display()
+        ));
+    }
     ensure!(
-        laggards.is_empty(),
-        "{name} is revoked, but there is no word from {}; a server learns of it when it next \
-         reaches etcd. Run this again to check",
-        some_of(&laggards)
+        left.is_empty(),
+        "{name} is revoked, but {}. Then run this again",
+        left.join(". Also, ")
     );
     println!(
         "Revoked {name}. Every server refuses it now. If it had the volume mounted, it is fenced."
     );
-    if config.store.is_none() {
-        println!("It can still reach the disk itself, so take away its access to that too.");
-    }
+    Ok(())
+}
+
+/// Neither a SAN nor Ceph asks for a certificate.
+fn take_disk(config: &Config, entries: &[Entry], has_word: bool) -> Result<()> {
+    const WORD: &str = "and say so with --has-no-disk";
+    // Root there could undo any command of ours, and has the fence agent's passwords too.
+    ensure!(
+        config.device.is_none() || has_word,
+        "it can still write the device; unmap the volume from it at the array, {WORD}"
+    );
+    let Some(ceph) = CephAdmin::of(config) else { return Ok(()) };
+    entries.iter().flat_map(|entry| &entry.ceph_user).try_for_each(|user| ceph.shut_out(user))?;
+    ensure!(
+        entries.iter().all(|entry| entry.ceph_user.is_some()) || has_word,
+        "it shares its user of Ceph with other machines; replace that key, as docs/security.md \
+         says, {WORD}"
+    );
     Ok(())
 }
 

@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use glockworks_net::Serial;
+use glockworks_net::{Authority, Credentials, Serial};
 use serde::{Deserialize, Serialize};
 
 use crate::config::Config;
@@ -14,11 +14,15 @@ use crate::ownership;
 const FILE_NAME: &str = "certified.json";
 const REPLACE: &str = "replace the authority, as docs/security.md says";
 
-#[derive(Serialize, Deserialize)]
-struct Entry {
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Entry {
     name: String,
-    /// A server's certificate has none.
-    serial: Option<Serial>,
+    /// A server's certificate from before release 0.7.0 has none.
+    pub serial: Option<Serial>,
+    #[serde(default)]
+    pub is_server: bool,
+    #[serde(default)]
+    pub ceph_user: Option<String>,
     is_revoked: bool,
 }
 
@@ -42,24 +46,41 @@ impl Register {
         Ok(Self { path, entries, _turn: turn })
     }
 
-    pub fn add(&mut self, name: &str, serial: Option<Serial>) {
-        self.entries.push(Entry { name: name.to_owned(), serial, is_revoked: false });
+    pub fn add(&mut self, name: &str, serial: Serial, is_server: bool, ceph_user: Option<String>) {
+        let (name, serial) = (name.to_owned(), Some(serial));
+        self.entries.push(Entry { name, serial, is_server, ceph_user, is_revoked: false });
     }
 
-    /// Marks all that machine's certificates, and returns its latest.
-    pub fn revoke(&mut self, name: &str) -> Result<Serial> {
-        let mut latest = None;
+    /// Marks all that machine's certificates, and returns them. There is at least one.
+    pub fn revoke(&mut self, name: &str) -> Result<Vec<Entry>> {
+        let mut revoked = Vec::new();
         for entry in self.entries.iter_mut().filter(|entry| entry.name == name) {
             ensure!(
                 entry.serial.is_some(),
-                "{name} has a server's certificate, which etcd would go on trusting; {REPLACE}"
+                "{name} has a server's certificate from before release 0.7.0, which has no serial \
+                 to revoke it by; {REPLACE}"
             );
-            (entry.is_revoked, latest) = (true, entry.serial);
+            entry.is_revoked = true;
+            revoked.push(entry.clone());
         }
-        latest.with_context(|| {
-            let file = self.path.display();
-            format!("{file} lists no machine called {name}; if it was certified before release 0.4.0, {REPLACE}")
-        })
+        ensure!(
+            !revoked.is_empty(),
+            "{} lists no machine called {name}; if it was certified before release 0.4.0, {REPLACE}",
+            self.path.display()
+        );
+        Ok(revoked)
+    }
+
+    /// Writes the list that etcd reads into the folder of `config`, if there is anybody on it.
+    pub fn save_revoked_servers(&self, authority: &Authority, config: &Config) -> Result<()> {
+        let servers = self.entries.iter().filter(|entry| entry.is_revoked && entry.is_server);
+        match &Vec::from_iter(servers.filter_map(|entry| entry.serial))[..] {
+            [] => Ok(()),
+            serials => ownership::replace_secret(
+                &config.tls_folder().join(Credentials::REVOKED_FILE),
+                &authority.revocation_list(serials)?,
+            ),
+        }
     }
 
     pub fn revoked(&self) -> Vec<Serial> {

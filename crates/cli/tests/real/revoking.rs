@@ -83,8 +83,6 @@ fn a_revoked_machine_is_shut_out_for_good_while_the_others_work_on() {
     let load = Publishers::start(&mounts(&farm, 2));
     let (stolen, other) =
         (certify(&farm, "render-07", "seven"), certify(&farm, "render-08", "eight"));
-    certify(&farm, "--server head", "head");
-    assert!(farm.run("revoke head").fails().contains("a server's certificate"));
     assert!(farm.run("revoke render-7").fails().contains("no machine called render-7"));
     assert!(run_on(&stolen, "revoke render-08").fails().contains("where `init` was run"));
     let (victim, bystander) = (mount(&stolen, "render-07"), mount(&other, "render-08"));

@@ -1,13 +1,17 @@
 //! `etcd`: becomes that program, with the flags that follow from the configuration.
 
+mod founding;
+
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use glockworks_net::Credentials;
+use glockworks_runtime::block_on;
 
+pub use self::founding::greet;
 use crate::config::{Config, ConfigArgument};
 
 #[derive(clap::Args)]
@@ -28,7 +32,7 @@ pub struct Arguments {
 pub fn run(arguments: &Arguments) -> Result<()> {
     let config = arguments.config.load()?;
     let member = super::own_index("etcd members", &config.etcd.addresses, arguments.index)?;
-    crate::wiring::Wiring::new(&config, None)?;
+    let wiring = crate::wiring::Wiring::new(&config, None)?;
     super::check_free(config.etcd.addresses[member])?;
     ensure!(
         config.etcd.addresses.iter().all(crate::address::is_known)
@@ -37,7 +41,11 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     );
     crate::system::keep_new_files_private();
     crate::system::raise_priority();
-    let error = command(&config, member, &arguments.data, "new").args(&arguments.more).exec();
+    let is_newcomer = arguments.more.iter().any(|flag| flag.ends_with("existing"));
+    if !is_newcomer && !arguments.data.join("member/wal").exists() {
+        block_on(founding::meet_the_others(&config, wiring.transport, member))?;
+    }
+    let error = command(&config, member, &arguments.data, "new")?.args(&arguments.more).exec();
     bail!("cannot run etcd: {error}; install version 3.4 or newer (`apt install etcd-server`)")
 }
 
@@ -49,13 +57,30 @@ pub fn client_url(config: &Config, member: usize) -> String {
     url(config, config.etcd.addresses[member])
 }
 
-pub fn peer_url(config: &Config, member: usize) -> String {
+pub fn peer_address(config: &Config, member: usize) -> SocketAddr {
     let clients = config.etcd.addresses[member];
-    url(config, SocketAddr::new(clients.ip(), clients.port().wrapping_add(1)))
+    SocketAddr::new(clients.ip(), clients.port().wrapping_add(1))
+}
+
+pub fn peer_url(config: &Config, member: usize) -> String {
+    url(config, peer_address(config, member))
+}
+
+/// A copy, since etcd reads the file at each handshake but keeps its old connections. So a member
+/// that refuses a server has started since that was revoked, and has no connection with it.
+fn copy_revoked_servers(config: &Config, data: &Path) -> Result<Option<PathBuf>> {
+    let [list, copy] = [&config.tls_folder(), data].map(|it| it.join(Credentials::REVOKED_FILE));
+    if list.exists() {
+        crate::ownership::create_folder(data, 0o700)?;
+        let bytes =
+            std::fs::read(&list).with_context(|| format!("cannot read {}", list.display()))?;
+        crate::ownership::replace_secret(&copy, &bytes)?;
+    }
+    Ok(copy.exists().then_some(copy))
 }
 
 /// etcd ignores `state`, and the list of peers, if the member has data.
-pub fn command(config: &Config, member: usize, data: &Path, state: &str) -> Command {
+pub fn command(config: &Config, member: usize, data: &Path, state: &str) -> Result<Command> {
     let peers = 0..config.etcd.addresses.len();
     let peers: Vec<_> =
         peers.map(|peer| format!("etcd-{peer}={}", peer_url(config, peer))).collect();
@@ -87,6 +112,9 @@ pub fn command(config: &Config, member: usize, data: &Path, state: &str) -> Comm
             command.arg(format!("{side}cert-file")).arg(file(Credentials::CERTIFICATE_FILE));
             command.arg(format!("{side}key-file")).arg(file(Credentials::KEY_FILE));
         }
+        if let Some(revoked) = copy_revoked_servers(config, data)? {
+            command.arg("--client-crl-file").arg(&revoked).arg("--peer-crl-file").arg(&revoked);
+        }
     }
     // etcd refuses to start if a variable of its own repeats a flag.
     for (name, _) in std::env::vars_os() {
@@ -97,5 +125,5 @@ pub fn command(config: &Config, member: usize, data: &Path, state: &str) -> Comm
     if cfg!(target_arch = "aarch64") {
         command.env("ETCD_UNSUPPORTED_ARCH", "arm64");
     }
-    command
+    Ok(command)
 }
