@@ -275,8 +275,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A starved program keeps real-time priority](bugs/loan-outlives-undertaker.md)
 - [A starved program's `sched_setscheduler` gives `EPERM`, and its child can shed niceness](bugs/loan-refuses-scheduler-calls.md)
 - [Debian 12's own NFS-Ganesha lets a barred user read](bugs/old-ganesha-ignores-lists.md)
-- [A revoked machine can still write a SAN or Ceph](bugs/revoked-node-keeps-disk.md)
-- [A server's key cannot be revoked without stopping the farm](bugs/server-key-cannot-be-revoked.md)
 - [A starved reader slows a log's appends on all nodes](bugs/starved-reader-holds-up-appends.md)
 - [A user holds up a directory on all nodes, 3 s at a time](bugs/starved-second-pass-holds-directory.md)
 - [A user slows a node for its other users](bugs/starved-threads-slow-a-node.md)
@@ -287,7 +285,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A node stops if its supervisor dies while it has no lease](bugs/busy-supervisor-is-not-replaced.md)
 - [A saturated farm of 96 nodes went on giving `EIO` after a fault had ended](bugs/crowded-farm-stays-jammed.md)
 - [Calls give `EIO`](bugs/dead-master-stays-without-etcd.md)
-- [A member of etcd that rejoins two emptied ones can diverge](bugs/etcd-member-diverges.md)
 - [A node can stand still, and be fenced](bugs/event-loop-waits-for-starved-program.md)
 - [Calls have taken up to 35 s while some node could not be fenced](bugs/excused-waits-over-30-s.md)
 - [One failure has cost other nodes 12.6 s, and 22.5 s on a SAN](bugs/failure-costs-over-ten-seconds.md)
@@ -488,6 +485,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A backup of etcd lowers the protocol's level](bugs/etcd-backup-lowers-level.md)
 - [An etcd backup from an earlier era got every node fenced](bugs/etcd-backup-of-earlier-era.md)
 - [The runbook's cure for a majority of etcd that had lost its data did not work](bugs/etcd-majority-does-not-start-empty.md)
+- [A member of etcd that rejoins two emptied ones can diverge](bugs/etcd-member-diverges.md)
 - [Closes that each had a deadline of their own](bugs/exit-outlasts-deadline.md)
 - [A `chown` or truncate that failed late was not announced](bugs/failed-change-is-not-announced.md)
 - [A failed change from a write lock to a read lock can take effect](bugs/failed-downgrade-takes-effect.md)
@@ -553,6 +551,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A healthy node was fenced while its write gathered busy pages](bugs/gathering-pages-fences-writer.md)
 - [`getcwd` kept the path of a removed directory](bugs/getcwd-keeps-removed-path.md)
 - [`getcwd` keeps a removed or old path on a node that is fenced](bugs/getcwd-on-fenced-node.md)
+- [`grow --size +3G` grows to 3G](bugs/grow-drops-the-plus.md)
 - [`grow` can fail past 512 TiB, with only `error 5`](bugs/grow-fails-past-512-tib.md)
 - [`grow` spared a dead mount's machine the fence agent](bugs/grow-spares-agent.md)
 - [`grow` wipes live files if both superblocks have gone back and the group map is damaged](bugs/grow-still-wipes-live-groups.md)
@@ -776,6 +775,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A SAN device that goes and comes back is never opened again](bugs/returning-device-is-never-reopened.md)
 - [A disk that had been put to another use was still taken for the volume](bugs/reused-disk-is-written-over.md)
 - [An `RWF_APPEND` write overwrote another node's append](bugs/reused-ring-entry-overwrites-append.md): an `RWF_APPEND` write overwrote another node's append if its `io_uring` entry was used again
+- [A revoked machine can still write a SAN or Ceph](bugs/revoked-node-keeps-disk.md)
 - [Any reader could condemn the right disk](bugs/right-disk-condemned.md)
 - [A ring's append to a short file gives `EFBIG`](bugs/ring-append-gives-efbig.md)
 - [An `RWF_APPEND` write landed in a hole at an old end](bugs/ring-append-lands-in-hole.md)
@@ -799,6 +799,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A second mount spared a machine the fence agent](bugs/second-mount-spares-fence-agent.md)
 - [The job of a script that locks itself goes on beside the lock's next holder](bugs/self-locking-script-outlives-lock.md)
 - [Whoever can read or flood the sentry's datagrams can hasten or delay a fencing](bugs/sentry-secret-in-clear.md)
+- [A server's key cannot be revoked without stopping the farm](bugs/server-key-cannot-be-revoked.md)
 - [A node that must shed very many locks after a master's death is fenced](bugs/shedding-after-a-masters-death-fences-node.md)
 - [A call outlasted 30 s in a long queue of short waits](bugs/short-waits-make-long-queue.md)
 - [A signal at the end of a long wait for a lock gave `ENOLCK`](bugs/signal-at-grant-gives-enolck.md)
