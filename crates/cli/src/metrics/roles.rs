@@ -127,6 +127,7 @@ pub async fn node(page: &mut Page, observer: &Observer, wiring: &Wiring) {
         "written_bytes_total" totals.load.written_bytes, "Bytes that its kernel has written.";
         "calls_to_hosts_total" totals.calls_to_hosts, "Work sent to the hosts of hot inodes.";
         "calls_hosted_total" totals.calls_hosted, "Work done for other nodes.";
+        "proc_reads_total" glockworks_mount::linux::procfs::looks(), "Looks at its callers, and at itself, in /proc.";
         "reads_from_peers_total" totals.reads_from_peers, "Reads that another node's memory served.";
     }
     let mut calls = BTreeMap::<_, u64>::new();

@@ -12,6 +12,7 @@ use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use rustc_hash::FxHashMap;
 use rustix::fs::{AtFlags, Dir, Mode, OFlags, StatxFlags, openat, readlinkat, statx};
@@ -26,6 +27,12 @@ const USUAL_TEXT_BYTES: usize = 2048;
 const MOST_KEPT_FILES: usize = 512;
 
 static ROOT: OnceLock<OwnedFd> = OnceLock::new();
+static LOOKS: AtomicU64 = AtomicU64::new(0);
+
+/// How often this process has used a path here, or read a kept file again.
+pub fn looks() -> u64 {
+    LOOKS.load(Relaxed)
+}
 
 /// Why nothing was learned about a thread.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,6 +54,7 @@ impl From<io::Error> for Unseen {
 
 /// Any use does this, but a process that starts with it learns at once if it cannot.
 pub fn mount() -> io::Result<&'static OwnedFd> {
+    LOOKS.fetch_add(1, Relaxed);
     if let Some(root) = ROOT.get() {
         return Ok(root);
     }
@@ -123,6 +131,7 @@ pub fn glance(thread: u32, name: &'static str) -> Result<Vec<u8>, Unseen> {
     }
     KEPT.with_borrow_mut(|kept| {
         if let Some(Ok(text)) = kept.get(&(thread, name)).map(read_whole) {
+            LOOKS.fetch_add(1, Relaxed);
             return Ok(text);
         }
         if kept.remove(&(thread, name)).is_none() && kept.len() >= MOST_KEPT_FILES {
