@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 
 use super::locked_files::LockedFiles;
 use super::lockers::{Locker, Lockers};
-use super::long_appends::{Refused, Unfinished};
+use super::long_appends::{LongWrite, Refused, Unfinished};
 use super::programs::Claim;
 use crate::durability::exposure::{Exposure, Legacy};
 use crate::durability::losses::Losses;
@@ -139,6 +139,7 @@ struct OpenFile {
     /// The pages that have been written back, each with the newest handle at that time.
     stored_pages: RangeMap<u64, u64>,
     append: Option<Unfinished>,
+    long_write: Option<LongWrite>,
     refused: Refused,
     /// Those in its record that were reported before it was opened here, or that `losses` has been given.
     known_losses: LossCounts,
@@ -466,6 +467,14 @@ impl Handles {
         new: Option<Unfinished>,
     ) -> Option<Unfinished> {
         std::mem::replace(&mut self.files.get_mut(&inode)?.append, new)
+    }
+
+    pub fn replace_long_write(
+        &mut self,
+        inode: InodeId,
+        new: Option<LongWrite>,
+    ) -> Option<LongWrite> {
+        std::mem::replace(&mut self.files.get_mut(&inode)?.long_write, new)
     }
 
     pub fn refused(&mut self, inode: InodeId) -> Option<&mut Refused> {
