@@ -412,6 +412,11 @@ impl Handles {
         self.files.entry(inode).and_modify(|file| file.is_written_here = true);
     }
 
+    pub fn may_have_written(&self, handle: u64) -> bool {
+        let writer = self.handles.get(&handle).filter(|it| it.access != Access::Read && !it.broken);
+        writer.is_some_and(|it| self.files[&it.inode].is_written_here)
+    }
+
     /// Whether each of these pages has been written back since the handle was opened.
     pub fn has_stored_to(&self, handle: u64, pages: &Range<u64>) -> bool {
         self.handles.get(&handle).is_some_and(|it| {
