@@ -4,3 +4,4 @@ pub(crate) mod at_risk;
 pub(crate) mod exposure;
 pub(crate) mod losses;
 mod slots;
+pub(crate) mod superblock;

@@ -19,6 +19,7 @@ use super::long_appends::{LongWrite, Refused, Unfinished};
 use super::programs::Claim;
 use crate::durability::exposure::{Exposure, Legacy};
 use crate::durability::losses::Losses;
+use crate::durability::superblock::Superblock;
 use crate::linux::killer::{Barred, Tree};
 use crate::linux::stakes::{Kind, Stake};
 use crate::linux::tags::Tag;
@@ -78,6 +79,7 @@ pub struct Handles {
     /// This daemon's own, of which `losses` has all that they lost.
     incarnations: FxHashSet<Incarnation>,
     pub losses: Losses,
+    pub superblock: Superblock,
     pub exposure: Exposure,
     pub locked: LockedFiles,
 }
@@ -569,6 +571,13 @@ impl Handles {
     pub fn note_loss(&mut self, inode: InodeId, error: Errno) {
         let forgotten = self.losses.note(inode, error, self.last_handle);
         self.exposure.note_loss(inode, forgotten);
+        self.review_superblock();
+    }
+
+    /// A record cannot be taken back, and a predecessor that was only detached may yet save everything.
+    pub fn review_superblock(&mut self) {
+        let is_sure = self.losses.has_untold() && self.exposure.hopeful_predecessor().is_none();
+        self.superblock.follow(is_sure);
     }
 
     /// Call for a handle that has just been added.
@@ -683,6 +692,7 @@ impl Handles {
         self.stored.retain(|&inode| !is_durable(inode));
         self.only_touched.retain(|&inode| !is_durable(inode));
         self.exposure.review(is_durable, self.losses.has_untold());
+        self.review_superblock();
     }
 
     /// Its writers must not go on as if their earlier writes were there.

@@ -40,7 +40,10 @@ impl<F: Operations> FileData<F> {
             return Ok(None);
         }
         let (next, stay) = (write.offset + length, self.filesystem.stay(inode));
-        if let Some(keeper) = previous.as_ref().and_then(LongWrite::keeper) {
+        // A keeper from before a fencing keeps nothing.
+        if let Some(keeper) =
+            previous.as_ref().filter(|it| it.stay == stay).and_then(LongWrite::keeper)
+        {
             return Ok(previous.map(|it| (LongWrite { next, ..it }, Some(keeper))));
         }
         let piece = LongWrite { thread, next, stay, call_end: None, count: None, kept: None };

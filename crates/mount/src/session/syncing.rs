@@ -160,6 +160,8 @@ impl<F: Operations> Session<F> {
 
     async fn make_all_durable(&self, call: &mut Call) -> Outcome {
         let synced = self.commit_everything().await?;
+        // A record that came after this call's report would fail the next `syncfs` too.
+        self.await_superblock().await?;
         if call.is_from_outside() {
             self.handles.borrow().losses.latest()?;
         }
@@ -179,6 +181,14 @@ impl<F: Operations> Session<F> {
         }
         self.handles.borrow_mut().report_any_loss(thread).and(owed_to_process)?;
         Ok(synced?)
+    }
+
+    pub(crate) async fn await_superblock(&self) -> Outcome {
+        let recording = self.handles.borrow().superblock.recording();
+        if let Some(recording) = recording {
+            in_time(recording).await?;
+        }
+        Ok(())
     }
 
     /// No sooner, since a change that was never answered is no loss.

@@ -1,0 +1,39 @@
+"""Making a mount read-only without `mount.glockworks`."""
+from tools import *
+
+MS_RDONLY, MS_NOSUID, MS_NODEV, MS_REMOUNT = 1, 2, 4, 32
+
+
+def records_of_losses(node: int) -> int:
+    return len(logged("recorded a loss in the superblock", f"node-{node}"))
+
+
+def remount_read_only(node: int, earlier_records: int) -> None:
+    """A node keeps its mount busy for the moment that it needs to record a loss."""
+    with contextlib.suppress(TimeoutError):
+        until(lambda: records_of_losses(node) > earlier_records, 10)
+    flags = ctypes.c_ulong(MS_REMOUNT | MS_RDONLY | MS_NOSUID | MS_NODEV)
+    until(lambda: libc.mount(None, M[node].encode(), None, flags, None) == 0)
+    assert os.statvfs(M[node]).f_flag & os.ST_RDONLY
+
+
+def syncfs_succeeds(node: int) -> bool:
+    return subprocess.run(["sync", "-f", M[node]]).returncode == 0
+
+
+def lose_folders(node: int, by: signal.Signals) -> int:
+    """By a crash or a pause, from which the node then comes back. Returns how many records it had made before."""
+    name = f"node-{node}"
+    for turn in range(20):   # a commit can come in time, and then nothing is lost
+        folder, joins = f"/{node}-{turn}", len(logged("joined", name))
+        os.mkdir(M[node] + folder), syncfs_succeeds(node)
+        earlier_records, daemon = records_of_losses(node), pid(name)
+        for number in range(20):
+            os.mkdir(f"{M[node]}{folder}/{number}")
+        os.kill(daemon, by)
+        kept = len(os.listdir(M[-1] + folder))
+        os.kill(daemon, signal.SIGCONT) if by == signal.SIGSTOP else gw("up", DIR).check_returncode()
+        until(lambda: len(logged("joined", name)) > joins and not isinstance(attempt(os.statvfs, M[node]), str))
+        if kept < 20:
+            return earlier_records
+    raise AssertionError("nothing was lost")
