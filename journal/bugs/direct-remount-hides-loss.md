@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**`syncfs` succeeds after a loss** if the mount was made read-only without `mount.glockworks`, as by `mount -i`. Run `sync -f` before such a remount. `umount` does report the loss."
-scripts = ["read-only-syncfs-hides-loss"]
+status = "fixed"
 +++
 
 # A read-only remount that bypasses the helper hides a loss from `syncfs`

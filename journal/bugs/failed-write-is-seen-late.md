@@ -3,7 +3,6 @@ status = "open"
 class = "wrong-data"
 issue = "**A hot file can grow after an append to it has given `EIO`**, if the host had done it and was waiting for the disk or another node. Read the file before writing it again."
 races = ["failed-write-lands-later"]
-stories = ["late_writes::an_append_that_fails_during_its_commit_is_seen_at_once_or_never"]
 +++
 
 # A hot file grows after an append has given `EIO`

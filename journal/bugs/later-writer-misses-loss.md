@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**A job that opens a file after another node's crash, and writes to it, is not told what that node lost.** A sync on a node that has only opened the file is told."
-scripts = ["later-writer-misses-loss"]
+status = "fixed"
 +++
 
 # A later opener that writes is not told of a dead node's loss

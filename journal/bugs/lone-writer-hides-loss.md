@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**Another node's `fsync` does not report a lost `write` to a file that only the dead node had open.** That node's own machine reports it once it is mounted again. Have each job sync what it writes."
-races = ["lone-writer-hides-loss"]
+status = "fixed"
 +++
 
 # A lone writer's loss is told only on its own machine

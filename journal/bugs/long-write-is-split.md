@@ -1,9 +1,5 @@
 +++
-status = "open"
-class = "wrong-data"
-grave = true
-issue = "**Another node's truncate or write can come between the pieces of a `write`** of over 1 MiB or 256 segments, which leaves zeros or a mixture. Take a file lock around such calls."
-races = ["long-write-is-split"]
+status = "fixed"
 +++
 
 # Another node's truncate or write comes between the pieces of a long write

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**A rename does not fail for a file whose unsynced write another node has lost.** Call `fsync` before a file is handed to a job on another node."
-races = ["other-node-publishes-lost-write"]
+status = "fixed"
 +++
 
 # Another node's rename publishes a file whose write was lost

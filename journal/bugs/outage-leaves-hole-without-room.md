@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**A store into a hole is dropped if its page came in while a master was away for over 3 s, and the volume then filled.** The next sync through each open handle gives `ENOSPC`. Call `fallocate` first."
-races = ["outage-leaves-hole-without-room"]
+status = "fixed"
 +++
 
 # A hole that was mapped in an outage of the masters has no room

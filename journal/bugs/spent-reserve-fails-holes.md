@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**On a full volume whose reserve has gone to mappings, reading a hole through a mapping of an `O_RDWR` handle gives `SIGBUS`.** A read-only handle gets the page for an instant, and a store to it in that instant is dropped. Free some room."
-scripts = ["spent-reserve-fails-holes"]
+status = "fixed"
 +++
 
 # Once mappings have used the reserve, a hole cannot be read
