@@ -339,3 +339,6 @@ impl View {
         Self { run: pages.end.saturating_sub(pages.start).clamp(1, 16) as usize, ..Self::default() }
     }
 }
+
+/// Those that have come with a write-back, until they are taken.
+pub type Frames = std::sync::Mutex<Vec<Box<dyn Frame>>>;

@@ -88,6 +88,8 @@ pub(crate) struct InodeState {
     mode: Cell<Mode>,
     /// Since when no other node has asked for the lock.
     pub(super) undisturbed_since: Cell<Instant>,
+    /// A number from when the lock last came.
+    pub(crate) stay: Cell<u64>,
     /// Names have been looked up in it under the present lock.
     pub(super) searched: Cell<bool>,
     /// Counts the demotes that have started, so that a caller can tell that none did meanwhile.
@@ -127,6 +129,7 @@ impl InodeState {
             id,
             mode: Cell::default(),
             undisturbed_since: Cell::default(),
+            stay: Cell::default(),
             searched: Cell::default(),
             demotes: Cell::default(),
             demoting: Cell::default(),
@@ -168,7 +171,8 @@ impl InodeState {
     pub(super) fn note_grant(&self, mode: Mode, number: impl FnOnce() -> u64) {
         if self.mode.replace(mode) == Mode::Unlocked {
             self.undisturbed_since.set(now());
-            self.name.forget(number());
+            self.stay.set(number());
+            self.name.forget(self.stay.get());
         }
     }
 

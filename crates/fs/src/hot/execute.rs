@@ -3,10 +3,11 @@
 use std::cell::{Cell, RefCell};
 use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use glockworks_cluster::{Incarnation, Tenure};
+use glockworks_cluster::{Deadline, Incarnation, Tenure};
 use glockworks_format::FileType;
 use glockworks_format::receipts::{self, Receipt};
 use glockworks_runtime::{Instant, now};
@@ -21,6 +22,9 @@ use crate::setback::{Attempt, Setback};
 use crate::signal::Pass;
 use crate::volume::entries::{self, Child};
 use crate::volume::{Owner, Step, Transaction, View, attributes};
+
+/// In an outage a call can be failed before its own deadline, but not as soon as this.
+const SOONEST_FAILURE: Duration = Duration::from_millis(500);
 
 /// Where work is being done, and for whom.
 pub(crate) struct Site<'a> {
@@ -124,7 +128,9 @@ impl<'a> Site<'a> {
                 Work::Watch(word) => word.interest == Interest::Everything,
                 _ => false,
             };
-        let is_current = self.hosting.is_none() || shows_tail;
+        let is_current = self.hosting.is_none()
+            || shows_tail
+            || matches!(work, Work::Describe | Work::Outline) && self.may_have_a_failed_change();
         let view = if is_current { View::Current } else { View::Durable };
         match work {
             Work::Claim(claim) => self.grant(claim).await,
@@ -337,7 +343,25 @@ impl<'a> Site<'a> {
         };
         let done = self.node.transact(checked).await;
         self.rest_on_all_changes();
+        self.note_doubt();
         Ok(self.note_size(done?))
+    }
+
+    fn note_doubt(&self) {
+        let Some(deferred) = self.deferred() else { return };
+        let (commit, mut in_doubt) = (self.rests_on.get(), deferred.in_doubt.borrow_mut());
+        let from = self.until.unwrap_or(Deadline::current().end()).min(now() + SOONEST_FAILURE);
+        in_doubt.retain(|it| !self.node.storage.is_durable(it.0));
+        match in_doubt.last_mut().filter(|it| it.0 == commit) {
+            Some(same) => same.1 = same.1.min(from),
+            None => in_doubt.push((commit, from)),
+        }
+    }
+
+    /// Whoever looks after a call has failed must see its change, or never see it.
+    fn may_have_a_failed_change(&self) -> bool {
+        let is_overdue = |it: &(u64, Instant)| now() >= it.1 && !self.node.storage.is_durable(it.0);
+        self.deferred().is_some_and(|it| it.in_doubt.borrow().iter().any(is_overdue))
     }
 
     fn rest_on_all_changes(&self) {

@@ -43,9 +43,6 @@ const LARGEST_SHARE: u64 = 16;
 /// than this, its mappers would take each other's pages away.
 const LEAST_ALLOWANCE_BYTES: u64 = 16 << 20;
 const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
-/// A master that is silent for so long is not just being replaced.
-const OUTAGE: Duration = Duration::from_secs(3);
-const OUTAGE_POLL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(crate) struct Loans {
@@ -189,26 +186,9 @@ impl Hosts {
 }
 
 impl Site<'_> {
+    /// With no master there is no new group, so the fault waits as any call does.
     pub(super) async fn lend(&self, pages: &Range<u64>) -> Attempt<Answer> {
-        let outage = async {
-            loop {
-                sleep(OUTAGE_POLL).await;
-                if self.may_do_without_loans().await {
-                    return Ok(Vec::new());
-                }
-            }
-        };
-        let lent = tokio::select! {
-            biased;
-            lent = self.find_blocks(pages) => lent,
-            none = outage => none,
-        };
-        match lent {
-            Err(Setback::Failed(Error::Unavailable(_))) if self.may_do_without_loans().await => {
-                Ok(Answer::Lent(Vec::new()))
-            }
-            lent => lent.map(Answer::Lent),
-        }
+        self.find_blocks(pages).await.map(Answer::Lent)
     }
 
     async fn find_blocks(&self, pages: &Range<u64>) -> Attempt<Vec<Range<u64>>> {
@@ -221,14 +201,6 @@ impl Site<'_> {
             }
             lent => lent,
         }
-    }
-
-    /// With no master there is no new group. A fault that failed for that would end its program, whereas
-    /// a writeback can wait. That is worth the risk only while an eighth of the volume is free.
-    async fn may_do_without_loans(&self) -> bool {
-        self.node.member.silences().master >= OUTAGE
-            && (self.node.usage_given(&Counts::new(), |_| Ok((0, 0))).await)
-                .is_ok_and(|usage| usage.free_bytes > usage.total_bytes / 8)
     }
 
     pub(super) async fn take_back(&self, runs: &[Range<u64>]) -> Attempt<Answer> {

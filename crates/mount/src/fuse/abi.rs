@@ -9,7 +9,8 @@ pub const ROOT_NODE: u64 = 1;
 pub const DECOY_NODE: u64 = 1 << 42;
 /// Set in the number of a request that the kernel has been told to send again.
 pub const RESENT: u64 = 1 << 63;
-pub const LARGEST_WRITE_BYTES: usize = 1 << 20;
+/// With its header, a write must fit into a pipe, which has 256 pages without `CAP_SYS_RESOURCE`.
+pub const LARGEST_WRITE_BYTES: usize = 255 << 12;
 
 pub mod opcode {
     pub const LOOKUP: u32 = 1;

@@ -1,7 +1,8 @@
 //! `/dev/fuse`: requests in, replies and notifications out.
 
+use std::any::Any;
 use std::fs::File;
-use std::io::{self, IoSlice};
+use std::io::{self, IoSlice, PipeReader, PipeWriter};
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::os::unix::fs::OpenOptionsExt;
@@ -14,6 +15,7 @@ use bytes::{Bytes, BytesMut};
 use glockworks_fs::interface::PAGE_BYTES;
 use glockworks_runtime::Source;
 use nix::errno::Errno;
+use nix::fcntl::{FcntlArg, SpliceFFlags, fcntl, splice};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use smallvec::SmallVec;
 use zerocopy::IntoBytes;
@@ -162,16 +164,29 @@ impl AsRawFd for Device {
     }
 }
 
+/// Is given a pipe that holds so many bytes of a write-back's pages, and leaves them there.
+pub type Shelver = fn(&PipeReader, usize) -> Option<Arc<dyn Any + Send + Sync>>;
+
+/// A pipe that any request fits into.
+pub fn long_pipe() -> io::Result<(PipeReader, PipeWriter)> {
+    let pipe = io::pipe()?;
+    fcntl(&pipe.1, FcntlArg::F_SETPIPE_SZ(BUFFER_BYTES as i32))?;
+    Ok(pipe)
+}
+
 /// Takes requests from a device that is mounted.
 pub struct Reader {
     device: Source<Device>,
     doorstep: Option<Doorstep>,
     buffer: BytesMut,
+    /// Through this, a write-back brings the cached pages themselves, and not copies.
+    pipe: Option<((PipeReader, PipeWriter), Shelver)>,
 }
 
 impl Reader {
-    pub fn new(device: Device, doorstep: Option<Doorstep>) -> Self {
+    pub fn new(device: Device, doorstep: Option<Doorstep>, shelver: Shelver) -> Self {
         Self {
+            pipe: doorstep.as_ref().and_then(|_| Some((long_pipe().ok()?, shelver))),
             device: Source::new(device),
             doorstep,
             buffer: BytesMut::with_capacity(BUFFER_BYTES),
@@ -180,8 +195,23 @@ impl Reader {
 
     /// Fails with `ENODEV` once the file system is unmounted.
     pub fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<Result<Request, Errno>> {
-        let mut read =
-            |device: &Device| Ok(read_into(device, self.doorstep.as_ref(), &mut self.buffer)?);
+        let mut frames = None;
+        let mut read = |device: &Device| {
+            let doorstep = self.doorstep.as_ref();
+            let Some((((from, into), shelver), step)) = self.pipe.as_ref().zip(doorstep) else {
+                return Ok(read_into(device.as_fd(), doorstep, &mut self.buffer, usize::MAX)?);
+            };
+            let length = splice(device, None, into, None, BUFFER_BYTES, SpliceFFlags::empty())?;
+            read_into(from.as_fd(), doorstep, &mut self.buffer, 0)?;
+            let rest = length - self.buffer.len();
+            if rest > 0 {
+                if step.request().is_some_and(|it| it.is_write_back()) {
+                    frames = shelver(from, rest);
+                }
+                read_rest(from, &mut self.buffer)?;
+            }
+            Ok(())
+        };
         while let Err(error) = ready!(self.device.poll_read(context, &mut read)) {
             match error.raw_os_error().map_or(Errno::EIO, Errno::from_raw) {
                 // The caller was killed while we read its request.
@@ -190,25 +220,36 @@ impl Reader {
             }
         }
         // A request that nearly fills the buffer takes it along, which saves copying it.
-        Poll::Ready(Request::parse(if self.buffer.len() > BUFFER_BYTES / 4 * 3 {
+        let request = Request::parse(if self.buffer.len() > BUFFER_BYTES / 4 * 3 {
             std::mem::replace(&mut self.buffer, BytesMut::with_capacity(BUFFER_BYTES)).freeze()
         } else {
             Bytes::copy_from_slice(&self.buffer)
-        }))
+        });
+        Poll::Ready(request.map(|request| Request { frames, ..request }))
     }
 }
 
 #[expect(unsafe_code, reason = "zeroing a megabyte for each large write would be wasted work")]
+fn read_rest(pipe: &PipeReader, buffer: &mut BytesMut) -> io::Result<()> {
+    let length = rustix::io::read(pipe, buffer.spare_capacity_mut())?.0.len();
+    // SAFETY: that many bytes have just been initialised.
+    unsafe { buffer.set_len(buffer.len() + length) };
+    Ok(())
+}
+
+#[expect(unsafe_code, reason = "zeroing a megabyte for each large write would be wasted work")]
 fn read_into(
-    device: &Device,
+    device: BorrowedFd,
     doorstep: Option<&Doorstep>,
     buffer: &mut BytesMut,
+    most: usize,
 ) -> Result<(), Errno> {
     buffer.clear();
     let head = doorstep
         .map_or(libc::iovec { iov_base: std::ptr::null_mut(), iov_len: 0 }, Doorstep::clear);
     let room = &mut buffer.spare_capacity_mut()[head.iov_len..];
-    let parts = [head, libc::iovec { iov_base: room.as_mut_ptr().cast(), iov_len: room.len() }];
+    let iov_len = room.len().min(most);
+    let parts = [head, libc::iovec { iov_base: room.as_mut_ptr().cast(), iov_len }];
     // SAFETY: the kernel writes only within the two parts, which are ours to change.
     let length =
         Errno::result(unsafe { libc::readv(device.as_raw_fd(), parts.as_ptr(), 2) })? as usize;

@@ -1,6 +1,8 @@
 //! One request from the kernel, taken apart from front to back.
 
+use std::any::Any;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use glockworks_fs::access::ListKind;
@@ -17,11 +19,14 @@ pub struct Request {
     pub body: Bytes,
     /// When it left the kernel. The supervisor may have held it since.
     pub came: Instant,
+    /// For a write-back, whatever keeps the kernel's own pages.
+    pub frames: Option<Arc<dyn Any + Send + Sync>>,
 }
 
 impl Request {
     pub fn parse(message: Bytes) -> Result<Self, Errno> {
-        let mut request = Self { header: InHeader::default(), body: message, came: now() };
+        let mut request =
+            Self { header: InHeader::default(), body: message, came: now(), frames: None };
         request.header = request.take()?;
         // Newer kernels name the thread that happened to queue such a request. It may be in the
         // middle of another call by the time that the request comes, and it waits for no reply.

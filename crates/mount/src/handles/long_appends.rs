@@ -5,12 +5,16 @@
 //! first piece. So two pieces belong to one call if that count is the same for both. A later piece is
 //! written only where the one before it ended. If it is refused, the call is a short write.
 
+use std::any::Any;
+use std::cell::RefCell;
 use std::hash::BuildHasher;
+use std::rc::Rc;
 
+use glockworks_fs::interface::Stay;
 use rustc_hash::FxBuildHasher;
 
 /// A piece is the call's last unless it takes this many pages or segments, and so as many bytes.
-pub const SEGMENTS_IN_A_PIECE: u64 = 256;
+pub const SEGMENTS_IN_A_PIECE: u64 = 255;
 pub const WRITTEN: &str = "write_bytes:";
 /// For each file. The kernel does not always try again, so some are never asked for.
 const MOST_REFUSED: usize = 256;
@@ -41,4 +45,28 @@ pub struct Unfinished {
     pub end: u64,
     /// The thread's count. It is not read for a plain write at the end, until one has raced.
     pub call: Option<u64>,
+}
+
+/// The same for any other write. See [`crate::pages`].
+pub struct LongWrite {
+    pub thread: u32,
+    /// Where its next piece would start.
+    pub next: u64,
+    /// That in which its latest piece was written.
+    pub stay: Option<Stay>,
+    /// Where the whole call ends, if that has been seen. If it could not be, the thread's count.
+    pub call_end: Option<u64>,
+    pub count: Option<u64>,
+    /// Keeps the lock here between the pieces. It is emptied if the call takes too long.
+    pub kept: Option<Rc<RefCell<Option<Rc<dyn Any>>>>>,
+}
+
+impl LongWrite {
+    pub fn keeper(&self) -> Option<Rc<dyn Any>> {
+        self.kept.as_ref()?.borrow().clone()
+    }
+
+    pub fn may_go_on(&self, length: usize) -> bool {
+        self.call_end.map_or(length as u64 >= SEGMENTS_IN_A_PIECE, |end| end > self.next)
+    }
 }

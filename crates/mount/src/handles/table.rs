@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 
 use super::locked_files::LockedFiles;
 use super::lockers::{Locker, Lockers};
-use super::long_appends::{Refused, Unfinished};
+use super::long_appends::{LongWrite, Refused, Unfinished};
 use super::programs::Claim;
 use crate::durability::exposure::{Exposure, Legacy};
 use crate::durability::losses::Losses;
@@ -139,6 +139,7 @@ struct OpenFile {
     /// The pages that have been written back, each with the newest handle at that time.
     stored_pages: RangeMap<u64, u64>,
     append: Option<Unfinished>,
+    long_write: Option<LongWrite>,
     refused: Refused,
     /// Those in its record that were reported before it was opened here, or that `losses` has been given.
     known_losses: LossCounts,
@@ -411,6 +412,11 @@ impl Handles {
         self.files.entry(inode).and_modify(|file| file.is_written_here = true);
     }
 
+    pub fn may_have_written(&self, handle: u64) -> bool {
+        let writer = self.handles.get(&handle).filter(|it| it.access != Access::Read && !it.broken);
+        writer.is_some_and(|it| self.files[&it.inode].is_written_here)
+    }
+
     /// Whether each of these pages has been written back since the handle was opened.
     pub fn has_stored_to(&self, handle: u64, pages: &Range<u64>) -> bool {
         self.handles.get(&handle).is_some_and(|it| {
@@ -466,6 +472,14 @@ impl Handles {
         new: Option<Unfinished>,
     ) -> Option<Unfinished> {
         std::mem::replace(&mut self.files.get_mut(&inode)?.append, new)
+    }
+
+    pub fn replace_long_write(
+        &mut self,
+        inode: InodeId,
+        new: Option<LongWrite>,
+    ) -> Option<LongWrite> {
+        std::mem::replace(&mut self.files.get_mut(&inode)?.long_write, new)
     }
 
     pub fn refused(&mut self, inode: InodeId) -> Option<&mut Refused> {

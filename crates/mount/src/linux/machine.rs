@@ -77,7 +77,7 @@ impl Linux {
 impl Machine for Linux {
     fn requests(&self) -> Requests {
         let device = self.device.clone();
-        let mut reader = Reader::new(self.device.clone(), self.doorstep.clone());
+        let mut reader = Reader::new(self.device.clone(), self.doorstep.clone(), shelves::copy_of);
         Box::pin(futures::stream::poll_fn(move |context| {
             loop {
                 let request = ready!(reader.poll_next(context))?;

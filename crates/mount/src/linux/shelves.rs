@@ -5,6 +5,7 @@
 //! takes pages of any files until it is full, so that scattered pages do not cost a descriptor each.
 //! It is closed with the last of its frames.
 
+use std::any::Any;
 use std::cell::Cell;
 use std::fs::File;
 use std::io::{self, PipeReader, PipeWriter, pipe};
@@ -17,7 +18,8 @@ use nix::errno::Errno;
 use nix::fcntl::{PosixFadviseAdvice, SpliceFFlags, posix_fadvise, splice, tee};
 use rustix::buffer::spare_capacity;
 
-use crate::machine::{Frame, View};
+use crate::fuse::device::long_pipe;
+use crate::machine::{Frame, Frames, View};
 
 const AT_ONCE: SpliceFFlags = SpliceFFlags::SPLICE_F_NONBLOCK;
 const PAGE: usize = PAGE_BYTES as usize;
@@ -110,6 +112,23 @@ pub fn frames_of(file: BorrowedFd, pages: Range<u64>) -> io::Result<Vec<Box<dyn 
     }
     ARRIVALS.set(Some((arrivals, entrance)));
     Ok(frames)
+}
+
+/// See [`crate::fuse::device::Shelver`]. The result is [`Frames`].
+pub fn copy_of(request: &PipeReader, mut left: usize) -> Option<Arc<dyn Any + Send + Sync>> {
+    let (arrivals, entrance) = ARRIVALS.take().map_or_else(long_pipe, Ok).ok()?;
+    tee(request, &entrance, left, AT_ONCE).ok().filter(|&copied| copied == left)?;
+    let mut frames = Vec::new();
+    while left > 0 {
+        let (shelf, bytes) = lock(&SHELVES).shelve(&arrivals, left).ok()?;
+        left -= bytes.len();
+        for start in bytes.clone().step_by(PAGE) {
+            let (shelf, bytes) = (Arc::clone(&shelf), start..bytes.end.min(start + PAGE));
+            frames.push(Box::new(ShelvedPage { shelf, bytes }) as Box<dyn Frame>);
+        }
+    }
+    ARRIVALS.set(Some((arrivals, entrance)));
+    Some(Arc::new(Frames::new(frames)))
 }
 
 impl Shelves {

@@ -40,7 +40,7 @@ pub struct Write {
 }
 
 impl Write {
-    fn piece(&self) -> Piece {
+    pub(super) fn piece(&self) -> Piece {
         let direction = Direction::Write { handle_appends: self.handle_appends };
         Piece { direction, bytes: self.offset..self.offset + self.data.len() as u64 }
     }

@@ -88,12 +88,12 @@ impl<F: Operations> FileData<F> {
     }
 
     /// Call before their write-back is answered.
-    pub(super) async fn retain(&self, wanted: Vec<FrameId>) {
+    pub(super) async fn retain(&self, wanted: Vec<FrameId>, has_frames: bool) {
         let Some((&first, last)) = wanted.first().zip(wanted.last()) else { return };
         let pages = first.page..last.page + 1;
         if self.cache.kernel.get().writes_from_copies {
             Box::pin(self.attach_caught_frames(wanted)).await;
-        } else {
+        } else if !has_frames {
             self.attach_cached_frames(&wanted).await;
         }
         let frames_of_page =

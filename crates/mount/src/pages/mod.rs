@@ -11,6 +11,7 @@ mod direct_reads;
 mod fallocate;
 pub(crate) mod file_data;
 mod late_stores;
+mod long_writes;
 mod merging;
 mod punches;
 mod recalls;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use glockworks_cluster::{Kind, LockId};
 use glockworks_fs::Filesystem;
 use glockworks_fs::interface::{Deadline, InodeId, Operations, WriteAt};
+use glockworks_lock::HotPolicy;
 use glockworks_runtime::now;
 use glockworks_sim::files::call::{Call, Data};
 
@@ -93,11 +94,13 @@ fn a_write_that_fails_takes_no_other_write_or_mapped_page_with_it() {
     });
 }
 
-/// This shows an open bug, which `journal/bugs/failed-write-is-seen-late.md` describes.
 #[test]
-#[should_panic(expected = "the file grew after the append had failed")]
 fn an_append_that_fails_during_its_commit_is_seen_at_once_or_never() {
     tell(ROOMY, async |simulation, nodes| {
+        // The file then has no host, and the append succeeds.
+        if simulation.shape.policy == HotPolicy::Bounce {
+            return;
+        }
         let (file, [writer, ..]) = (hot_file("log", &nodes).await, &nodes);
         let size = async || writer.does(Call::Stat(file)).await.status().size;
         size().await;

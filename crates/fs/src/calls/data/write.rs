@@ -5,7 +5,7 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
-use glockworks_cluster::{Deadline, Mode};
+use glockworks_cluster::{Deadline, Keeper, Mode};
 
 use super::Data;
 use crate::coherence::InodeState;
@@ -85,6 +85,10 @@ impl Data {
             deferred.last_seen.note_data_up_to(offset + length);
         }
         Ok(offset)
+    }
+
+    pub(crate) async fn keep_file(&self, inode: InodeId) -> Attempt<Keeper> {
+        Ok(self.lock_exactly(inode, Mode::Exclusive).await?.keep())
     }
 
     async fn overwrite(

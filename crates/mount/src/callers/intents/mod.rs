@@ -343,6 +343,38 @@ impl Callers {
         self.look_into(call, arguments, piece, async |look: &Look| look.intents().await).await
     }
 
+    /// The bytes of the whole call that a write is a piece of. An append, or a copy by the kernel,
+    /// counts as whole.
+    pub(crate) async fn extent_behind(
+        &self,
+        call: &Call,
+        piece: Piece,
+    ) -> Result<Option<Range<u64>>, Errno> {
+        let (direction, bytes) = (piece.direction, piece.bytes.clone());
+        let arguments = call.arguments(direction).await?;
+        if let Shape::Transfer(it) = arguments.shape(direction)
+            && it.length == Some(bytes.end - bytes.start)
+        {
+            return Ok(Some(bytes));
+        }
+        let extent = async move |look: &Look| {
+            let [it] = <[_; 1]>::try_from(look.intents().await).ok()?;
+            if it.proof != Proof::Certain {
+                return None;
+            }
+            if it.buffers == Buffers::InKernel || it.appends(direction) {
+                return Some(bytes);
+            }
+            // The kernel moves a descriptor's position only when the whole call is over.
+            let start = match it.position {
+                Some(position) => position,
+                None => look.process.about_descriptor(it.descriptor?, "pos:").await?,
+            };
+            Some(start..start.saturating_add(it.length?))
+        };
+        self.look_into(call, arguments, piece, extent).await
+    }
+
     /// Whether a write may be part of a `copy_file_range` from its own file.
     pub(crate) async fn may_copy_within(&self, call: &Call, piece: Piece) -> Result<bool, Errno> {
         let arguments = call.arguments(piece.direction).await?;

@@ -1,0 +1,95 @@
+//! Making a `write` that the kernel sends in pieces one change, as on a local disk.
+//!
+//! A later piece is written only if no other node can have changed the file since the one before.
+//! Otherwise it is refused, and the call is a short write. That alone makes every call whole.
+//!
+//! So that this is rare, a call that is seen to go on keeps the file's lock until its last piece.
+
+use std::any::Any;
+use std::rc::Rc;
+use std::time::Duration;
+
+use glockworks_fs::interface::{Operations, PAGE_BYTES};
+use glockworks_runtime::sleep;
+use nix::errno::Errno;
+
+use super::appends::Write;
+use super::file_data::FileData;
+use crate::admission::deadlines::in_time;
+use crate::callers::call::{Call, Outcome};
+use crate::handles::long_appends::{LongWrite, SEGMENTS_IN_A_PIECE, WRITTEN};
+
+/// The program sets the pace between pieces. This is well short of what gets a node fenced.
+const LONGEST_KEEPING: Duration = Duration::from_secs(2);
+/// A shorter piece is its call's last, unless the call has many segments.
+const FULL_PIECE_BYTES: u64 = (SEGMENTS_IN_A_PIECE - 1) * PAGE_BYTES;
+
+/// With what keeps the lock here while the piece is written.
+type Admitted = Option<(LongWrite, Option<Rc<dyn Any>>)>;
+
+impl<F: Operations> FileData<F> {
+    /// The result must live until the piece is written, and then go to [`Self::note_piece`].
+    pub(super) async fn admit_piece(&self, call: &Call, write: &Write) -> Outcome<Admitted> {
+        let (inode, thread, length) = (call.inode, call.thread(), write.data.len() as u64);
+        let previous = self.handles.borrow_mut().replace_long_write(inode, None);
+        let previous = previous.filter(|it| (it.thread, it.next) == (thread, write.offset));
+        if write.handle_appends
+            || write.is_cached
+            || previous.is_none() && length < SEGMENTS_IN_A_PIECE
+        {
+            return Ok(None);
+        }
+        let (next, stay) = (write.offset + length, self.filesystem.stay(inode));
+        if let Some(keeper) = previous.as_ref().and_then(LongWrite::keeper) {
+            return Ok(previous.map(|it| (LongWrite { next, ..it }, Some(keeper))));
+        }
+        let piece = LongWrite { thread, next, stay, call_end: None, count: None, kept: None };
+        if length < FULL_PIECE_BYTES && self.filesystem.may_write_at_once(inode) {
+            let Some(previous) = &previous else { return Ok(Some((piece, None))) };
+            let keeper = self.filesystem.keep_file(inode).await?;
+            if self.filesystem.stay(inode) == previous.stay {
+                return Ok(Some((LongWrite { stay: previous.stay, ..piece }, Some(keeper))));
+            }
+        }
+        Box::pin(self.admit_after_a_look(call, write, piece, previous)).await
+    }
+
+    async fn admit_after_a_look(
+        &self,
+        call: &Call,
+        write: &Write,
+        mut piece: LongWrite,
+        previous: Option<LongWrite>,
+    ) -> Outcome<Admitted> {
+        let extent = self.cache.callers.extent_behind(call, write.piece()).await?;
+        if extent.is_none() {
+            piece.count = in_time(self.cache.callers.io_count(piece.thread, WRITTEN)).await?;
+        }
+        let previous = previous.filter(|it| match &extent {
+            Some(whole) => whole.start < write.offset,
+            None => it.count.zip(piece.count).is_none_or(|(one, other)| one == other),
+        });
+        piece.call_end = extent.map(|whole| whole.end);
+        if previous.is_none() && !piece.may_go_on(write.data.len()) {
+            return Ok(None);
+        }
+        let keeper = self.filesystem.keep_file(call.inode).await?;
+        piece.stay = self.filesystem.stay(call.inode);
+        if previous.is_some_and(|it| it.stay != piece.stay) {
+            return Err(Errno::EAGAIN.into());
+        }
+        if piece.call_end.is_some() {
+            let lapsing = Rc::downgrade(piece.kept.insert(Rc::new(Some(keeper.clone()).into())));
+            self.parked.spawn(async move {
+                sleep(LONGEST_KEEPING).await;
+                lapsing.upgrade().inspect(|kept| drop(kept.take()));
+            });
+        }
+        Ok(Some((piece, Some(keeper))))
+    }
+
+    pub(super) fn note_piece(&self, call: &Call, write: &Write, admitted: Admitted) {
+        let piece = admitted.map(|it| it.0).filter(|it| it.may_go_on(write.data.len()));
+        self.handles.borrow_mut().replace_long_write(call.inode, piece);
+    }
+}
