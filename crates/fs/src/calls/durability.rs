@@ -60,7 +60,6 @@ impl Calls {
     /// Needs no lock: what came from other nodes was durable before it came.
     pub(crate) async fn sync_own(self: &Rc<Self>, inode: InodeId) -> Attempt<()> {
         if let Some(state) = self.inodes.get(inode).filter(|state| !state.is_deferred()) {
-            self.note_sync(&state);
             self.withdraw(&state).await?;
         }
         match self.inodes.get(inode).and_then(|state| state.deferred()) {

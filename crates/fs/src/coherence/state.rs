@@ -98,8 +98,6 @@ pub(crate) struct InodeState {
     demoting: Cell<bool>,
     /// Made here, and the lock has never been anywhere else.
     pub(crate) only_here: Cell<bool>,
-    /// Made here, in this commit or a later one.
-    pub(crate) born_in: Cell<u64>,
     /// The disk has a version of its contents that no other node has been told.
     pub(crate) has_unseen_version: Cell<bool>,
     /// When the inode last changed by the wall clock, if it has been read. Only ever a hint.
@@ -136,7 +134,6 @@ impl InodeState {
             demotes: Cell::default(),
             demoting: Cell::default(),
             only_here: Cell::default(),
-            born_in: Cell::default(),
             has_unseen_version: Cell::default(),
             modified_seconds: Cell::new(i64::MAX),
             entries: Cell::default(),

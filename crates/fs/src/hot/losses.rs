@@ -8,9 +8,8 @@
 //! itself in the record as *exposed*. It withdraws with the commit that saves its changes, and at the
 //! latest as its lock leaves. An entry that outlives its node counts as a loss.
 //!
-//! So no write is answered until the disk has either that write or an entry. One that will probably
-//! be synced at once is simply committed, which makes its sync free. One that will be committed with
-//! its file's creation needs neither.
+//! A plain write under the exclusive lock has an entry only if another node may have the file open, or
+//! each first write after a sync would wait for a commit. See journal/bugs/lone-writer-hides-loss.md.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -40,14 +39,6 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const MOST_SHARES: usize = 1024;
 const RECALLS_AT_ONCE: usize = 16;
 
-/// What must be durable before a write is answered.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Cover {
-    Nothing,
-    TheWrite,
-    AnEntry,
-}
-
 /// This node's part in one file's record, until the lock's mode falls.
 #[derive(Default)]
 struct Exposure {
@@ -57,9 +48,6 @@ struct Exposure {
     is_under_review: Cell<bool>,
     share_of_reserve: RefCell<Option<Rc<()>>>,
     last_write: Cell<Option<Instant>>,
-    /// How many there have been since the last sync, and whether that one followed several.
-    writes: Cell<u32>,
-    writes_come_in_runs: Cell<bool>,
     /// The lock is leaving, so the record must be left alone.
     has_ended: Cell<bool>,
     changing: Mutex<()>,
@@ -72,8 +60,11 @@ impl Hosts {
         self.member.view().level >= LEVEL_OF_0_6
     }
 
+    /// A node that is fenced loses its watches, but not its handles.
     fn may_be_open_elsewhere(&self, state: &InodeState) -> bool {
-        state.is_deferred() || !self.member.watchers(lock_of(Kind::Inode, state.id)).is_empty()
+        state.is_deferred()
+            || !self.member.watchers(lock_of(Kind::Inode, state.id)).is_empty()
+            || !state.only_here.get() && self.member.view().has_absentees()
     }
 
     pub(crate) fn is_exposed(&self, state: &InodeState) -> bool {
@@ -85,30 +76,10 @@ impl Hosts {
             && self.keeps_records()
     }
 
-    /// Call within the write's transaction, under the exclusive lock.
-    pub(crate) fn cover_for_write(&self, state: &InodeState, commit: u64) -> Cover {
-        if state.born_in.get() == commit || !self.must_expose(state, Unsaved::Writes) {
-            return Cover::Nothing;
-        }
-        let is_in_a_run = |it: Rc<Exposure>| it.writes.get() > 0 || it.writes_come_in_runs.get();
-        match state.notes_of_mode.find().is_some_and(is_in_a_run) {
-            true => Cover::AnEntry,
-            false => Cover::TheWrite,
-        }
-    }
-
-    pub(crate) fn note_write(&self, state: &InodeState, commit: u64) {
-        if state.born_in.get() != commit {
-            let exposure = state.notes_of_mode.get::<Exposure>();
-            exposure.last_write.set(Some(now()));
-            exposure.writes.update(|writes| writes.saturating_add(1));
-        }
-    }
-
-    pub(crate) fn note_sync(&self, state: &InodeState) {
-        if let Some(it) = state.notes_of_mode.find::<Exposure>().filter(|it| it.writes.get() > 0) {
-            it.writes_come_in_runs.set(it.writes.take() > 1);
-        }
+    /// Call within the write's transaction, under the exclusive lock. If not, [`Self::expose`] first.
+    pub(crate) fn admit_write(&self, state: &InodeState) -> bool {
+        state.notes_of_mode.find::<Exposure>().inspect(|it| it.last_write.set(Some(now())));
+        !(self.must_expose(state, Unsaved::Writes) && self.may_be_open_elsewhere(state))
     }
 
     pub(crate) async fn expect_stores(self: &Rc<Self>, inode: InodeId) -> Attempt<()> {

@@ -34,7 +34,6 @@ use glockworks_cluster::{Incarnation, Kind, Mode, Tenure};
 use glockworks_format::FileType;
 use glockworks_runtime::{Tasks, timeout};
 
-use super::losses::Cover;
 use super::{Deferred, Hosts, Work, answer};
 use crate::coherence::InodeState;
 use crate::interface::{Attributes, Error, InodeId, Interest};
@@ -366,22 +365,17 @@ impl Hosts {
     ) -> Attempt<T> {
         let (watchers, mut has_no_entry) = (self.watchers(state), false);
         loop {
-            let (mut untold, mut cover) = (None, Cover::Nothing);
-            let mut written_in = None;
+            let (mut untold, mut must_expose) = (None, false);
             let checked = |change: &mut Transaction| {
                 let before = change.inode(state.id)?;
                 let output = body(change)?;
                 let after = change.inode(state.id)?;
                 let (old, new) = (before.size.get(), after.size.get());
-                written_in = (after.file_type() == Some(FileType::Regular)
-                    && after.contents_version() != before.contents_version())
-                .then(|| change.commit_number());
-                cover = match written_in {
-                    None => Cover::Nothing,
-                    Some(_) if has_no_entry => Cover::TheWrite,
-                    Some(commit) => self.cover_for_write(state, commit),
-                };
-                if cover == Cover::AnEntry {
+                must_expose = after.file_type() == Some(FileType::Regular)
+                    && after.contents_version() != before.contents_version()
+                    && !has_no_entry
+                    && !self.admit_write(state);
+                if must_expose {
                     return Err(Setback::Changed.into());
                 }
                 if new > old && watchers.are_behind(new, Whom::All) {
@@ -392,18 +386,15 @@ impl Hosts {
                 Ok(output)
             };
             let outcome = self.transact(checked).await;
-            if cover == Cover::AnEntry {
+            if must_expose {
                 match Box::pin(self.expose(state, Unsaved::Writes)).await {
                     Err(Setback::Failed(Error::NoSpace)) => has_no_entry = true,
                     entered => entered?,
                 }
                 continue;
             }
-            if let Some(commit) = written_in.filter(|_| outcome.is_ok()) {
-                self.note_write(state, commit);
-                if cover == Cover::TheWrite {
-                    self.storage.commit(Owner::Inode(state.id)).await?;
-                }
+            if has_no_entry && outcome.is_ok() {
+                self.storage.commit(Owner::Inode(state.id)).await?;
             }
             let Some(size) = untold else { return outcome };
             self.tell_watchers(state.id, &watchers, size, Whom::All).await;

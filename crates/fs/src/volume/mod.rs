@@ -249,11 +249,6 @@ impl Storage {
         self.cache.borrow().last_commit(owner)
     }
 
-    /// The number of the commit that changes now go into.
-    pub(crate) fn gathering(&self) -> u64 {
-        self.cache.borrow().gathering()
-    }
-
     pub(crate) fn is_durable(&self, commit: u64) -> bool {
         commit <= self.cache.borrow().durable()
     }

@@ -163,11 +163,6 @@ impl<'a> Transaction<'a> {
         }
     }
 
-    /// That of the commit which will have its changes.
-    pub(crate) fn commit_number(&self) -> u64 {
-        self.cache.gathering()
-    }
-
     pub(crate) fn tree(&self, inode: InodeId) -> Tree {
         self.geometry.tree(inode.0)
     }

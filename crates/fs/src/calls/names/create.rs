@@ -123,7 +123,6 @@ impl Names {
         let held = self.lock_exactly(inode, Mode::Exclusive).await?;
         let directory = self.lock(parent, Mode::Exclusive).await?;
         held.only_here.set(true);
-        held.born_in.set(self.storage.gathering());
         let new = &match judge(self, caller, &directory, new).await? {
             Ok(new) => new,
             Err(refusal) => {
@@ -169,7 +168,6 @@ impl Names {
         let inode = self.next_inode().await?;
         let held = self.lock_exactly(inode, Mode::Exclusive).await?;
         held.only_here.set(true);
-        held.born_in.set(self.storage.gathering());
         let made = self.transact(|change| {
             make_inode(change, inode, &new, &above)?;
             change.inode_mut(inode)?.set_flag(Inode::NEVER_NAMED, true);
