@@ -1,5 +1,7 @@
 //! Telling apart requests that look the same, by the system call that their thread is in.
 
+use std::ops::Range;
+
 use glockworks_fs::interface::Error;
 
 use super::call::Call;
@@ -89,6 +91,17 @@ impl Call {
     pub async fn system_call(&self) -> Result<SystemCall, Error> {
         let text = read_once_asleep(&*self.machine, self.thread(), "syscall", Patience::Brief);
         SystemCall::from_file(text.await)
+    }
+
+    /// For a sync. `None` unless it is seen to be an `msync`.
+    pub async fn addresses_of_msync(&self) -> Option<Range<u64>> {
+        let text = read_once_asleep(&*self.machine, self.thread(), "syscall", Patience::Full);
+        let text = String::from_utf8(text.await.ok()??).ok()?;
+        let mut fields = text.split_ascii_whitespace();
+        fields.next().filter(|number| number.parse() == Ok(libc::SYS_msync))?;
+        let mut argument = || u64::from_str_radix(fields.next()?.strip_prefix("0x")?, 16).ok();
+        let start = argument()?;
+        Some(start..start.checked_add(argument()?)?)
     }
 
     /// For a request for attributes: whether no program is going to see them.

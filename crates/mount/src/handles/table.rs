@@ -9,6 +9,7 @@ use glockworks_cluster::Incarnation;
 use glockworks_fs::interface::{InodeId, Loss, LossCounts, LossTally};
 use glockworks_runtime::Instant;
 use nix::errno::Errno;
+use rangemap::RangeMap;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
@@ -28,6 +29,8 @@ const MOST_HANDLES: usize = 1 << 17;
 const MOST_READERS: usize = 32;
 /// For each file. To overlook one only costs it a fault, and a close must not take long.
 const MOST_MAPPERS: usize = 256;
+/// For each file. To forget them only has an `msync` report another node's death.
+const MOST_STORED_RUNS: usize = 4096;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Access {
@@ -133,6 +136,8 @@ struct OpenFile {
     last_write_back: u64,
     /// The same for those whose pages could not be retained.
     last_unretained: u64,
+    /// The pages that have been written back, each with the newest handle at that time.
+    stored_pages: RangeMap<u64, u64>,
     append: Option<Unfinished>,
     long_write: Option<LongWrite>,
     refused: Refused,
@@ -382,7 +387,7 @@ impl Handles {
     }
 
     pub fn note_unretained(&mut self, inode: InodeId) {
-        self.note_write_back(inode);
+        self.note_write_back(inode, &(0..0));
         self.files.entry(inode).and_modify(|file| file.last_unretained = file.last_write_back);
     }
 
@@ -390,10 +395,16 @@ impl Handles {
         self.files.get(&inode).is_some_and(|file| file.last_unretained > count)
     }
 
-    pub fn note_write_back(&mut self, inode: InodeId) {
+    pub fn note_write_back(&mut self, inode: InodeId, pages: &Range<u64>) {
         self.write_backs += 1;
         if let Some(file) = self.files.get_mut(&inode) {
             (file.last_write_back, file.is_written_here) = (self.write_backs, true);
+            if file.stored_pages.len() >= MOST_STORED_RUNS {
+                file.stored_pages.clear();
+            }
+            if let Some(&newest) = file.handles.last().filter(|_| !pages.is_empty()) {
+                file.stored_pages.insert(pages.clone(), newest);
+            }
         }
     }
 
@@ -404,6 +415,15 @@ impl Handles {
     pub fn may_have_written(&self, handle: u64) -> bool {
         let writer = self.handles.get(&handle).filter(|it| it.access != Access::Read && !it.broken);
         writer.is_some_and(|it| self.files[&it.inode].is_written_here)
+    }
+
+    /// Whether each of these pages has been written back since the handle was opened.
+    pub fn has_stored_to(&self, handle: u64, pages: &Range<u64>) -> bool {
+        self.handles.get(&handle).is_some_and(|it| {
+            let stored = &self.files[&it.inode].stored_pages;
+            stored.gaps(pages).next().is_none()
+                && stored.overlapping(pages).all(|(_, &newest)| newest >= handle)
+        })
     }
 
     pub fn note_stored(&mut self, inode: InodeId) {
@@ -600,14 +620,23 @@ impl Handles {
         self.files.get(&inode).map(|file| file.known_losses).unwrap_or_default()
     }
 
-    /// Has each of the file's handles told of those that are news.
-    pub fn note_recorded_losses(&mut self, inode: InodeId, counts: LossCounts) {
+    /// Has each of the file's handles told of those of these `kinds` that are news.
+    pub fn note_recorded_losses(&mut self, inode: InodeId, counts: LossCounts, kinds: &[Loss]) {
         let Some(file) = self.files.get_mut(&inode) else { return };
-        for loss in Loss::ALL.into_iter().filter(|&loss| file.known_losses.catch_up(counts, loss)) {
+        for &loss in kinds.iter().filter(|&&loss| file.known_losses.catch_up(counts, loss)) {
             let error = if loss == Loss::NoSpace { Errno::ENOSPC } else { Errno::EIO };
             let forgotten = self.losses.note_from_record(inode, error, self.last_handle);
             self.exposure.note_loss(inode, forgotten);
         }
+    }
+
+    /// A death may have lost nothing. So one from before the file was opened is not put down to a job
+    /// that syncs what it has written since, and is left for somebody who only collects.
+    pub fn is_news(&self, inode: InodeId, counts: LossCounts, death: Loss) -> bool {
+        self.files.get(&inode).is_some_and(|file| {
+            let spared = if file.is_written_here { file.earlier_losses.of(death) } else { 0 };
+            file.known_losses.of(death).max(spared) < counts.of(death)
+        })
     }
 
     pub fn open_files(&self) -> Vec<InodeId> {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use glockworks_fs::interface::InodeId;
+use glockworks_fs::interface::{InodeId, PAGE_BYTES};
 
 use super::mount_table::device_number;
 
@@ -25,6 +25,14 @@ pub struct Region {
 }
 
 impl Region {
+    /// The file's pages that it shows at any of these `addresses`.
+    pub fn pages_at(&self, addresses: &Range<u64>) -> Option<Range<u64>> {
+        let Range { start, end } = self.addresses;
+        let (from, to) = (addresses.start.max(start), addresses.end.min(end));
+        let place = |address: u64| self.offset.saturating_add(address - start);
+        (from < to).then(|| place(from) / PAGE_BYTES..place(to).div_ceil(PAGE_BYTES))
+    }
+
     pub fn parse(line: &str) -> Option<Self> {
         let hexadecimal = |text| u64::from_str_radix(text, 16).ok();
         let mut fields = line.split_ascii_whitespace();

@@ -3,8 +3,9 @@
 use std::rc::Rc;
 
 use futures::future::join_all;
-use glockworks_fs::interface::{Error, InodeId, LossCounts, Operations};
+use glockworks_fs::interface::{Error, InodeId, Loss, LossCounts, Operations, PAGE_BYTES};
 use nix::errno::Errno;
+use rangemap::RangeSet;
 
 use crate::admission::deadlines::in_time;
 use crate::callers::call::{Call, Failure, Outcome};
@@ -12,7 +13,8 @@ use crate::callers::watches::SystemCall;
 use crate::durability::at_risk::PUBLISHER;
 use crate::fuse::abi::opcode;
 use crate::linux::procfs::{Unseen, field_of};
-use crate::machine::Worker;
+use crate::linux::regions::Region;
+use crate::machine::{Lane, Worker};
 use crate::names::pairs::Trail;
 use crate::pages::WHOLE_FILE;
 use crate::session::Session;
@@ -42,7 +44,7 @@ impl<F: Operations> Session<F> {
             && !self.filesystem.is_snapshot()
             && !matches!(synced, Err(Failure::Filesystem(Error::Unavailable(_) | Error::Fenced)))
         {
-            Box::pin(self.read_record_of_losses(call)).await?;
+            Box::pin(self.read_record_of_losses(call, handle)).await?;
         }
         // Afterwards, since it may be another call that learns of a loss meanwhile.
         self.collect_losses();
@@ -51,15 +53,43 @@ impl<F: Operations> Session<F> {
         call.reply(&())
     }
 
-    async fn read_record_of_losses(&self, call: &Call) -> Outcome {
+    async fn read_record_of_losses(&self, call: &Call, handle: u64) -> Outcome {
         let tally = self.filesystem.count_losses(call.inode).await?;
         self.handles.borrow_mut().pass_over_own_deaths(call.inode, tally);
-        self.handles.borrow_mut().note_recorded_losses(call.inode, tally.counts);
+        let (counts, deaths) = (tally.counts, Loss::DEATHS);
+        let mut kinds = vec![Loss::Dropped, Loss::NoSpace];
+        if deaths.iter().any(|&death| self.handles.borrow().is_news(call.inode, counts, death))
+            && !self.syncs_own_tile(call, handle).await
+        {
+            kinds.extend(deaths);
+        }
+        self.handles.borrow_mut().note_recorded_losses(call.inode, counts, &kinds);
         let known = self.handles.borrow().known_losses(call.inode);
         if known.has_more_than(tally.told) {
             self.spare_later_openers(call.inode, known).await;
         }
         Ok(())
+    }
+
+    /// Whether it is an `msync` of part of the file, to each page of which this node has stored since
+    /// the handle was opened. The record does not say which bytes a dead node had, and to fail such a
+    /// call would have one crash end the job of every other tile of a frame.
+    async fn syncs_own_tile(&self, call: &Call, handle: u64) -> bool {
+        let Some(addresses) = call.addresses_of_msync().await else { return false };
+        let (thread, file) = (call.thread(), (self.cache.device.get(), call.inode));
+        let look = async move |worker: &dyn Worker| {
+            let maps = worker.read_about_thread(thread, "maps").await.ok()?;
+            let maps = String::from_utf8_lossy(&maps);
+            let regions = maps.lines().filter_map(Region::parse);
+            let shared = regions.filter(|it| it.is_shared && (it.device, it.inode) == file);
+            Some(RangeSet::from_iter(shared.filter_map(|it| it.pages_at(&addresses))))
+        };
+        let pages = in_time(self.cache.machine.start_in(Lane::Memory, look)).await;
+        let Ok(Some(pages)) = pages else { return false };
+        let whole = 0..self.cache.size_bounds(call.inode).floor.div_ceil(PAGE_BYTES);
+        !pages.is_empty()
+            && pages.gaps(&whole).next().is_some()
+            && pages.iter().all(|run| self.handles.borrow().has_stored_to(handle, run))
     }
 
     /// For a truncate to nothing, as by a job that is run again. What was lost before would be gone anyway.
