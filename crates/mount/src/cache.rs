@@ -24,7 +24,7 @@ use crate::metadata::changes::Name;
 use crate::pages::cache::PageCache;
 use crate::pages::sizes::SizeCache;
 use crate::storeys::rests_on;
-use crate::supervisor::Link;
+use crate::supervisor::{HIDDEN_END, Link};
 
 /// What one costs in the tree.
 const BYTES_PER_DIRECTORY: usize = 500;
@@ -173,6 +173,10 @@ impl UpperCache for KernelCache {
 
     fn interest(&self, inode: InodeId) -> Interest {
         self.sizes.interest(inode)
+    }
+
+    fn hides_end(&self, inode: InodeId) -> bool {
+        self.size_bounds(inode).floor >= HIDDEN_END
     }
 
     fn follow_growth(&self, inode: InodeId, size: u64) -> LocalBoxFuture<'static, ()> {

@@ -17,6 +17,8 @@
 //! - Watchers are told one by one. So one that is asked for a size which it has only been told of
 //!   waits until the others have it too.
 //! - A host can die between its commit and its telling. So after each recovery, watchers ask for the sizes themselves.
+//! - A watcher whose supervisor has hidden the file's end from the kernel is told no more until the
+//!   lock has moved.
 //! - A size can be lowered only under the inode's lock. So whoever shortens the file lets that go,
 //!   and then has each watcher ask for the size.
 //!
@@ -341,7 +343,8 @@ impl Sizes {
         if is_a_copy || matches!(state.mode(), Mode::Shared | Mode::Exclusive) {
             return say(Interest::Everything);
         }
-        let word = say(self.upper.interest(inode));
+        let is_hidden = self.upper.hides_end(inode);
+        let word = say(if is_hidden { Interest::Nothing } else { self.upper.interest(inode) });
         if let Some(deferred) = state.deferred() {
             deferred.last_seen.note_data_up_to(size);
             deferred.standing.lower(word);
@@ -407,7 +410,9 @@ impl Hosts {
             let word = Word { interest, number: self.next_number() };
             let answer = self.perform(state, Work::Watch(word)).await?;
             deferred.last_seen.note(answer!(Met, answer).0);
-            deferred.standing.confirm(word);
+            if !self.upper.hides_end(state.id) {
+                deferred.standing.confirm(word);
+            }
         }
         Ok(deferred.last_seen.size())
     }
@@ -421,7 +426,9 @@ impl Hosts {
         };
         let number = self.next_number();
         let (attributes, interest) = answer!(Met, self.perform(state, Work::Meet(number)).await?);
-        deferred.standing.confirm(Word { interest, number });
+        if !self.upper.hides_end(state.id) {
+            deferred.standing.confirm(Word { interest, number });
+        }
         Ok(deferred.last_seen.note(attributes))
     }
 

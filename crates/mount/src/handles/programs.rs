@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use glockworks_cluster::records::{Family, Owner, Range, RecordError, RecordMode, Target};
 use glockworks_fs::interface::{Deadline, InodeId, Operations};
-use glockworks_runtime::{now, random};
+use glockworks_runtime::{now, random, sleep};
 use nix::errno::Errno;
 
 use super::OpenFiles;
@@ -27,6 +27,7 @@ use crate::fuse::abi;
 const WAL_IN_USE: u64 = 128;
 /// SQLite tries a hundred times before it gives up.
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(60);
+const BRIEF_WRITER: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Claim {
@@ -80,7 +81,15 @@ impl<F: Operations> OpenFiles<F> {
                 return Ok(());
             }
         }
-        Ok(self.claim(inode, claim, user).await?)
+        self.claim(inode, claim, user).await?;
+        // Another node can write to a program while the one that runs it is fenced.
+        if claim == Claim::Run {
+            let file = Box::pin(self.filesystem.attributes(inode)).await?.value;
+            if !self.handles.borrow_mut().runs_unchanged(handle, file.contents_version) {
+                return Err(Errno::ETXTBSY.into());
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn claim_when_the_lock_moves(self: &Rc<Self>, inode: InodeId, handle: u64) {
@@ -88,6 +97,19 @@ impl<F: Operations> OpenFiles<F> {
         let send =
             move || session.upgrade().into_iter().for_each(|it| it.claim_in_background(handle));
         self.unsent_claims.borrow_mut().insert((inode, handle), Box::new(send));
+    }
+
+    /// For a program that is running, and dies if its claim is refused. `touch` opens a file to write.
+    pub(super) async fn outwait_brief_writers(&self, handle: u64) {
+        let Some((inode, Claim::Run, user)) = self.handles.borrow().claim_of(handle) else {
+            return;
+        };
+        let began = now();
+        while self.claim(inode, Claim::Run, user).await == Err(Errno::ETXTBSY)
+            && began.elapsed() < BRIEF_WRITER
+        {
+            sleep(BRIEF_WRITER / 50).await;
+        }
     }
 
     /// Linux keeps writers from a dynamic loader only until it is mapped, but its handle stays open.

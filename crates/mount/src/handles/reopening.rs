@@ -1,30 +1,56 @@
-//! Ending the handles of a fenced incarnation, and the programs that have them.
+//! Carrying the handles of a fenced incarnation over to the next.
+//!
+//! A handle is given up only on an answer, such as that its file is gone. If no answer comes in time,
+//! the node serves without it and goes on asking, and so does any call through that handle.
 
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use glockworks_fs::interface::{InodeId, Operations};
+use glockworks_fs::access::{Credentials, Rights};
+use glockworks_fs::interface::{Error, InodeId, Operations};
 use glockworks_runtime::sleep;
+use nix::errno::Errno;
 
 use super::OpenFiles;
-use crate::callers::call::Outcome;
+use crate::admission::deadlines::in_time;
+use crate::callers::call::{Failure, Outcome};
 
 const REOPENED_AT_ONCE: usize = 256;
+/// A lock that has been waited for in vain times out at once, until it moves.
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 /// For the kernel to say what it has dropped. One that it says later only costs a lock.
 const FORGETTING: Duration = Duration::from_millis(2);
 
+/// A handle and its file.
+type Survivor = (u64, InodeId);
+
+fn may_pass(failure: &Failure) -> bool {
+    matches!(
+        failure,
+        Failure::Filesystem(Error::Unavailable(_) | Error::Fenced) | Failure::Errno(Errno::EIO)
+    )
+}
+
 impl<F: Operations> OpenFiles<F> {
+    /// Tries each handle once before it returns.
     pub async fn reopen_files(self: &Rc<Self>) {
         self.handles.borrow_mut().note_incarnation(self.filesystem.incarnation());
-        self.handles.borrow_mut().break_all();
-        let open = Vec::from_iter(self.cache.protections.borrow().open_without_a_handle());
+        let survivors = self.handles.borrow_mut().survivors();
+        let (_, left) = self.reopen_each(&survivors).await;
+        survivors.iter().for_each(|&(handle, _)| self.claim_in_background(handle));
+        let mut open = Vec::from_iter(survivors.into_iter().map(|(_, inode)| inode));
+        open.extend(self.cache.protections.borrow().open_without_a_handle());
         let session = Rc::clone(self);
         self.parked.spawn(async move {
             session.catch_up_on_owners(&open).await;
             session.catch_up_on_the_rest().await;
         });
+        if !left.is_empty() {
+            tracing::warn!(handles = left.len(), "some open files are out of reach; still trying");
+            self.parked.spawn(Rc::clone(self).keep_reopening(left));
+        }
     }
 
     /// Call as a stop begins. A holder may end on the errors that follow, and leave its work running.
@@ -51,7 +77,72 @@ impl<F: Operations> OpenFiles<F> {
 
     /// Call before a handle is used.
     pub(crate) async fn check_handle(self: &Rc<Self>, handle: u64) -> Outcome {
+        if self.handles.borrow().file_to_reopen(handle).is_some() {
+            Box::pin(self.reopen(handle)).await?;
+        }
         Ok(self.handles.borrow().check(handle)?)
+    }
+
+    /// Call before pages are handed out. All of a file's handles share them, so a program whose file
+    /// was out of reach would run them before it had been judged.
+    pub(crate) async fn judge_programs(self: &Rc<Self>, inode: InodeId) -> Outcome {
+        let unjudged = || self.handles.borrow().program_to_reopen(inode);
+        while let Some(handle) = unjudged() {
+            Box::pin(self.reopen(handle)).await?;
+        }
+        // `keep_reopening` kills it.
+        while self.handles.borrow().has_condemned_program(inode) {
+            in_time(sleep(RETRY_PAUSE / 10)).await?;
+        }
+        Ok(())
+    }
+
+    /// Even a handle that is not used must keep its file from being freed.
+    async fn keep_reopening(self: Rc<Self>, mut left: Vec<Survivor>) {
+        while !left.is_empty() {
+            sleep(RETRY_PAUSE).await;
+            if self.closing.get() {
+                return;
+            }
+            let settled;
+            (settled, left) = self.reopen_each(&left).await;
+            self.kill_the_condemned().await;
+            self.catch_up_on_owners(&Vec::from_iter(settled.iter().map(|&(_, inode)| inode))).await;
+        }
+    }
+
+    /// Returns those that are settled, and those that have had no answer.
+    async fn reopen_each(self: &Rc<Self>, all: &[Survivor]) -> (Vec<Survivor>, Vec<Survivor>) {
+        for some in all.chunks(REOPENED_AT_ONCE) {
+            join_all(some.iter().map(|&(handle, _)| self.reopen(handle))).await;
+        }
+        all.iter().partition(|&&(handle, _)| self.handles.borrow().file_to_reopen(handle).is_none())
+    }
+
+    /// Fails if there was no answer. Several tries may overlap, and the first to end counts.
+    async fn reopen(self: &Rc<Self>, handle: u64) -> Outcome {
+        let Some(inode) = self.handles.borrow().file_to_reopen(handle) else { return Ok(()) };
+        match self.open_and_claim(handle, inode).await {
+            Ok(()) if self.handles.borrow_mut().note_reopened(handle) => {}
+            Ok(()) => self.filesystem.close(inode),
+            Err(_) if self.handles.borrow().file_to_reopen(handle).is_none() => {}
+            Err(failure) if may_pass(&failure) => return Err(failure),
+            Err(_) => self.handles.borrow_mut().break_handle(handle),
+        }
+        Ok(())
+    }
+
+    async fn open_and_claim(self: &Rc<Self>, handle: u64, inode: InodeId) -> Outcome {
+        let file = self.filesystem.open(Credentials::ROOT, inode, Rights::NONE).await?;
+        self.handles.borrow_mut().pass_over_own_deaths(inode, file.losses);
+        // This needs requests to be served, which they may not be yet, so it must not be waited for.
+        drop(self.upper.follow_growth(inode, file.size));
+        // Another node may have begun to run or to write the file meanwhile.
+        let claimed = async {
+            self.outwait_brief_writers(handle).await;
+            self.claim_for(handle).await
+        };
+        claimed.await.inspect_err(|_| self.filesystem.close(inode))
     }
 
     /// Nothing says which inodes a mount or an `O_PATH` descriptor holds, but those outlast a pruning.

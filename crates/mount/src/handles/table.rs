@@ -73,6 +73,8 @@ pub struct Handles {
     pub families: Tree,
     /// When the log last said that SQLite's WAL mode was refused.
     pub last_wal_complaint: Option<Instant>,
+    /// The intact handles of an earlier incarnation that are not yet open in this one.
+    to_reopen: FxHashSet<u64>,
     /// This daemon's own, of which `losses` has all that they lost.
     incarnations: FxHashSet<Incarnation>,
     pub losses: Losses,
@@ -100,6 +102,8 @@ struct Handle {
     access: Access,
     claim: Option<Claim>,
     opener: Opener,
+    /// That of its file's contents, if it is being run.
+    version: Option<i64>,
     /// Keeps the kernel's size of the file up with its growth.
     _watch: Box<dyn Any>,
     /// Not open in this incarnation, and never will be.
@@ -169,6 +173,7 @@ impl Handles {
             access,
             claim,
             opener,
+            version: None,
             _watch: watch,
             broken: false,
             is_astray: false,
@@ -208,7 +213,8 @@ impl Handles {
             self.files.remove(&inode);
             self.stored.remove(&inode);
         }
-        (!broken).then_some(inode)
+        let was_open = !self.to_reopen.remove(&handle) && !broken;
+        was_open.then_some(inode)
     }
 
     pub fn close_all(&mut self) -> Vec<InodeId> {
@@ -353,13 +359,14 @@ impl Handles {
         let locks = self.are_locks_lost.then(|| self.locked.stakes()).into_iter().flatten();
         let files = self.condemned.iter().flat_map(|&(inode, kind)| {
             let handles = self.files.get(&inode).into_iter().flat_map(|file| &file.handles);
-            let losers = handles.map(|it| &self.handles[it]).filter(|it| it.access == Access::Both);
+            let losers = handles.map(|it| &self.handles[it]).filter(|it| match kind {
+                Kind::Program => it.claim == Some(Claim::Run),
+                _ => it.access == Access::Both,
+            });
             let accounts = BTreeSet::from_iter(losers.map(|it| it.opener.account).chain([0]));
             accounts.into_iter().map(move |account| Stake::new(kind, inode.0, account))
         });
-        let open = self.files.keys().filter(|_| self.are_locks_lost);
-        let open = open.map(|inode| Stake::new(Kind::OpenFile, inode.0, 0));
-        locks.chain(files).chain(open).map(|stake| Stake { device, ..stake }).collect()
+        locks.chain(files).map(|stake| Stake { device, ..stake }).collect()
     }
 
     pub fn note_killed(&mut self, stakes: &[Stake]) {
@@ -509,6 +516,11 @@ impl Handles {
         Some((handle.inode, handle.claim?, handle.opener.account))
     }
 
+    /// False if its file has been written since the first such call.
+    pub fn runs_unchanged(&mut self, handle: u64, version: i64) -> bool {
+        self.handles.get_mut(&handle).is_none_or(|it| *it.version.get_or_insert(version) == version)
+    }
+
     pub fn doubt_claim(&mut self, number: u64) {
         if let Some(handle) = self.handles.get(&number) {
             self.files.entry(handle.inode).and_modify(|file| _ = file.doubted.insert(number));
@@ -522,6 +534,10 @@ impl Handles {
     /// A handle that can be mapped writable, and whose claim is in doubt.
     pub fn doubted_mapper(&self, inode: InodeId) -> Option<u64> {
         self.files.get(&inode)?.doubted.iter().copied().find(|&handle| self.can_map(handle))
+    }
+
+    pub fn is_writable(&self, inode: InodeId) -> bool {
+        self.files.get(&inode).is_some_and(|file| file.writable > 0)
     }
 
     /// A mapping keeps its handle open, even after `close`.
@@ -691,13 +707,41 @@ impl Handles {
         self.losses.tell(None, (handle, thread), handle)
     }
 
-    /// The last incarnation was fenced. Whoever still has a handle was not found, and gets errors.
-    pub fn break_all(&mut self) {
-        self.fenced_with_changes.clear();
-        self.files.values_mut().for_each(|it| it.lockers = Lockers::default());
-        Vec::from_iter(self.handles.keys().copied())
-            .into_iter()
-            .for_each(|it| self.break_handle(it));
+    /// The last incarnation was fenced. Returns the handles to open again.
+    pub fn survivors(&mut self) -> Vec<(u64, InodeId)> {
+        for inode in std::mem::take(&mut self.fenced_with_changes) {
+            self.break_intact_writers(inode);
+        }
+        let held =
+            Vec::from_iter(self.files.values_mut().map(|it| std::mem::take(&mut it.lockers)));
+        held.iter().flat_map(Lockers::handles).for_each(|handle| self.break_handle(handle));
+        let intact = self.handles.iter().filter(|(_, handle)| !handle.broken);
+        let survivors = Vec::from_iter(intact.map(|(&number, handle)| (number, handle.inode)));
+        self.to_reopen = survivors.iter().map(|&(number, _)| number).collect();
+        survivors
+    }
+
+    /// The handle's file, if that has yet to be opened in this incarnation.
+    pub fn file_to_reopen(&self, handle: u64) -> Option<InodeId> {
+        self.to_reopen.contains(&handle).then(|| self.handles[&handle].inode)
+    }
+
+    /// A handle through which the file is being run, and that has yet to be opened in this incarnation.
+    pub fn program_to_reopen(&self, inode: InodeId) -> Option<u64> {
+        if self.to_reopen.is_empty() || !self.has_claim(inode, Claim::Run) {
+            return None;
+        }
+        let mut handles = self.files[&inode].handles.iter().copied();
+        handles.find(|it| self.to_reopen.contains(it) && self.handles[it].claim == Some(Claim::Run))
+    }
+
+    pub fn has_condemned_program(&self, inode: InodeId) -> bool {
+        self.condemned.contains(&(inode, Kind::Program))
+    }
+
+    /// False if the handle has meanwhile been closed, broken, or reopened for somebody else.
+    pub fn note_reopened(&mut self, handle: u64) -> bool {
+        self.to_reopen.remove(&handle)
     }
 
     /// For lost stores. Returns how many were still open in this incarnation.
@@ -718,14 +762,18 @@ impl Handles {
             |it: &Handle| it.access != Access::Read && !it.broken && !it.opener.is_file_server;
         let all = self.files.get(&inode).into_iter().flat_map(|file| file.handles.iter().copied());
         let writers = Vec::from_iter(all.filter(|number| is_intact_writer(&self.handles[number])));
-        let open = writers.len();
+        let open = writers.iter().filter(|number| !self.to_reopen.contains(number)).count();
         writers.iter().for_each(|&number| self.break_handle(number));
         open
     }
 
     pub fn break_handle(&mut self, number: u64) {
+        self.to_reopen.remove(&number);
         if let Some(handle) = self.handles.get_mut(&number).filter(|it| !it.broken) {
             handle.broken = true;
+            if handle.claim == Some(Claim::Run) {
+                self.condemned.insert((handle.inode, Kind::Program));
+            }
             let file = self.files.get_mut(&handle.inode).expect("every handle is counted");
             file.broken_readers += usize::from(handle.access != Access::Write);
         }

@@ -21,7 +21,7 @@ pub enum Kind {
     RecordLock = 2,
     DescriptionLock = 3,
     Stores = 4,
-    OpenFile = 7,
+    Program = 5,
 }
 
 impl Kind {
@@ -30,7 +30,7 @@ impl Kind {
             Self::RecordLock => "it has lost an fcntl lock",
             Self::DescriptionLock => "it has lost a flock or an open file description lock",
             Self::Stores => "stores to a file that it has mapped may have been lost",
-            Self::OpenFile => "it has a file open on a node that has ended",
+            Self::Program => "another node has changed or removed its program, or is writing to it",
         }
     }
 }
@@ -119,7 +119,7 @@ impl Stake {
         match self.kind {
             Kind::RecordLock => self.taker == suspect.process,
             Kind::DescriptionLock => self.account == 0 || self.points_to(suspect),
-            Kind::Stores | Kind::OpenFile => true,
+            Kind::Stores | Kind::Program => true,
         }
     }
 
@@ -135,8 +135,9 @@ impl Stake {
         let lost_if = |is_lost| if is_lost { Verdict::Lost } else { Verdict::Clear };
         match (self.kind, how) {
             _ if !self.concerns(suspect) => Verdict::Clear,
-            (Kind::RecordLock | Kind::OpenFile, _) => Verdict::Lost,
+            (Kind::RecordLock, _) => Verdict::Lost,
             (Kind::Stores, _) => lost_if(matches!(how, Use::Mapping { stores: true, .. })),
+            (Kind::Program, _) => lost_if(matches!(how, Use::Mapping { runs: true, .. })),
             (Kind::DescriptionLock, Use::Descriptor { access, may_have_tag }) => {
                 lost_if(access == self.access && may_have_tag(self.tag))
             }

@@ -288,7 +288,10 @@ impl<F: Operations> Names<F> {
     /// Whether a `GETATTR` after this lookup would have nothing to do but give these attributes.
     fn may_spare_stat(&self, call: &Call, found: &Attributes) -> bool {
         let Attributes { inode, size, mode, .. } = *found;
-        let has_its_size = || self.cache.size_bounds(inode) == Bounds::exactly(size);
+        let has_its_size = || {
+            self.cache.size_bounds(inode) == Bounds::exactly(size)
+                && !self.cache.may_hide_end(inode, size)
+        };
         call.second_pass().is_none()
             && mode & libc::S_ISVTX == 0
             && (!has_type(found, libc::S_IFREG) || has_its_size())

@@ -24,9 +24,11 @@ use crate::callers::call::{Call, Outcome};
 use crate::callers::glances::is_seen_in;
 use crate::callers::intents::{Direction, Intent, Piece, Proof};
 use crate::handles::long_appends::{SEGMENTS_IN_A_PIECE, Unfinished, WRITTEN};
+use crate::supervisor::HIDDEN_END;
 
 /// The kernel's function for `write`.
 const PLAIN_WRITE: &str = "ksys_write";
+const COPY: &str = "vfs_copy_file_range";
 
 pub struct Write {
     pub offset: u64,
@@ -58,6 +60,18 @@ impl<F: Operations> FileData<F> {
     pub(super) async fn place_write(&self, call: &Call, write: &Write) -> Outcome<Placed> {
         let (inode, thread, offset) = (call.inode, call.thread(), write.offset);
         let previous = self.handles.borrow_mut().replace_append(inode, None);
+        if offset >= HIDDEN_END {
+            return Box::pin(self.refuse_far_write(call, write)).await;
+        }
+        // The kernel limits a copy by its own size. Under a hidden end, one runs on into what it has added.
+        if self.cache.has_just_hidden_an_end()
+            // The thread behind a direct write need not be waiting for it.
+            && (!write.is_direct || is_seen_in(&*call.machine, thread, COPY))
+            && !call.is_from_outside()
+            && Box::pin(self.cache.callers.may_copy_within(call, write.piece())).await?
+        {
+            return Err(Errno::EIO.into());
+        }
         if write.is_cached {
             return Ok(Box::pin(self.write_at(inode, WriteAt::Copied(offset), write)).await?);
         }
@@ -161,6 +175,18 @@ impl<F: Operations> FileData<F> {
         self.admit_shown(&file).await?;
         self.cache.forget_old_ends(inode);
         Err(Errno::EAGAIN.into())
+    }
+
+    /// No file grows this far, so the offset is a hidden end, or the program's own mistake. Wherever we
+    /// put the bytes, the kernel would leave the file position here.
+    async fn refuse_far_write(&self, call: &Call, write: &Write) -> Outcome<Placed> {
+        self.show_end(call.inode).await?;
+        if !self.cache.has_just_hidden_an_end() {
+            return Err(Errno::EFBIG.into());
+        }
+        let intents = self.cache.callers.intents_behind(call, write.piece()).await?;
+        // Users of a ring are told to expect `EAGAIN`, and others would take it for a full pipe.
+        Err(if is_certain(&intents) { Errno::EIO } else { Errno::EAGAIN }.into())
     }
 
     async fn write_at(&self, inode: InodeId, at: WriteAt, write: &Write) -> Result<Placed, Error> {

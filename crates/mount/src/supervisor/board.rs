@@ -68,7 +68,7 @@ pub enum Row {
     /// The kernel has the inode's attributes, until a timeout that ends before the lease.
     Timed,
     /// The file is open for reading, so the kernel's size of it must not fall behind.
-    Open,
+    Watched { size: u64 },
     /// The daemon has yet to answer a read of these pages.
     Read(Range<u64>),
     /// The daemon has these dirty pages, but has yet to say so.
@@ -204,7 +204,7 @@ impl Board {
             Row::Attributes => (ATTRIBUTES, 0),
             Row::Call { unique } => (CALL, *unique),
             Row::Timed => (TIMED, 0),
-            Row::Open => (WATCHED, 0),
+            Row::Watched { size } => (WATCHED, *size),
             Row::Read(pages) => (pages.start, pages.end),
             Row::WriteBack { unique, length } => (WRITE_BACK | u64::from(*length), *unique),
         };
@@ -233,7 +233,7 @@ impl Board {
                 [node, ATTRIBUTES, _] => Some((node, Row::Attributes)),
                 [node, CALL, unique] => Some((node, Row::Call { unique })),
                 [node, TIMED, _] => Some((node, Row::Timed)),
-                [node, WATCHED, _] => Some((node, Row::Open)),
+                [node, WATCHED, size] => Some((node, Row::Watched { size })),
                 [node, length, unique] if length >= WRITE_BACK => {
                     Some((node, Row::WriteBack { unique, length: length as u32 }))
                 }

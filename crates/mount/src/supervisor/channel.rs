@@ -57,6 +57,8 @@ pub enum Report {
     Purged,
     /// Every call that the daemon had in progress has been failed.
     Refused,
+    /// The kernel's size of this file is being raised to this, past [`super::HIDDEN_END`].
+    Hidden((u64, u64)),
     /// A request that has not been answered.
     Held(Passed),
     /// The writes that have been [kept](super::kept) before this place are the daemon's.

@@ -11,6 +11,7 @@ use zerocopy::IntoBytes;
 
 use super::board::Board;
 use super::channel::{Passed, Report};
+use super::ends;
 use super::kept::Kept;
 use super::purge::Purge;
 use crate::fuse::abi::{self, TransferIn, opcode};
@@ -88,7 +89,7 @@ impl Cover {
             (opcode::RELEASE | opcode::RELEASEDIR, _) | (_, None) => {
                 if let Some(pages) = request.pages_to_fill() {
                     let fills = self.fills_by_user.entry(request.header.user).or_default();
-                    if *fills == MOST_FILLS {
+                    if *fills == MOST_FILLS || ends::is_in_the_way(&pages) {
                         return self.machine.fail(unique, Errno::EIO);
                     }
                     *fills += 1;

@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use glockworks_runtime::{sleep, timeout};
 
-use super::board::{Board, Row};
+use super::board::Board;
 use super::channel::Charge;
 use super::cover::Cover;
 use super::last_purge;
 use crate::linux::killer::{Barred, Tree};
-use crate::linux::stakes::{Kind, Stake};
+use crate::linux::stakes::Stake;
 use crate::linux::{blocking, killer};
 use crate::machine::Machine;
 
@@ -33,7 +33,6 @@ pub struct Holders {
     /// Its lock tells the next daemon that somebody who has the tags is still there.
     list: Option<File>,
     daemon: u32,
-    device: u64,
     /// From before the calls of the present lapse began to fail.
     families: RefCell<Tree>,
 }
@@ -46,12 +45,7 @@ impl Holders {
             list.inspect_err(|error| tracing::error!(%error, "cannot open the list of locks")).ok()
         };
         let list = charge.locks.as_ref().and_then(open).filter(|it| it.try_lock_shared().is_ok());
-        Self {
-            list,
-            daemon: charge.processes[0],
-            device: charge.connection,
-            families: RefCell::default(),
-        }
+        Self { list, daemon: charge.processes[0], families: RefCell::default() }
     }
 
     /// Call before calls begin to fail. Until then a holder cannot end, since its close is held.
@@ -84,7 +78,7 @@ impl Holders {
             }
             sleep(LAST_CHANCE).await;
             if patience().is_zero() && !are_dead && !guarded() {
-                are_dead = are_all_dead(self.kill(board).await);
+                are_dead = are_all_dead(self.kill().await);
             }
         }
     }
@@ -92,7 +86,7 @@ impl Holders {
     /// Runs the last purge, and kills the holders meanwhile. Any that are left are the next daemon's.
     pub async fn end_with_the_mount(&self, machine: &Rc<dyn Machine>, board: &Board) -> Cover {
         let tree = self.tree(LONGEST_LISTING.min(board.lease_left() / 4)).await;
-        let mut killing = std::pin::pin!(self.kill_with(tree, board));
+        let mut killing = std::pin::pin!(self.kill_with(tree));
         let mut cover = last_purge::run(machine, board).await;
         let are_dead = loop {
             tokio::select! {
@@ -121,22 +115,14 @@ impl Holders {
     }
 
     /// Starts at once. Yields `None` if the list cannot be read.
-    pub fn kill(&self, board: &Board) -> impl Future<Output = Option<Barred>> + use<> {
-        self.kill_with(Tree::default(), board)
+    pub fn kill(&self) -> impl Future<Output = Option<Barred>> + use<> {
+        self.kill_with(Tree::default())
     }
 
-    fn kill_with(
-        &self,
-        mut recent: Tree,
-        board: &Board,
-    ) -> impl Future<Output = Option<Barred>> + use<> {
+    fn kill_with(&self, mut recent: Tree) -> impl Future<Output = Option<Barred>> + use<> {
         let (stakes, daemon, earlier) = (self.stakes(), self.daemon, self.families.take());
         let is_read = stakes.is_some();
-        let open = board.rows().filter(|(_, row)| matches!(row, Row::Open));
-        let open =
-            open.map(|it| Stake { device: self.device, ..Stake::new(Kind::OpenFile, it.0, 0) });
-        let stakes = Vec::from_iter(stakes.into_iter().flatten().chain(open));
-        let search = Some(stakes).filter(|it| !it.is_empty()).map(|stakes| {
+        let search = stakes.filter(|it| !it.is_empty()).map(|stakes| {
             blocking::start(move || {
                 recent.recall(earlier);
                 killer::kill_losers(stakes, recent, daemon)

@@ -11,7 +11,7 @@ use nix::errno::Errno;
 
 use super::board::Board;
 use super::cover::Cover;
-use super::next_request;
+use super::{ends, next_request};
 use crate::machine::Machine;
 
 /// Another of the node's processes may take a request, and then stop without answering it.
@@ -33,6 +33,17 @@ pub async fn run(machine: &Rc<dyn Machine>, board: &Board) -> Cover {
             || !has_resent && cover.purge.standstill() > LONGEST_STANDSTILL
         {
             break;
+        }
+    }
+    let mut hiding = std::pin::pin!(ends::hide_for_good(machine, board));
+    loop {
+        tokio::select! {
+            biased;
+            () = &mut hiding => break,
+            () = refuse_for(machine, &mut cover, LONGEST_STANDSTILL) => {}
+        }
+        if !cover.refuse(Errno::ENOTCONN, board) {
+            return cover;
         }
     }
     cover.is_all_gone = cover.purge.is_done();

@@ -21,7 +21,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 
 use super::board::{Board, Row};
 use super::channel::{self, Charge, Order, Passed, Report};
-use super::{Proof, Starting, last_purge, reap, start_as, waker};
+use super::{Proof, Starting, ends, last_purge, reap, start_as, waker};
 use crate::fuse::device::Device;
 use crate::fuse::request::Request;
 use crate::linux::bell::Bell;
@@ -51,6 +51,7 @@ struct State {
     end_of_kept: Cell<u64>,
     /// The writes that have been passed on. The supervisor may have kept only their turns.
     passed_writes: RefCell<Vec<Request>>,
+    hidden: RefCell<Vec<(u64, u64)>>,
     refused: Cell<bool>,
     gone: Cell<bool>,
     changed: Notify,
@@ -128,6 +129,7 @@ impl Link {
             next_kept: Cell::new(0),
             end_of_kept: Cell::new(0),
             passed_writes: RefCell::default(),
+            hidden: RefCell::default(),
             refused: Cell::new(false),
             gone: Cell::new(false),
             changed: Notify::new(),
@@ -159,6 +161,7 @@ impl Link {
         match report {
             Report::Covering => {}
             Report::Refused => state.refused.set(true),
+            Report::Hidden(file) => state.hidden.borrow_mut().push(file),
             Report::Held(passed) => state.held.borrow_mut().extend(passed.into_request()),
             Report::Kept(end) => state.end_of_kept.set(end),
             Report::Watching | Report::Purged | Report::HandedBack => {
@@ -261,8 +264,8 @@ impl Link {
         self.list(node, &Row::Timed)
     }
 
-    pub fn list_open(&self, node: u64) -> Listing {
-        self.list(node, &Row::Open)
+    pub fn list_watched(&self, node: u64, size: u64) -> Listing {
+        self.list(node, &Row::Watched { size })
     }
 
     pub fn list_read(&self, node: u64, pages: &Range<u64>) -> Listing {
@@ -322,6 +325,11 @@ impl Link {
     /// Whether the supervisor has failed the calls in progress since this was last asked.
     pub fn take_refusal(&self) -> bool {
         self.0.refused.take()
+    }
+
+    /// The files whose ends the supervisor has hidden since this was last asked, with their sizes now.
+    pub fn take_hidden(&self) -> Vec<(u64, u64)> {
+        self.0.hidden.take()
     }
 
     pub fn next_kept(&self) -> Option<Request> {
@@ -390,6 +398,11 @@ impl Link {
         self.0.orders.take();
     }
 
+    /// For a node that is leaving: others will grow its open files without telling it.
+    pub async fn hide_ends(&self, machine: &Rc<dyn Machine>) {
+        ends::hide_for_good(machine, &self.0.board).await;
+    }
+
     /// Ends when the connection may be aborted, even if the supervisor is paused or has died.
     /// Returns whether every page has been dealt with.
     pub async fn purge_for_good(&self, machine: &Rc<dyn Machine>) -> bool {
@@ -431,6 +444,11 @@ pub struct Listing {
 }
 
 impl Listing {
+    /// For one that came from [`Link::list_watched`].
+    pub fn set_size(&self, size: u64) {
+        self.link.0.board.set_row(self.index, self.node, &Row::Watched { size });
+    }
+
     pub fn extend_to(&mut self, end: u64) {
         if end > self.end {
             self.end = end;

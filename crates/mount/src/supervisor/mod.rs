@@ -10,6 +10,7 @@
 mod board;
 mod channel;
 mod cover;
+mod ends;
 mod forcing;
 mod holders;
 mod kept;
@@ -42,12 +43,14 @@ use glockworks_runtime::{block_on, now, sleep, sleep_until};
 use nix::errno::Errno;
 use nix::sys::signal::Signal;
 use nix::unistd::Pid;
+use rustc_hash::FxHashSet;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 pub use self::board::Board;
 use self::channel::{Charge, Order, Report};
 use self::cover::Cover;
+pub use self::ends::HIDDEN_END;
 pub use self::forcing::{abort_if_abandoned, empty_and_abort, wake_keepers};
 use self::holders::Holders;
 pub use self::link::{Link, Listing};
@@ -301,8 +304,10 @@ impl Supervisor {
         let time_left = Deadline::LIMIT.saturating_sub(self.board.age_of_oldest_call());
         let mut refuse_at = now() + time_left.max(SHORTEST_HOLD);
         let (mut purges_owed, mut is_handing_back, mut is_aborting) = (0, false, false);
-        let mut daemons_turn_ends = None;
+        let (stats_end, mut hide_at) = (now() + ends::TIME_FOR_STATS, None);
+        let (mut must_hide, mut daemons_turn_ends) = (false, None);
         let (mut killing, mut has_searched) = (Fuse::terminated(), false);
+        let (mut hiding, mut hidden_early) = (Fuse::terminated(), FxHashSet::default());
         self.report(Report::Covering);
         loop {
             match order.take() {
@@ -311,6 +316,9 @@ impl Supervisor {
                 Some(Order::Purge) => {
                     cover.purge_afresh(&self.board);
                     purges_owed += 1;
+                    hidden_early.clear();
+                    // A node can learn that it is fenced just after it has served a `stat`.
+                    hide_at = Some(stats_end);
                     daemons_turn_ends = Some(now() + DAEMONS_TURN);
                 }
                 Some(Order::Refuse) => refuse_at = now(),
@@ -329,11 +337,16 @@ impl Supervisor {
                     || is_asked && daemons_turn_ends.is_none_or(|end| now() >= end)
                     || is_told && self.holders.knows_families())
             {
-                (killing, has_searched) =
-                    (self.holders.kill(&self.board).boxed_local().fuse(), true);
+                (killing, has_searched) = (self.holders.kill().boxed_local().fuse(), true);
             }
-            let is_idle = killing.is_terminated();
-            let is_clean = cover.purge.is_done() && is_idle;
+            // A hidden end misleads programs, and is needed only once the locks can move.
+            if !must_hide
+                && (is_asked || is_told || is_aborting || self.member_if(Word::Guarded).is_none())
+            {
+                (must_hide, hide_at) = (true, Some(stats_end));
+            }
+            let is_idle = hiding.is_terminated() && killing.is_terminated();
+            let is_clean = must_hide && cover.purge.is_done() && hide_at.is_none() && is_idle;
             if let Some((proof, member)) = self.proof.as_ref().zip(asked_about)
                 && is_clean
                 && has_searched
@@ -359,6 +372,9 @@ impl Supervisor {
                 self.report(Report::HandedBack);
                 return Ok(());
             }
+            // One locked page must not leave all the other files their ends.
+            let is_at_rest = cover.purge.is_done() || cover.purge.standstill() >= LEASE_MARGIN;
+            let may_hide = hide_at.is_some() && is_at_rest && hiding.is_terminated();
             tokio::select! {
                 biased;
                 next = self.orders.recv() => match next {
@@ -370,6 +386,18 @@ impl Supervisor {
                     tracing::error!("the node still has no lease; failing calls until it has");
                     self.refuse(&mut cover, Errno::EIO).await;
                 }
+                () = sleep_until(hide_at.unwrap_or(refuse_at)), if may_hide => {
+                    let mut files = ends::watched_files(&self.board);
+                    let unfinished = cover.purge.unfinished_files();
+                    hide_at = None;
+                    if !unfinished.is_empty() {
+                        files.retain(|&(node, _)| !unfinished.contains(&node) && hidden_early.insert(node));
+                        hide_at = Some(now() + ends::TIME_FOR_STATS);
+                    }
+                    files.iter().for_each(|&file| self.report(Report::Hidden(file)));
+                    hiding = ends::hide(&self.machine, files).boxed_local().fuse();
+                }
+                () = &mut hiding, if !hiding.is_terminated() => {}
                 barred = &mut killing, if !killing.is_terminated() => cover.bar(barred.unwrap_or_default()),
                 () = cover.purge.advance(), if !cover.purge.is_done() => {
                     cover.fail_truncates_in_the_way();

@@ -13,7 +13,7 @@ use futures::future::LocalBoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use glockworks_runtime::{Instant, now, timeout};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use zerocopy::IntoBytes;
 
 use super::board::{Board, Row};
@@ -68,7 +68,10 @@ impl Purge {
         for (node, row) in board.rows() {
             match row {
                 Row::File { end } => purge.waiting.push_back((node, 0..end)),
-                Row::Attributes | Row::Open => _ = purge.machine.invalidate_attributes(node),
+                // A `stat` must ask before the file's end is hidden.
+                Row::Attributes | Row::Watched { .. } => {
+                    _ = purge.machine.invalidate_attributes(node)
+                }
                 Row::Timed | Row::Call { .. } => {}
                 Row::Read(pages) => purge.read_arrived(node, pages),
                 Row::WriteBack { unique, length } => _ = purge.acknowledge(node, unique, length),
@@ -79,6 +82,11 @@ impl Purge {
 
     pub fn is_done(&self) -> bool {
         self.waiting.is_empty() && self.running.is_empty()
+    }
+
+    pub fn unfinished_files(&self) -> FxHashSet<u64> {
+        let waiting = self.waiting.iter().map(|&(node, _)| node);
+        waiting.chain(self.running.iter().map(|piece| piece.node)).collect()
     }
 
     /// How long it is since a notification returned, or dirty pages were written back.

@@ -25,6 +25,7 @@ struct Numbers {
     reads: [libc::c_long; 5],
     writes: [libc::c_long; 5],
     submit: libc::c_long,
+    copy: libc::c_long,
 }
 
 /// `/proc` does not say which table a number belongs to. But no call that reads or writes a file has
@@ -37,6 +38,7 @@ const NUMBERS: &[Numbers] = {
             reads: [SYS_read, SYS_pread64, SYS_readv, SYS_preadv, SYS_preadv2],
             writes: [SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2],
             submit: SYS_io_submit,
+            copy: SYS_copy_file_range,
         },
         #[cfg(target_arch = "x86_64")]
         Numbers {
@@ -44,6 +46,7 @@ const NUMBERS: &[Numbers] = {
             reads: [3, 180, 145, 333, 378],
             writes: [4, 181, 146, 334, 379],
             submit: 248,
+            copy: 377,
         },
     ]
 };
@@ -86,6 +89,12 @@ impl Arguments {
     /// The call's number and arguments, unless the thread is one that the kernel has made.
     pub fn of_a_program(&self) -> Option<(libc::c_long, [u64; 6])> {
         (self.stack != 0).then_some((self.number, self.values))
+    }
+
+    /// The descriptor that it reads from, if the call is `copy_file_range`.
+    pub fn source_of_copy(&self) -> Option<u32> {
+        let (number, [source, ..]) = self.of_a_program()?;
+        NUMBERS.iter().any(|table| table.copy == number).then_some(source as u32)
     }
 
     pub fn shape(&self, direction: Direction) -> Shape {

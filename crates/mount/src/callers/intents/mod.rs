@@ -375,6 +375,16 @@ impl Callers {
         self.look_into(call, arguments, piece, extent).await
     }
 
+    /// Whether a write may be part of a `copy_file_range` from its own file.
+    pub(crate) async fn may_copy_within(&self, call: &Call, piece: Piece) -> Result<bool, Errno> {
+        let arguments = call.arguments(piece.direction).await?;
+        let Some(source) = arguments.source_of_copy() else { return Ok(false) };
+        let is_same = async move |look: &Look| {
+            look.process.about_descriptor(source, "ino:").await.is_none_or(|it| it == look.inode.0)
+        };
+        self.look_into(call, arguments, piece, is_same).await
+    }
+
     /// Runs `work` on another thread.
     pub(crate) async fn look_into<T: Send + 'static>(
         &self,

@@ -17,6 +17,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use glockworks_fs::interface::{
     Attributes, Cacheable, Error, InodeId, Operations, PAGE_BYTES, SizeHold,
 };
@@ -42,6 +43,7 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 /// back. The seek then lets that by, and starts again.
 const FIRST_PATIENCE_OF_A_SEEK: Duration = Duration::from_millis(50);
 const LOOKS_FOR_A_CUT: u32 = 5;
+const SHOWN_AT_ONCE: usize = 8;
 /// Steady writes can keep the ceiling above the file's size for as long as they go on.
 const ROUNDS_TO_FOLLOW: u32 = 3;
 /// How often a fill that waits for a cut makes sure that the cut does not wait for the fill.
@@ -102,6 +104,11 @@ impl<F: Operations> SizeGate<F> {
     /// A handle must find the kernel's size no less than the file's, which is `size`.
     pub(crate) async fn admit_open(&self, inode: InodeId, access: Access, size: u64) -> Outcome {
         self.raise_size(inode, size).await?;
+        // The kernel would place an append at a hidden end.
+        if access != Access::Read && self.cache.may_hide_end(inode, size) {
+            let attributes = Box::pin(self.filesystem.attributes(inode)).await?.value;
+            Box::pin(self.admit_shown(&attributes)).await?;
+        }
         let is_in_the_way = |it: &Pending| {
             it.effect == Effect::Create
                 || (it.effect.cuts() || it.effect == Effect::Wipe)
@@ -152,15 +159,20 @@ impl<F: Operations> SizeGate<F> {
     /// whether the attributes may be kept.
     pub(crate) async fn admit_shown(&self, attributes: &Attributes) -> Outcome<bool> {
         let (inode, mut size) = (attributes.inode, attributes.size);
-        if !is_regular(attributes) || self.may_install(attributes) {
+        let is_hidden = |size| self.cache.may_hide_end(inode, size);
+        if !is_regular(attributes) || self.may_install(attributes) && !is_hidden(size) {
             return Ok(true);
         }
         // `SEEK_END` goes by the kernel's size, which must follow the file if that changes meanwhile.
         let mut rounds = 0;
         loop {
-            if rounds >= ROUNDS_TO_FOLLOW || self.cache.size_bounds(inode).ceiling <= size {
+            if is_hidden(size) {
+                in_time(self.cache.link.caught_up()).await?;
+            } else if rounds >= ROUNDS_TO_FOLLOW || self.cache.size_bounds(inode).ceiling <= size {
                 self.raise_size(inode, size).await?;
-                break;
+                if !is_hidden(size) {
+                    break;
+                }
             }
             rounds += 1;
             in_time(Box::pin(self.lower_size(inode, size))).await??;
@@ -362,6 +374,29 @@ impl<F: Operations> SizeGate<F> {
             raised = in_time(raise) => Ok(raised.map(drop)?),
             () = deadlock => Err(Errno::EIO.into()),
         }
+    }
+
+    /// Call when the supervisor has handed the mount back, before any call goes on.
+    pub fn note_hidden_ends(self: &Rc<Self>) {
+        let mut only_read = Vec::new();
+        for (node, size) in self.cache.link.take_hidden() {
+            let inode = self.cache.inode_of(node);
+            self.cache.note_hidden_end(inode, size);
+            if self.handles.borrow().is_writable(inode) {
+                let session = Rc::clone(self);
+                self.start(None, async move { _ = session.show_end(inode).await });
+            } else {
+                only_read.push(inode);
+            }
+        }
+        // We hear of no growth behind a hidden end, and `FIONREAD` would miss it. Only that call
+        // is misled, so these take turns.
+        let cache = Rc::clone(&self.cache);
+        self.parked.spawn(async move {
+            for some in only_read.chunks(SHOWN_AT_ONCE) {
+                join_all(some.iter().map(|&inode| cache.have_size_reviewed(inode))).await;
+            }
+        });
     }
 
     /// Lets the file system have a watched file's size put right, as after another node's truncate.

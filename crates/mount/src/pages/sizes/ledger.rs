@@ -133,6 +133,16 @@ impl Ledger {
         Bounds { floor, ceiling: self.ceiling_without(inode, &[]) }
     }
 
+    /// The size that the kernel is left with, if all that is on its way lands in order.
+    pub fn latest(&self, inode: InodeId) -> u64 {
+        let floor = self.landed.get(&inode).unwrap_or(&Bounds::UNKNOWN).floor;
+        self.pending(inode).iter().fold(floor, |size, next| match next.effect {
+            Effect::Announced | Effect::Wipe | Effect::OwnLook | Effect::Seek => size,
+            Effect::Extend | Effect::MayHaveExtended | Effect::OwnRaise => size.max(next.size),
+            Effect::Keep | Effect::Cut | Effect::Create | Effect::OwnCut => next.size,
+        })
+    }
+
     /// What the ceiling would be without the pending entries that have these numbers.
     pub fn ceiling_without(&self, inode: InodeId, numbers: &[u64]) -> u64 {
         let landed = self.landed.get(&inode).unwrap_or(&Bounds::UNKNOWN).ceiling;
@@ -195,6 +205,26 @@ impl Ledger {
         for entry in self.pending.get_mut(&inode).into_iter().flatten() {
             entry.least_left = entry.least_left.min(end);
         }
+    }
+
+    /// The kernel is given `size` ahead of the replies on their way, so those that would have kept a
+    /// smaller one will cut to it. That takes other proof, so they get new numbers.
+    pub fn overtake(&mut self, inode: InodeId, size: u64) {
+        let pending = self.pending.get_mut(&inode).into_iter().flatten();
+        for kept in pending.filter(|it| matches!(it.effect, Effect::Keep | Effect::Create)) {
+            if kept.size < size {
+                self.last_number += 1;
+                let effect = if kept.effect == Effect::Keep { Effect::Cut } else { Effect::Create };
+                *kept = Pending { number: self.last_number, effect, is_chased: false, ..*kept };
+            }
+        }
+    }
+
+    /// The kernel has been given `size`, and nothing tells whether the pending cuts came first.
+    pub fn note_raise_beside_cuts(&mut self, inode: InodeId, size: u64) {
+        self.pending.get_mut(&inode).into_iter().flatten().for_each(|it| it.may_be_undone = true);
+        let number = self.send(inode, 0, size, Effect::MayHaveExtended);
+        self.land_all(inode, |it| it.number == number);
     }
 
     /// Returns the chosen entries that nobody was chasing yet.

@@ -28,7 +28,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, ready};
 use glockworks_fs::interface::{Attributes, InodeId};
-use glockworks_runtime::{sleep, spawn};
+use glockworks_runtime::{Instant, sleep, spawn};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot};
 
@@ -62,6 +62,7 @@ pub struct Sizes {
     changed: Notify,
     watched: RefCell<FxHashMap<InodeId, Watched>>,
     reviewer: RefCell<Option<Reviewer>>,
+    last_hidden_end: Cell<Option<Instant>>,
     /// The session has let go of handles that the kernel may still have.
     pub has_lost_count: Cell<bool>,
 }
@@ -106,6 +107,7 @@ impl SizeCache {
 
     pub fn introduce_size(&self, inode: InodeId, size: u64) {
         self.sizes.ledger.borrow_mut().introduce(inode, size);
+        self.publish_size(inode);
     }
 
     pub(crate) fn forget_size(&self, inode: InodeId) {
@@ -147,6 +149,7 @@ impl SizeCache {
     pub fn send_size(&self, inode: InodeId, thread: u32, size: u64, effect: Effect) -> u64 {
         let number = self.sizes.ledger.borrow_mut().send(inode, thread, size, effect);
         self.ends().note(&self.sizes.ledger.borrow(), inode, size, effect);
+        self.publish_size(inode);
         self.sizes.changed.notify_waiters();
         if effect.cuts() {
             self.readers.borrow_mut().note_last_page(inode, size);

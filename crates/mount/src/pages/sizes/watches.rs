@@ -13,13 +13,13 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, OptionFuture, ready};
-use glockworks_fs::interface::{InodeId, Interest};
-use glockworks_runtime::timeout;
+use glockworks_fs::interface::{Deadline, InodeId, Interest};
+use glockworks_runtime::{now, timeout};
 use tokio::sync::oneshot;
 
 use super::SizeCache;
 use super::Sizes;
-use crate::supervisor::Listing;
+use crate::supervisor::{HIDDEN_END, Listing};
 
 /// The node that has shortened the file is waiting meanwhile.
 const LONGEST_REVIEW: Duration = Duration::from_millis(3200);
@@ -34,7 +34,8 @@ pub struct Watched {
     appenders: usize,
     /// How many are for handles that the kernel may have by now.
     handed_over: usize,
-    /// Has the supervisor kill its users when the node ends.
+    /// Has the supervisor hide the file's end. Only handles that can read keep it, since the kernel
+    /// would judge an append by the hidden size.
     listing: Weak<Listing>,
 }
 
@@ -42,7 +43,7 @@ pub struct Watched {
 pub struct SizeWatch {
     cache: Rc<SizeCache>,
     inode: InodeId,
-    _listing: Rc<Listing>,
+    _listing: Option<Rc<Listing>>,
     only_appends: bool,
     is_handed_over: bool,
 }
@@ -92,15 +93,25 @@ impl SizeCache {
         let only_appends = appends && !can_read;
         file.watches += 1;
         file.appenders += usize::from(only_appends);
-        let listing =
-            file.listing.upgrade().unwrap_or_else(|| Rc::new(self.link.list_open(inode.0)));
-        file.listing = Rc::downgrade(&listing);
+        let list =
+            || Rc::new(self.link.list_watched(inode.0, self.sizes.ledger.borrow().latest(inode)));
+        let listing = can_read.then(|| file.listing.upgrade().unwrap_or_else(list));
+        listing.iter().for_each(|listing| file.listing = Rc::downgrade(listing));
         SizeWatch {
             cache: self.shared(),
             inode,
             _listing: listing,
             only_appends,
             is_handed_over: false,
+        }
+    }
+
+    /// Tells the supervisor, which keeps part of the size when it hides the end.
+    pub(super) fn publish_size(&self, inode: InodeId) {
+        if let Some(file) = self.sizes.watched.borrow().get(&inode)
+            && let Some(listing) = file.listing.upgrade()
+        {
+            listing.set_size(self.sizes.ledger.borrow().latest(inode));
         }
     }
 
@@ -128,5 +139,35 @@ impl SizeCache {
         // The review waits for a truncate here, which may be waiting for a review on the asker's node.
         let review = (!self.has_notice(inode)).then(|| timeout(LONGEST_REVIEW, review));
         OptionFuture::from(review).map(drop).boxed_local()
+    }
+
+    /// The supervisor has raised the file's size past [`HIDDEN_END`], while it covered for us.
+    pub fn note_hidden_end(&self, inode: InodeId, size: u64) {
+        if !self.knows_size(inode) {
+            return;
+        }
+        self.sizes.last_hidden_end.set(Some(now()));
+        self.sizes.ledger.borrow_mut().overtake(inode, size);
+        // A raise would wait for the cut, the cut for a page, and that page's fill for the raise.
+        if self.is_pending(inode, |it| it.effect.cuts()) {
+            self.sizes.ledger.borrow_mut().note_raise_beside_cuts(inode, size);
+            self.sizes.changed.notify_waiters();
+        } else {
+            drop(self.raise_size(inode, size));
+        }
+    }
+
+    /// Whether a call that is under way can have met the hidden end of some file.
+    pub fn has_just_hidden_an_end(&self) -> bool {
+        self.sizes.last_hidden_end.get().is_some_and(|it| it.elapsed() < Deadline::LIMIT)
+    }
+
+    /// Whether the kernel may have [`HIDDEN_END`] for the size of a file that is shorter.
+    pub fn may_hide_end(&self, inode: InodeId, size: u64) -> bool {
+        let ceiling = self.size_bounds(inode).ceiling;
+        let is_listed = |file: &Watched| file.listing.strong_count() > 0;
+        size < HIDDEN_END && (HIDDEN_END..u64::MAX).contains(&ceiling)
+            || self.sizes.watched.borrow().get(&inode).is_some_and(is_listed)
+                && !self.link.has_caught_up()
     }
 }
