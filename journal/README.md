@@ -70,6 +70,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [A lock for each page](a-lock-for-each-page.md)
 - [A record of losses](a-record-of-losses.md): how one node's sync learns what another has lost
 - [A shrink and its last block](a-shrink-and-its-last-block.md)
+- [`close` commits what was written](closing-commits.md)
 - [Keeping a large file's pages when its lock leaves](keeping-a-large-files-pages.md)
 - [Lending blocks to holes](lending-blocks-to-holes.md)
 - [Names in a hot directory: two journals, exactly once](names-in-a-hot-directory.md)
@@ -96,6 +97,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Names that change during a call](names-that-change-during-a-call.md)
 - [Notice of a truncate](notice-of-a-truncate.md)
 - [One gate for sizes](one-gate-for-sizes.md)
+- [Programs outlive their node](programs-outlive-their-node.md): a design that lost
 - [Punching before the reply](punching-before-the-reply.md)
 - [Punching beside stores](punching-beside-stores.md)
 - [Readers of a growing file](readers-of-a-growing-file.md)
@@ -220,22 +222,17 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A workstation's append overwrites the farm's line](bugs/workstations-append-overwrites-line.md)
 - [A recent copy that is written over the store's folder is believed](bugs/copy-over-the-folder-believed.md)
 - [A SAN device that has gone back by a moment is believed](bugs/device-goes-back-unnoticed.md)
-- [A read-only remount that bypasses the helper hides a loss from `syncfs`](bugs/direct-remount-hides-loss.md)
 - [A repair of one very large tree on a full volume is refused, or is unsafe to interrupt](bugs/huge-tree-repair-is-unsafe.md)
-- [A later opener that writes is not told of a dead node's loss](bugs/later-writer-misses-loss.md)
-- [A lone writer's loss is told only on its own machine](bugs/lone-writer-hides-loss.md)
+- [A loss that comes to light during a read-only remount is hidden from `syncfs`](bugs/loss-during-remount-is-hidden.md)
 - [A dead mount fails one `syncfs` for each handle](bugs/old-kernels-dead-handle.md)
 - [A page can be missed by its catch](bugs/old-kernels-miss-a-page.md)
 - [With Debian 12's own Samba, a rename replaces a file that the farm has just made](bugs/old-samba-replaces-new-file.md)
-- [Another node's rename publishes a file whose write was lost](bugs/other-node-publishes-lost-write.md)
-- [A hole that was mapped in an outage of the masters has no room](bugs/outage-leaves-hole-without-room.md)
 - [A replica of the disk that lags by a moment is believed after a crash of everything](bugs/recent-replica-of-disk-believed.md)
 - [An `msync` of a job's own pages hides another node's loss in them](bugs/shared-page-hides-loss.md)
 - [An SMB close deletes the farm's new frame, if that workstation has opened it too](bugs/smb-close-deletes-reopened-frame.md)
 - [An SMB close deletes a frame that the farm has rewritten](bugs/smb-close-deletes-rewritten-frame.md)
 - [After an SMB reconnection, a descriptor writes to another file](bugs/smb-reconnection-opens-other-file.md)
 - [A second open by SMB gets the file that the farm has replaced](bugs/smb-second-open-gets-old-file.md)
-- [Once mappings have used the reserve, a hole cannot be read](bugs/spent-reserve-fails-holes.md)
 - [The block store misses a sector that goes back with its checksum](bugs/store-misses-paired-rot.md)
 - [A workstation's append brings an old page back](bugs/workstations-append-brings-old-page-back.md)
 
@@ -248,8 +245,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [An SMB client takes its lock again after another holder has had it](bugs/smb-reconnection-takes-lock-again.md)
 
 **Stale or wrong data**
-- [Another node's truncate or write comes between the pieces of a long write](bugs/long-write-is-split.md)
-- [A hot file grows after an append has given `EIO`](bugs/failed-write-is-seen-late.md)
+- [A failed append reaches `sendfile` late](bugs/failed-append-reaches-sendfile-late.md)
 - [A fenced node's kernel goes by a false size](bugs/fenced-node-shows-false-size.md)
 - [`FIONREAD` on two nodes disagrees during a third's append](bugs/fionread-beside-growth.md)
 - [`FIONREAD` counts from an old size during another node's truncate](bugs/fionread-beside-truncate.md)
@@ -473,6 +469,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [An open file description's lock gave `EDEADLK`](bugs/description-lock-gives-edeadlk.md)
 - [A daemon that crashes after `umount -l` keeps its locks](bugs/detached-crash-keeps-locks.md)
 - [A new mount's sync failed while the detached node was still at work](bugs/detached-node-fails-new-sync.md)
+- [A read-only remount that bypassed the helper hid a loss from `syncfs`](bugs/direct-remount-hides-loss.md)
 - [A long append through an `io_uring` was torn if its file had `O_DIRECT`](bugs/direct-ring-append-is-torn.md)
 - [A node that walks many directories grows past its memory budget](bugs/directories-outgrow-memory-budget.md)
 - [After a repair had discarded a journal, a file held another user's bytes](bugs/discarded-journal-shows-other-file.md)
@@ -495,6 +492,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [One failed write on the store's own disk fences a node](bugs/failed-store-write-fences-node.md)
 - [An unlock gave `ENOLCK`, and the lock stayed held](bugs/failed-unlock-keeps-lock.md)
 - [A wait for a file lock can give `EIO` in an outage, and keep the lock](bugs/failed-wait-keeps-lock.md)
+- [A hot file grew after an append had given `EIO`](bugs/failed-write-is-seen-late.md)
 - [A write to a hot file took effect after it had given `EIO`](bugs/failed-write-lands-later.md): a write to a hot file reached its host, and took effect, after it had given `EIO`
 - [A holder that ended on the fault's own error left its child running](bugs/failing-holder-leaves-child.md)
 - [One node's failover gets a healthy node fenced](bugs/failover-fences-bystander.md)
@@ -603,6 +601,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Late threads overflowed the daemon's stack](bugs/late-threads-abort-daemon.md)
 - [A range of user numbers that was given out after the mount could deny everybody record locks](bugs/late-user-numbers-deny-locks.md)
 - [A node that opened a file after another's lost store was not told](bugs/later-opener-misses-loss.md)
+- [A later opener that writes is not told of a dead node's loss](bugs/later-writer-misses-loss.md): as on ext4
 - [A launcher's other jobs are killed](bugs/launchers-other-jobs-are-killed.md)
 - [A node that unmounted while flushes stalled was fenced](bugs/leaving-node-is-fenced.md)
 - [One bad bit in the ledger ended every daemon, or fenced every node](bugs/ledger-bit-ends-every-node.md)
@@ -624,10 +623,12 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A starved thread's page got its node fenced](bugs/locked-page-fences-node.md)
 - [`sendfile` stops at a file's old end while one of its pages is locked](bugs/locked-page-keeps-old-end.md)
 - [The connection was aborted before the kernel's cache was empty](bugs/lone-daemon-stale-mapping.md)
+- [A lone writer's loss is told only on its own machine](bugs/lone-writer-hides-loss.md): as on ext4
 - [An append of over 1 MiB or 256 segments was torn](bugs/long-append-is-torn.md)
 - [A user with no right to a file made others' mappings of it give `SIGBUS`](bugs/long-maps-deny-others-pages.md)
 - [A store outage of ten minutes fenced a node](bugs/long-outage-fences-holder.md)
 - [An outage of every server kills programs whose locks were never lost](bugs/long-outage-kills-holders.md)
+- [Another node's truncate or write came between the pieces of a long write](bugs/long-write-is-split.md)
 - [A longer entry of an `io_uring` was believed for a shorter write](bugs/longer-ring-entry-misplaces-write.md)
 - [A healthy node was fenced six seconds after the store's link had stopped losing packets](bugs/loss-leaves-connection-crawling.md)
 - [Records of losses used up the room that is kept for deletions](bugs/loss-records-use-up-reserve.md)
@@ -697,7 +698,9 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [One name in `cluster.toml` that does not resolve stops every command and mount](bugs/one-unknown-name-stops-every-command.md)
 - [An open for writing gave `EIO` while the masters were away](bugs/open-for-writing-needs-master.md)
 - [A node failed its calls for a thread that was waiting on another node's mount](bugs/other-mounts-caller-fails-calls.md)
+- [Another node's rename published a file whose write was lost](bugs/other-node-publishes-lost-write.md)
 - [A locked file's mapper died in an outage of the masters](bugs/outage-kills-locked-mapper.md)
+- [A hole that was mapped in an outage of the masters had no room](bugs/outage-leaves-hole-without-room.md)
 - [In an outage of over 25 s, a file handle gives `ESTALE` though its file has a name](bugs/outage-makes-handle-stale.md)
 - [The daemon guessed for callers that it could not see](bugs/outsiders-are-refused.md)
 - [A dead mount's locks move while a program reads it through an overlay](bugs/overlay-reader-is-not-seen.md)
@@ -829,6 +832,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A snapshot on btrfs takes the store's reserve](bugs/snapshot-shares-stores-reserve.md)
 - [The store aborts when snapshots fill its host](bugs/snapshots-fill-store-aborts.md)
 - [A healthy node logs that a sound inode has gone back to an older copy](bugs/sound-inode-is-called-damaged.md)
+- [Once mappings had used the reserve, a reader's page let a store be dropped](bugs/spent-reserve-fails-holes.md): the dropped store is cured, and the reader gets `SIGBUS`, as on a full tmpfs
 - [SQLite in WAL mode loses sight of a committed transaction](bugs/sqlite-wal-hides-commit.md)
 - [`cp` and `sendfile` fail while a broken handle has the file mapped](bugs/stale-mapping-fails-copies.md)
 - [A disk that completed no flush for ten minutes got a holder fenced](bugs/stalled-flushes-fence-holder.md)

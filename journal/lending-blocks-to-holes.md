@@ -37,7 +37,7 @@ Only the first and the last were built.
 - Each fault on holes costs a transaction. On a hot file it costs a call to the host and a commit, and so does a page lock that leaves with a loan.
   Filling and syncing 64 MiB of holes took 0.98 and 1.01 s in a hot file, against 0.86 and 0.90 s. In a plain file it took 0.46 and 0.32 s, against 0.65 and 0.45 s. That was on a crowded machine, with a build that is not fit for timing.
 - Holes that a node has read count as used, in `statfs` and `st_blocks`, until their blocks go back, and [can fail a write](bugs/small-loans-refuse-write.md). A crash leaves those that were committed with their file, as `fallocate` would.
-- A fault on a hole needs a group with room, so it can wait for the disk, or 3 s for a master. After that it [goes without](bugs/outage-leaves-hole-without-room.md), if an eighth of the volume is free.
+- A fault on a hole needs a group with room, so it can wait for the disk or a master, and give `SIGBUS` after 25 s. To [go without](bugs/outage-leaves-hole-without-room.md) lost stores.
 - A hot file has no loans until the cluster is at level 15.
 - The store's own disk is not asked. If that fills, a store is still [refused at its writeback](../docs/semantics.md#limits-and-damage).
 

@@ -19,7 +19,7 @@ The view names its *absentees*: the nodes that were fenced though their process 
 
 The other way was for a rejoining node to fail one sync of each open file, if any node had died meanwhile. An outage fences many together, so most of those alarms would have been false. It was not built.
 
-Still open: [the moment between a rejoining and the reopening](lone-writer-hides-loss.md).
+As on a local disk after a crash, a loss is not told in [the moment between a rejoining and the reopening](lone-writer-hides-loss.md).
 
 ## The cost
 

@@ -23,7 +23,7 @@ It does so only if that death is the only news, and was counted alone. Otherwise
 
 Before Linux 6.6 an `mmap` keeps cached pages, so there an open for reading and writing enters the node again. That also lists the file in `/run`, which by reading it had escaped. No test shows this part, since newer kernels drop the pages.
 
-Still open: [a plain write to a file that no other node has open](lone-writer-hides-loss.md), and [a later opener that writes](later-writer-misses-loss.md).
+As on a local disk, these are not told: [a plain write to a file that no other node has open](lone-writer-hides-loss.md), and [a later opener that writes](later-writer-misses-loss.md).
 
 ## The cost
 

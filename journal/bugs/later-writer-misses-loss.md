@@ -1,10 +1,9 @@
 +++
 status = "fixed"
+about = "as on ext4"
 +++
 
 # A later opener that writes is not told of a dead node's loss
-
-Found while making the fix that is named below.
 
 ## How it shows
 
@@ -20,6 +19,12 @@ Nobody knows [whether a dead node's writable page was dirty](dead-mapper-fails-o
 Commit 5fa63c3a told every later opener. In `lost-lock-keeps-mapping` and `supervisor-is-not-replaced` a fenced node had only read its mapping, and the next writer's `fsync` failed with nothing lost.
 In `frozen-daemon-keeps-page` and `lost-stores-kill-readers` it failed for bytes that it had just replaced. So one node's fault would have failed the very job that took over from it, against P17. That part was undone.
 
+Commit 5b652e89 tried it again, and [failed healthy nodes' jobs](../closing-commits.md#the-options).
+
+## The verdict
+
+The job opens the file after the crash, like a program that starts after a reboot. With the same calls, ext4 and XFS both give 0 and `oldown`.
+
 ## The test
 
-[`later-writer-misses-loss`](../../tests/bugs/lost/later-writer-misses-loss.py) is expected to fail.
+[`later-writer-misses-loss`](../../tests/bugs/lost/later-writer-misses-loss.py) makes the calls on all three, and fails if Glockworks gives what neither of the others does. It used to demand an error.

@@ -1,14 +1,13 @@
 +++
 status = "fixed"
+about = "as on ext4"
 +++
 
 # A lone writer's loss is told only on its own machine
 
-Found while making the fix that is named below.
-
 ## How it shows
 
-It is what [the fix for later openers](later-opener-misses-loss.md) has left. One node writes to a file and crashes. Another then opens it, and its `fsync` gives 0, as on one machine after a reboot.
+It is what [the fix for later openers](later-opener-misses-loss.md) has left. One node writes to a file, and crashes before it has closed it. Another then opens it, and its `fsync` gives 0, as on one machine after a reboot.
 By reading, a handle on a fenced node is in the same place for the moment between that node's rejoining and its reopening of the file, and after a new era. So are stores to a lone file whose entry found no room on a full volume.
 
 ## The cause
@@ -23,10 +22,12 @@ Commit 5fa63c3a did that for every write but those that are committed with their
 - A write under a cached lock waited for the disk. In `supervisor-dies-in-short-outage`, `fsync-after-slow-flush` and `lost-append-returns-in-hole`, a write that is answered at once today waited until it failed.
 - In all, 9 of 125 scripts with faults failed. Five were for this, and four for [another part of that commit](later-writer-misses-loss.md).
 
-## What is left to try
+A cheaper form, 9b2c37a2, [lost for the second of those reasons](../closing-commits.md#the-options).
 
-A node that comes back could enter the losses that its machine has listed. That would not help after a power cut, or before the restart, and it would have to know which of them the record has already.
+## The verdict
+
+[`close` commits](../closing-commits.md) now, so only a job that died with its file open can lose a write. After a crash with the same calls, ext4 and XFS both give 0 and the old bytes.
 
 ## The test
 
-[`lone-writer-hides-loss`](../../tests/bugs/lost/lone-writer-hides-loss.py) is a race, since a commit can come before the crash.
+[`lone-writer-hides-loss`](../../tests/bugs/lost/lone-writer-hides-loss.py) makes the calls on all three, and fails if Glockworks gives what neither of the others does. It used to demand an error.

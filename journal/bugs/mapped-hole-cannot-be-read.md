@@ -18,7 +18,7 @@ FUSE does not say whether a fault is a store, and a page that was read can be st
 
 A hole's block is [only lent](../lending-blocks-to-holes.md). On a full volume it comes from the reserve, and when there is none the node takes back the blocks that were not stored to.
 
-Still open: [stores can use that part of the reserve up](spent-reserve-fails-holes.md).
+Once [stores have used that part of the reserve up](spent-reserve-fails-holes.md), the fault gives `SIGBUS`.
 
 ## The cost
 

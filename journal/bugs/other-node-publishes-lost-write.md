@@ -2,22 +2,21 @@
 status = "fixed"
 +++
 
-# Another node's rename publishes a file whose write was lost
+# Another node's rename published a file whose write was lost
 
-Found while making the fix that is named below.
+## How it showed
 
-## How it shows
-
-It is what [the fix for the writer's own machine](rename-publishes-lost-write.md) has left. One node writes a temporary file and crashes. Another renames it over a good one, with no error. It breaks P201.
+It is what [the fix for the writer's own machine](rename-publishes-lost-write.md) had left. One node wrote a temporary file, closed it and crashed. Another renamed it over a good one, with no error, against P201.
 
 ## The cause
 
-Only the writer's machine knows of [a lone writer's loss](lone-writer-hides-loss.md), and a rename does not read the file's record either.
+Only the writer's machine knew of [a lone writer's loss](lone-writer-hides-loss.md), and a rename does not read the file's record either.
 
-## What was tried
+## The fix
 
-[An entry for every write](lone-writer-hides-loss.md#what-was-tried), which this would need first, was undone.
+[`close` commits](../closing-commits.md), so a file that was handed on has lost nothing. One that was still open at the crash is published empty, as ext4 and XFS do.
 
-## The test
+## The tests
 
-[`other-node-publishes-lost-write`](../../tests/bugs/lost/other-node-publishes-lost-write.py) is a race, since a commit can come before the crash.
+[`other-node-publishes-lost-write`](../../tests/bugs/lost/other-node-publishes-lost-write.py) and [`closed-frame-is-lost`](../../tests/bugs/lost/closed-frame-is-lost.py).
+[`lone-writer-hides-loss`](../../tests/bugs/lost/lone-writer-hides-loss.py) compares the file that was never closed with local disks.

@@ -2,17 +2,28 @@
 status = "fixed"
 +++
 
-# A hole that was mapped in an outage of the masters has no room
+# A hole that was mapped in an outage of the masters had no room
 
-It is what [lending blocks to holes](../lending-blocks-to-holes.md) has left, and the simulator found the choice behind it.
+It is what [lending blocks to holes](../lending-blocks-to-holes.md) had left, and the simulator found the choice behind it.
+
+## How it showed
+
+A page of a hole came in while a master had been away for over 3 s. The volume then filled, and a store to that page was dropped. The next sync gave `ENOSPC`.
 
 ## The cause
 
-A node that has used up its groups can take no other without a master. The first version failed the fault then, so an outage ended every job that was filling a sparse file.
-`stores_to_a_hole_outlast_a_group_lock_that_is_refused_at_once` demands that they go on, as they did in release 0.5.0. So the page comes with no block, provided that an eighth of the volume is free.
+A node that has used up its groups can take no other without a master. So that an outage would not end every job that was filling a sparse file, the page came with no block if an eighth of the volume was free.
 
-It is left to try to lend those pages their blocks, or to recall them, once the masters are back.
+## The fix
 
-[`outage-leaves-hole-without-room`](../../tests/bugs/lost/outage-leaves-hole-without-room.py) shows it.
+That exception is deleted: **no writable page is handed out without room.** While no master serves, a fault that needs a new group waits as any call does, and gives `SIGBUS` after 25 s.
+To lend such pages their blocks once the masters are back was not built, since the volume can fill first.
 
-Such pages are now the main way in which a full volume refuses a store after its fault. No other script has one, so nothing demands any more that [they are refused quickly beside an unreadable header](unreadable-header-stalls-full-volume.md).
+## The tests
+
+[`outage-leaves-hole-without-room`](../../tests/bugs/lost/outage-leaves-hole-without-room.py).
+
+The simulator's `stores_to_a_hole_outlast_a_group_lock_that_is_refused_at_once` demanded the exception. In its place, `a_store_to_a_hole_is_refused_while_no_group_can_be_had_and_is_kept_afterwards` has the same outage.
+It demands `SIGBUS` then, no trace of that store, and that all stores are kept afterwards.
+
+A full volume now refuses no store after its fault, so nothing demands that [such stores are refused quickly beside an unreadable header](unreadable-header-stalls-full-volume.md).

@@ -23,7 +23,7 @@ A fill set room aside only if the asking handle could be mapped writable. But al
 
 d8cefd58 had tried that without the reserve. The job then got `SIGBUS`, but `cat` got `ENOSPC`, so it was undone.
 
-Still open: once [stores have used the reserve up](spent-reserve-fails-holes.md), a reader's page has no room for the instant until it is recalled.
+A reader's page with no room, once stores had used the reserve up, was [fixed later](spent-reserve-fails-holes.md).
 
 ## The cost
 

@@ -16,7 +16,7 @@ The kernel syncs at every remount, but drops the error. Once the mount is read-o
 
 `mount.glockworks` calls `syncfs` before it remounts a writable mount, whatever the new options. If that fails it still remounts, and then fails with the message that `umount` gives.
 
-A program that makes the `mount` system call itself, as `mount -i` does, gets no such report, since the kernel has dropped it. Nor does a loss that comes between the sync and the remount. That is [an open bug](direct-remount-hides-loss.md).
+A program that makes the `mount` system call itself, as `mount -i` does, gets no such report, since the kernel has dropped it. Nor does a loss that comes between the sync and the remount. That was [fixed later](direct-remount-hides-loss.md).
 
 ## The test
 

@@ -23,7 +23,7 @@ The next rename or link of a file whose publisher is owed a loss gives `EIO`, on
 
 To fail for any loss of the inode would have refused the repeat of a lost rename. To fail until a sync would have refused for good a job that never syncs. Neither was built.
 
-Still open: [a rename on another node](other-node-publishes-lost-write.md).
+[A rename on another node](other-node-publishes-lost-write.md) was fixed later.
 
 ## The cost
 

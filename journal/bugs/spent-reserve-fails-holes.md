@@ -1,25 +1,29 @@
 +++
 status = "fixed"
+about = "the dropped store is cured, and the reader gets `SIGBUS`, as on a full tmpfs"
 +++
 
-# Once mappings have used the reserve, a hole cannot be read
+# Once mappings had used the reserve, a reader's page let a store be dropped
 
-## How it shows
+## How it showed
 
-It is what [the fix for reading holes](mapped-hole-cannot-be-read.md) has left, and was found while building that. Stores into holes go on after the volume is full, until they have taken half of the reserve, which is 0.1% of the volume.
-Other nodes' loans count too, until those close their files. From then on a fill of a hole fails if its handle can be mapped writable. By reading, that includes `sendfile`, and before Linux 6.6 `read`.
+It is what [the fix for reading holes](mapped-hole-cannot-be-read.md) had left. Stores into holes go on after the volume is full, until they have taken half of the reserve, which is 0.1% of the volume.
+Other nodes' loans count too, until those close their files. From then on a fill of a hole failed if its handle could be mapped writable.
 
-Any other handle gets the page with no block, and it is recalled after a millisecond or so. By reading, a mapper that stores to it meanwhile loses that store, and its next sync gives `ENOSPC`.
-The first version failed those readers too, which the simulator refused (`old-mounts`, seed 0).
+Any other handle got the page with no block, and it was recalled after a millisecond or so. A mapper that stored to it meanwhile lost that store, and its next sync gave `ENOSPC`.
 
 ## The cause
 
 FUSE does not say whether a fault is a store, and a page that was read can be stored to later without a word. So a page that has no block must either be refused to readers too, or [put its stores at risk](reader-lets-store-skip-its-room.md).
 
-## What is left to try
+## The fix
 
-While there is no room, new read-only handles could bypass the cache. That would close `cat`'s instant, but spare no mapping.
+That exception is deleted: **no writable page is handed out without room.** A read-only handle bypasses the cache if the file is open with `O_RDWR` on its node, so its `read` needs none.
 
-## The test
+What cannot have a right answer gets a clear error, until there is room again. A fault on a hole gives `SIGBUS`, as on a full tmpfs.
+`sendfile` of a hole fails, and so does a `read` through a handle that was opened before the `O_RDWR` one, or on Linux before 6.6.
 
-[`spent-reserve-fails-holes`](../../tests/bugs/wrong/spent-reserve-fails-holes.py) is expected to fail.
+## The tests
+
+[`readers-page-drops-store`](../../tests/bugs/lost/readers-page-drops-store.py) shows the dropped store.
+[`spent-reserve-fails-holes`](../../tests/bugs/wrong/spent-reserve-fails-holes.py) demanded zeros from the mapping. It now demands what a full tmpfs gives, and zeros once there is room.

@@ -20,7 +20,7 @@ It is spared only if its node has stored to every page of its range since the ha
 
 To have the record say which pages the dead node had would not do. Neighbouring tiles share one, and a fault brings in 64. That was not built.
 
-Still open: [a page to which both have stored](shared-page-hides-loss.md).
+A limit is left: [a page to which both have stored](shared-page-hides-loss.md).
 
 ## The cost
 

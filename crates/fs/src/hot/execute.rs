@@ -121,16 +121,14 @@ impl<'a> Site<'a> {
 
     pub(super) async fn execute(&self, work: &Work) -> Attempt<Answer> {
         self.catch_up_for(work).await?;
-        // The durable view lacks the appends that have been answered early.
-        let shows_tail = self.end_of_tail().is_some()
-            && match work {
-                Work::Describe | Work::Outline | Work::AwaitWatchers(_) => true,
-                Work::Watch(word) => word.interest == Interest::Everything,
-                _ => false,
-            };
+        let shows_size = match work {
+            Work::Describe | Work::Outline | Work::AwaitWatchers(_) => true,
+            Work::Watch(word) => word.interest == Interest::Everything,
+            _ => false,
+        };
+        // The durable view lacks the appends that have been answered early, and those that have failed.
         let is_current = self.hosting.is_none()
-            || shows_tail
-            || matches!(work, Work::Describe | Work::Outline) && self.may_have_a_failed_change();
+            || shows_size && (self.end_of_tail().is_some() || self.may_have_a_failed_change());
         let view = if is_current { View::Current } else { View::Durable };
         match work {
             Work::Claim(claim) => self.grant(claim).await,
