@@ -47,7 +47,10 @@ pub struct Unfinished {
     pub call: Option<u64>,
 }
 
-/// The same for any other write. See [`crate::pages`].
+/// Keeps a file's lock from other nodes until it is dropped.
+pub type Keeper = Rc<dyn Any>;
+
+/// A file's latest write, if it is no append and its call may go on. `pages::long_writes` has the rule.
 pub struct LongWrite {
     pub thread: u32,
     /// Where its next piece would start.
@@ -58,11 +61,11 @@ pub struct LongWrite {
     pub call_end: Option<u64>,
     pub count: Option<u64>,
     /// Keeps the lock here between the pieces. It is emptied if the call takes too long.
-    pub kept: Option<Rc<RefCell<Option<Rc<dyn Any>>>>>,
+    pub kept: Option<Rc<RefCell<Option<Keeper>>>>,
 }
 
 impl LongWrite {
-    pub fn keeper(&self) -> Option<Rc<dyn Any>> {
+    pub fn keeper(&self) -> Option<Keeper> {
         self.kept.as_ref()?.borrow().clone()
     }
 

@@ -5,7 +5,6 @@
 //!
 //! So that this is rare, a call that is seen to go on keeps the file's lock until its last piece.
 
-use std::any::Any;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -17,7 +16,7 @@ use super::appends::Write;
 use super::file_data::FileData;
 use crate::admission::deadlines::in_time;
 use crate::callers::call::{Call, Outcome};
-use crate::handles::long_appends::{LongWrite, SEGMENTS_IN_A_PIECE, WRITTEN};
+use crate::handles::long_appends::{Keeper, LongWrite, SEGMENTS_IN_A_PIECE, WRITTEN};
 
 /// The program sets the pace between pieces. This is well short of what gets a node fenced.
 const LONGEST_KEEPING: Duration = Duration::from_secs(2);
@@ -25,7 +24,7 @@ const LONGEST_KEEPING: Duration = Duration::from_secs(2);
 const FULL_PIECE_BYTES: u64 = (SEGMENTS_IN_A_PIECE - 1) * PAGE_BYTES;
 
 /// With what keeps the lock here while the piece is written.
-type Admitted = Option<(LongWrite, Option<Rc<dyn Any>>)>;
+type Admitted = Option<(LongWrite, Option<Keeper>)>;
 
 impl<F: Operations> FileData<F> {
     /// The result must live until the piece is written, and then go to [`Self::note_piece`].
