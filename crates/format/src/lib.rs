@@ -41,7 +41,7 @@ pub use inode::{FileType, Inode, Time};
 pub use items::inode_lists::{InodeList, ORPHANS, PENDING_INODES};
 pub use items::{
     ItemKind, NAME_BYTES_MAX, access_lists, claimants, directory, extended_attributes, extents,
-    inline, intents, losses, offcuts, pending_frees, receipts, unsure_links,
+    inline, intents, losses, offcuts, pending_frees, receipts, sums, unsure_links,
 };
 pub use journal::{Replayed, replay};
 pub use mkfs::{MkfsError, MkfsOptions, check_blank, mkfs};

@@ -25,6 +25,7 @@ mod hot;
 pub mod interface;
 mod node;
 mod peers;
+pub mod scrub;
 mod serving;
 mod setback;
 mod settings;

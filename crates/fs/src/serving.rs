@@ -8,7 +8,7 @@ use glockworks_runtime::now;
 use serde::Serialize;
 
 use crate::calls::reaper::Reaper;
-use crate::hot::{Reply, Work};
+use crate::hot::{Answer, Reply, Work};
 use crate::interface::Error;
 use crate::peers::messages::Message;
 use crate::setback::Setback;
@@ -94,7 +94,7 @@ pub(crate) fn start_serving(node: &Rc<Reaper>) {
             if let Err(Setback::Failed(Error::Fenced | Error::Unavailable(_))) = reply {
                 return Bytes::new();
             }
-            encode(&(reply, now().as_nanoseconds()))
+            encode(&(reply.map(Answer::packed), now().as_nanoseconds()))
         }
         .boxed_local()
     }));

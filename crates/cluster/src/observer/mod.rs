@@ -189,7 +189,7 @@ impl Observer {
         }
     }
 
-    pub(crate) async fn identify(&self, unknowns: Unknowns) -> Identities {
+    pub async fn identify(&self, unknowns: Unknowns) -> Identities {
         let identifier = self.identifier.borrow().clone();
         match identifier {
             Some(identifier) => identifier(unknowns).await,

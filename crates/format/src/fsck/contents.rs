@@ -81,6 +81,7 @@ impl Tally<'_, '_> {
         let is_slot = self.checker.geometry.group_of_inode(self.inode.id()).is_none();
         let Some(file_type) = self.inode.file_type() else { return false };
         let has_intents = self.checker.geometry.features().has_intents();
+        let has_checksums = self.checker.geometry.features().has_checksums();
         match kind {
             ItemKind::Intent => has_intents && is_slot,
             ItemKind::Claimant => has_intents && file_type == FileType::Directory,
@@ -91,6 +92,7 @@ impl Tally<'_, '_> {
             ItemKind::UnsureLink | ItemKind::Receipt | ItemKind::ExtendedAttribute => !is_slot,
             ItemKind::Entry => file_type == FileType::Directory,
             ItemKind::Extent => !is_slot && file_type == FileType::Regular,
+            ItemKind::Sums => has_checksums && !is_slot && file_type == FileType::Regular,
             ItemKind::Inline => {
                 !is_slot && matches!(file_type, FileType::Regular | FileType::SymbolicLink)
             }
@@ -113,7 +115,7 @@ impl Tally<'_, '_> {
             }
             ItemKind::ExtendedAttribute if !dying => self.add_attribute_chunk(key.number, value),
             ItemKind::UnsureLink => self.unsure_links.push(unsure_links::decode(key.number, value)),
-            ItemKind::Inline | ItemKind::ExtendedAttribute | ItemKind::Receipt => {}
+            ItemKind::Inline | ItemKind::ExtendedAttribute | ItemKind::Receipt | ItemKind::Sums => {}
             ItemKind::Entry
             | ItemKind::Claimant
             | ItemKind::Intent

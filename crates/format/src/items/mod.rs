@@ -14,6 +14,7 @@ pub mod losses;
 pub mod offcuts;
 pub mod pending_frees;
 pub mod receipts;
+pub mod sums;
 pub mod unsure_links;
 
 use siphasher::sip::SipHasher13;
@@ -39,10 +40,11 @@ pub enum ItemKind {
     Offcut,
     Intent,
     Claimant,
+    Sums,
 }
 
 impl ItemKind {
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 13] = [
         Self::UnsureLink,
         Self::Receipt,
         Self::ExtendedAttribute,
@@ -55,6 +57,7 @@ impl ItemKind {
         Self::Offcut,
         Self::Intent,
         Self::Claimant,
+        Self::Sums,
     ];
 
     pub fn key(self, number: u64) -> Key {
@@ -102,6 +105,7 @@ pub(crate) fn check(key: Key, value: &[u8], geometry: &Geometry) -> Check {
         }
         ItemKind::Intent => intents::check(value, geometry),
         ItemKind::Claimant => claimants::check(key.number, value, geometry),
+        ItemKind::Sums => sums::check(key.number, value),
         ItemKind::Offcut => offcuts::check(key.number, value, geometry),
         ItemKind::PendingFree => pending_frees::check(key.number, value, geometry),
     }

@@ -47,12 +47,18 @@ impl Branch {
     /// What is left once this branch's top node is freed. Takes that node, verified.
     pub fn parts(self, block: &[u8]) -> Result<Vec<Offcut>, Damage> {
         let node = self.node_in(block)?;
-        let part = |(index, (key, value))| match ItemKind::of(key) {
-            _ if self.level > 0 => Ok(Offcut::Branch(node.branch(self.inode, index))),
-            Some(ItemKind::Extent) => Ok(Offcut::Run(extents::decode(key.number, value).run())),
-            _ => Err(self.place().damage("was cut off with more than extents in it")),
-        };
-        node.items().enumerate().map(part).collect()
+        let mut parts = Vec::new();
+        for (index, (key, value)) in node.items().enumerate() {
+            match ItemKind::of(key) {
+                _ if self.level > 0 => parts.push(Offcut::Branch(node.branch(self.inode, index))),
+                Some(ItemKind::Extent) => {
+                    parts.push(Offcut::Run(extents::decode(key.number, value).run()));
+                }
+                Some(ItemKind::Sums) => {}
+                _ => return Err(self.place().damage("was cut off with more than extents in it")),
+            }
+        }
+        Ok(parts)
     }
 }
 

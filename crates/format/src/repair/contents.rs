@@ -27,6 +27,8 @@ pub(crate) struct Contents {
     pub(crate) extents: Vec<Extent>,
     /// Extents whose blocks another inode has claimed, and that need a copy.
     pub(super) shared: Vec<Extent>,
+    /// The items of its checksums. A repair reads no data, so it keeps them all: no damage becomes good.
+    pub(super) sums: BTreeMap<u64, Vec<u8>>,
     pub(super) inline: Vec<u8>,
     pub(super) attributes: BTreeMap<Vec<u8>, Vec<u8>>,
     /// Whether the tree on the disk differs from all this.
@@ -119,7 +121,7 @@ impl<'a> Sifter<'a> {
                 self.contents.bad_nodes.push(run);
                 let what = match self.contents.file_type() {
                     FileType::Directory => "the names in it are gone",
-                    _ => "what it held of the file will read as zeros",
+                    _ => "what it held of the file will read as zeros, or lack its checksums",
                 };
                 self.contents.lose(format_args!("drop the damaged block {}; {what}", run.start));
             }
@@ -139,6 +141,9 @@ impl<'a> Sifter<'a> {
             }
             (ItemKind::Entry, Directory) => self.add_entries(key.number, value),
             (ItemKind::Extent, Regular) => self.add_extent(extents::decode(key.number, value)),
+            (ItemKind::Sums, Regular) if self.geometry.features().has_checksums() => {
+                self.contents.sums.insert(key.number, value.to_vec());
+            }
             (kind, _) => self.contents.lose(format_args!("drop its stray {kind:?} items")),
         }
     }

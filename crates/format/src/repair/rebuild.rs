@@ -11,7 +11,7 @@ use crate::extents::{self, Extent};
 use crate::items::Collision;
 use crate::journal::{RecordBuilder, Ring, Write};
 use crate::{
-    BLOCK_BYTES, Blocks, BlocksMut, Damage, Geometry, Inode, Place, Run, directory,
+    BLOCK_BYTES, Blocks, BlocksMut, Damage, Geometry, Inode, ItemKind, Place, Run, directory,
     extended_attributes, inline, seal,
 };
 
@@ -191,6 +191,9 @@ impl Contents {
         }
         for &extent in &self.extents {
             extents::insert(&mut draft, tree, extent)?;
+        }
+        for (&first, sums) in &self.sums {
+            tree.put(&mut draft, ItemKind::Sums.key(first), sums)?;
         }
 
         let sector = draft.blocks.remove(&tree.root().address).expect("the root is never freed");

@@ -13,7 +13,7 @@ use std::ops::ControlFlow;
 use smallvec::SmallVec;
 
 use crate::block::{Check, HEADER_BYTES, require};
-use crate::{BlockKind, Damage, Geometry, Inode, Place, items};
+use crate::{BlockKind, Damage, Geometry, Inode, ItemKind, Place, items};
 pub(crate) use node::Node;
 use node::NodeMut;
 pub use pointer::Branch;
@@ -215,6 +215,23 @@ fn read<B: Blocks>(blocks: &mut B, place: Place) -> Result<Node<'_>, B::Error> {
 
 fn write<B: BlocksMut>(blocks: &mut B, place: Place) -> Result<NodeMut<'_>, B::Error> {
     Ok(NodeMut(&mut blocks.write(place)?[node_start(place.kind)..]))
+}
+
+/// Lets `change` at the number and value of each item of one kind in a single node.
+pub(crate) fn change_values(
+    block: &mut [u8],
+    is_root: bool,
+    kind: ItemKind,
+    mut change: impl FnMut(u64, &mut [u8]),
+) {
+    let start = node_start(if is_root { BlockKind::Inode } else { BlockKind::TreeNode });
+    let mut node = NodeMut(&mut block[start..]);
+    for index in 0..node.get().count() {
+        let key = node.get().key(index);
+        if node.get().level() == 0 && key.kind == kind as u8 {
+            change(key.number, node.value_mut(index));
+        }
+    }
 }
 
 pub(crate) fn check_root(sector: &[u8], geometry: &Geometry) -> Check {

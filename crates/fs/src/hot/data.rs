@@ -171,6 +171,20 @@ impl Site<'_> {
         }
         let _pages = self.take_pages(pages.clone(), Mode::Shared).await?;
         let layout = self.inspect(View::Current, |at| locate(at, inode, pages.clone())).await?;
-        Ok(node.storage.fetch(layout, offset, length).await?)
+        match node.storage.fetch(inode, layout, offset, length).await {
+            Err(Error::DamagedData { .. }) => Box::pin(self.read_exactly(offset, length)).await,
+            fetched => Ok(fetched?),
+        }
+    }
+
+    /// Only this can tell damage from a write that has overtaken a read, since all of a file's writes
+    /// are made here.
+    pub(super) async fn read_exactly(&self, offset: u64, length: u64) -> Attempt<Bytes> {
+        // The next host's writes would not wait for the read.
+        let _pass = self.enter()?;
+        let (inode, pages) = (self.inode(), pages_of(offset, length as usize));
+        let layout = self.inspect(View::Current, |at| locate(at, inode, pages.clone())).await?;
+        let storage = &self.node.storage;
+        Ok(storage.without_overwrites(storage.fetch(inode, layout, offset, length)).await?)
     }
 }

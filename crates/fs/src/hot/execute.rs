@@ -135,6 +135,12 @@ impl<'a> Site<'a> {
             Work::Append { data, only_at, drop_privileges, serial } => {
                 self.append(data, *only_at, *drop_privileges, *serial).await.map(Answer::Offset)
             }
+            Work::Reread { offset, length } => {
+                Box::pin(self.read_exactly(*offset, (*length).into())).await.map(Answer::Bytes)
+            }
+            Work::Scrub { from, may_fill } => {
+                Box::pin(self.scrub(*from, *may_fill)).await.map(Answer::Scrubbed)
+            }
             Work::Write(segments) => self.write(segments).await,
             Work::Locate(pages) => self.locate(pages).await.map(Answer::Layout),
             Work::MayStore(pages) => {
@@ -242,6 +248,8 @@ impl<'a> Site<'a> {
             Work::Locate(_)
             | Work::MayStore(_)
             | Work::Read { .. }
+            | Work::Reread { .. }
+            | Work::Scrub { .. }
             | Work::Append { .. }
             | Work::Write(_)
             | Work::Move(_)

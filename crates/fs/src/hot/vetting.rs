@@ -122,7 +122,7 @@ impl Work {
             Self::Repay(runs) => {
                 require(runs.len() <= loans::MOST_RUNS && runs.iter().all(is_loan))
             }
-            Self::Read { length, .. } => require(*length <= HOSTED_READ_BYTES_MAX),
+            Self::Read { length, .. } | Self::Reread { length, .. } => require(*length <= HOSTED_READ_BYTES_MAX),
             _ => Ok(()),
         }
     }
@@ -148,6 +148,9 @@ impl Work {
             (Self::Commit | Self::Repay(_), Answer::Done) => true,
             (Self::Lend(pages), Answer::Lent(runs)) => {
                 runs.iter().all(|it| is_loan(it) && pages.start <= it.start && it.end <= pages.end)
+            }
+            (Self::Scrub { from, .. }, Answer::Scrubbed(found)) => {
+                found.next.is_none_or(|next| next / PAGE_BYTES > *from)
             }
             (Self::Declare(_) | Self::CountLosses, Answer::Losses(_)) => true,
             (Self::ExtendedAttribute(_), Answer::Bytes(value)) => {
@@ -184,7 +187,7 @@ impl Work {
             (Self::Locate(pages) | Self::MayStore(pages), Answer::Layout(layout)) => {
                 layout.fits(pages, geometry)
             }
-            (Self::Read { length, .. }, Answer::Bytes(data)) => data.len() <= *length as usize,
+            (Self::Read { length, .. } | Self::Reread { length, .. }, Answer::Bytes(data)) => data.len() <= *length as usize,
             (
                 Self::Append { data, .. },
                 Answer::Offset(offset) | Answer::EarlyOffset(offset, _),

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use glockworks_cluster::rivalry::Use;
+use glockworks_format::sums::Sum;
 use serde::{Deserialize, Serialize};
 
 use super::claims::{Claim, Delivery, Grant, Reservation};
@@ -11,6 +12,7 @@ use super::tails::Tail;
 use super::tips::Tips;
 use crate::interface::{AttributeChanges, Attributes, Error, InodeId, Interest, Listed, LossTally};
 use crate::peers::watchers::Word;
+use crate::scrub::Scrubbed;
 use crate::setback::Attempt;
 use crate::volume::contents::Segment;
 use crate::volume::entries::Child;
@@ -120,6 +122,11 @@ pub(crate) enum Work {
     Lend(Range<u64>),
     /// Makes holes again of those that are still unwritten. From level 15.
     Repay(Vec<Range<u64>>),
+    /// A second look at bytes that did not match their sums, which no write can overtake. The sender
+    /// holds their pages' locks. From level 16.
+    Reread { offset: u64, length: u32 },
+    /// One step of a [scrub](crate::scrub), from this page on. From level 16.
+    Scrub { from: u64, may_fill: bool },
 }
 
 impl Work {
@@ -191,9 +198,33 @@ pub(crate) enum Answer {
     Losses(LossTally),
     /// The runs of pages that were holes.
     Lent(Vec<Range<u64>>),
+    /// Stands for `Layout`, with its sums. From level 16, which every node of a volume with sums has.
+    SummedLayout(Layout, Vec<Sum>),
+    Scrubbed(Scrubbed),
 }
 
 impl Answer {
+    /// As it travels. A layout without sums goes as an earlier release expects it.
+    pub(crate) fn packed(self) -> Self {
+        match self {
+            Self::Layout(mut layout) if !layout.sums.is_empty() => {
+                let sums = std::mem::take(&mut layout.sums);
+                Self::SummedLayout(layout, sums)
+            }
+            other => other,
+        }
+    }
+
+    pub(super) fn unpacked(self) -> Self {
+        match self {
+            Self::SummedLayout(mut layout, sums) => {
+                layout.sums = sums;
+                Self::Layout(layout)
+            }
+            other => other,
+        }
+    }
+
     /// These have been compared with the durable view, and have waited for a commit if it differed.
     /// A hot inode nearly always has one under way, which is mostly of other names or pages.
     pub(super) fn is_borne_by_the_disk(&self) -> bool {

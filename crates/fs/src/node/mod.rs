@@ -1,6 +1,7 @@
 //! The state of one incarnation, and the two loops that every call runs in.
 
 pub(crate) mod backing;
+mod damage;
 pub(crate) mod groups;
 mod inode_pool;
 mod survey;
@@ -9,6 +10,7 @@ mod values;
 mod zeros;
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
@@ -40,6 +42,8 @@ pub(crate) struct Node {
     pub(crate) tasks: Tasks,
     pool: InodePool,
     others_usage: RefCell<OthersUsage>,
+    /// Those whose damage has just been logged.
+    reported_files: RefCell<BTreeSet<InodeId>>,
     lifetime: Lifetime,
     remedies: Weak<dyn Remedies>,
 }
@@ -79,6 +83,7 @@ impl Node {
             tasks: Tasks::default(),
             pool: InodePool::new(),
             others_usage: RefCell::default(),
+            reported_files: RefCell::default(),
             lifetime: Lifetime::default(),
             remedies,
         })
@@ -139,7 +144,12 @@ impl Node {
             loop {
                 match outcome {
                     Ok(output) => return Ok(output),
-                    Err(Setback::Failed(error)) => return Err(error),
+                    Err(Setback::Failed(error)) => {
+                        if let Error::DamagedData { inode, offset } = error {
+                            self.report_damaged_data(inode, offset);
+                        }
+                        return Err(error);
+                    }
                     Err(
                         Setback::Changed | Setback::NotHost | Setback::EndsIn(_) | Setback::Busy,
                     ) => yield_now().await,
@@ -194,6 +204,7 @@ impl Node {
         let mut group = None;
         let (mut scraps, mut fetched) = (0, self.storage.nothing_fetched());
         let (mut zeroed_pages, mut has_new_version) = (0..0, false);
+        let mut has_room_for_sums = true;
         loop {
             self.storage.share_the_thread().await;
             if changes {
@@ -202,6 +213,7 @@ impl Node {
             let attempt = |change: &mut Transaction| {
                 change.zeroed_pages = zeroed_pages.clone();
                 change.has_new_version = has_new_version;
+                change.starts_sums = has_room_for_sums && self.has_checksums();
                 change.author = Some(self.member.slot());
                 body(change)
             };
@@ -245,6 +257,14 @@ impl Node {
                     drop(group.take());
                     let _working = self.member.begin_long_job();
                     group = Box::pin(self.split_or_zero(inode, page, search, &mut scraps)).await?;
+                }
+                Want::RoomForSums(search) => {
+                    drop(group.take());
+                    let _searching = self.member.begin_long_job();
+                    match Box::pin(self.find_room_for_sums(search, &mut scraps)).await {
+                        Err(Setback::Failed(Error::NoSpace)) => has_room_for_sums = false,
+                        found => group = found?,
+                    }
                 }
                 Want::Zeros { inode, first, end } => {
                     drop(group.take());

@@ -1,10 +1,11 @@
-//! Writing the zeros that a transaction needs first, on a full volume.
+//! What lets a write into a file's own blocks work on a full volume: zeros, and room for its sums.
 
 use std::ops::Range;
 use std::rc::Rc;
 
 use glockworks_cluster::Holder;
 use glockworks_format::extents;
+use glockworks_runtime::now;
 
 use super::Node;
 use crate::interface::{Error, InodeId, PAGE_BYTES};
@@ -34,6 +35,24 @@ impl Node {
             pages.start = self.transact(step).await?;
         }
         Ok(())
+    }
+
+    /// A failure is remembered, since a run of pages must not search once for each.
+    pub(super) async fn find_room_for_sums(
+        self: &Rc<Self>,
+        search: Search,
+        scraps: &mut usize,
+    ) -> Attempt<Option<Holder>> {
+        let (shortage, started) = (&self.storage.summing.shortage, now());
+        if shortage.has_just_failed(false) {
+            return Err(Error::NoSpace.into());
+        }
+        let found = self.find_room(Room::Loans, search, scraps).await;
+        if let Err(Setback::Failed(Error::NoSpace)) = found {
+            tracing::warn!("no room for checksums; delete files, and run `glockworks scrub`");
+            shortage.note_failure(Search::Always, started);
+        }
+        found
     }
 
     /// Finds room to split the unwritten extent that has `page`, or else makes that needless.

@@ -133,7 +133,7 @@ impl Peers {
             && self.member.is_popular(lock_of(Kind::Inode, state.id))
     }
 
-    /// The caller holds the inode's lock shared, and confirms the lease afterwards.
+    /// Takes whole pages. The caller holds the inode's lock shared, and confirms the lease afterwards.
     pub(crate) async fn read_shared(
         self: &Rc<Self>,
         inode: InodeId,
@@ -164,13 +164,17 @@ impl Peers {
         let pages = pages_of(bytes.start, length as usize);
         let layout = self.inspect(View::Current, |at| locate(at, inode, pages.clone())).await?;
         if layout.blocks().next().is_none() {
-            return Ok(self.storage.fetch(layout, bytes.start, length).await?);
+            return Ok(self.storage.fetch(inode, layout, bytes.start, length).await?);
         }
-        if let Some(data) = cached.await.filter(|data| data.len() as u64 == length) {
+        // A home has checked what it read, but may have kept it for days.
+        let is_sound = |data: &Bytes| {
+            data.len() as u64 == length && layout.check_copy(inode, pages.start, data).is_ok()
+        };
+        if let Some(data) = cached.await.filter(is_sound) {
             return Ok(data);
         }
         let began = now();
-        let data = self.storage.fetch(layout, bytes.start, length).await?;
+        let data = self.storage.fetch(inode, layout, bytes.start, length).await?;
         self.shared_cache.disk.borrow_mut().note_read(began.elapsed());
         Ok(data)
     }

@@ -12,6 +12,7 @@ use glockworks_format::{BLOCK_BYTES, Run};
 
 use super::BLOCK;
 use super::edges::{Loaded, Loading, Sectors};
+use super::overwrites::Overwrites;
 use crate::interface::InodeId;
 
 enum Edge {
@@ -29,6 +30,8 @@ pub(super) struct DataBuffer {
     edges_per_generation: usize,
     /// Whether some of what is gathered lies far into a large file.
     pub(super) has_stream: bool,
+    /// Among what is gathered.
+    pub(super) overwrites: Overwrites,
 }
 
 impl DataBuffer {
@@ -39,6 +42,7 @@ impl DataBuffer {
             edges: Default::default(),
             edges_per_generation: edges_per_generation.max(64),
             has_stream: false,
+            overwrites: Overwrites::default(),
         }
     }
 

@@ -272,6 +272,23 @@ impl Cache {
         block
     }
 
+    /// Logs a step between the newest record and the commit being gathered, which must be sealed next.
+    /// `amend` is shown each block that this commit changes, as it was, and may return another image.
+    pub(super) fn amend_sealed(
+        &mut self,
+        record: &mut RecordBuilder,
+        amend: impl Fn(Owner, &[u8]) -> Option<Vec<u8>>,
+    ) {
+        for address in &self.gathered {
+            let block = self.blocks.get_mut(address).expect("changed blocks stay cached");
+            if let Some(mut image) = block.sealed.as_ref().and_then(|it| amend(block.owner, it)) {
+                seal(&mut image);
+                record.change(*address, block.sealed.as_deref(), &image);
+                block.sealed = Some(image.into());
+            }
+        }
+    }
+
     /// Ends the gathering of one commit, and starts the next.
     ///
     /// Until the record has `spare_bytes`, the first change that a replay may need of each block gives

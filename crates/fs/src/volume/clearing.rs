@@ -52,7 +52,7 @@ fn zero_part(change: &mut Transaction, inode: InodeId, bytes: Range<u64>) -> Ste
 }
 
 /// The first written extents of `pages`, whole, and the page from which to look for more.
-fn written_extents(
+pub(crate) fn written_extents(
     reading: &mut Transaction,
     inode: InodeId,
     pages: &Range<u64>,

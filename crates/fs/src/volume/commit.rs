@@ -12,6 +12,8 @@
 //! round trips, unless it has only a little data, as an append does. Then its record carries a copy
 //! of the data, which the next record cancels, and both steps go at once. Replaying that copy can
 //! undo only writes of the next commit, which nobody has been told are durable.
+//!
+//! Data that replaces other data waits for a record first: see [`super::overwrites`].
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -21,6 +23,7 @@ use glockworks_disk::{DiskError, Steps};
 use glockworks_format::BLOCK_BYTES;
 use glockworks_format::journal::{Mark, RecordBuilder, Ring, Write};
 
+use super::overwrites::{Overwrites, Writes};
 use super::{BLOCK, Owner, PatientDisk, Settling, Storage};
 
 /// Copying more data than this into a record would cost more than the round trip that it saves.
@@ -106,8 +109,13 @@ impl<'a> Committer<'a> {
     /// The new header goes out beside the commit, so that moving the tail delays nobody.
     async fn commit_and_move_tail(&mut self) -> Result<(), DiskError> {
         // A record also holds what it forgets, and its last sector's padding.
-        let gathered = self.storage.cache.borrow().gathered_bytes() as u64;
-        let longest = self.ring.record_bytes_max().max(gathered + self.ring.capacity_bytes() / 8);
+        let mut needed =
+            self.storage.cache.borrow().gathered_bytes() as u64 + self.ring.capacity_bytes() / 8;
+        // The copies of overwrites take no more than that again, and nor does their withdrawal.
+        if !self.storage.buffer.borrow().overwrites.is_empty() {
+            needed *= 2;
+        }
+        let longest = self.ring.record_bytes_max().max(needed);
         let roomy = self.ring.free_bytes() >= longest;
         let Some((commit, mark)) = self.worthwhile_tail() else { return self.commit().await };
         let written = self.write_header(self.ring.header(mark));
@@ -131,29 +139,49 @@ impl<'a> Committer<'a> {
         let number = storage.cache.borrow().gathering();
         // In a fuller ring, whole blocks would hasten placements, and each of those bring another.
         let spare = (self.ring.capacity_bytes() / 16 * 3).saturating_sub(self.ring.used_bytes());
+        let has_overwrites = !storage.buffer.borrow().overwrites.is_empty();
+        let (carried, withdrawal) = self.plan_overwrites();
         let changes = storage.cache.borrow_mut().seal(&mut record, &placing, spare as usize);
-        let data_bytes = storage.buffer.borrow().gathered_bytes();
         let is_stream = std::mem::take(&mut storage.buffer.borrow_mut().has_stream);
         let mut first = storage.buffer.borrow_mut().seal();
         storage.progress.raise();
 
-        let is_copied = !self.disk.writes_in_steps()
+        let carried = carried.take_from(&mut first);
+        self.copy_data(&carried, &mut record);
+        let data_bytes: usize = first.iter().map(|(_, bytes)| bytes.len()).sum();
+        // A withdrawal is padded to a whole sector.
+        let withdrawal_bytes = if withdrawal.is_empty() { 0 } else { withdrawal.len() + storage.geometry.sector_bytes() };
+        // If the record is the first step, what it carries can be the second.
+        let is_copied = (!self.disk.writes_in_steps() || !carried.is_empty())
             && forgetting.is_empty()
             && data_bytes <= COPIED_DATA_BYTES_MAX
-            && (record.len() + 2 * data_bytes) as u64 + BLOCK_BYTES <= self.ring.free_bytes();
+            && (withdrawal_bytes + record.len() + 2 * data_bytes) as u64 + BLOCK_BYTES
+                <= self.ring.free_bytes();
         if is_copied {
             self.copy_data(&first, &mut record);
         }
-        if !record.is_empty() && record.len() as u64 > self.ring.free_bytes() {
-            self.make_room_for(&record).await?;
+        let needed = (withdrawal_bytes + record.len()) as u64;
+        if !record.is_empty() && needed > self.ring.free_bytes() {
+            self.make_room_for(needed).await?;
             placing.clear();
         }
+        if has_overwrites {
+            storage.summing.exact_reads.until_all_so_far_have_left().await;
+        }
+        if !withdrawal.is_empty() {
+            let second = self.append(number, &withdrawal);
+            self.disk.write_in_steps(Steps { second, ..Steps::default() }).await?;
+        }
         first.extend(self.placements(&placing));
-        let mut second = self.append(number, &record);
+        let (mut second, mut third) = (self.append(number, &record), carried);
         if is_copied {
             first.append(&mut second);
+            second.append(&mut third);
         }
         self.disk.write_in_steps(Steps { first, second, is_stream }).await?;
+        if !third.is_empty() {
+            self.disk.write_in_steps(Steps { first: third, is_stream, ..Steps::default() }).await?;
+        }
 
         storage.buffer.borrow_mut().note_written();
         let mut cache = storage.cache.borrow_mut();
@@ -165,7 +193,17 @@ impl<'a> Committer<'a> {
         Ok(())
     }
 
-    fn copy_data(&mut self, data: &[(u64, Bytes)], record: &mut RecordBuilder) {
+    /// Returns those that the record will carry, and the withdrawal that the others need.
+    fn plan_overwrites(&self) -> (Overwrites, RecordBuilder) {
+        let Storage { buffer, cache, geometry, .. } = self.storage;
+        let overwrites = std::mem::take(&mut buffer.borrow_mut().overwrites);
+        if overwrites.can_be_carried(self.ring.capacity_bytes()) {
+            return (overwrites, RecordBuilder::new());
+        }
+        (Overwrites::default(), overwrites.withdrawal(&mut cache.borrow_mut(), geometry))
+    }
+
+    fn copy_data(&mut self, data: &Writes, record: &mut RecordBuilder) {
         for (start, bytes) in data {
             for (address, block) in (*start..).step_by(BLOCK).zip(bytes.chunks(BLOCK)) {
                 record.change(address, None, block);
@@ -235,9 +273,9 @@ impl<'a> Committer<'a> {
         both_halves(self.ring.place(record).expect("commits are kept small"))
     }
 
-    async fn make_room_for(&mut self, record: &RecordBuilder) -> Result<(), DiskError> {
+    async fn make_room_for(&mut self, bytes: u64) -> Result<(), DiskError> {
         self.place_everything().await?;
-        if record.len() as u64 > self.ring.free_bytes() {
+        if bytes > self.ring.free_bytes() {
             self.ring.rewind();
             self.write_header(self.ring.header(self.ring.tail())).await?;
         }

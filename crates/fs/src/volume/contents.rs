@@ -6,16 +6,17 @@ use std::ops::Range;
 
 use bytes::{Bytes, BytesMut};
 use glockworks_format::extents::{self, Extent};
-use glockworks_format::inline;
+use glockworks_format::{inline, sums::Sum};
 use serde::{Deserialize, Serialize};
 
 use super::attributes::{drop_privileges, may_be_running, touch};
 use super::clearing::require_zeros_up_to;
 use super::edges::Sectors;
-use super::file::{PAGE, check_growth, pages_of, regular_file};
+use super::file::{PAGE, bytes_within, check_growth, pages_of, regular_file};
 use super::growth::require_last_page;
 use super::shortage::Search;
 use super::space;
+use super::sums::{self, Funding};
 use super::{Step, Stop, Transaction, Want};
 use crate::interface::{InodeId, PAGE_BYTES};
 
@@ -33,13 +34,22 @@ pub(crate) fn page_contents(
     size: u64,
     replaced: Range<usize>,
 ) -> Step<Option<BytesMut>> {
-    let valid = size.saturating_sub(page * PAGE_BYTES).min(PAGE_BYTES) as usize;
+    let valid = bytes_within(page, size);
     let tree = reading.tree(inode);
     let kept =
         Sectors::touching(0..replaced.start.min(valid)) | Sectors::touching(replaced.end..valid);
     let stored = match extents::map(reading, tree, page..page + 1)?.first() {
         _ if valid == 0 => return Ok(None),
-        Some(extent) if !extent.unwritten => reading.edge(inode, extent.physical, kept)?,
+        Some(extent) if !extent.unwritten => {
+            let stored = reading.edge(inode, extent.physical, kept)?;
+            // Otherwise a write would give the block's damage a good sum. But if the disk itself has
+            // said which sectors are bad, those are being replaced, and the rest must be taken on trust.
+            if reading.edge(inode, extent.physical, Sectors::touching(0..valid)).is_ok() {
+                let sum = glockworks_format::sums::get(reading, tree, page..page + 1)?;
+                sums::check(inode, page, &stored[..valid], &sum)?;
+            }
+            stored
+        }
         None if page == 0 => inline::read(reading, tree)?.into(),
         _ => return Ok(None),
     };
@@ -49,15 +59,16 @@ pub(crate) fn page_contents(
     Ok((valid > 0).then_some(contents))
 }
 
-/// Gives blocks to the holes among `pages`. Returns where all of them now lie, in order.
+/// Gives blocks to the holes among `pages`. Returns where all of them now lie, in order, and who
+/// pays for their sums.
 fn allocate_pages(
     change: &mut Transaction,
     inode: InodeId,
     pages: Range<u64>,
-) -> Step<Vec<Extent>> {
+) -> Step<(Vec<Extent>, Funding)> {
     let tree = change.tree(inode);
     let mut existing = extents::map(change, tree, pages.clone())?.into_iter().peekable();
-    let (mut mapped, mut next) = (Vec::new(), pages.start);
+    let (mut mapped, mut next, mut funding) = (Vec::new(), pages.start, Funding::Reserved);
     while next < pages.end {
         let extent = match existing.next_if(|extent| extent.logical == next) {
             Some(extent) => extent,
@@ -66,6 +77,7 @@ fn allocate_pages(
                 let filled = fill_hole(change, inode, hole, false)?;
                 let bytes = u64::from(filled.length) * PAGE_BYTES;
                 change.claim_backing(filled.physical * PAGE_BYTES, bytes)?;
+                funding = Funding::Ordinary;
                 filled
             }
         };
@@ -75,7 +87,7 @@ fn allocate_pages(
     for &piece in mapped.iter().filter(|extent| extent.unwritten) {
         super::unwritten::mark_written(change, inode, piece)?;
     }
-    Ok(mapped)
+    Ok((mapped, funding))
 }
 
 /// Gives blocks to the start of `hole`, next to those before it if it can.
@@ -118,8 +130,39 @@ pub(crate) fn store_pages(
     if first == 0 {
         inline::write(change, change.tree(inode), &[])?;
     }
-    let mut mapped = allocate_pages(change, inode, written)?.into_iter().map(|it| it.run());
-    let mut blocks = 0..0;
+    let (mapped, funding) = allocate_pages(change, inode, written)?;
+    write_pages(change, inode, &mapped, pages, funding)
+}
+
+/// The one way by which data gets into a file's blocks, so that none goes without its sum.
+///
+/// `mapped` has no gap, and a block for each page. Their bytes past the file's new size are zeros.
+pub(super) fn write_pages(
+    change: &mut Transaction,
+    inode: InodeId,
+    mapped: &[Extent],
+    pages: Vec<(Bytes, bool)>,
+    funding: Funding,
+) -> Step<()> {
+    let Some(first) = mapped.first().map(|extent| extent.logical) else { return Ok(()) };
+    let size = change.inode(inode)?.size.get();
+    let new = Vec::from_iter(pages.iter().flat_map(|(run, _)| sums::compute(run)));
+    let old = sums::record(change, inode, first, &new, funding)?;
+    let contents = pages.iter().flat_map(|(run, _)| run.chunks(PAGE));
+    let blocks = mapped.iter().flat_map(|extent| extent.physical..extent.run().end());
+    for (index, (bytes, block)) in contents.zip(blocks).enumerate() {
+        // An append leaves the old sum true, since that covers only what lies within the old size.
+        let page = first + index as u64;
+        let keeps_old_sum = match bytes_within(page, size) {
+            PAGE => [Sum::NONE, new[index]].contains(&old[index]),
+            valid => old[index].admits(&bytes[..valid]),
+        };
+        if !keeps_old_sum {
+            change.note_overwrite(block, inode, page);
+        }
+    }
+
+    let (mut mapped, mut blocks) = (mapped.iter().map(|extent| extent.run()), 0..0);
     for (mut run, is_edge) in pages {
         while !run.is_empty() {
             if blocks.is_empty() {
@@ -143,7 +186,7 @@ pub(crate) fn clear_tail(change: &mut Transaction, inode: InodeId, size: u64) ->
         && let Some(contents) = page_contents(change, inode, page, size, 0..0)?
     {
         change.require_shrink_committed(inode)?;
-        change.write_data(inode, extent.physical, contents.freeze(), true);
+        write_pages(change, inode, &[*extent], vec![(contents.freeze(), true)], Funding::Reserved)?;
     }
     Ok(())
 }

@@ -4,9 +4,12 @@ use std::ops::Range;
 
 use bytes::{Bytes, BytesMut};
 use futures::future::try_join_all;
+use glockworks_disk::DiskError;
+use glockworks_format::sums::{self, Sum};
 use glockworks_format::{FileType, Geometry, Inode, Run, extents, inline};
 use serde::{Deserialize, Serialize};
 
+use super::sums::check;
 use super::{Step, Storage, Transaction};
 use crate::interface::{Error, InodeId, LARGEST_FILE, PAGE_BYTES, Result};
 
@@ -22,6 +25,11 @@ pub(crate) fn check_growth(old_size: u64, size: u64) -> Result<()> {
 /// The pages that some bytes touch.
 pub(crate) fn pages_of(offset: u64, length: usize) -> Range<u64> {
     offset / PAGE_BYTES..offset.saturating_add(length as u64).div_ceil(PAGE_BYTES)
+}
+
+/// How much of a page lies within a file of this size.
+pub(crate) fn bytes_within(page: u64, size: u64) -> usize {
+    size.saturating_sub(page * PAGE_BYTES).min(PAGE_BYTES) as usize
 }
 
 pub(crate) fn regular_file(reading: &mut Transaction, inode: InodeId) -> Step<Inode> {
@@ -40,6 +48,25 @@ pub(crate) struct Layout {
     inline: Bytes,
     /// The first page, the first block, and how many.
     runs: Vec<(u64, u64, u32)>,
+    /// One for each block of the runs, or none at all. They travel apart, as earlier releases lack them.
+    #[serde(skip)]
+    pub(crate) sums: Vec<Sum>,
+}
+
+/// A page that has a written block.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct LocatedPage {
+    pub(crate) page: u64,
+    block: u64,
+    /// How much of it lies within the file.
+    pub(crate) valid: usize,
+    pub(crate) sum: Sum,
+}
+
+impl LocatedPage {
+    pub(crate) fn bytes(&self) -> Range<u64> {
+        self.page * PAGE_BYTES..self.page * PAGE_BYTES + self.valid as u64
+    }
 }
 
 impl Layout {
@@ -52,10 +79,39 @@ impl Layout {
             && self.inline.len() <= inline::BYTES_MAX
             && end.is_some_and(|end| end <= pages.end)
             && self.blocks().all(|run| geometry.holds(run))
+            && (self.sums.is_empty() || self.sums.len() == self.block_count())
     }
 
     pub(crate) fn blocks(&self) -> impl Iterator<Item = Run> {
         self.runs.iter().map(|&(_, start, length)| Run { start, length })
+    }
+
+    pub(crate) fn pages(&self) -> impl Iterator<Item = LocatedPage> {
+        let places = self.runs.iter().flat_map(|&(page, block, length)| {
+            (page..page + u64::from(length)).zip(block..)
+        });
+        places.enumerate().map(|(index, (page, block))| LocatedPage {
+            page,
+            block,
+            valid: bytes_within(page, self.size),
+            sum: self.sums.get(index).copied().unwrap_or(Sum::NONE),
+        })
+    }
+
+    fn block_count(&self) -> usize {
+        self.blocks().map(|run| run.length as usize).sum()
+    }
+
+    /// Each run's first page, and its sums.
+    fn sums_of_runs(&self) -> impl Iterator<Item = (u64, &[Sum])> {
+        self.runs.iter().scan(&self.sums[..], |rest, &(page, _, length)| {
+            Some((page, rest.split_off(..length as usize).unwrap_or_default()))
+        })
+    }
+
+    /// Whether the same reads of the disk would serve both, whatever those must then match.
+    pub(crate) fn has_blocks_of(&self, other: &Self) -> bool {
+        (self.size, &self.runs) == (other.size, &other.runs)
     }
 
     /// The part for `pages`, as if the file ended with them. The first must be the one located.
@@ -65,38 +121,37 @@ impl Layout {
         if let Some((page, _, length)) = self.runs.last_mut() {
             *length = (pages.end - *page).min((*length).into()) as u32;
         }
+        self.sums.truncate(self.block_count());
         self
     }
 
-    /// Whether all of `pages` have their blocks, and lie wholly within the file. That stays so for
-    /// as long as the inode is deferred: a host neither moves nor frees data, nor shortens a file.
-    pub(crate) fn is_final(&self, pages: &Range<u64>) -> bool {
-        let written: u64 = self.runs.iter().map(|&(.., length)| u64::from(length)).sum();
-        written == pages.end - pages.start && self.size / PAGE_BYTES >= pages.end
+    /// Checks a copy of all the located pages, the first of which is `first`, up to the file's end.
+    pub(crate) fn check_copy(&self, inode: InodeId, first: u64, copy: &[u8]) -> Result<()> {
+        self.sums_of_runs().try_for_each(|(page, sums)| {
+            let from_run = copy.get((page - first) as usize * PAGE..).unwrap_or_default();
+            check(inode, page, from_run, sums)
+        })
     }
-}
 
-pub(crate) fn locate(reading: &mut Transaction, inode: InodeId, pages: Range<u64>) -> Step<Layout> {
-    let (size, tree) = (regular_file(reading, inode)?.size.get(), reading.tree(inode));
-    let inline = if pages.start == 0 { inline::read(reading, tree)?.into() } else { Bytes::new() };
-    let mapped =
-        extents::map(reading, tree, pages.start..pages.end.min(size.div_ceil(PAGE_BYTES)))?;
-    let written = mapped.into_iter().filter(|extent| !extent.unwritten);
-    let runs = written.map(|extent| (extent.logical, extent.physical, extent.length)).collect();
-    Ok(Layout { size, inline, runs })
-}
-
-impl Storage {
-    /// The disk's reads are submitted at once, so `layout` need only be right when this is called.
-    pub(crate) async fn fetch(&self, layout: Layout, offset: u64, length: u64) -> Result<Bytes> {
-        let end = offset.saturating_add(length).min(layout.size);
+    /// Checks what [`Storage::read_runs`] has brought, and puts `length` bytes together from it.
+    pub(crate) fn assemble(
+        self,
+        inode: InodeId,
+        read: Vec<Bytes>,
+        offset: u64,
+        length: u64,
+    ) -> Result<Bytes> {
+        let end = offset.saturating_add(length).min(self.size);
         if end <= offset {
             return Ok(Bytes::new());
         }
-        let read = try_join_all(layout.blocks().map(|run| self.read_data(run))).await?;
-        let starts = layout.runs.iter().map(|(page, ..)| page * PAGE_BYTES);
+        for ((page, sums), bytes) in self.sums_of_runs().zip(&read) {
+            let valid = self.size.saturating_sub(page * PAGE_BYTES).min(bytes.len() as u64);
+            check(inode, page, &bytes[..valid as usize], sums)?;
+        }
+        let starts = self.runs.iter().map(|(page, ..)| page * PAGE_BYTES);
         let mut assembled = BytesMut::new();
-        for (start, bytes) in [(0, layout.inline)].into_iter().chain(starts.zip(read)) {
+        for (start, bytes) in [(0, self.inline)].into_iter().chain(starts.zip(read)) {
             let (from, to) = (start.max(offset), (start + bytes.len() as u64).min(end));
             if from >= to {
                 continue;
@@ -111,5 +166,51 @@ impl Storage {
         }
         assembled.resize((end - offset) as usize, 0);
         Ok(assembled.freeze())
+    }
+}
+
+pub(crate) fn locate(reading: &mut Transaction, inode: InodeId, pages: Range<u64>) -> Step<Layout> {
+    let (size, tree) = (regular_file(reading, inode)?.size.get(), reading.tree(inode));
+    let inline = if pages.start == 0 { inline::read(reading, tree)?.into() } else { Bytes::new() };
+    let mapped =
+        extents::map(reading, tree, pages.start..pages.end.min(size.div_ceil(PAGE_BYTES)))?;
+    let mut layout = Layout { size, inline, runs: Vec::new(), sums: Vec::new() };
+    for extent in mapped.into_iter().filter(|extent| !extent.unwritten) {
+        layout.runs.push((extent.logical, extent.physical, extent.length));
+        layout.sums.extend(sums::get(reading, tree, extent.logical..extent.logical_end())?);
+    }
+    if layout.sums.iter().all(|&sum| sum == Sum::NONE) {
+        layout.sums.clear();
+    }
+    Ok(layout)
+}
+
+impl Storage {
+    /// The disk's reads are submitted at once, so `layout` need only be right when this is called.
+    /// But the disk may do a later overwrite first, and that looks like damage.
+    pub(crate) async fn fetch(
+        &self,
+        inode: InodeId,
+        layout: Layout,
+        offset: u64,
+        length: u64,
+    ) -> Result<Bytes> {
+        if offset.saturating_add(length).min(layout.size) <= offset {
+            return Ok(Bytes::new());
+        }
+        let read = self.read_runs(&layout).await?;
+        layout.assemble(inode, read, offset, length)
+    }
+
+    /// For a `read` by a layout that this node has just made. Its overwrites wait for the read, so a
+    /// mismatch is damage. Most reads do without this, since it holds up commits.
+    pub(crate) async fn without_overwrites<T>(&self, read: impl Future<Output = T>) -> T {
+        let _reading = self.summing.exact_reads.join();
+        read.await
+    }
+
+    /// Unchecked, and with whatever lies past the file's end.
+    pub(crate) async fn read_runs(&self, layout: &Layout) -> std::result::Result<Vec<Bytes>, DiskError> {
+        try_join_all(layout.blocks().map(|run| self.read_data(run))).await
     }
 }

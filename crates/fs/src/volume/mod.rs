@@ -20,12 +20,14 @@ pub(crate) mod file;
 pub(crate) mod growth;
 pub(crate) mod lists;
 pub(crate) mod losses;
+mod overwrites;
 mod patient;
 pub(crate) mod reaping;
 pub(crate) mod shape;
 pub(crate) mod shortage;
 pub(crate) mod space;
 mod stretch;
+pub(crate) mod sums;
 mod transaction;
 mod unmade;
 pub(crate) mod unwritten;
@@ -50,6 +52,7 @@ pub(crate) use self::commit::Committer;
 use self::commit::Demand;
 use self::edges::Sectors;
 pub(crate) use self::patient::PatientDisk;
+use self::sums::Summing;
 pub(crate) use self::transaction::{Step, Stop, Transaction, Want};
 use crate::Settings;
 use crate::interface::{Error, InodeId, Result};
@@ -116,6 +119,7 @@ pub(crate) struct Storage {
     is_riding_along: Cell<bool>,
     quickest_load: Cell<Option<Duration>>,
     data_reads: Queue,
+    pub(crate) summing: Summing,
     pub(crate) onlooker: OnceCell<Onlooker>,
 }
 
@@ -137,6 +141,7 @@ impl Storage {
             is_riding_along: Cell::new(false),
             quickest_load: Cell::default(),
             data_reads: Queue::default(),
+            summing: Summing::default(),
             onlooker: OnceCell::new(),
         }
     }
@@ -185,7 +190,7 @@ impl Storage {
             return Err(Error::Fenced.into());
         }
         let (mut cache, mut buffer) = (self.cache.borrow_mut(), self.buffer.borrow_mut());
-        let mut transaction = Transaction::new(&self.geometry, view, &cache, &buffer, space);
+        let mut transaction = Transaction::new(&self.geometry, view, &cache, &buffer, space, &self.summing);
         let output = body(&mut transaction)?;
         let changes = transaction.finish()?;
         // An overwrite that was free counts too, so that the node learns when they no longer are.
@@ -453,7 +458,7 @@ impl Storage {
     }
 
     /// Reads file data as it stands when called, whether or not it has reached the disk.
-    pub(crate) fn read_data(&self, run: Run) -> impl Future<Output = Result<Bytes>> + use<> {
+    fn read_data(&self, run: Run) -> impl Future<Output = std::result::Result<Bytes, DiskError>> + use<> {
         let newer = self.buffer.borrow().within(run);
         let length = run.length as usize * BLOCK;
         let read = (newer.bytes() < length as u64)
@@ -462,7 +467,7 @@ impl Storage {
         async move {
             let _reading = ticket;
             let mut data = match read {
-                Some(read) if newer.is_empty() => return Ok(Deadline::at_the_disk(read).await?),
+                Some(read) if newer.is_empty() => return Deadline::at_the_disk(read).await,
                 Some(read) => BytesMut::from(Deadline::at_the_disk(read).await?),
                 None => BytesMut::zeroed(length),
             };

@@ -4,19 +4,35 @@ use std::ops::Range;
 
 use glockworks_format::extents::{self, LOGICAL_END};
 use glockworks_format::inline;
+use glockworks_format::sums::{self, Sum};
 
 use super::attributes::touch;
 use super::clearing::require_zeros_up_to;
 use super::contents::{clear_tail, fill_hole, page_contents, store_pages};
-use super::file::{check_growth, regular_file};
+use super::file::{PAGE, check_growth, regular_file};
 use super::{Step, Transaction};
 use crate::interface::{InodeId, PAGE_BYTES};
 
 /// Makes a hole of `pages`, however many extents they have. The reaper frees their blocks.
 pub(crate) fn cut_out(change: &mut Transaction, inode: InodeId, pages: Range<u64>) -> Step<()> {
     change.may_use_reserve = true;
-    let offcuts = extents::cut(change, change.tree(inode), pages)?;
+    // The sums go first, since they can leave the room that a split extent needs.
+    let mut offcuts = sums::cut(change, change.tree(inode), pages.clone())?;
+    offcuts.extend(extents::cut(change, change.tree(inode), pages)?);
     change.free_data(inode, offcuts);
+    Ok(())
+}
+
+/// For a file that is cut within a block, whose sum must then leave out what follows.
+fn shorten_last_sum(change: &mut Transaction, inode: InodeId, old_size: u64, size: u64) -> Step<()> {
+    let (page, kept, tree) = (size / PAGE_BYTES, size as usize % PAGE, change.tree(inode));
+    if kept > 0
+        && size < old_size
+        && sums::get(change, tree, page..page + 1)? != [Sum::NONE]
+        && let Some(contents) = page_contents(change, inode, page, old_size, kept..PAGE)?
+    {
+        sums::put(change, tree, page, &[Sum::of(&contents[..kept])])?;
+    }
     Ok(())
 }
 
@@ -27,6 +43,7 @@ pub(crate) fn resize(change: &mut Transaction, inode: InodeId, size: u64) -> Ste
         require_zeros_up_to(change, inode, old_size, size.div_ceil(PAGE_BYTES))?;
         clear_tail(change, inode, old_size)?;
     } else {
+        shorten_last_sum(change, inode, old_size, size)?;
         // Even at the same size, this frees what was set aside beyond the end.
         cut_out(change, inode, size.div_ceil(PAGE_BYTES)..LOGICAL_END)?;
         let tree = change.tree(inode);

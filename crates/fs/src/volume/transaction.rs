@@ -18,6 +18,8 @@ use super::backing::Bill;
 use super::buffer::DataBuffer;
 use super::cache::Cache;
 use super::edges::Sectors;
+use super::overwrites::Overwrites;
+use super::sums::Summing;
 use super::shortage::Search;
 use super::space::{Room, Space};
 use super::{BLOCK, View};
@@ -53,6 +55,8 @@ pub(crate) enum Want {
         page: u64,
         search: Search,
     },
+    /// Room for a tree node, only for the sums of blocks that their file has already.
+    RoomForSums(Search),
     /// That the written blocks of these pages, which lie past the file's end, hold only zeros.
     Zeros {
         inode: InodeId,
@@ -101,6 +105,7 @@ pub(super) struct Changes {
     freed_offcuts: Vec<(Place, Bytes, InodeId)>,
     data: Vec<DataWrite>,
     lost_data: Option<InodeId>,
+    overwrites: Overwrites,
     has_stream: bool,
     is_a_loan: bool,
     pub(super) bill: Bill,
@@ -113,7 +118,7 @@ pub(crate) struct Transaction<'a> {
     pub(crate) may_use_reserve: bool,
     /// Where its new blocks come from otherwise.
     pub(crate) room: Room,
-    /// It only lends blocks to holes or takes them back, so a crash that undid it would lose nothing.
+    /// It only lends blocks to holes, takes them back or fills in sums, so a crash that undid it would lose nothing.
     pub(crate) is_a_loan: bool,
     /// The slot of the node that it is made for.
     pub(crate) author: Option<u32>,
@@ -124,6 +129,9 @@ pub(crate) struct Transaction<'a> {
     pub(crate) zeroed_pages: Range<u64>,
     /// An earlier attempt's [`Want::NewVersion`] has been met.
     pub(crate) has_new_version: bool,
+    /// Whether a block that has no sum gets one when it is written.
+    pub(crate) starts_sums: bool,
+    pub(super) summing: &'a Summing,
     view: View,
     cache: &'a Cache,
     buffer: &'a DataBuffer,
@@ -140,6 +148,7 @@ impl<'a> Transaction<'a> {
         cache: &'a Cache,
         buffer: &'a DataBuffer,
         space: &'a Space,
+        summing: &'a Summing,
     ) -> Self {
         let (changes, to_free, offcuts) = Default::default();
         let (may_use_reserve, search) = (false, Search::Always);
@@ -154,6 +163,8 @@ impl<'a> Transaction<'a> {
             search,
             zeroed_pages: 0..0,
             has_new_version: false,
+            starts_sums: false,
+            summing,
             view,
             cache,
             buffer,
@@ -260,12 +271,17 @@ impl<'a> Transaction<'a> {
     }
 
     /// Takes whole blocks, or just one if it is an edge.
-    pub(crate) fn write_data(&mut self, inode: InodeId, block: u64, pages: Bytes, is_edge: bool) {
+    pub(super) fn write_data(&mut self, inode: InodeId, block: u64, pages: Bytes, is_edge: bool) {
         assert!(
             pages.len() == BLOCK
                 || !is_edge && pages.len() > BLOCK && pages.len().is_multiple_of(BLOCK)
         );
         self.changes.data.push(DataWrite { inode, block, pages, is_edge });
+    }
+
+    /// Says that the new bytes of this page's `block` do not match the sum that it had.
+    pub(super) fn note_overwrite(&mut self, block: u64, inode: InodeId, page: u64) {
+        self.changes.overwrites.add(block, inode, page);
     }
 
     /// Says that the disk need not cache the data of this commit.
@@ -406,6 +422,7 @@ impl Changes {
 
     pub(super) fn apply(self, cache: &mut Cache, buffer: &mut DataBuffer) {
         buffer.has_stream |= self.has_stream;
+        buffer.overwrites.append(self.overwrites);
         cache.takes_a_loan = self.is_a_loan;
         self.freed_nodes.into_iter().for_each(|address| cache.free(address));
         cache.change(self.copies.into_iter().map(|copy| (copy.place, copy.bytes.into(), copy.new)));

@@ -7,7 +7,9 @@
 use bytes::Bytes;
 use glockworks_format::extents::{self, Extent};
 
+use super::contents::write_pages;
 use super::file::PAGE;
+use super::sums::Funding;
 use super::space::Room;
 use super::{Step, Stop, Transaction, Want};
 use crate::interface::{InodeId, PAGE_BYTES};
@@ -40,10 +42,11 @@ pub(crate) fn zero_some(
     if extents::floor(change, tree, extent.logical)? != Some(extent) {
         return Ok(true);
     }
-    for block in first..end.min(first + BLOCKS_PER_TRANSACTION) {
-        change.claim_backing(block * PAGE_BYTES, PAGE_BYTES)?;
-        change.write_data(inode, block, Bytes::from_static(&ZEROS), false);
-    }
+    let start = extent.logical + (first - extent.physical);
+    let some = extent.clip(&(start..start + BLOCKS_PER_TRANSACTION)).expect("some of it is left");
+    change.claim_backing(first * PAGE_BYTES, u64::from(some.length) * PAGE_BYTES)?;
+    let zeros = vec![(Bytes::from_static(&ZEROS), false); some.length as usize];
+    write_pages(change, inode, &[some], zeros, Funding::Reserved)?;
     let is_last = end - first <= BLOCKS_PER_TRANSACTION;
     if is_last {
         extents::mark_all_written(change, tree, extent)?;

@@ -36,6 +36,11 @@ fn is_about_capabilities(call: &Call) -> bool {
     call.request.body.strip_suffix(&[0]) == Some(CAPABILITIES)
 }
 
+/// Likewise.
+fn asks_for_a_scrub(call: &Call) -> bool {
+    call.request.body.strip_suffix(&[0]).and_then(glockworks_fs::scrub::offset_in).is_some()
+}
+
 fn reply_within(call: &mut Call, room: u32, value: &[u8]) -> Outcome {
     match room {
         0 => call.reply(&LengthOut { length: value.len() as u32, padding: 0 }),
@@ -52,7 +57,10 @@ impl<F: Operations> Session<F> {
         if room == 0 && is_about_capabilities(call) {
             return call.reply(&LengthOut { length: 1, padding: 0 });
         }
-        let name = take_supported_name(call, Errno::ENODATA)?;
+        let name = match asks_for_a_scrub(call) {
+            true => call.request.take_name()?,
+            false => take_supported_name(call, Errno::ENODATA)?,
+        };
         let kind = ListKind::named(&name);
         let inode = call.inode;
         let may_follow_a_mask = || {

@@ -9,6 +9,7 @@
 mod fill;
 mod open;
 mod read;
+mod scrub;
 mod seek;
 mod shape;
 mod straddles;

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::rc::Rc;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use futures::future::join;
 use glockworks_cluster::Mode;
 
@@ -11,7 +11,7 @@ use super::Data;
 use crate::coherence::{InodeState, RecentPages};
 use crate::hot::data::HOSTED_READ_BYTES_MAX;
 use crate::hot::{Deferred, Work, answer};
-use crate::interface::{Error, InodeId, PAGE_BYTES};
+use crate::interface::{Error, InodeId, PAGE_BYTES, Result};
 use crate::setback::{Attempt, Setback};
 use crate::volume::View;
 use crate::volume::file::{Layout, pages_of, regular_file};
@@ -29,7 +29,29 @@ impl Data {
             deferred.outbox.drain().await;
         }
         let layout = self.layout_of(state, pages_of(offset, length as usize), mode).await?;
-        Ok(self.storage.fetch(layout, offset, length).await?)
+        let fetched = self.storage.fetch(state.id, layout, offset, length).await;
+        self.or_second_look(state, (offset, length), fetched).await
+    }
+
+    /// A write of this node may have overtaken the read, so only the host can call a mismatch damage.
+    async fn or_second_look(
+        self: &Rc<Self>,
+        state: &InodeState,
+        (offset, length): (u64, u64),
+        fetched: Result<Bytes>,
+    ) -> Attempt<Bytes> {
+        let Err(Error::DamagedData { .. }) = fetched else { return Ok(fetched?) };
+        let mut data = BytesMut::new();
+        for done in (0..length).step_by(HOSTED_READ_BYTES_MAX as usize) {
+            let length = (length - done).min(HOSTED_READ_BYTES_MAX.into()) as u32;
+            let reread = Box::pin(self.perform(state, Work::Reread { offset: offset + done, length }));
+            let piece = answer!(Bytes, reread.await?);
+            data.extend_from_slice(&piece);
+            if piece.len() < length as usize {
+                break;
+            }
+        }
+        Ok(data.freeze())
     }
 
     /// In the exclusive `mode` the pages will be handed out writable, so this node becomes a storer.
@@ -51,7 +73,7 @@ impl Data {
     }
 
     /// As [`Self::read_locked`], given where the pages were before their locks came. Their last
-    /// holder may have filled a hole since, so the host is asked again, but beside the disk.
+    /// holder may have changed them since, so the host is asked again, but beside the disk.
     pub(super) async fn read_foreseen(
         self: &Rc<Self>,
         (state, deferred): (&InodeState, &Deferred),
@@ -61,15 +83,13 @@ impl Data {
         deferred.outbox.drain().await;
         let (offset, length) = (pages.start * PAGE_BYTES, (pages.end - pages.start) * PAGE_BYTES);
         let foreseen = foreseen.cut_to(&pages);
-        if foreseen.is_final(&pages) {
-            return Ok(self.storage.fetch(foreseen, offset, length).await?);
-        }
-        let early = self.storage.fetch(foreseen.clone(), offset, length);
+        let early = self.storage.read_runs(&foreseen);
         let (early, layout) = join(early, self.layout_of(state, pages.clone(), Mode::Shared)).await;
-        match layout? {
-            layout if layout == foreseen => Ok(early?),
-            layout => Ok(self.storage.fetch(layout, offset, length).await?),
-        }
+        let fetched = match layout? {
+            layout if layout.has_blocks_of(&foreseen) => layout.assemble(state.id, early?, offset, length),
+            layout => self.storage.fetch(state.id, layout, offset, length).await,
+        };
+        self.or_second_look(state, (offset, length), fetched).await
     }
 
     pub(crate) async fn read(
@@ -97,7 +117,7 @@ impl Data {
             Some(data) => (pages.start, data),
             None => match Box::pin(self.fetch_around(&held, pages)).await {
                 // The fault may lie in a page that was not asked for.
-                Err(Setback::Failed(Error::Unavailable(_) | Error::Damaged(_))) => {
+                Err(Setback::Failed(Error::Unavailable(_) | Error::Damaged(_) | Error::DamagedData { .. })) => {
                     return Box::pin(self.read_afresh(&held, offset, length)).await;
                 }
                 fetched => fetched?,
