@@ -20,6 +20,7 @@ mod progress;
 mod repair;
 mod revoke;
 mod roles;
+mod scrub;
 mod size;
 mod snapshot;
 mod system;
@@ -58,6 +59,9 @@ enum Command {
     Drain(orders::DrainArguments),
     /// Check the volume, or repair it; exit with 0 only if it is clean
     Fsck(volume::FsckArguments),
+    /// Check files' data against their checksums while the farm works, and add those that are missing
+    #[command(after_long_help = scrub::HELP)]
+    Scrub(scrub::Arguments),
     /// Write the configuration and certificates for a cluster of separate machines
     Init(init::Arguments),
     /// Issue a new machine's certificate, and write all that it needs to a folder
@@ -142,6 +146,7 @@ fn run(command: &Command) -> Result<()> {
         Command::Fence(arguments) => orders::fence(arguments),
         Command::Drain(arguments) => orders::drain(arguments),
         Command::Fsck(arguments) => volume::fsck(arguments),
+        Command::Scrub(arguments) => scrub::run(arguments),
         Command::Init(arguments) => init::run(arguments),
         Command::Certify(arguments) => certify::run(arguments),
         Command::Revoke(arguments) => revoke::run(arguments),

@@ -10,6 +10,17 @@ pub fn bar(message: &'static str, length: u64) -> ProgressBar {
     ProgressBar::new(length).with_style(style).with_message(message)
 }
 
+/// Counts bytes, of a `total` if that is known.
+pub fn bytes(message: &'static str, total: Option<u64>) -> ProgressBar {
+    let template = match total {
+        Some(_) => "{msg} [{wide_bar}] {binary_bytes}/{binary_total_bytes} {eta}",
+        None => "{msg} {binary_bytes}, at {binary_bytes_per_sec}",
+    };
+    let bar = bar(message, total.unwrap_or(0));
+    bar.set_style(bar.style().template(template).expect("the template is well formed"));
+    bar
+}
+
 /// One bar for each stage of a check in turn. It is cleared when dropped.
 pub struct Stages(ProgressBar);
 

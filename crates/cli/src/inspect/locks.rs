@@ -132,7 +132,7 @@ fn row(
     ]
 }
 
-fn mount_points() -> Result<Vec<PathBuf>> {
+pub fn mount_points() -> Result<Vec<PathBuf>> {
     let mut mounts = procfs::mounts()?;
     mounts.retain(|mount| glockworks_mount::TYPES.contains(&mount.fs_vfstype.as_str()));
     Ok(mounts.into_iter().map(|mount| mount.fs_file.into()).collect())
