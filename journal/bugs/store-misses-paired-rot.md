@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**The block store misses a sector and its checksum that both go back** on its own disk. Keep its folder on a disk that loses no confirmed write."
-stories = ["a_sector_that_goes_back_with_its_sum_is_noticed"]
+status = "fixed"
 +++
 
 # The block store misses a sector that goes back with its checksum
@@ -17,7 +14,7 @@ A confirmed write is gone, and the older bytes are read with no error. The host 
 
 The files hold exactly what they held before the write. Only a record that is written elsewhere could tell.
 
-## The part that is fixed
+## An earlier part
 
 It also showed if the store was killed within two seconds of a write, and two blocks of the log's last batch rotted before it started. That passed for a torn write.
 
@@ -29,12 +26,18 @@ By reading, that doubles the host's share of a commit's time. It was not measure
 
 `records_after_a_torn_one_are_never_replayed_even_by_a_later_run` tears a batch after it was confirmed, so it now puts the earlier batch's receipt back, as a torn batch leaves it. What it demands is unchanged.
 
-## What is left to try
+## The fix
 
-A tree of sums over the sums. Each read would have to check a page of sums against it, and each checkpoint would rewrite its branches. A page that a crash caught in a checkpoint would have to be taken on trust, unless the log kept its old sums.
-A host that went back as a whole would still pass. It was not built.
+The store alone still cannot tell. But [each block of data now has a sum in its file's tree](../checksums-of-data.md), which is written elsewhere, so the older bytes give `EIO`. Metadata has its stamps and witnesses.
+
+A tree of sums over the store's sums was the other way. Each read would have to check a page of sums against it, and each checkpoint would rewrite its branches. A page that a crash caught in a checkpoint would have to be taken on trust, unless the log kept its old sums.
+It would not help a SAN. It was not built.
 
 ## The tests
 
-They are in `crates/store/src/volume/rot_tests.rs`. `a_sector_that_goes_back_with_its_sum_is_noticed` is expected to fail. `rot_in_two_blocks_of_the_last_batch_is_noticed` was, and passes now.
+[`store-misses-paired-rot`](../../tests/bugs/lost/store-misses-paired-rot.py) puts a file's block and the store's checksums of it back, and sees that the store does not complain. Release 0.6.0 reads the older bytes.
+
+It replaces the store's unit test `a_sector_that_goes_back_with_its_sum_is_noticed`, which was expected to fail. That asked the store for what the layer above now does, and the script does the same damage.
+
+`rot_in_two_blocks_of_the_last_batch_is_noticed` is in `crates/store/src/volume/rot_tests.rs`.
 An independent reader took out the receipt's write. That test then failed, and so did `a_last_batch_that_has_gone_without_a_trace_stops_the_store`.

@@ -48,7 +48,8 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let mounts = mount_points()?;
     let mut used_bytes = Some(0);
     for path in &arguments.paths {
-        let real = path.canonicalize().with_context(|| format!("cannot find {}", path.display()))?;
+        let real =
+            path.canonicalize().with_context(|| format!("cannot find {}", path.display()))?;
         let device = |path: &Path| rustix::fs::stat(path).map(|status| status.st_dev);
         let is_on = |mount: &PathBuf| real.starts_with(mount) && device(mount) == device(&real);
         ensure!(mounts.iter().any(is_on), "{} is not on a mount of Glockworks", path.display());
@@ -76,7 +77,9 @@ impl Scrub {
     fn visit(&self, entry: walkdir::Result<walkdir::DirEntry>) {
         match entry {
             // Only a link that the operator has named is followed.
-            Ok(entry) if entry.file_type().is_file() || entry.depth() == 0 && entry.path().is_file() => {
+            Ok(entry)
+                if entry.file_type().is_file() || entry.depth() == 0 && entry.path().is_file() =>
+            {
                 self.check_file(entry.path());
             }
             Ok(_) => {}
@@ -142,7 +145,9 @@ impl Tally {
             (self.damaged_files.into_inner(), self.unchecked_paths.into_inner());
         let (filled, unsummed) = (self.filled_bytes.into_inner(), self.unsummed_bytes.into_inner());
         let (files, sound) = (self.files.into_inner(), BinaryBytes(self.sound_bytes.into_inner()));
-        println!("Files: {files}. Sound data: {sound}. Damaged files: {damaged}. Not checked: {unchecked}.");
+        println!(
+            "Files: {files}. Sound data: {sound}. Damaged files: {damaged}. Not checked: {unchecked}."
+        );
         if filled > 0 {
             println!("Gave checksums to {} that had none.", BinaryBytes(filled));
         }

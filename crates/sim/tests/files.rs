@@ -96,6 +96,7 @@ fn damage_under_running_nodes_aborts_none_and_spreads_to_no_file() {
     for what in [
         "blocks that went back to an old copy",
         "calls refused because of damage",
+        "calls refused because of damaged data",
         "files that outlived damage",
     ] {
         assert!(tally.get(what) > 0, "the seeds had no {what}");

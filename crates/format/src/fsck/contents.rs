@@ -115,7 +115,8 @@ impl Tally<'_, '_> {
             }
             ItemKind::ExtendedAttribute if !dying => self.add_attribute_chunk(key.number, value),
             ItemKind::UnsureLink => self.unsure_links.push(unsure_links::decode(key.number, value)),
-            ItemKind::Inline | ItemKind::ExtendedAttribute | ItemKind::Receipt | ItemKind::Sums => {}
+            ItemKind::Inline | ItemKind::ExtendedAttribute | ItemKind::Receipt | ItemKind::Sums => {
+            }
             ItemKind::Entry
             | ItemKind::Claimant
             | ItemKind::Intent

@@ -297,3 +297,32 @@ fn the_small_kinds_come_back_as_they_went_in() {
     })
     .unwrap();
 }
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(48))]
+
+    #[test]
+    fn sums_are_kept_as_a_table_would_keep_them(
+        edits in vec((0u8..8, 0u64..8000, 0u64..300), 0..200),
+    ) {
+        let mut volume = Volume::new(512);
+        let file = volume.new_inode(FileType::Regular);
+        let mut model = vec![sums::Sum::NONE; 16_000];
+        for (number, (edit, start, length)) in edits.into_iter().enumerate() {
+            if edit == 0 {
+                let range = start..start + 20 * length;
+                model[range.start as usize..range.end as usize].fill(sums::Sum::NONE);
+                sums::cut(&mut volume, file, range).unwrap();
+            } else {
+                let new = &mut model[start as usize..][..length as usize];
+                for (place, sum) in new.iter_mut().enumerate() {
+                    *sum = sums::Sum::of([number, place].map(usize::to_le_bytes).as_flattened());
+                }
+                sums::put(&mut volume, file, start, new).unwrap();
+            }
+        }
+        assert!(sums::get(&mut volume, file, 0..16_000).unwrap() == model);
+        sums::cut(&mut volume, file, 0..extents::LOGICAL_END).unwrap();
+        assert!(file.is_empty(&mut volume).unwrap());
+    }
+}

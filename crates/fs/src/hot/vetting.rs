@@ -122,7 +122,9 @@ impl Work {
             Self::Repay(runs) => {
                 require(runs.len() <= loans::MOST_RUNS && runs.iter().all(is_loan))
             }
-            Self::Read { length, .. } | Self::Reread { length, .. } => require(*length <= HOSTED_READ_BYTES_MAX),
+            Self::Read { length, .. } | Self::Reread { length, .. } => {
+                require(*length <= HOSTED_READ_BYTES_MAX)
+            }
             _ => Ok(()),
         }
     }
@@ -187,7 +189,9 @@ impl Work {
             (Self::Locate(pages) | Self::MayStore(pages), Answer::Layout(layout)) => {
                 layout.fits(pages, geometry)
             }
-            (Self::Read { length, .. } | Self::Reread { length, .. }, Answer::Bytes(data)) => data.len() <= *length as usize,
+            (Self::Read { length, .. } | Self::Reread { length, .. }, Answer::Bytes(data)) => {
+                data.len() <= *length as usize
+            }
             (
                 Self::Append { data, .. },
                 Answer::Offset(offset) | Answer::EarlyOffset(offset, _),

@@ -124,9 +124,15 @@ pub(crate) enum Work {
     Repay(Vec<Range<u64>>),
     /// A second look at bytes that did not match their sums, which no write can overtake. The sender
     /// holds their pages' locks. From level 16.
-    Reread { offset: u64, length: u32 },
+    Reread {
+        offset: u64,
+        length: u32,
+    },
     /// One step of a [scrub](crate::scrub), from this page on. From level 16.
-    Scrub { from: u64, may_fill: bool },
+    Scrub {
+        from: u64,
+        may_fill: bool,
+    },
 }
 
 impl Work {

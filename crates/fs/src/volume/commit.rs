@@ -150,7 +150,11 @@ impl<'a> Committer<'a> {
         self.copy_data(&carried, &mut record);
         let data_bytes: usize = first.iter().map(|(_, bytes)| bytes.len()).sum();
         // A withdrawal is padded to a whole sector.
-        let withdrawal_bytes = if withdrawal.is_empty() { 0 } else { withdrawal.len() + storage.geometry.sector_bytes() };
+        let withdrawal_bytes = if withdrawal.is_empty() {
+            0
+        } else {
+            withdrawal.len() + storage.geometry.sector_bytes()
+        };
         // If the record is the first step, what it carries can be the second.
         let is_copied = (!self.disk.writes_in_steps() || !carried.is_empty())
             && forgetting.is_empty()

@@ -87,9 +87,10 @@ impl Layout {
     }
 
     pub(crate) fn pages(&self) -> impl Iterator<Item = LocatedPage> {
-        let places = self.runs.iter().flat_map(|&(page, block, length)| {
-            (page..page + u64::from(length)).zip(block..)
-        });
+        let places = self
+            .runs
+            .iter()
+            .flat_map(|&(page, block, length)| (page..page + u64::from(length)).zip(block..));
         places.enumerate().map(|(index, (page, block))| LocatedPage {
             page,
             block,
@@ -210,7 +211,31 @@ impl Storage {
     }
 
     /// Unchecked, and with whatever lies past the file's end.
-    pub(crate) async fn read_runs(&self, layout: &Layout) -> std::result::Result<Vec<Bytes>, DiskError> {
+    pub(crate) async fn read_runs(
+        &self,
+        layout: &Layout,
+    ) -> std::result::Result<Vec<Bytes>, DiskError> {
         try_join_all(layout.blocks().map(|run| self.read_data(run))).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_from_another_node_is_checked_around_its_holes() {
+        let (inode, mut copy) = (InodeId(7), [[1; PAGE], [0; PAGE], [2; PAGE]].concat());
+        copy.truncate(2 * PAGE + 100);
+        let layout = Layout {
+            size: 32 * PAGE_BYTES + copy.len() as u64,
+            inline: Bytes::new(),
+            runs: vec![(32, 500, 1), (34, 900, 1)],
+            sums: vec![Sum::of(&[1; PAGE]), Sum::of(&[2; 100])],
+        };
+        assert_eq!(layout.check_copy(inode, 32, &copy), Ok(()));
+        copy[2 * PAGE + 99] ^= 1;
+        let damage = Error::DamagedData { inode, offset: 34 * PAGE_BYTES };
+        assert_eq!(layout.check_copy(inode, 32, &copy), Err(damage));
     }
 }

@@ -190,7 +190,8 @@ impl Storage {
             return Err(Error::Fenced.into());
         }
         let (mut cache, mut buffer) = (self.cache.borrow_mut(), self.buffer.borrow_mut());
-        let mut transaction = Transaction::new(&self.geometry, view, &cache, &buffer, space, &self.summing);
+        let mut transaction =
+            Transaction::new(&self.geometry, view, &cache, &buffer, space, &self.summing);
         let output = body(&mut transaction)?;
         let changes = transaction.finish()?;
         // An overwrite that was free counts too, so that the node learns when they no longer are.
@@ -458,7 +459,10 @@ impl Storage {
     }
 
     /// Reads file data as it stands when called, whether or not it has reached the disk.
-    fn read_data(&self, run: Run) -> impl Future<Output = std::result::Result<Bytes, DiskError>> + use<> {
+    fn read_data(
+        &self,
+        run: Run,
+    ) -> impl Future<Output = std::result::Result<Bytes, DiskError>> + use<> {
         let newer = self.buffer.borrow().within(run);
         let length = run.length as usize * BLOCK;
         let read = (newer.bytes() < length as u64)

@@ -24,7 +24,12 @@ pub(crate) fn cut_out(change: &mut Transaction, inode: InodeId, pages: Range<u64
 }
 
 /// For a file that is cut within a block, whose sum must then leave out what follows.
-fn shorten_last_sum(change: &mut Transaction, inode: InodeId, old_size: u64, size: u64) -> Step<()> {
+fn shorten_last_sum(
+    change: &mut Transaction,
+    inode: InodeId,
+    old_size: u64,
+    size: u64,
+) -> Step<()> {
     let (page, kept, tree) = (size / PAGE_BYTES, size as usize % PAGE, change.tree(inode));
     if kept > 0
         && size < old_size

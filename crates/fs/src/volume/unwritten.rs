@@ -9,8 +9,8 @@ use glockworks_format::extents::{self, Extent};
 
 use super::contents::write_pages;
 use super::file::PAGE;
-use super::sums::Funding;
 use super::space::Room;
+use super::sums::Funding;
 use super::{Step, Stop, Transaction, Want};
 use crate::interface::{InodeId, PAGE_BYTES};
 

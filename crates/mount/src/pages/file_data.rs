@@ -63,7 +63,12 @@ impl<F: Operations> FileData<F> {
         }
         let changed = self.filesystem.set_attributes(caller, inode, changes).await;
         if changes.size.is_some()
-            && let Err(Error::Unavailable(_) | Error::NoSpace | Error::Damaged(_) | Error::DamagedData { .. }) = changed
+            && let Err(
+                Error::Unavailable(_)
+                | Error::NoSpace
+                | Error::Damaged(_)
+                | Error::DamagedData { .. },
+            ) = changed
         {
             // A file of many fragments is shortened in steps, so a truncate may fail after some
             // of them. The kernel takes a failure to mean that nothing has changed.

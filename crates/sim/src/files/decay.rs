@@ -1,7 +1,8 @@
-//! Damages metadata under running nodes: blocks rot, or go back to copies that were once valid.
+//! Damages a volume under running nodes: blocks rot, or go back to copies that were once valid.
 //!
 //! No node may abort, hang or be fenced. While only the records of free space decay, every file
-//! must also stay exactly as it was written. After that anything may decay, and all that can be
+//! must also stay exactly as it was written. Then data rots, which may give errors but no wrong bytes.
+//! After that anything may decay, and all that can be
 //! asked is that a repair leaves a volume that works.
 
 use std::cell::{Cell, RefCell};
@@ -11,10 +12,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use glockworks_format::{BlockKind, Inode, Place};
-use glockworks_fs::interface::{ExtendedAttributeMode, InodeId, RenameMode, SpaceChange, WriteAt};
+use glockworks_fs::interface::{
+    Error, ExtendedAttributeMode, InodeId, RenameMode, SpaceChange, WriteAt,
+};
 use libc::{S_IFDIR, S_IFREG};
 
 use super::call::{Answer, Call, Data, Name};
+use super::mount::Failure;
 use super::repair::{Vandal, repair, rot, scribble, use_everything};
 use super::{Shape, Simulation, Upper, Volume};
 use crate::world::{note, world};
@@ -43,11 +47,21 @@ pub async fn simulate() {
             .round(|place| matches!(place.kind, BlockKind::GroupHeader | BlockKind::GroupMap))
             .await;
     }
-    for (inode, contents) in kept {
+    for (inode, contents) in kept.iter().cloned() {
         let read = Call::Read { inode, bytes: 0..u64::MAX, cached: false };
         let read = simulation.any_mount().await.must(read).await;
         assert!(read.map(Answer::data) == Ok(contents), "{inode:x?} has been written over");
         world().count("files that outlived damage", 1);
+    }
+    scene.vandal.rot_data().await;
+    for (inode, contents) in kept {
+        let read = Call::Read { inode, bytes: 0..u64::MAX, cached: world().dice.one_in(2) };
+        match simulation.any_mount().await.must(read).await {
+            Err(Failure::Refused(Error::DamagedData { .. })) => {}
+            read => {
+                assert!(read.map(Answer::data) == Ok(contents), "rot of {inode:x?} is believed")
+            }
+        }
     }
     // A simulated node does not ask for another slot if its own is damaged.
     for _ in 0..ROUNDS {
@@ -56,6 +70,7 @@ pub async fn simulate() {
 
     simulation.farm.shut_down().await;
     simulation.is_damaged.set(false);
+    simulation.has_damaged_data.set(true);
     repair(&Vandal::new(&simulation).await.disk).await;
     simulation.boot().await;
     let used = use_everything(&simulation.any_mount().await, simulation.root()).await;

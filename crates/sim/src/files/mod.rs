@@ -98,6 +98,8 @@ pub struct Simulation {
     is_over: Cell<bool>,
     /// Mounts made while this is set may refuse calls because of damage.
     is_damaged: Cell<bool>,
+    /// Until this is set, a block that fails its sum is a bug, whatever has crashed.
+    pub has_damaged_data: Rc<Cell<bool>>,
     /// If set, one in so many of the calls that change something is timed out early.
     pub odds_of_timeout: Rc<Cell<Option<u64>>>,
 }
@@ -176,11 +178,12 @@ impl Simulation {
             root: Cell::new(InodeId(0)),
             is_over: Cell::new(false),
             is_damaged: Cell::new(false),
+            has_damaged_data: Rc::default(),
             odds_of_timeout: Rc::default(),
         })
     }
 
-    async fn boot(self: &Rc<Self>) {
+    pub async fn boot(self: &Rc<Self>) {
         let simulation = Rc::clone(self);
         let mount = move |member, life| Box::pin(Mount::run(simulation.clone(), member, life)) as _;
         self.farm.boot(Rc::new(mount)).await;

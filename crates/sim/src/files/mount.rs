@@ -46,6 +46,7 @@ pub struct Mount {
     /// How long a call may wait for room, with no fault.
     wait_for_space: Duration,
     expects_damage: bool,
+    has_damaged_data: Rc<Cell<bool>>,
 }
 
 impl Mount {
@@ -168,6 +169,7 @@ impl Mount {
             is_up,
             wait_for_space,
             expects_damage,
+            has_damaged_data: Rc::clone(&simulation.has_damaged_data),
         });
         simulation.mounts.borrow_mut().insert(mount.life.host, Rc::clone(&mount));
         mount
@@ -268,11 +270,17 @@ impl Mount {
 
     fn judge(&self, call: &Call, error: Error, start: Duration) -> Failure {
         match error {
+            Error::DamagedData { .. } if self.expects_damage || self.has_damaged_data.get() => {
+                world().count("calls refused because of damaged data", 1);
+                Failure::Refused(error)
+            }
             Error::Damaged(_) if self.expects_damage => {
                 world().count("calls refused because of damage", 1);
                 Failure::Refused(error)
             }
-            Error::Damaged(_) | Error::OnePageAtATime => panic!("{call:x?}: {error}"),
+            Error::Damaged(_) | Error::DamagedData { .. } | Error::OnePageAtATime => {
+                panic!("{call:x?}: {error}")
+            }
             _ if error == cut_short() => {
                 world().count("calls cut short", 1);
                 Failure::Interrupted

@@ -11,11 +11,11 @@ use glockworks_format::{
     BLOCK_BYTES, BlockKind, Geometry, GroupMap, Header, Inode, Place, Repair, fsck, read_geometry,
     seal,
 };
-use glockworks_fs::interface::{InodeId, WriteAt};
+use glockworks_fs::interface::{Error, InodeId, WriteAt};
 use libc::{S_IFDIR, S_IFLNK, S_IFREG};
 
 use super::call::{Answer, Call, Data, Name};
-use super::mount::{Mount, Outcome};
+use super::mount::{Failure, Mount, Outcome};
 use super::{Shape, Simulation, work_under_faults};
 use crate::world::{note, world};
 
@@ -67,6 +67,7 @@ pub async fn simulate() {
         simulation.is_damaged.set(false);
     }
     repair(&Vandal::new(&simulation).await.disk).await;
+    simulation.has_damaged_data.set(true);
     simulation.boot().await;
     let used = use_everything(&simulation.any_mount().await, simulation.root()).await;
     used.expect("a repaired volume must work");
@@ -93,7 +94,11 @@ pub(super) async fn use_everything(mount: &Rc<Mount>, directory: InodeId) -> Out
         if file_type == S_IFDIR {
             Box::pin(use_everything(mount, inode)).await?;
         } else if file_type == S_IFREG {
-            mount.call(Call::Read { inode, bytes: 0..1 << 20, cached: false }).await?;
+            match mount.call(Call::Read { inode, bytes: 0..1 << 20, cached: false }).await {
+                // A repair reads no data, and never makes what fails its sums believed.
+                Err(Failure::Refused(Error::DamagedData { .. })) => {}
+                read => drop(read?),
+            }
             mount.call(Call::Truncate(inode, 0)).await?;
             // The volume may be full.
             _ = mount.call(Call::Write(inode, WriteAt::End, Data(vec![1; 5000].into()))).await;
@@ -200,6 +205,24 @@ impl Vandal {
         let mut block = self.read(place).await;
         change(&mut block);
         self.disk.medium().decay(place.address, &block);
+    }
+
+    /// Changes a bit in some of the blocks that hold no metadata.
+    pub(super) async fn rot_data(&self) {
+        let metadata = self.metadata().await;
+        for header in metadata.iter().filter(|it| it.kind == BlockKind::GroupHeader) {
+            let blocks = self.geometry.data_blocks(header.owner as u32);
+            for address in
+                blocks.take(BLOCKS_SEARCHED_PER_GROUP as usize).map(|it| it * BLOCK_BYTES)
+            {
+                if world().dice.one_in(8) && metadata.iter().all(|it| it.address != address) {
+                    let read = self.disk.read(address, BLOCK_BYTES as usize);
+                    let mut block = Vec::from(read.await.expect("the disk is sound"));
+                    rot(&mut block);
+                    self.disk.medium().decay(address, &block);
+                }
+            }
+        }
     }
 
     fn is_derived(&self, place: Place) -> bool {

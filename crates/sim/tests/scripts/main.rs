@@ -37,6 +37,7 @@ mod spares;
 mod stage;
 mod stalls;
 mod stores;
+mod sums;
 mod tails;
 mod working_directories;
 mod young_files;

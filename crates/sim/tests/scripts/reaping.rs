@@ -47,7 +47,8 @@ fn a_damaged_group_does_not_keep_other_groups_space() {
             a.unlink(1).await;
             seconds(5).await;
             let after = a.does(Call::Usage).await.usage();
-            assert_eq!(after.free_bytes, before.free_bytes + (1 << 20));
+            // The file's sums take one block.
+            assert_eq!(after.free_bytes, before.free_bytes + (1 << 20) + BLOCK_BYTES);
             assert_eq!(after.free_inodes, before.free_inodes + 1);
 
             disk.write_forced(address, header).await.unwrap();

@@ -227,18 +227,6 @@ fn a_log_from_before_receipts_is_replayed() {
 }
 
 #[test]
-#[should_panic(expected = "a confirmed write has gone, and nothing says so")]
-fn a_sector_that_goes_back_with_its_sum_is_noticed() {
-    let directory = used_disk();
-    let old = ["stripes-000", "sums-000"].map(|it| (it, fs::read(file(&directory, it)).unwrap()));
-    run(&directory, async |volume| write(volume, 0, 512, 7, Lane::Bulk).await);
-    assert_eq!(run(&directory, read_all).0[0], 7);
-    old.iter().for_each(|(name, bytes)| overwrite(&file(&directory, name), 0, &bytes[..4096]));
-    let (bytes, rotten) = run(&directory, read_all);
-    assert!(bytes[0] == 7 || rotten == [0], "a confirmed write has gone, and nothing says so");
-}
-
-#[test]
 fn a_folder_without_sums_opens_whole_and_gets_them_a_row_at_a_time_once_it_is_changed() {
     let directory = used_disk();
     let before = run(&directory, read_all).0;

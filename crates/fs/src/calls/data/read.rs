@@ -44,7 +44,8 @@ impl Data {
         let mut data = BytesMut::new();
         for done in (0..length).step_by(HOSTED_READ_BYTES_MAX as usize) {
             let length = (length - done).min(HOSTED_READ_BYTES_MAX.into()) as u32;
-            let reread = Box::pin(self.perform(state, Work::Reread { offset: offset + done, length }));
+            let reread =
+                Box::pin(self.perform(state, Work::Reread { offset: offset + done, length }));
             let piece = answer!(Bytes, reread.await?);
             data.extend_from_slice(&piece);
             if piece.len() < length as usize {
@@ -86,7 +87,9 @@ impl Data {
         let early = self.storage.read_runs(&foreseen);
         let (early, layout) = join(early, self.layout_of(state, pages.clone(), Mode::Shared)).await;
         let fetched = match layout? {
-            layout if layout.has_blocks_of(&foreseen) => layout.assemble(state.id, early?, offset, length),
+            layout if layout.has_blocks_of(&foreseen) => {
+                layout.assemble(state.id, early?, offset, length)
+            }
             layout => self.storage.fetch(state.id, layout, offset, length).await,
         };
         self.or_second_look(state, (offset, length), fetched).await
@@ -117,7 +120,9 @@ impl Data {
             Some(data) => (pages.start, data),
             None => match Box::pin(self.fetch_around(&held, pages)).await {
                 // The fault may lie in a page that was not asked for.
-                Err(Setback::Failed(Error::Unavailable(_) | Error::Damaged(_) | Error::DamagedData { .. })) => {
+                Err(Setback::Failed(
+                    Error::Unavailable(_) | Error::Damaged(_) | Error::DamagedData { .. },
+                )) => {
                     return Box::pin(self.read_afresh(&held, offset, length)).await;
                 }
                 fetched => fetched?,

@@ -32,7 +32,8 @@ impl Data {
         };
         // Most files have all their sums, and their readers need not be disturbed.
         let mut found = step(Mode::Shared).await?;
-        if found.unsummed_bytes > 0 && self.has_checksums() && self.settings.snapshot_time.is_none() {
+        if found.unsummed_bytes > 0 && self.has_checksums() && self.settings.snapshot_time.is_none()
+        {
             found = step(Mode::Exclusive).await?;
             self.storage.commit(Owner::Inode(inode)).await?;
         }
