@@ -26,13 +26,19 @@ impl Features {
     pub const INTENTS: u64 = 2;
     /// An incompatible bit: inodes may have [`crate::access_lists`], which an earlier program would ignore.
     pub const ACCESS_LISTS: u64 = 4;
+    /// An incompatible bit: files may have [`crate::sums`], which an earlier program would not keep up.
+    pub const CHECKSUMS: u64 = 8;
     /// A compatible bit: the volume was made without lists on purpose.
     pub const DECLINES_ACCESS_LISTS: u64 = 1;
     pub const OF_A_NEW_VOLUME: Self =
-        Self { compatible: 0, incompatible: Self::INTENTS | Self::ACCESS_LISTS };
+        Self { compatible: 0, incompatible: Self::INTENTS | Self::ACCESS_LISTS | Self::CHECKSUMS };
 
     pub fn has_access_lists(self) -> bool {
         self.incompatible & Self::ACCESS_LISTS != 0
+    }
+
+    pub fn has_checksums(self) -> bool {
+        self.incompatible & Self::CHECKSUMS != 0
     }
 
     pub fn has_intents(self) -> bool {

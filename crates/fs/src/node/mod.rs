@@ -105,6 +105,11 @@ impl Node {
         self.lifetime.ended.get()
     }
 
+    /// Whether this node knows that the volume has the feature, and so that no earlier release uses it.
+    pub(crate) fn has_checksums(&self) -> bool {
+        self.geometry.features().has_checksums()
+    }
+
     /// See [`Settings::far_round_trip`]. The disk's distance stands for that of the other machines.
     pub(crate) fn is_far(&self) -> bool {
         self.storage.round_trip() >= self.settings.far_round_trip
