@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use glockworks_cluster::{Kind, LockId, Member, Mode, Request, Wait};
+use glockworks_cluster::{Member, Mode, Request, Wait};
 use glockworks_disk::StoreClient;
 use glockworks_format::{Geometry, OldGroups, check_cluster, fence_tools, read_geometry};
+use glockworks_fs::SUPERBLOCK_LOCK;
 use glockworks_runtime::{block_on, now, sleep, timeout};
 use indicatif::HumanBytes;
 
@@ -13,8 +14,6 @@ use crate::config::{Config, ConfigArgument};
 use crate::size::{Growth, Size};
 use crate::wiring::Wiring;
 
-/// No sector of the group map has this number.
-const GROWING: LockId = LockId::new(Kind::GroupMap, u64::MAX, 0);
 const PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
@@ -108,7 +107,7 @@ async fn grow_volume(
     member.answer_calls_with_nothing();
     let grown = async {
         let request = Request::new(Mode::Exclusive, Wait::Until(now() + PATIENCE));
-        let _holder = member.acquire(GROWING, request).await?;
+        let _holder = member.acquire(SUPERBLOCK_LOCK, request).await?;
         fence_tools(&*member.disk()).await?;
         anyhow::Ok(glockworks_format::grow(&*member.disk(), old_groups).await?)
     };

@@ -45,10 +45,6 @@ pub struct Arguments {
     /// name that in cluster.toml [default: beside the store's folder]
     #[arg(long, value_name = "PATH")]
     to: Option<PathBuf>,
-    // It is off because it cannot be undone. See journal/bugs/upgrade-turns-refused-lists-on.md.
-    /// Turn access control lists on even if the volume was made with --no-access-lists
-    #[arg(long)]
-    access_lists: bool,
     // This lets an upgrade go ahead although nodes have not unmounted. No gain was measured. It is off
     // because such a node may only be paused, or waiting for the store, and would lose what it had not
     // synced. Turn it on when the nodes are known to be dead. See journal/upgrading-volumes.md.
@@ -183,19 +179,30 @@ async fn renew_features(
     features: Features,
     users: usize,
 ) -> Result<()> {
-    let wanted = if arguments.access_lists { features.without_declining() } else { features };
-    if features == wanted.renewed() {
+    if features == features.renewed() {
         println!("The volume has format {FORMAT_VERSION}, and needs no change.");
-    } else if users > 0 {
+        return Ok(());
+    }
+    if users > 0 && features.has_access_lists() {
         println!(
-            "The volume works as it is, but takes no access control lists, and its hot directories \
-             may be slower than a new one's. To change that, run this again once all {users} of its \
-             nodes have unmounted cleanly."
+            "The volume works as it is, and gets this release's features at `glockworks raise-level`."
         );
-    } else {
-        let work = async { Ok(wanted.renewed().store(disk).await?) };
-        claim::alone(config, disk, "upgrade", arguments.fence_crashed, work).await?;
-        println!("The volume now has this release's features. Earlier releases refuse it.");
+        return Ok(());
+    }
+    // No node of this release may mount a volume without lists, not even to recover it.
+    refuse_mounted(arguments, users)?;
+    if users > 0 {
+        preempt_all(disk).await?;
+    }
+    let work = async { Ok(Features::renew_offline(disk).await?) };
+    claim::alone(config, disk, "upgrade", arguments.fence_crashed, work).await?;
+    println!("The volume now has this release's features. Earlier releases refuse it.");
+    Ok(())
+}
+
+async fn preempt_all(disk: &dyn Disk) -> Result<()> {
+    for key in disk.keys().await? {
+        disk.preempt(key).await?;
     }
     Ok(())
 }
@@ -224,9 +231,7 @@ async fn fence_crashed_nodes(
     refuse_mounted(arguments, users)?;
     refuse_live_nodes(config, disk, users).await?;
     if users > 0 && config.device.is_some() {
-        for key in disk.keys().await? {
-            disk.preempt(key).await?;
-        }
+        preempt_all(disk).await?;
     }
     Ok(())
 }

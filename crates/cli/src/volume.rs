@@ -40,13 +40,6 @@ pub struct FormatArguments {
     /// How many nodes can have the volume mounted at once [default: 128 to 4,096, by its size]
     #[arg(long)]
     slots: Option<u32>,
-    // This spares the kernel's questions about lists: a render task by a user who owns none of the
-    // folders makes 86 requests in place of 142, and an owner's is the same either way. It is off
-    // because files that are moved in would lose their lists, and be open to people whom those
-    // barred. Turn it on if the studio has no lists. See journal/access-control-lists.md.
-    /// Refuse access control lists, which makes paths quicker for users who do not own them
-    #[arg(long)]
-    no_access_lists: bool,
     // This lets a format follow one that was killed, on a device that only an agent fences. No gain
     // was measured. It is off because the earlier one may only be paused, and would destroy the new
     // volume when it woke. Turn it on when that is known to be dead. See
@@ -102,8 +95,7 @@ pub fn format(arguments: &FormatArguments) -> Result<()> {
             }
         }
         let (force, cluster_id) = (arguments.force, config.cluster_id);
-        let without_access_lists = arguments.no_access_lists;
-        let options = MkfsOptions { force, keeps_ledger, without_access_lists, layout, cluster_id };
+        let options = MkfsOptions { force, keeps_ledger, layout, cluster_id };
         let work = format_under_key(&*disk, options, ledger);
         claim::alone(&config, &*disk, "format", arguments.fence_crashed, work).await
     })?;

@@ -3,7 +3,7 @@
 use glockworks_disk::Disk;
 use glockworks_runtime::random;
 
-use crate::{ToolKey, VolumeError, read_geometry, superblock};
+use crate::{Geometry, ToolKey, VolumeError, read_geometry, superblock};
 
 /// The bit is set while `glockworks upgrade` fills the disk.
 pub(crate) const UNFINISHED_UPGRADE: u64 = 1;
@@ -16,6 +16,7 @@ const KNOWN_INCOMPATIBLE: u64 = UNFINISHED_UPGRADE | Features::OF_A_NEW_VOLUME.i
 pub struct Features {
     /// A program that does not know one of these may use and change the volume, and keeps the bit.
     /// Release 0.1.0 clears them all when it grows or repairs a volume, so that must do no harm.
+    /// The lowest bit means nothing any more, and old volumes may have it.
     pub compatible: u64,
     /// A program that does not know one of these refuses the volume.
     pub incompatible: u64,
@@ -26,10 +27,9 @@ impl Features {
     pub const INTENTS: u64 = 2;
     /// An incompatible bit: inodes may have [`crate::access_lists`], which an earlier program would ignore.
     pub const ACCESS_LISTS: u64 = 4;
-    /// An incompatible bit: files may have [`crate::sums`], which an earlier program would not keep up.
+    /// An incompatible bit: files may have [`crate::sums`], and inodes binding witnesses and times of
+    /// birth, none of which an earlier program would keep up.
     pub const CHECKSUMS: u64 = 8;
-    /// A compatible bit: the volume was made without lists on purpose.
-    pub const DECLINES_ACCESS_LISTS: u64 = 1;
     pub const OF_A_NEW_VOLUME: Self =
         Self { compatible: 0, incompatible: Self::INTENTS | Self::ACCESS_LISTS | Self::CHECKSUMS };
 
@@ -45,27 +45,27 @@ impl Features {
         self.incompatible & Self::INTENTS != 0
     }
 
-    /// With every bit that a new volume has, unless it was declined.
+    /// With every bit that a new volume has.
     pub fn renewed(self) -> Self {
-        let declines_lists = self.compatible & Self::DECLINES_ACCESS_LISTS != 0;
-        let declined = if declines_lists { Self::ACCESS_LISTS } else { 0 };
-        Self {
-            incompatible: self.incompatible | Self::OF_A_NEW_VOLUME.incompatible & !declined,
-            ..self
+        Self { incompatible: self.incompatible | Self::OF_A_NEW_VOLUME.incompatible, ..self }
+    }
+
+    /// Durably gives the volume every bit that a new one has. Nobody else may be writing its superblock.
+    pub async fn renew(disk: &dyn Disk) -> Result<Geometry, VolumeError> {
+        let found = read_geometry(disk).await?;
+        let renewed = found.with_features(found.features.renewed());
+        if renewed == found {
+            // Whoever wrote them may have died before the write was durable.
+            disk.flush().await?;
+        } else {
+            superblock::write(disk, renewed.to_superblock()).await?;
         }
+        Ok(renewed)
     }
 
-    pub fn without_declining(self) -> Self {
-        Self { compatible: self.compatible & !Self::DECLINES_ACCESS_LISTS, ..self }
-    }
-
-    /// Gives them to a volume that no node has mounted. Takes a handle without a key, and uses it up.
-    pub async fn store(self, disk: &dyn Disk) -> Result<(), VolumeError> {
-        let work = async {
-            let renewed = read_geometry(disk).await?.with_features(self);
-            Ok(superblock::write(disk, renewed.to_superblock()).await?)
-        };
-        ToolKey::new(random()).hold(disk, work).await
+    /// As [`Self::renew`], for a volume that no node has mounted. Takes a handle without a key, and uses it up.
+    pub async fn renew_offline(disk: &dyn Disk) -> Result<Geometry, VolumeError> {
+        ToolKey::new(random()).hold(disk, Self::renew(disk)).await
     }
 
     pub(crate) fn unknown_incompatible(self) -> u64 {

@@ -2,6 +2,8 @@
 //!
 //! Its id is its sector's number under a generation, so no table is needed to find it.
 
+use std::num::NonZeroU64;
+
 use zerocopy::little_endian::{I64, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
@@ -71,6 +73,11 @@ impl Time {
     pub fn new(seconds: i64, nanoseconds: u32) -> Self {
         Self { seconds: seconds.into(), nanoseconds: nanoseconds.into() }
     }
+
+    pub fn as_nanoseconds(self) -> i64 {
+        let whole = self.seconds.get().saturating_mul(1_000_000_000);
+        whole.saturating_add(self.nanoseconds.get().into())
+    }
 }
 
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
@@ -84,6 +91,7 @@ pub struct Inode {
     /// **Kept by [`crate::Tree`].**
     pub blocks: U64,
     /// Names in a directory, without `.` and `..`. **Kept by [`crate::directory`].**
+    /// Any other inode keeps this field, and a directory its `size`, for a quota tag and more flags.
     pub entries: U64,
     /// For a directory, two more than its subdirectories, or none once it is removed.
     /// Names among the [`crate::unsure_links`] are not counted.
@@ -179,8 +187,7 @@ impl Inode {
 
     /// It follows `changed`, so that a version which a crash has undone is not given out again.
     pub fn raise_contents_version(&mut self) {
-        let seconds = self.changed.seconds.get().saturating_mul(1_000_000_000);
-        let time = seconds.saturating_add(self.changed.nanoseconds.get().into());
+        let time = self.changed.as_nanoseconds();
         self.slot_inodes.set(self.contents_version().wrapping_add(1).max(time));
     }
 
@@ -192,6 +199,23 @@ impl Inode {
 
     pub fn set_claims_granted(&mut self, count: u64) {
         self.slot_inodes.set(count as i64);
+    }
+
+    /// In nanoseconds since 1970, if it was recorded. A directory has it in the field of a slot
+    /// inode's count of blocks, and any other inode in that of a directory's parent.
+    pub fn born(&self) -> Option<NonZeroU64> {
+        NonZeroU64::new(match self.file_type()? {
+            FileType::Directory => self.slot_blocks.get() as u64,
+            _ => self.parent.get(),
+        })
+    }
+
+    /// Only on a volume that [has checksums](crate::Features::CHECKSUMS), where every node puts it in handles.
+    pub fn note_birth(&mut self, time: Time) {
+        match self.file_type() {
+            Some(FileType::Directory) => self.slot_blocks.set(time.as_nanoseconds()),
+            _ => self.parent.set(time.as_nanoseconds() as u64),
+        }
     }
 
     /// Makes `sector` an unsealed inode with an empty tree, and zeros in all other fields.
@@ -208,11 +232,18 @@ impl Inode {
         this
     }
 
-    /// Moves the version of a file that gets its first block to a `random` place, so that it is not
-    /// condemned by whatever witness is there: that of an earlier inode with the same id, or its own
-    /// from before the disk put it back to an empty copy.
+    /// Moves a new inode's version to a `random` place, so that it is not condemned by the witness of
+    /// an earlier inode with the same id.
     pub fn begin_life(&mut self, random: u64) {
         self.header.version.set(random << LIFE_SHIFT);
+    }
+
+    pub(crate) fn version(&self) -> u64 {
+        self.header.version.get()
+    }
+
+    pub(crate) fn set_version(&mut self, version: u64) {
+        self.header.version.set(version);
     }
 
     pub fn view(sector: &[u8]) -> &Self {

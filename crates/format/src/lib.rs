@@ -55,3 +55,4 @@ pub use tool_key::{ToolKey, fence_tools, is_tool_key};
 pub use tree::{Blocks, BlocksMut, Branch, Key, Tree, VALUE_BYTES_MAX};
 pub use upgrade::{Upgrade, UpgradeError};
 pub use volume::{VolumeError, check_cluster, read_geometry, read_superblock};
+pub use witness::InodeWitness;

@@ -12,7 +12,7 @@ use crate::journal::Ring;
 use crate::tool_claim::TOOL_AREA;
 use crate::volume::write_durably;
 use crate::{
-    BLOCK_BYTES, CLUSTER_AREA, Features, FileType, Geometry, GroupHeader, GroupMap, Inode, Layout,
+    BLOCK_BYTES, CLUSTER_AREA, FileType, Geometry, GroupHeader, GroupMap, Inode, Layout,
     LayoutError, SUPERBLOCK_BYTES, SuperblockError, Time, read_superblock, seal, superblock,
 };
 
@@ -29,7 +29,6 @@ pub struct MkfsOptions {
     pub force: bool,
     /// Leave the cluster's area as it is, for a cluster that remembers how far its ledger has come.
     pub keeps_ledger: bool,
-    pub without_access_lists: bool,
     pub layout: Layout,
     /// No other cluster will use the volume.
     pub cluster_id: u128,
@@ -72,10 +71,7 @@ async fn has_blank_ends(disk: &dyn Disk) -> Result<bool, DiskError> {
 pub async fn mkfs(disk: &dyn Disk, options: MkfsOptions) -> Result<Geometry, MkfsError> {
     let plan =
         Geometry::plan(random(), disk.size_bytes(), disk.sector_bytes() as u32, options.layout)?;
-    let compatible = if options.without_access_lists { Features::DECLINES_ACCESS_LISTS } else { 0 };
-    let features =
-        Features { compatible: plan.features.compatible | compatible, incompatible: 0 }.renewed();
-    let geometry = Geometry { cluster_id: options.cluster_id, features, ..plan };
+    let geometry = Geometry { cluster_id: options.cluster_id, ..plan };
     if options.force {
         superblock::write(disk, vec![0; SUPERBLOCK_BYTES]).await?;
     } else {
@@ -183,5 +179,8 @@ pub(crate) fn new_directory<'a>(
     let inode =
         Inode::initialize(sector, geometry, id, FileType::Directory.mode_bits() | permissions);
     (inode.accessed, inode.modified, inode.changed) = (now, now, now);
+    if geometry.features.has_checksums() {
+        inode.note_birth(now);
+    }
     inode
 }

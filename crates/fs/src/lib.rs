@@ -34,5 +34,6 @@ mod volume;
 
 pub use filesystem::{Filesystem, JournalRecovery, StartError};
 pub use node::backing::usable_headroom;
+pub use node::features::SUPERBLOCK_LOCK;
 pub use node::usage::read_usage;
 pub use settings::Settings;

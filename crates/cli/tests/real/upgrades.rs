@@ -2,10 +2,12 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use glockworks_cli::Wiring;
+use glockworks_format::read_geometry;
 use glockworks_runtime::block_on;
 use nix::sys::signal::Signal;
 
@@ -118,7 +120,60 @@ fn a_volume_of_the_first_release_gains_features_in_place() {
     assert!(farm.run("upgrade").succeeds().contains("needs no change"));
     runs_again_whole(&farm);
     drop(farm);
-    assert!(unpack("77438c8-crashed").run("upgrade").succeeds().contains("unmounted cleanly"));
+    assert!(unpack("77438c8-crashed").run("upgrade").fails().contains("--fence-crashed"));
+}
+
+fn has_checksums(farm: &Farm) -> bool {
+    let wiring = Wiring::new(&farm.config(), None).unwrap();
+    let read = async { read_geometry(&*wiring.reach_disk().await.unwrap()).await.unwrap() };
+    block_on(read).features().has_checksums()
+}
+
+/// `up` raises the level only if it has started every process.
+fn start_at_the_old_level(farm: &Farm) -> Job {
+    farm.up("--only store,etcd-0").succeeds();
+    farm.up("")
+}
+
+#[test]
+// needs: kind=waits
+fn a_volume_of_release_0_6_is_whole_before_and_after_it_gains_features_while_mounted() {
+    for name in ["16e49e38-full", "16e49e38-crashed"] {
+        let farm = unpack(name);
+        start_at_the_old_level(&farm).succeeds();
+        assert_lists_as_it_did(&farm, &farm.on(0, ""));
+        assert!(!has_checksums(&farm));
+
+        let raise = || farm.run("raise-level").ends().0 == Some(0);
+        eventually("the crashed nodes have left the view", seconds(60), raise);
+        for node in ["node-0", "node-1", "node-2"] {
+            let has_heard = || farm.log(node).contains("has this release's features");
+            eventually("each node knows", seconds(30), has_heard);
+        }
+        assert!(has_checksums(&farm));
+        assert_lists_as_it_did(&farm, &farm.on(1, ""));
+        farm.down();
+        runs_again_whole(&farm);
+    }
+}
+
+#[test]
+// needs: kind=waits
+fn a_volume_without_lists_is_not_mounted_beside_older_nodes_and_an_upgrade_gives_it_them() {
+    let farm = unpack("16e49e38-listless");
+    let refusal = start_at_the_old_level(&farm).fails();
+    assert!(refusal.contains("run `glockworks upgrade`"), "{refusal}");
+    farm.down();
+    farm.run("upgrade --fence-crashed").succeeds();
+    farm.up("").succeeds();
+    assert_lists_as_it_did(&farm, &farm.on(0, ""));
+
+    fs::write(farm.on(0, "plate"), "secret").unwrap();
+    Job::start(Command::new("setfacl").args(["-m", "u:1001:-"]).arg(farm.on(0, "plate")))
+        .succeeds();
+    Job::start(Command::new("cat").arg(farm.on(1, "plate")).uid(1002)).succeeds();
+    Job::start(Command::new("cat").arg(farm.on(1, "plate")).uid(1001)).fails();
+    farm.stop_and_check();
 }
 
 #[test]

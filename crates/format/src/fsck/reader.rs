@@ -6,7 +6,9 @@ use glockworks_disk::{Disk, DiskError};
 
 use super::{Overlay, ProblemClass};
 use crate::tree::{Node, OLDER_COPY};
-use crate::{BLOCK_BYTES, BlockKind, Branch, Damage, Geometry, Inode, Key, Place, Run};
+use crate::{
+    BLOCK_BYTES, BlockKind, Branch, Damage, Geometry, Inode, InodeWitness, Key, Place, Run,
+};
 
 const CHILDREN_IN_FLIGHT: usize = 16;
 /// Free inodes between two used ones are read too, up to this many, to save a request.
@@ -50,15 +52,27 @@ impl Reader<'_> {
         id: u64,
         sector: &[u8],
     ) -> Result<Result<(), Damage>, DiskError> {
-        match self.geometry.verify(sector, self.geometry.inode_place(id)) {
-            Ok(()) => self.geometry.ask_inode_witness(self.disk, sector).await,
-            damaged => Ok(damaged),
+        if let Err(damage) = self.geometry.verify(sector, self.geometry.inode_place(id)) {
+            return Ok(Err(damage));
         }
+        let inode = Inode::view(sector);
+        let place = self.geometry.inode_place(inode.id());
+        Ok(self.inode_witness(inode.id()).await?.map_or(Ok(()), |it| it.check(inode, place)))
     }
 
-    /// Zero for a block that has no witness.
+    pub(crate) async fn inode_witness(&self, id: u64) -> Result<Option<InodeWitness>, DiskError> {
+        let place = self.geometry.inode_place(id);
+        let Some(witness) = self.geometry.witness_place(place) else { return Ok(None) };
+        let sector = self.read(witness.address, self.geometry.sector_bytes()).await?;
+        Ok(self.geometry.inode_witness(&sector, witness))
+    }
+
+    /// Zero for any block but a group's header.
     pub(crate) async fn witnessed_version(&self, place: Place) -> Result<u64, DiskError> {
-        let Some(witness) = self.geometry.witness_place(place) else { return Ok(0) };
+        let witness = self.geometry.witness_place(place);
+        let Some(witness) = witness.filter(|it| it.kind == BlockKind::GroupWitness) else {
+            return Ok(0);
+        };
         let sector = self.read(witness.address, self.geometry.sector_bytes()).await?;
         Ok(self.geometry.witnessed_version(&sector, witness))
     }

@@ -103,7 +103,7 @@ async fn examine(
     sector: Bytes,
     marked: bool,
 ) -> Result<Found, DiskError> {
-    if volume.judge_inode(id, &sector).await?.is_err() {
+    if volume.judge_inode(id, &sector).await?.is_err() && !is_excused(volume, id, &sector).await? {
         return Ok(if marked { Found::Damaged(id) } else { Found::Nothing });
     }
     let inode = Inode::view(&sector);
@@ -113,6 +113,15 @@ async fn examine(
         Some(FileType::Directory) => Found::Directory(sector),
         Some(_) => Found::Other(Box::new(Contents::read(volume, &sector).await?)),
     })
+}
+
+/// Whether all that is wrong is that the inode lacks its last changes, which [`Contents`] then lists.
+async fn is_excused(volume: Reader<'_>, id: u64, sector: &[u8]) -> Result<bool, DiskError> {
+    if volume.geometry.verify(sector, volume.geometry.inode_place(id)).is_err() {
+        return Ok(false);
+    }
+    let mut inode = *Inode::view(sector);
+    Ok(volume.inode_witness(inode.id()).await?.is_some_and(|witness| witness.excuse(&mut inode)))
 }
 
 /// The marked inodes of a group, or its whole table if it has lost its header.
@@ -258,7 +267,9 @@ impl Mender<'_> {
 
     pub(super) fn make_directory(&mut self, id: u64, permissions: u32) {
         let mut sector = vec![0; self.geometry.sector_bytes()];
-        self.census.put(new_directory(&mut sector, self.geometry, id, permissions));
+        let directory = new_directory(&mut sector, self.geometry, id, permissions);
+        directory.begin_life(glockworks_runtime::random());
+        self.census.put(directory);
         self.changed.insert(id, Contents::new(sector));
     }
 }

@@ -42,7 +42,19 @@ impl Contents {
     pub(super) async fn read(volume: Reader<'_>, sector: &[u8]) -> Result<Self, DiskError> {
         let mut sifter = Sifter::new(volume.geometry, sector);
         volume.walk(sector, &mut |met| sifter.meet(met)).await?;
-        Ok(sifter.finish())
+        let mut contents = sifter.finish();
+        let inode = *contents.inode();
+        if let Some(witness) = volume.inode_witness(inode.id()).await? {
+            let place = volume.geometry.inode_place(inode.id());
+            if witness.check(Inode::view(sector), place).is_err()
+                && witness.excuse(contents.inode_mut())
+            {
+                contents.lose("keep an older copy of it, without its last changes");
+            } else if let Some(opened) = witness.opened(&inode) {
+                contents.inode_mut().accessed = opened;
+            }
+        }
+        Ok(contents)
     }
 
     /// Reads an inode again that the census found alive. Only a writer can have freed it since.

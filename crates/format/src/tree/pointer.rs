@@ -135,12 +135,8 @@ impl Tree {
         }
         let count = read(blocks, self.root)?.blocks_below();
         let inode = self.inode_mut(blocks)?;
-        if inode.file_type() == Some(FileType::Regular) {
-            if count < inode.blocks.get() {
-                inode.set_flag(Inode::HAS_SHRUNK, true);
-            } else if count > 0 && inode.blocks == 0 && !inode.has_flag(Inode::HAS_SHRUNK) {
-                inode.begin_life(glockworks_runtime::random());
-            }
+        if inode.file_type() == Some(FileType::Regular) && count < inode.blocks.get() {
+            inode.set_flag(Inode::HAS_SHRUNK, true);
         }
         inode.blocks.set(count);
         Ok(())

@@ -8,7 +8,6 @@ use proptest::prelude::*;
 use crate::interrupted::{Rationed, at_every_point};
 
 const FORCE: MkfsOptions = MkfsOptions {
-    without_access_lists: false,
     force: true,
     keeps_ledger: false,
     layout: Layout { slots: None, journal_bytes: None },

@@ -572,13 +572,15 @@ fn an_inode_from_before_its_file_gave_up_blocks_is_damaged() {
     volume.give_blocks(file, 0, 2);
     volume.store();
     let old = volume.cache[&address].clone();
-    assert!(geometry.witness_for(address, &old).is_none());
 
     extents::remove(volume, file, 0..2, usize::MAX).unwrap();
     volume.seal();
     sample.log_change(1, &[file.root()]);
     block_on(replay(&*disk, 1)).unwrap();
-    let ask = |sector: &[u8]| block_on(geometry.ask_inode_witness(&*disk, sector)).unwrap();
+    let place = geometry.witness_place(file.root()).unwrap();
+    let testimony = block_on(disk.read(place.address, geometry.sector_bytes())).unwrap();
+    let witness = geometry.inode_witness(&testimony, place).unwrap();
+    let ask = |sector: &[u8]| witness.check(Inode::view(sector), file.root());
     assert_eq!(ask(&old), Err(file.root().damage("has gone back to an older copy")));
     let mut namesake = old.clone();
     Inode::view_mut(&mut namesake).begin_life(1);
@@ -590,26 +592,25 @@ fn an_inode_from_before_its_file_gave_up_blocks_is_damaged() {
 }
 
 #[test]
-fn a_file_that_went_back_to_being_empty_keeps_what_is_written_to_it_afterwards() {
-    let (mut sample, _) = sample();
-    let (geometry, volume) = (sample.volume.geometry, &mut sample.volume);
-    let file = volume.create(sample.root, "file", FileType::Regular);
-    let address = file.root().address;
-    volume.store();
-    let empty = volume.cache[&address].clone();
-    for _ in 0..3 {
-        volume.give_blocks(file, 0, 2);
-        extents::remove(volume, file, 0..2, usize::MAX).unwrap();
-        volume.store();
-    }
-    let (witness, testimony) = geometry.witness_for(address, &volume.cache[&address]).unwrap();
-    block_on(volume.disk.write_forced(witness, testimony)).unwrap();
+fn an_inode_that_only_lacks_its_last_changes_is_damaged_and_a_repair_keeps_it() {
+    for file_type in [FileType::Regular, FileType::Directory, FileType::Fifo] {
+        let (mut sample, _) = sample();
+        let inode = sample.volume.create(sample.root, "secret", file_type);
+        let (disk, address) = (Rc::clone(&sample.volume.disk), inode.root().address);
+        sample.volume.store();
+        let (old, before) = (sample.volume.cache[&address].clone(), list(&disk));
 
-    volume.cache.insert(address, empty);
-    volume.give_blocks(file, 0, 2);
-    volume.store();
-    let verdict = block_on(geometry.ask_inode_witness(&*volume.disk, &volume.cache[&address]));
-    assert_eq!(verdict, Ok(Ok(())));
+        sample.volume.inode(inode).mode &= !0o077;
+        sample.volume.seal();
+        sample.log_change(1, &[inode.root()]);
+        block_on(replay(&*disk, 1)).unwrap();
+        assert!(block_on(fsck(&*disk, |_| {})).unwrap().is_clean());
+        block_on(disk.write_forced(address, old.into())).unwrap();
+        assert!(!block_on(fsck(&*disk, |_| {})).unwrap().is_clean());
+
+        assert!(repair(&disk), "the lost change is listed");
+        assert_eq!(list(&disk), before);
+    }
 }
 
 /// Has a slot rename "frame" in many steps, of which the directory has taken in none.

@@ -2,6 +2,7 @@
 
 pub(crate) mod backing;
 mod damage;
+pub(crate) mod features;
 pub(crate) mod groups;
 mod inode_pool;
 mod survey;
@@ -107,7 +108,7 @@ impl Node {
 
     /// Whether this node knows that the volume has the feature, and so that no earlier release uses it.
     pub(crate) fn has_checksums(&self) -> bool {
-        self.geometry.features().has_checksums()
+        self.storage.features.get().has_checksums()
     }
 
     /// See [`Settings::far_round_trip`]. The disk's distance stands for that of the other machines.
@@ -219,6 +220,7 @@ impl Node {
                 change.zeroed_pages = zeroed_pages.clone();
                 change.has_new_version = has_new_version;
                 change.starts_sums = has_room_for_sums && self.has_checksums();
+                change.notes_births = self.has_checksums();
                 change.author = Some(self.member.slot());
                 body(change)
             };

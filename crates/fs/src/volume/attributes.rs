@@ -64,7 +64,7 @@ pub(crate) fn attributes_of(inode: &Inode) -> Attributes {
         modified: time(inode.modified),
         changed: time(inode.changed),
         contents_version: inode.contents_version(),
-        writers_turn: inode.writers_turn(),
+        writers_turn: if is_directory(inode) { 0 } else { inode.writers_turn() },
     }
 }
 

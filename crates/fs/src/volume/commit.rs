@@ -256,7 +256,7 @@ impl<'a> Committer<'a> {
     fn placements(&self, placing: &BTreeSet<u64>) -> impl Iterator<Item = (u64, Bytes)> {
         placing.iter().flat_map(|&address| {
             let image = self.storage.cache.borrow().durable_image(address);
-            let witness = self.storage.geometry.witness_for(address, &image);
+            let witness = self.storage.geometry_to_write().witness_for(address, &image);
             [(address, image)].into_iter().chain(witness)
         })
     }

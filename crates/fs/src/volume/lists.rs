@@ -21,9 +21,6 @@ pub(crate) fn store(
         return Ok(());
     }
     match value {
-        Some(_) if !change.geometry.features().has_access_lists() => {
-            return Err(Error::NoLists.into());
-        }
         Some(value) => {
             extended_attributes::set(change, tree, kind.name(), &value)?.or(Err(Error::NoSpace))?;
         }

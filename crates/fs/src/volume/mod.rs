@@ -31,6 +31,7 @@ pub(crate) mod sums;
 mod transaction;
 mod unmade;
 pub(crate) mod unwritten;
+mod witnesses;
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Rc;
@@ -38,11 +39,11 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures::FutureExt;
-use futures::future::{LocalBoxFuture, Shared};
+use futures::future::{LocalBoxFuture, OptionFuture, Shared};
 use glockworks_cluster::Deadline;
 use glockworks_disk::{Disk, DiskError};
 use glockworks_format::{
-    BLOCK_BYTES, BlockKind, Damage, Geometry, Inode, Place, Run, read_superblock,
+    BLOCK_BYTES, BlockKind, Damage, Features, Geometry, Inode, Place, Run, read_superblock,
 };
 use glockworks_runtime::{Instant, now};
 
@@ -105,6 +106,8 @@ pub(crate) struct Storage {
     geometry: Geometry,
     /// As the superblock was when last read. The volume may grow at any time.
     latest_geometry: Cell<Geometry>,
+    /// Those that this node knows the volume to have, durably.
+    pub(crate) features: Cell<Features>,
     /// Bounds on what one commit holds, and so on the time that a demote can take.
     commit_metadata_bytes: usize,
     commit_data_bytes: usize,
@@ -129,6 +132,7 @@ impl Storage {
             disk,
             geometry: geometry.allowing_growth(),
             latest_geometry: Cell::new(geometry),
+            features: Cell::new(geometry.features()),
             commit_metadata_bytes: (geometry.ring_bytes() as usize / 8)
                 .min(settings.cache_bytes() / 8),
             commit_data_bytes: settings.buffer_bytes(),
@@ -352,24 +356,14 @@ impl Storage {
         if self.stopped.get() { Err(Error::Fenced) } else { Ok(()) }
     }
 
-    /// The least version that the block at `place` can have. The disk is asked at once, if at all.
-    pub(crate) fn witnessed_version(&self, place: Place) -> impl Future<Output = Result<u64>> {
-        let witness = self.geometry.witness_place(place);
-        let read =
-            witness.map(|it| (it, self.disk.read_sealed(it.address, self.geometry.sector_bytes())));
-        async move {
-            let Some((witness, read)) = read else { return Ok(0) };
-            Ok(self.geometry.witnessed_version(&read.await?, witness))
-        }
-    }
-
     /// Brings a metadata block into the cache, or at least gives cause to try again. With a
     /// `copy` of what the disk has, the disk is not read.
     pub(crate) async fn load(&self, place: Place, copy: Option<Bytes>) -> Result<()> {
         let length = self.geometry.length_of(place.kind);
         let (mut asked_at, is_inode) = (None, place.kind == BlockKind::Inode);
+        let copy = copy.filter(|copy| copy.len() == length);
         let is_from_disk = copy.is_none();
-        let start = || match copy.filter(|copy| copy.len() == length) {
+        let start = || match copy {
             Some(copy) => async { Ok(copy) }.boxed_local().shared(),
             None => {
                 asked_at = Some(now());
@@ -377,24 +371,16 @@ impl Storage {
             }
         };
         let loading = self.cache.borrow_mut().join_load(place, start);
-        let witnessed = self.witnessed_version(place);
+        // A copy has been checked by the node that gave it.
+        let testimony = is_from_disk.then(|| self.read_witness(place));
         let loaded = loading.clone().await;
         if let Some(took) = asked_at.filter(|_| loaded.is_ok()).map(Instant::elapsed) {
             self.quickest_load.update(|quickest| Some(quickest.unwrap_or(took).min(took)));
         }
         let outcome: Result<_> = async {
-            let (block, version) = (loaded?, witnessed.await?);
-            let mut verdict = self.verify(&block, place).await?;
-            if verdict.is_ok() && is_inode && is_from_disk && Inode::view(&block).is(place.owner) {
-                verdict = self.geometry.ask_inode_witness(&*self.disk, &block).await?;
-            }
-            if let Err(damage) = verdict
-                && is_inode
-                && Box::pin(self.was_never_made(&block, damage)).await?
-            {
-                return Err(Error::Stale);
-            }
-            Ok((verdict.and_then(|()| place.check_not_older(&block, version)), block))
+            let block = loaded?;
+            let testimony = OptionFuture::from(testimony).await.transpose()?.flatten();
+            Ok((self.judge(&block, place, testimony.as_deref()).await?, block))
         }
         .await;
         if !self.cache.borrow_mut().end_load(place, &loading) {

@@ -221,8 +221,10 @@ pub(crate) fn claim_inode(transaction: &mut Transaction, inode: InodeId) -> Step
     }
     header.mark_inode(inode.0)?;
     count_usage(transaction, group, 0, 1)?;
-    let address = transaction.geometry.inode_address(inode.0);
-    transaction.claim_backing(address, transaction.geometry.sector_bytes() as u64)?;
+    let (geometry, place) = (transaction.geometry, transaction.geometry.inode_place(inode.0));
+    for place in geometry.witness_place(place).into_iter().chain([place]) {
+        transaction.claim_backing(place.address, geometry.sector_bytes() as u64)?;
+    }
     Ok(true)
 }
 

@@ -122,6 +122,8 @@ pub(crate) struct Transaction<'a> {
     pub(crate) is_a_loan: bool,
     /// The slot of the node that it is made for.
     pub(crate) author: Option<u32>,
+    /// New inodes get a time of birth.
+    pub(crate) notes_births: bool,
     /// Its changes are thrown away even if it succeeds.
     pub(crate) is_rehearsal: bool,
     pub(crate) search: Search,
@@ -159,6 +161,7 @@ impl<'a> Transaction<'a> {
             room: Room::Blocks,
             is_a_loan: false,
             author: None,
+            notes_births: false,
             is_rehearsal: false,
             search,
             zeroed_pages: 0..0,

@@ -3,7 +3,7 @@
 //! An id can come from a creation that a crash undid, or from any file handle, and inode tables are
 //! never initialised. So a sector that holds no inode is not always damage. But callers take
 //! [`Error::Stale`](crate::interface::Error::Stale) for a deletion, and destroy things on its word,
-//! so it needs evidence.
+//! so it needs evidence. It is sought here only if the inode's witness does not vouch for it.
 
 use glockworks_disk::bad_sectors::starts_with_damage;
 use glockworks_format::{Damage, GroupHeader, GroupMap, Place};

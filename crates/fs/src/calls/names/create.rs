@@ -5,6 +5,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use glockworks_cluster::{Deferral, Mode};
 use glockworks_format::{FileType, Inode, inline};
+use glockworks_runtime::random;
 
 use super::{Names, links};
 use crate::access::{Credentials, ListKind};
@@ -29,14 +30,18 @@ fn make_inode(
     if !space::claim_inode(change, inode)? {
         return Err(Setback::Changed.into());
     }
-    let geometry = change.geometry;
+    let (geometry, notes_birth) = (change.geometry, change.notes_births);
     let sector = change.create_block(geometry.inode_place(inode.0))?;
     let stored = Inode::initialize(sector, geometry, inode.0, new.mode);
     stored.set_flag(
         Inode::HAS_EVERY_NAME,
         geometry.features().has_intents() && !is_directory(stored),
     );
+    stored.begin_life(random());
     set_attributes(stored, new, parent);
+    if notes_birth {
+        stored.note_birth(stored.changed);
+    }
     if !new.link_target.is_empty() {
         inline::write(change, change.tree(inode), &new.link_target)?;
     }
