@@ -28,4 +28,4 @@ A volume that 0.4.0 or 0.5.0 made has no such bit, and cannot be told from one o
 
 ## The test
 
-[`upgrade-turns-refused-lists-on`](../../tests/bugs/answers/upgrade-turns-refused-lists-on.py) showed it on release 0.5.0, and passes now.
+A script showed it on release 0.5.0. It went with the option, since [no volume is without lists now](listless-volume-widens-access.md).

@@ -200,6 +200,7 @@ impl Demoting {
             self.upper.refresh_attributes(inode);
             state.lower_mode(Mode::Shared);
             self.storage.settle(owner, Settling::ForReaders).await?;
+            self.storage.share_opens(inode);
             self.tell_if_durable(inode);
             self.offer_value(inode);
             return Ok(());

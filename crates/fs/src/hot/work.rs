@@ -1,5 +1,6 @@
 //! What one node can ask of an inode's host, and what it gets back.
 
+use std::num::NonZeroU64;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -207,26 +208,43 @@ pub(crate) enum Answer {
     /// Stands for `Layout`, with its sums. From level 16, which every node of a volume with sums has.
     SummedLayout(Layout, Vec<Sum>),
     Scrubbed(Scrubbed),
+    /// These stand for `Description`, `Met` and `EarlyMet`, with a time of birth. From level 16 too.
+    BornDescription(NonZeroU64, Attributes),
+    BornMet(NonZeroU64, Attributes, Interest),
+    BornEarlyMet(NonZeroU64, Attributes, Tail),
 }
 
 impl Answer {
-    /// As it travels. A layout without sums goes as an earlier release expects it.
+    /// As it travels. One without sums or a time of birth goes as an earlier release expects it.
     pub(crate) fn packed(self) -> Self {
         match self {
             Self::Layout(mut layout) if !layout.sums.is_empty() => {
                 let sums = std::mem::take(&mut layout.sums);
                 Self::SummedLayout(layout, sums)
             }
+            Self::Description(it @ Attributes { born: Some(born), .. }) => {
+                Self::BornDescription(born, it)
+            }
+            Self::Met((it @ Attributes { born: Some(born), .. }, interest)) => {
+                Self::BornMet(born, it, interest)
+            }
+            Self::EarlyMet(it @ Attributes { born: Some(born), .. }, tail) => {
+                Self::BornEarlyMet(born, it, tail)
+            }
             other => other,
         }
     }
 
     pub(super) fn unpacked(self) -> Self {
+        let with = |born, attributes| Attributes { born: Some(born), ..attributes };
         match self {
             Self::SummedLayout(mut layout, sums) => {
                 layout.sums = sums;
                 Self::Layout(layout)
             }
+            Self::BornDescription(born, it) => Self::Description(with(born, it)),
+            Self::BornMet(born, it, interest) => Self::Met((with(born, it), interest)),
+            Self::BornEarlyMet(born, it, tail) => Self::EarlyMet(with(born, it), tail),
             other => other,
         }
     }

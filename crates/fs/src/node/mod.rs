@@ -45,6 +45,7 @@ pub(crate) struct Node {
     others_usage: RefCell<OthersUsage>,
     /// Those whose damage has just been logged.
     reported_files: RefCell<BTreeSet<InodeId>>,
+    pub(crate) opens_being_recorded: RefCell<BTreeSet<InodeId>>,
     lifetime: Lifetime,
     remedies: Weak<dyn Remedies>,
 }
@@ -85,6 +86,7 @@ impl Node {
             pool: InodePool::new(),
             others_usage: RefCell::default(),
             reported_files: RefCell::default(),
+            opens_being_recorded: RefCell::default(),
             lifetime: Lifetime::default(),
             remedies,
         })
@@ -220,7 +222,7 @@ impl Node {
                 change.zeroed_pages = zeroed_pages.clone();
                 change.has_new_version = has_new_version;
                 change.starts_sums = has_room_for_sums && self.has_checksums();
-                change.notes_births = self.has_checksums();
+                change.has_checksums = self.has_checksums();
                 change.author = Some(self.member.slot());
                 body(change)
             };
@@ -236,6 +238,9 @@ impl Node {
                 }
                 Want::Edge { inode, block, needed } => {
                     self.storage.load_edge(inode, block, needed).await?;
+                }
+                Want::LastOpen { inode, is_to_change } => {
+                    Box::pin(self.storage.read_last_open(inode, is_to_change)).await;
                 }
                 Want::Commit(inode) => self.storage.commit(Owner::Inode(inode)).await?,
                 Want::NewVersion(inode) => {

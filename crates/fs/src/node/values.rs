@@ -22,7 +22,8 @@ impl Node {
             Some(Told::Wanted) | None => None,
         };
         let is_wanted = told.is_some() && copy.is_none();
-        self.storage.load(place, copy).await?;
+        let is_alone = matches!(self.member.cached_mode(lock), Mode::Exclusive | Mode::Deferred);
+        self.storage.load(place, copy, is_alone).await?;
         if is_wanted && self.member.cached_mode(lock) == Mode::Shared {
             self.offer_value(inode);
         }

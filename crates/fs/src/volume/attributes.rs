@@ -65,6 +65,7 @@ pub(crate) fn attributes_of(inode: &Inode) -> Attributes {
         changed: time(inode.changed),
         contents_version: inode.contents_version(),
         writers_turn: if is_directory(inode) { 0 } else { inode.writers_turn() },
+        born: inode.born(),
     }
 }
 
@@ -79,7 +80,9 @@ pub(crate) fn require_sure(reading: &mut Transaction, inode: InodeId) -> Step<In
 }
 
 pub(crate) fn describe(reading: &mut Transaction, inode: InodeId) -> Step<Attributes> {
-    Ok(attributes_of(&require_sure(reading, inode)?))
+    let stored = require_sure(reading, inode)?;
+    reading.require_last_open(&stored, false)?;
+    Ok(attributes_of(&stored))
 }
 
 /// Writing a mapped page back stamps the file, which would undo such a change. So every node's

@@ -11,6 +11,7 @@ use glockworks_format::journal::RecordBuilder;
 use glockworks_format::{Place, seal};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::opens::LastOpen;
 use super::{Loading, Owner, Settling, View};
 use crate::interface::{Error, InodeId};
 
@@ -29,6 +30,8 @@ struct Block {
     /// Kept only until that is durable, for readers of the durable view.
     freed_in: Option<u64>,
     recently_used: Cell<bool>,
+    /// Only for an inode.
+    last_open: Cell<LastOpen>,
 }
 
 #[derive(Default)]
@@ -147,6 +150,10 @@ impl Cache {
         }
     }
 
+    pub(super) fn last_open(&self, address: u64) -> Option<&Cell<LastOpen>> {
+        self.blocks.get(&address).map(|block| &block.last_open)
+    }
+
     /// True once each time that blocks have been used `count` times.
     pub(super) fn take_uses(&self, count: u64) -> bool {
         self.uses.get() >= count && self.uses.take() > 0
@@ -206,6 +213,7 @@ impl Cache {
             unplaced_since: None,
             freed_in: None,
             recently_used: Cell::new(true),
+            last_open: Cell::default(),
         };
         assert!(self.blocks.insert(place.address, block).is_none(), "{place} has two owners");
     }
@@ -264,6 +272,7 @@ impl Cache {
     fn touch(&mut self, address: u64) -> &mut Block {
         self.touch_owner(self.blocks[&address].owner);
         let block = self.blocks.get_mut(&address).expect("it was just indexed");
+        block.last_open.set(LastOpen::IN_THE_INODE);
         if block.last_commit != self.gathering {
             block.last_commit = self.gathering;
             self.gathered.push(address);

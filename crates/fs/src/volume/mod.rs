@@ -20,6 +20,7 @@ pub(crate) mod file;
 pub(crate) mod growth;
 pub(crate) mod lists;
 pub(crate) mod losses;
+pub(crate) mod opens;
 mod overwrites;
 mod patient;
 pub(crate) mod reaping;
@@ -357,8 +358,13 @@ impl Storage {
     }
 
     /// Brings a metadata block into the cache, or at least gives cause to try again. With a
-    /// `copy` of what the disk has, the disk is not read.
-    pub(crate) async fn load(&self, place: Place, copy: Option<Bytes>) -> Result<()> {
+    /// `copy` of what the disk has, the disk is not read. `is_alone` says that no other node has its lock.
+    pub(crate) async fn load(
+        &self,
+        place: Place,
+        copy: Option<Bytes>,
+        is_alone: bool,
+    ) -> Result<()> {
         let length = self.geometry.length_of(place.kind);
         let (mut asked_at, is_inode) = (None, place.kind == BlockKind::Inode);
         let copy = copy.filter(|copy| copy.len() == length);
@@ -380,13 +386,13 @@ impl Storage {
         let outcome: Result<_> = async {
             let block = loaded?;
             let testimony = OptionFuture::from(testimony).await.transpose()?.flatten();
-            Ok((self.judge(&block, place, testimony.as_deref()).await?, block))
+            Ok((self.judge(&block, place, testimony.as_deref()).await?, block, testimony))
         }
         .await;
         if !self.cache.borrow_mut().end_load(place, &loading) {
             return Ok(());
         }
-        let (verdict, block) = outcome?;
+        let (verdict, block, testimony) = outcome?;
         verdict?;
         // An inode's sector may be another's by now, which is not ours to cache.
         if is_inode && !Inode::view(&block).is(place.owner) {
@@ -394,6 +400,9 @@ impl Storage {
         }
         // A copy, because the original may be a slice of a much larger buffer.
         self.cache.borrow_mut().insert_clean(place, Bytes::copy_from_slice(&block));
+        if is_inode && is_from_disk {
+            self.note_last_open(place, testimony.as_deref(), is_alone);
+        }
         Ok(())
     }
 

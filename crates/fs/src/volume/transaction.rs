@@ -4,6 +4,7 @@
 //! [`Want`], its private copies are thrown away, and it is run again once that is there. So it
 //! needs no undo and no mutex, and a commit can never catch it half done.
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -18,6 +19,7 @@ use super::backing::Bill;
 use super::buffer::DataBuffer;
 use super::cache::Cache;
 use super::edges::Sectors;
+use super::opens::LastOpen;
 use super::overwrites::Overwrites;
 use super::shortage::Search;
 use super::space::{Room, Space};
@@ -33,6 +35,11 @@ pub(crate) enum Want {
         inode: InodeId,
         block: u64,
         needed: Sectors,
+    },
+    /// That this file's witness be read, for its time of access.
+    LastOpen {
+        inode: InodeId,
+        is_to_change: bool,
     },
     /// That all changes so far to this inode be durable.
     Commit(InodeId),
@@ -122,8 +129,8 @@ pub(crate) struct Transaction<'a> {
     pub(crate) is_a_loan: bool,
     /// The slot of the node that it is made for.
     pub(crate) author: Option<u32>,
-    /// New inodes get a time of birth.
-    pub(crate) notes_births: bool,
+    /// The volume has that feature, and with it times of birth and of opens.
+    pub(crate) has_checksums: bool,
     /// Its changes are thrown away even if it succeeds.
     pub(crate) is_rehearsal: bool,
     pub(crate) search: Search,
@@ -161,7 +168,7 @@ impl<'a> Transaction<'a> {
             room: Room::Blocks,
             is_a_loan: false,
             author: None,
-            notes_births: false,
+            has_checksums: false,
             is_rehearsal: false,
             search,
             zeroed_pages: 0..0,
@@ -187,8 +194,26 @@ impl<'a> Transaction<'a> {
     }
 
     pub(crate) fn inode(&mut self, inode: InodeId) -> Step<Inode> {
-        let found = *self.tree(inode).inode(self)?;
+        let mut found = *self.tree(inode).inode(self)?;
+        self.last_open(self.geometry.inode_place(inode.0)).apply_to(&mut found);
         if found.is(inode.0) { Ok(found) } else { Err(Error::Stale.into()) }
+    }
+
+    fn last_open(&self, place: Place) -> LastOpen {
+        let known = self.cache.last_open(place.address).filter(|_| self.copy_of(place).is_none());
+        known.map_or(LastOpen::IN_THE_INODE, Cell::get)
+    }
+
+    /// Call before a file's time of access is shown, or its inode changed.
+    pub(super) fn require_last_open(&self, stored: &Inode, is_to_change: bool) -> Step<()> {
+        let place = self.geometry.inode_place(stored.id());
+        if self.has_checksums
+            && self.last_open(place).is_in_doubt(*stored, is_to_change)
+            && self.geometry.witness_place(place).is_some()
+        {
+            return Err(Stop::Wants(Want::LastOpen { inode: InodeId(stored.id()), is_to_change }));
+        }
+        Ok(())
     }
 
     pub(super) fn sees(&self, commit: u64) -> bool {
@@ -379,7 +404,11 @@ impl BlocksMut for Transaction<'_> {
         let index = match self.copy_of(place) {
             Some(index) => index,
             None => {
-                let bytes = self.cached(place)?.to_vec();
+                let mut bytes = self.cached(place)?.to_vec();
+                if place.kind == BlockKind::Inode {
+                    self.require_last_open(Inode::view(&bytes), true)?;
+                    self.last_open(place).apply_to(Inode::view_mut(&mut bytes));
+                }
                 self.changes.copies.push(PrivateCopy { place, bytes, new: false });
                 self.changes.copies.len() - 1
             }

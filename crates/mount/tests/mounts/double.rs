@@ -70,6 +70,7 @@ impl Volume {
         let inode = InodeId(ROOT.0 + self.0.borrow().len() as u64);
         let time = Timestamp::default();
         let attributes = Attributes {
+            born: None,
             inode,
             parent: (mode & libc::S_IFMT == libc::S_IFDIR).then_some(ROOT),
             mode,

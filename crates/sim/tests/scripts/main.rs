@@ -23,6 +23,7 @@ mod long_scans;
 mod lost_masters;
 mod lost_races;
 mod moves;
+mod opens;
 mod outages;
 mod overlaps;
 mod punches;

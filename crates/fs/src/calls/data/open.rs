@@ -11,6 +11,8 @@ use crate::interface::{Error, InodeId, LossTally, Opened};
 use crate::node::lock_of;
 use crate::setback::Attempt;
 use crate::volume::View;
+use crate::volume::attributes::now;
+use crate::volume::opens::is_open_due;
 
 impl Data {
     pub(crate) async fn open(
@@ -20,6 +22,7 @@ impl Data {
         wanted: Rights,
     ) -> Attempt<Opened> {
         let held = self.lock(inode, Mode::Shared).await?;
+        let mut is_due = false;
         let size = match held.deferred() {
             Some(_) if self.upper.is_watching(inode) => self.start_watching(&held).await?,
             // An inode is freed only under an exclusive lock, so one answer holds for the deferral.
@@ -32,6 +35,7 @@ impl Data {
                 if stored.has_flag(Inode::DYING) {
                     return Err(Error::Stale.into());
                 }
+                is_due = self.has_checksums() && is_open_due(&stored);
                 stored.size.get()
             }
         };
@@ -43,7 +47,52 @@ impl Data {
             None => Box::pin(self.count_under_lock(&held)).await?,
         };
         held.opens.update(|opens| opens + 1);
-        Ok(Opened { contended: held.is_deferred(), size, losses })
+        Ok(Opened { contended: held.is_deferred(), size, losses, is_due })
+    }
+
+    /// In the background, since no open waits or fails for it.
+    pub(crate) fn record_open(self: &Rc<Self>, inode: InodeId) {
+        if !self.opens_being_recorded.borrow_mut().insert(inode) {
+            return;
+        }
+        let node = Rc::clone(self);
+        self.tasks.spawn(async move {
+            match node.store_time_of_open(inode).await {
+                Ok(()) => node.upper.refresh_attributes(inode),
+                Err(_) => {
+                    tracing::debug!(inode = inode.0, "an open is left for the next to record")
+                }
+            }
+            node.opens_being_recorded.borrow_mut().remove(&inode);
+        });
+    }
+
+    /// It has no deadline once it has the lock, which must not leave before the witness is written.
+    async fn store_time_of_open(self: &Rc<Self>, inode: InodeId) -> Attempt<()> {
+        let held = self.call_patiently(async || self.lock(inode, Mode::Shared).await).await?;
+        match held.mode() {
+            Mode::Exclusive => {
+                let store = self.transact(|change| {
+                    change.is_a_loan = true;
+                    if is_open_due(&change.inode(inode)?) {
+                        change.inode_mut(inode)?.accessed = now();
+                    }
+                    Ok(())
+                });
+                store.await
+            }
+            Mode::Shared => {
+                // Most often another reader has been first.
+                self.storage.read_last_open(inode, false).await;
+                let stored = self.inspect(View::Current, |reading| reading.inode(inode)).await?;
+                if is_open_due(&stored) {
+                    self.storage.write_last_open(&stored).await?;
+                }
+                Ok(())
+            }
+            // Its host may be writing its inode, and its other times show that it is in use.
+            Mode::Deferred | Mode::Unlocked => Ok(()),
+        }
     }
 
     pub(crate) fn close(self: &Rc<Self>, inode: InodeId) {

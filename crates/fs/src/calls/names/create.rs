@@ -30,7 +30,7 @@ fn make_inode(
     if !space::claim_inode(change, inode)? {
         return Err(Setback::Changed.into());
     }
-    let (geometry, notes_birth) = (change.geometry, change.notes_births);
+    let (geometry, notes_birth) = (change.geometry, change.has_checksums);
     let sector = change.create_block(geometry.inode_place(inode.0))?;
     let stored = Inode::initialize(sector, geometry, inode.0, new.mode);
     stored.set_flag(

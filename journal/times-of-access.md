@@ -1,0 +1,36 @@
++++
+topic = "files"
++++
+
+# Times of access
+
+**A reader writes a file's first open of each day to the inode's witness, under its shared lock.** No lock moves, and no page is dropped.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Change the inode, in the background | It needs the exclusive lock, so each texture would leave 96 page caches once a day. Used only by a node that has that lock already |
+| A second lock for the time | Exact, but a `stat` of an old file would take two locks |
+| Tell every node | 95 messages for each file in a day, and the masters' copies of the inode stay old |
+| **The witness** | Chosen. It is outside the journal, nobody places the inode while its lock is shared, and a load reads it anyway |
+
+The others were not built.
+
+## The rules
+
+- The open only starts the work. The recorder first reads the witness again, so only the nodes that open a file within one round trip of each other all write it.
+- A time that is under a day old cannot have been replaced, so files in daily use cost nothing more.
+- An older one is doubted. A `stat` reads the witness if this node has not done so for a minute. That includes the first look at an inode that came with its lock, so the lookup of a texture that nobody had changed for a day can wait for one sector.
+- A change to such an inode first reads the witness, unless that was done under the exclusive lock. Otherwise its placement would wipe out another node's record.
+- The kernel's own flags say whether a mount is read-only or `noatime`. A remount tells the daemon nothing, so a worker reads the mount table, at most once a second, and only for an open that is due.
+
+## What does not count
+
+A hot file's host may be writing its inode, so its opens are not recorded. It is being written, and its other times show that. A file that stays open for days counts once.
+
+A failed or lost write of the witness is left for the next open. A change that a crash undoes leaves the witness as it was.
+
+## The cost
+
+COUNTS
