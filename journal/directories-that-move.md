@@ -112,5 +112,5 @@ In these cases the entry is discarded and brought back, so `getcwd` can give `EN
 - A racing rename has to be refused at that name. On older kernels, the same goes for a check of the name that fails with `EIO`.
 - Three or more directories take each other's names before the first has been followed, [unless one went through a spare name](bugs/getcwd-fails-beside-moves.md#what-was-tried).
 
-A removed directory has no entry to rename. If it moved just before its removal, and a walk then starts from it, it shows a name of tildes while we give it
-its last parent. A node that was fenced checks the directories that its kernel knows, a hundred each second, and shows old paths until then.
+A removed directory has no entry to rename. If it moved just before its removal, a walk from it [gives `ENOENT`](bugs/getcwd-gives-tildes.md).
+A node that was fenced checks the directories that its kernel knows, a hundred each second, and shows old paths until then.

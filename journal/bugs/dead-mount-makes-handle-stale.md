@@ -1,8 +1,6 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**On a dead mount, a file handle gives `ESTALE` though its file has a name**, or `ENOMEM` just as the daemon dies."
-scripts = ["dead-mount-makes-handle-stale"]
+status = "fixed"
+about = "as on XFS"
 +++
 
 # On a dead mount, a file handle gives `ESTALE` though its file has a name
@@ -26,12 +24,21 @@ The supervisor and the undertaker (crates/mount/src/supervisor) fail that lookup
 
 The recorder also saw ENOMEM, seven times within a second of one daemon's death. That is how [such a lookup is now failed](outage-makes-handle-stale.md) until the connection is aborted.
 
-With CONTROL=1 the daemon is not killed.
+## The verdict
 
-## What was tried
+**XFS does the same.** The script opens the handle of a file that the kernel has forgotten, on each dead mount:
 
-Nothing yet.
+| | Gives |
+|---|---|
+| Glockworks, with its daemon killed | `ESTALE` |
+| XFS, shut down | `ESTALE` |
+| ext4, shut down | `EIO`. It can still fetch the inode, and fails the `open` |
+
+No other answer can be had. In Linux 6.12, an aborted connection fails each request with `ENOTCONN` before anybody sees it (`fs/fuse/dev.c:134`), and `do_handle_to_path` makes that `ESTALE` (`fs/fhandle.c:243`).
+Only `ENOMEM` passes, and to give that somebody would have to keep the dead connection open for ever. Its abort is what frees the programs that wait on it.
+
+The handle works on the new mount, so a server must be restarted with its daemon.
 
 ## The test
 
-[`dead-mount-makes-handle-stale`](../../tests/bugs/answers/dead-mount-makes-handle-stale.py) is expected to fail.
+[`dead-mount-makes-handle-stale`](../../tests/bugs/answers/dead-mount-makes-handle-stale.py) fails if Glockworks gives an answer that neither of the others does. It used to demand `ENOTCONN`.

@@ -26,9 +26,18 @@ By reading, a `SEEK_END` can do as `FIONREAD` does, if the file is not hot and i
 Nothing has been built. In the kernel's source, `do_vfs_ioctl` answers `FIONREAD` for a regular file with `i_size_read(inode) - filp->f_pos`. It takes no lock and calls no operation of the file system, so it can be neither delayed nor failed.
 Whichever kernel is told first can thus show the new size while another shows the old. No fix is left to try.
 
-## The verdict
+## The proof
 
-The kernel answers `FIONREAD` from its own size and calls no file system, and two kernels cannot change at one instant. By reading, GFS2's answer stays old until some call takes the lock.
+Checked against Linux 6.12.
+
+1. For a regular file, `do_vfs_ioctl` answers `FIONREAD` with the inode's size less the position (`fs/ioctl.c:858-863`). It takes no lock, and calls only the security modules. So FUSE can neither delay nor fail it.
+2. Each kernel has a size of its own, and no message changes two at one instant.
+3. So between the first kernel's change and the last one's, a program can ask the first and then the last, and get the new size and then the old.
+
+That covers a write which is under way. It does not cover the lag of a node that only appends, after one of several racing appends has returned.
+That one is a choice: to end it, every append would have to wait for every appender's kernel, which [the main job's log cannot afford](../appenders-and-the-last-of-a-race.md). Such a handle cannot read the bytes that it counts.
+
+By reading, GFS2's answer stays old until some call takes the lock.
 
 ## The test
 

@@ -1,5 +1,5 @@
 +++
-status = "open"
+status = "limit"
 class = "wrong-data"
 issue = "**`FIONREAD` counts from an old size** while another node's truncate is under way, and `sendfile` can stop at one just as a crashed host's recovery ends. Call `fstat` first."
 races = ["fionread-beside-truncate"]
@@ -28,9 +28,20 @@ That is worse than the bug, so it was taken out.
 
 No fix is left to try. Only a reply with attributes lowers the size, and `fuse_change_attributes` always cuts the pages with it.
 
-## The verdict
+## The proof
 
-The kernel answers `FIONREAD` from its own size and calls no file system. By reading, GFS2's answer stays old until some call takes the lock.
+Checked against Linux 6.12.
+
+1. For a regular file, `do_vfs_ioctl` answers `FIONREAD` with the inode's size less the position (`fs/ioctl.c:858-863`). It takes no lock, and calls only the security modules. So FUSE can neither delay nor fail it.
+2. Each kernel has a size of its own, and no message changes two at one instant.
+3. So between the first kernel's change and the last one's, a program can ask the first and then the last, and get the new size and then the old.
+
+Keeping every other call out meanwhile would not help, since both questions can be `FIONREAD`. Nor can a kernel be told without waiting for it: no notification lowers a size,
+and `fuse_change_attributes` cuts the pages with it (`fs/fuse/inode.c:362-369`), for which it waits on their locks.
+
+The proof does not cover the moment after a truncate has returned, or after a recovery. The fix for those was built, as told above, and gave readers errors.
+
+By reading, GFS2's answer stays old until some call takes the lock.
 
 ## The test
 

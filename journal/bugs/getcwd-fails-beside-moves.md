@@ -1,15 +1,15 @@
 +++
-status = "open"
+status = "limit"
 class = "wrong-data"
-issue = "**`getcwd` gives `ENOENT` or tildes, and mounts beneath a directory are detached** in some races with another node's move of it. Do not mount on directories that move."
+issue = "**`getcwd` gives `ENOENT`, and mounts beneath a directory are detached** in some races with another node's move of it. Do not mount on directories that move."
 races = ["getcwd-fails-beside-moves", "getcwd-fails-in-a-ring-of-renames"]
 +++
 
-# `getcwd` gives `ENOENT` or tildes, and mounts beneath a directory are detached
+# `getcwd` gives `ENOENT`, and mounts beneath a directory are detached
 
 ## How it shows
 
-`getcwd` gives `ENOENT` or tildes, and mounts beneath a directory are detached in some races with another node's move of it. Do not mount on directories that move.
+`getcwd` gives `ENOENT`, and mounts beneath a directory are detached in some races with another node's move of it. Do not mount on directories that move.
 
 ## The cause
 
@@ -32,6 +32,18 @@ The first build still gave `ENOENT` in 5 of 5 runs. Each member has an errand, a
 
 A ring of exchanges, or one through another parent, has no such free name, and still discards an entry: 6 of 6 runs. Replaying an exchange would need proof that it was made, which no message gives.
 For the other cases no fix is known, since `lookup_fast` calls `d_invalidate` whenever `fuse_dentry_revalidate` is told of another inode or of none.
+
+## The proof
+
+Checked against Linux 6.12.
+
+1. `getcwd` gives `ENOENT` for an entry that has been discarded, and calls no file system (`fs/d_path.c:424`).
+2. A walk checks a name that has lapsed with a lookup. If the answer is another inode or none, `fuse_dentry_revalidate` returns 0 (`fs/fuse/dir.c`), and `lookup_fast` discards the entry and detaches its mounts (`fs/namei.c:1708-1712`).
+3. A node that is slow or paused [cannot have moved the entry first](getcwd-lags-behind-rename.md#the-proof). Such a walk must then be given a name that is no longer true, or an error, or the true answer, which discards the entry.
+4. With no walk at all, one step moves at most two entries (`__d_move`, `fs/dcache.c:2752`). So a ring of three cannot turn unless one is discarded, or bears a name that it may never have had.
+
+An error from `getcwd` is the least of those evils. The entry is brought back at once. The proof shows that such cases exist, and not that each untraced failure below is one.
+[The tildes](getcwd-gives-tildes.md) were ours, and have gone.
 
 ## The test
 

@@ -1,5 +1,5 @@
 +++
-status = "open"
+status = "limit"
 class = "wrong-data"
 issue = "**`getcwd` can give an old path just after another node's rename,** if its own node is renaming directories too or is slow, during an `rmdir`, and for a moment after one that overtakes a rename which has waited for over a second. Use relative paths."
 races = ["getcwd-lags-behind-rename", "slow-rename-revives-path"]
@@ -32,9 +32,18 @@ One is for the path that comes back: a node could answer a remover only after it
 With one mover, 50 of 50 paths had been old, and now none was. The cost was measured once, on a busy machine with four nodes that all held the directories: in eight workloads, directories were renamed at 0.5 to 0.8 of the earlier rate.
 The longest rename took 0.15 s. By reading, walks through the two parents on the mover's node wait meanwhile. If a node fails between its two answers, the rename waits until it is marked dead.
 
-## The verdict
+## The proof
 
-`getcwd` calls no file system, so nothing can make it wait. GFS2 tells other nodes nothing until their next lookup.
+Checked against Linux 6.12.
+
+1. `getcwd` reads the kernel's tree under RCU, and calls no file system (`fs/d_path.c:412-448`). So it cannot be delayed or failed, and two kernels differ while a rename or an `rmdir` is under way.
+2. No notification moves an entry. A rename does, after its reply (`fs/namei.c:5079, 5094`), and it holds both parents from before its lookups until then (5171 to 5242). A lookup does, under the new parent's lock (`fs/dcache.c:2901`).
+3. Let two nodes each rename a directory in one parent. Each kernel holds that parent until its own rename is answered, so neither can follow the other's until then. One must be answered first, and its caller can then see the old path on the other node.
+
+Two bounds are choices, and not part of the proof. A slow kernel is given 0.1 s, since any user can keep a parent locked, and could otherwise stop other nodes' renames.
+And a removal does not wait for a late rename's reply, which would make it wait for a third, silent node.
+
+By reading, GFS2 tells other nodes nothing until their next lookup.
 
 ## The test
 

@@ -27,4 +27,4 @@ By reading, removing one of several names takes one more turn of a worker thread
 
 ## What is left
 
-The removal waits for at most a second, and the kernel asks at most 32 times. By reading, a node that stalls just then, or other programs that have every one of those replies dropped, can still leave the count too low.
+The removal at first waited for at most a second. It now [waits until its deadline](link-count-still-too-low.md).

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**A rename gives `EEXIST` for two files that were never there together** if another node moves both in and out several times during the call. Try again."
-races = ["returning-name-gives-eexist"]
+status = "fixed"
 +++
 
 # A rename is refused for two files that were never there together
@@ -25,13 +22,25 @@ That did notice the returning name, but the script still got `EEXIST` in 5 of 5 
 [freeze](../a-second-pass-that-cannot-lose.md) ran out after 3 s behind the paused readers. Such a pass cannot start over again.
 Writes change that time too. A log that three other nodes appended to was renamed 236 times, with 216 second passes. They were no slower on an idle farm, but each takes the lock on the whole tree.
 
-One fix is left to try: a count of changes in each directory, read with the name, which would change the protocol of hosts. It would spare the log its second passes,
-but a pass that has lost its freeze would still have to fail with some other error.
+A count of changes in each directory, read with the name, was not built. It would change the protocol of hosts.
 
-## The verdict
+## The fix
 
-The kernel decides alone, for GFS2 too, and the call changes nothing.
+Where the kernel is about to refuse a rename by the two inodes alone, and the source's name may have changed, the target's lookup freezes both directories and reads both names (`compare` in `names::pairs`).
+That is so with `RENAME_NOREPLACE`, and if only one of the two is a directory. If both stand, the refusal is true. If the source has gone, the call starts over.
+A second pass cannot, and gives `EIO`. So does a call whose freeze runs out four times.
+
+Unlike the cure above, this adds no second pass for names that stand, and a rename that is going to succeed freezes nothing.
+
+## The cost
+
+Such a refusal in a hot directory takes the lock on the tree and a gate for a moment. `mv` onto an existing name meets that, since it tries `RENAME_NOREPLACE` first.
+So does any rename onto an existing name there whose flags cannot be read, as from an `io_uring`.
+
+## What is left
+
+By reading, a refusal for lack of permission (`check_names_under_mode`) still reads each name only once more, so it can be given where `ENOENT` was due.
 
 ## The test
 
-[`returning-name-gives-eexist`](../../tests/bugs/wrong/returning-name-gives-eexist.py) is expected to fail.
+[`returning-name-gives-eexist`](../../tests/bugs/wrong/returning-name-gives-eexist.py). It used to pass if the rename outlasted five rounds of moves. The moves now go on until the rename ends, and its error is checked.

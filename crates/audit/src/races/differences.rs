@@ -35,7 +35,7 @@ pub fn of(entry: &Entry, history: &[Entry]) -> Option<Difference> {
         elsewhere.clone().any(|it| it.span.to > since && is_cause(&it.call))
     };
     match (&entry.call, &entry.reply) {
-        // Only an old path is documented. The mount can move a directory by way of a name of tildes.
+        // Only an old path is documented. A name of tildes was never any directory's.
         (Call::Getcwd, Reply::Text(path)) if !path.contains('~') => {
             let since = entry.span.from.saturating_sub(A_MOMENT);
             (happened_since(since, |call| matches!(call, Call::Rename(..)))

@@ -381,8 +381,12 @@ fn a_removed_directory_has_the_parent_that_it_had_last(on: &[PathBuf]) {
         fs::create_dir(on[1].join("from/shot")).unwrap();
         let in_use = hold(on[0].join("from/shot"));
         fs::rename(on[1].join("from/shot"), on[1].join("to/shot")).unwrap();
+        let has_followed = path_of(&in_use) == on[0].join("to/shot");
         fs::remove_dir(on[1].join("to/shot")).unwrap();
-        assert_eq!(fs::metadata(through(&in_use).join("..")).unwrap().ino(), parent);
+        match fs::metadata(through(&in_use).join("..")) {
+            Err(error) if !has_followed => assert_eq!(error.raw_os_error(), Some(libc::ENOENT)),
+            found => assert_eq!(found.unwrap().ino(), parent),
+        }
     }
 }
 

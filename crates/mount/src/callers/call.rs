@@ -27,7 +27,8 @@ pub struct Call {
     pub listing: Option<Box<Listing>>,
     /// It is a change, from [an NFS or SMB server](super::file_servers).
     pub never_syncs: bool,
-    passing_error: Option<Errno>,
+    /// Given in place of `EIO`, where the kernel would turn that into a lasting verdict.
+    pub passing_error: Option<Errno>,
     is_owed: bool,
 }
 

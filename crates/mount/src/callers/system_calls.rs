@@ -56,6 +56,9 @@ const NUMBERS: &[(SystemCall, &[u64])] = &[
 ];
 #[cfg(not(any(target_arch = "x86_64", target_arch = "aarch64")))]
 const NUMBERS: &[(SystemCall, &[u64])] = &[];
+/// `renameat2`, for 64-bit programs and for 32-bit ones. No other rename has flags.
+const RENAMES_WITH_FLAGS: [u64; 2] =
+    [libc::SYS_renameat2 as u64, if cfg!(target_arch = "x86_64") { 353 } else { 382 }];
 /// `io_uring_enter`, which has this number everywhere.
 const ANY_CALL: u64 = 426;
 
@@ -91,6 +94,18 @@ impl Call {
     pub async fn system_call(&self) -> Result<SystemCall, Error> {
         let text = read_once_asleep(&*self.machine, self.thread(), "syscall", Patience::Brief);
         SystemCall::from_file(text.await)
+    }
+
+    /// `None` unless it is seen to be a rename.
+    pub async fn flags_of_rename(&self) -> Option<u32> {
+        let text = read_once_asleep(&*self.machine, self.thread(), "syscall", Patience::Full);
+        let text = String::from_utf8(text.await.ok()??).ok()?;
+        SystemCall::parse(text.as_bytes()).filter(|&it| it == SystemCall::Rename)?;
+        let mut fields = text.split_ascii_whitespace();
+        if !RENAMES_WITH_FLAGS.contains(&fields.next()?.parse().ok()?) {
+            return Some(0);
+        }
+        Some(u64::from_str_radix(fields.nth(4)?.strip_prefix("0x")?, 16).ok()? as u32)
     }
 
     /// For a sync. `None` unless it is seen to be an `msync`.

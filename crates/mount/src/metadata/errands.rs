@@ -36,8 +36,6 @@ struct Errand {
     /// The latest names from which other nodes have set out to move it. It really had each of them.
     left: VecDeque<Name>,
     trust: Trust,
-    /// A walk is about to use its `..`, which even a removed directory has.
-    is_parent_needed: bool,
 }
 
 /// Whether the directory really had the name of its entry at some time during each walk that can find it.
@@ -64,7 +62,7 @@ impl Errands {
             self.unstarted.push_back(moved.directory);
             self.runner.take().into_iter().for_each(Waker::wake);
             let (latest, (waiters, parents, left)) = (moved.clone(), Default::default());
-            Errand { latest, waiters, parents, left, trust: Trust::No, is_parent_needed: false }
+            Errand { latest, waiters, parents, left, trust: Trust::No }
         });
         if !moved.name.is_empty() {
             errand.latest = moved;
@@ -131,14 +129,6 @@ impl Errands {
     pub(crate) fn names_since(&self, directory: InodeId, place: &Name) -> Vec<Name> {
         let left = || self.all.get(&directory).into_iter().flat_map(|it| &it.left);
         left().take(left().position(|it| it == place).unwrap_or(0)).cloned().collect()
-    }
-
-    pub fn need_parent(&mut self, directory: InodeId) {
-        self.all.entry(directory).and_modify(|errand| errand.is_parent_needed = true);
-    }
-
-    pub fn is_parent_needed(&self, directory: InodeId) -> bool {
-        self.all.get(&directory).is_some_and(|errand| errand.is_parent_needed)
     }
 
     pub fn poll_next(&mut self, context: &Context) -> Poll<InodeId> {

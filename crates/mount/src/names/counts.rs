@@ -3,56 +3,43 @@
 //! When a name is removed, the kernel takes one from its own count, for the inode that it believed
 //! the name to stand for. That count may have been old, or may have fallen already with a `stat`,
 //! and the name may have stood for another inode by then. `stat` asks us afresh, but `link` does
-//! not, and refuses a file whose count is zero. It does look its new name up first, so a lookup that
-//! finds nothing waits until we have had the kernel ask.
+//! not, and refuses a file whose count is zero, without a request.
 //!
-//! A `link` that is past its lookups cannot be made to wait. So from when a removal comes until its
-//! caller has run, the kernel is made to drop every count that it is sent for that inode. And if
-//! the file keeps a name, the count that the kernel subtracts from is first made at least two.
+//! So no removal succeeds until the kernel counts at least two links for every living file that it
+//! may subtract from. From when the removal comes until its caller has run, the kernel is made to
+//! drop every other count that it is sent for that inode. After that it is told the true one.
 
 use std::cell::RefCell;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::channel::oneshot;
-use futures::future::{join_all, select};
-use glockworks_fs::interface::{InodeId, Operations};
-use glockworks_runtime::{now, timeout};
+use futures::future::select;
+use glockworks_fs::interface::{Deadline, Error, InodeId, Operations, Result, Unlinked};
+use glockworks_runtime::{now, sleep, spawn};
 
 use super::Paths;
-use crate::barriers::guards::{Guard, start_guard};
 use crate::barriers::own_calls::Purpose;
 use crate::callers::call::Call;
 use crate::callers::watches::Watch;
 use crate::machine::Worker;
 
-/// The file's lock may be out of reach, and most lookups have nothing to do with that file.
-const PATIENCE: Duration = Duration::from_secs(1);
+const PAUSE: Duration = Duration::from_millis(1);
 /// The kernel drops our answer if a write ends meanwhile. A count of zero may also be the truth.
 const MOST_TRIES: u32 = 32;
 
 #[derive(Default)]
 pub struct Recounts {
-    due: RefCell<Vec<Recount>>,
+    /// By thread. Each is dropped at its next request, which is the quickest proof that it has run.
+    unheard: RefCell<Vec<(u32, oneshot::Sender<()>)>>,
     /// The inodes whose counts the kernel may be about to lower, each for as long as its token lives.
     falling: RefCell<Vec<(InodeId, Weak<()>)>>,
-}
-
-struct Recount {
-    thread: u32,
-    /// Dropped at the thread's next request, which is the quickest proof that it has run.
-    unheard: Option<oneshot::Sender<()>>,
-    done: Guard,
 }
 
 impl Recounts {
     /// Call for every request.
     pub fn heard_from(&self, thread: u32) {
-        self.due.borrow_mut().retain_mut(|recount| {
-            recount.unheard.take_if(|_| recount.thread == thread);
-            recount.done.clone().now_or_never().is_none()
-        });
+        self.unheard.borrow_mut().retain(|(it, unheard)| *it != thread && !unheard.is_canceled());
     }
 
     /// Keep the result until the kernel has lowered its counts of `inodes`, or is sure not to.
@@ -66,30 +53,29 @@ impl Recounts {
     fn is_falling(&self, inode: InodeId) -> bool {
         self.falling.borrow().iter().any(|(it, token)| *it == inode && token.strong_count() > 0)
     }
-
-    pub fn are_due(&self) -> bool {
-        !self.due.borrow().is_empty()
-    }
-
-    pub async fn wait(&self) {
-        let due: Vec<_> = self.due.borrow().iter().map(|recount| recount.done.clone()).collect();
-        if timeout(PATIENCE, join_all(due)).await.is_err() {
-            self.due.borrow_mut().clear();
-        }
-    }
 }
 
-/// Has the kernel ask for the inode's attributes until it counts at least `least` links.
-async fn raise_count(worker: &dyn Worker, node: u64, least: u32) {
+/// Has the kernel ask for the inode's attributes until it counts at least `least` links. Returns
+/// whether it does, or does not have the inode.
+async fn raise_count(worker: &dyn Worker, node: u64, least: u32) -> bool {
     for _ in 0..MOST_TRIES {
         if !worker.cached_attributes(node).await.is_ok_and(|kept| kept.links < least) {
-            return;
+            return true;
         }
-        let Ok(file) = worker.open(node, libc::O_PATH).await else { return };
+        let Ok(file) = worker.open(node, libc::O_PATH).await else { break };
         if file.fresh_size().await.is_err() {
-            return;
+            break;
         }
     }
+    false
+}
+
+/// The files that may outlive a removal, and whose counts the kernel may lower for it. It will take a
+/// link from one of `believed`, where the volume has taken one from `unlinked`.
+pub(super) fn survivors(believed: &[InodeId], unlinked: Option<Unlinked>) -> Vec<InodeId> {
+    let mistaken =
+        believed.iter().copied().filter(|&it| unlinked.is_none_or(|real| real.inode != it));
+    mistaken.chain(unlinked.filter(|it| it.has_other_names).map(|it| it.inode)).collect()
 }
 
 impl<F: Operations> Paths<F> {
@@ -100,14 +86,34 @@ impl<F: Operations> Paths<F> {
         }
     }
 
-    /// For a file that still has a name. The kernel may never have counted the one that has gone.
-    pub(super) async fn keep_count_above_zero(&self, inode: InodeId) {
-        let (own, node) = (self.cache.own_calls.clone(), self.cache.node_of(inode));
-        let raised = self.cache.machine.start(async move |worker| {
-            let _own = own.enter(worker, inode, Purpose::Overcount);
-            raise_count(worker, node, 2).await;
-        });
-        let _the_recount_follows = timeout(PATIENCE, raised).await;
+    /// For a removal that has been made. If this fails, so must the call, since the kernel then lowers nothing.
+    pub(super) async fn keep_counts_above_zero(&self, survivors: &[InodeId]) -> Result<()> {
+        for &inode in survivors {
+            if !matches!(Deadline::current().limit(self.overcount(inode)).await, Ok(Ok(()))) {
+                return Err(Error::Unavailable(
+                    "the kernel does not take a file's count of links".into(),
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    async fn overcount(&self, inode: InodeId) -> Result<()> {
+        loop {
+            let (own, node) = (self.cache.own_calls.clone(), self.cache.node_of(inode));
+            let raised = self.cache.machine.start(async move |worker| {
+                let _own = own.enter(worker, inode, Purpose::Overcount);
+                raise_count(worker, node, 2).await
+            });
+            if raised.await {
+                return Ok(());
+            }
+            match self.filesystem.attributes(inode).await {
+                Ok(living) if living.value.links > 0 => sleep(PAUSE).await,
+                Ok(_) | Err(Error::Stale) => return Ok(()),
+                Err(error) => return Err(error),
+            }
+        }
     }
 
     /// Call before the reply that makes the kernel lower its count for `inode`.
@@ -124,13 +130,12 @@ impl<F: Operations> Paths<F> {
             }
         };
         // This starts only after the reply. Until then the caller is asleep, as if it had run.
-        let done = start_guard(None, async move {
+        spawn(async move {
             let mut watch = Watch::new(caller, now());
             select(heard, Box::pin(cache.callers.await_run(&mut watch, |_| false))).await;
             drop(falling);
             cache.machine.start(refresh).await;
         });
-        let thread = call.thread();
-        self.walks.recounts.due.borrow_mut().push(Recount { thread, unheard: Some(unheard), done });
+        self.walks.recounts.unheard.borrow_mut().push((call.thread(), unheard));
     }
 }

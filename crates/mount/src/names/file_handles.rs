@@ -8,7 +8,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use glockworks_fs::interface::{Error, InodeId, Operations, Result};
+use glockworks_fs::interface::{Error, InodeId, Kept, Operations, Result};
 use glockworks_runtime::{sleep, spawn};
 use nix::errno::Errno;
 use rustc_hash::FxHashMap;
@@ -16,11 +16,27 @@ use rustc_hash::FxHashMap;
 use super::Names;
 use crate::callers::call::{Call, Failure, Outcome};
 use crate::callers::watches::SystemCall;
+use crate::fuse::abi::opcode;
 
 const LOOK_AGAIN: Duration = Duration::from_millis(1);
+/// The kernel turns every other error of a search into `ESTALE`, which says that the directory has gone.
+const LOST_SEARCH: Errno = Errno::ENOMEM;
 
 /// The threads whose kernel is looking for a directory's name.
-pub(super) type Seekers = Rc<RefCell<FxHashMap<u32, Rc<()>>>>;
+pub(super) type Seekers = Rc<RefCell<FxHashMap<u32, Rc<Search>>>>;
+
+pub(super) struct Search {
+    directory: InodeId,
+    parent: InodeId,
+    /// Until this ends, no other node changes a name in the parent.
+    kept: Kept,
+}
+
+impl Search {
+    pub(super) fn after_fencing(&self) -> Self {
+        Self { kept: Kept::default(), ..*self }
+    }
+}
 
 /// If the kernel still has a freed inode, its handle is opened with no lookup, by the same requests as a
 /// path is. But `ESTALE` is a handle's last word, where a path must be given some other error in the end.
@@ -28,6 +44,14 @@ pub(crate) async fn stale_if_by_handle(call: &Call, otherwise: Failure) -> Failu
     match call.system_call().await {
         Ok(SystemCall::OpenByHandle) => Errno::ESTALE.into(),
         _ => otherwise,
+    }
+}
+
+/// For a search that is lost. It may also have ended without a word, and this be a later call.
+pub(super) async fn fail_if_by_handle(call: &Call) -> Outcome {
+    match call.system_call().await?.may_be(SystemCall::OpenByHandle) {
+        true => Err(LOST_SEARCH.into()),
+        false => Ok(()),
     }
 }
 
@@ -56,25 +80,53 @@ impl<F: Operations> Names<F> {
         let parent = self.filesystem.attributes(directory).await?.value.parent;
         let parent = parent.ok_or(Error::NotDirectory)?;
         self.filesystem.keep_names(&kept, parent).await?;
-        let (cache, seekers, search) =
-            (self.cache.clone(), self.walks.seekers.clone(), Rc::new(()));
-        let is_on = Rc::downgrade(&search);
+        let (cache, seekers) = (self.cache.clone(), self.walks.seekers.clone());
+        let search = Rc::new(Search { directory, parent, kept });
+        let watched = Rc::downgrade(&search);
         seekers.borrow_mut().insert(thread, search);
         spawn(async move {
-            while !kept.has_ended()
-                && is_on.strong_count() > 0
-                && cache.protections.borrow().lookups(directory).is_some()
-            {
+            while watched.upgrade().is_some_and(|search| !search.kept.has_ended()) {
+                if cache.protections.borrow().lookups(directory).is_none() {
+                    seekers.borrow_mut().retain(|_, it| Rc::as_ptr(it) != watched.as_ptr());
+                }
                 sleep(LOOK_AGAIN).await;
             }
-            seekers.borrow_mut().retain(|_, search| Rc::as_ptr(search) != is_on.as_ptr());
         });
         Ok(parent)
     }
 
     /// Any other lookup. It is the last step of its thread's search for a directory's name.
     pub(crate) async fn look_up_name(&self, call: &mut Call) -> Outcome {
-        let _until_answered = self.walks.seekers.borrow_mut().remove(&call.thread());
-        self.look_up_with_care(call).await
+        let outcome = self.look_up_with_care(call).await;
+        self.walks.seekers.borrow_mut().remove(&call.thread());
+        outcome
+    }
+
+    /// Call for every request. Every step of a search is about the parent.
+    /// Any other request shows that the thread has gone on to something else.
+    pub(super) fn advance_search(&self, call: &mut Call) {
+        let mut seekers = self.walks.seekers.borrow_mut();
+        let Some(search) = seekers.get(&call.thread()) else { return };
+        let is_a_step = matches!(
+            call.request.header.opcode,
+            opcode::LOOKUP | opcode::GETATTR | opcode::GETXATTR | opcode::OPENDIR | opcode::READDIR
+        );
+        if is_a_step && call.inode == search.parent {
+            call.passing_error = Some(LOST_SEARCH);
+        } else {
+            seekers.remove(&call.thread());
+        }
+    }
+
+    /// Whether this answer may make the caller's kernel miss the directory that it is looking for.
+    pub(super) fn has_lost_search(&self, call: &Call, found: Option<InodeId>) -> bool {
+        let mut seekers = self.walks.seekers.borrow_mut();
+        let is_lost = |it: &Rc<Search>| it.kept.has_ended() && found != Some(it.directory);
+        seekers.get(&call.thread()).is_some_and(is_lost) && seekers.remove(&call.thread()).is_some()
+    }
+
+    pub(super) fn sweep_searches(&self) {
+        let protections = self.cache.protections.borrow();
+        self.walks.seekers.borrow_mut().retain(|_, it| protections.lookups(it.directory).is_some());
     }
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use glockworks_fs::interface::{Attributes, InodeId, MovedDirectory, Operations};
+use glockworks_fs::interface::{Attributes, Error, InodeId, MovedDirectory, Operations, Result};
 use glockworks_runtime::{Instant, now, timeout};
 use rustc_hash::FxHashMap;
 
@@ -202,12 +202,28 @@ impl<F: Operations> Paths<F> {
         parent.is_some_and(|parent| !tree.is_under(attributes.inode, parent))
     }
 
+    /// A removed directory's entry is never moved, so it may be under an earlier parent, where `..` would
+    /// lead. A walk finds nothing in it, as POSIX allows.
+    pub(crate) async fn refuse_walk_astray(
+        &self,
+        call: &Call,
+        attributes: &Attributes,
+    ) -> Result<()> {
+        if self.is_misplaced(attributes)
+            && self.parent_in_kernel(attributes.inode).await != attributes.parent
+            && call.stack().await.is_none_or(|stack| stack.is_walking)
+        {
+            return Err(Error::NotFound);
+        }
+        Ok(())
+    }
+
     /// For a directory that [`Self::is_misplaced`], or that an errand has closed.
     pub(crate) async fn await_moves(&self, call: &Call, attributes: &Attributes) {
         let (inode, is_walking) = (attributes.inode, call.stack().await.map(|it| it.is_walking));
         self.walks.has_seen_a_walk.update(|has_seen| has_seen || is_walking == Some(true));
-        let is_needed = attributes.links > 0 || is_walking != Some(false);
-        let parent = attributes.parent.filter(|_| is_needed && self.is_misplaced(attributes));
+        let parent =
+            attributes.parent.filter(|_| attributes.links > 0 && self.is_misplaced(attributes));
         if let Some(parent) =
             parent.filter(|&it| !self.cache.names.moves.borrow().is_bound_for(inode, it))
         {
@@ -222,7 +238,6 @@ impl<F: Operations> Paths<F> {
         let mut ends = self.cache.names.moves.borrow_mut().wait_to_enter(inode);
         let mut patience = if is_walking.is_some() { PATIENCE } else { PATIENCE_UNDER_LOCKS };
         if parent.is_some() {
-            self.cache.names.moves.borrow_mut().need_parent(inode);
             let end = self.cache.names.moves.borrow_mut().wait_for(inode);
             if self.parent_in_kernel(inode).await != parent {
                 ends.extend(end);

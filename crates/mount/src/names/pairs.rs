@@ -9,6 +9,9 @@
 //! name is in question, the thread is in another system call, or the names still stand. Otherwise
 //! the rename starts over.
 //!
+//! A name can leave and come back between two looks. So where the kernel is about to give its own
+//! verdict on the two, they count as standing only if both are seen while no other node can change them.
+//!
 //! And the kernel may not cache a name for an inode while any rename may be relying on another name
 //! for it. So a rename that finds one inode twice has sent a lookup for the later of the two names.
 
@@ -17,7 +20,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use glockworks_fs::access::{Credentials, Protection};
-use glockworks_fs::interface::{Error, InodeId, MovedDirectory, Operations};
+use glockworks_fs::interface::{Attributes, Error, InodeId, MovedDirectory, Operations};
 use glockworks_runtime::{Instant, now};
 use nix::errno::Errno;
 use rustc_hash::FxHashMap;
@@ -34,6 +37,9 @@ use crate::metadata::lapses::Withheld;
 const TRAIL_LIFE: Duration = Duration::from_secs(60);
 /// A thread that has sent nothing for this long is not going to come for its [`Refusal`].
 const REFUSAL_LIFE: Duration = Duration::from_secs(5);
+
+/// A freeze can run out while it is still waiting for a node that is slow.
+const MOST_PROOFS: u32 = 4;
 
 /// What each thread's latest walk has found.
 #[derive(Default)]
@@ -69,6 +75,20 @@ struct Answer {
     recalls: Option<u64>,
     /// Only lookups have come since, as between those of a rename.
     is_fresh: bool,
+}
+
+/// How a rename's two names stand, beside what the kernel takes them for.
+enum Pair {
+    Together,
+    SourceChanged,
+    TargetChanged,
+}
+
+/// Whether the kernel may fail a rename onto another inode without asking us. Unknown flags may be any.
+fn is_refused_unasked(flags: Option<u32>, kinds_differ: bool) -> bool {
+    flags.is_none_or(|flags| {
+        flags & libc::RENAME_NOREPLACE != 0 || kinds_differ && flags & libc::RENAME_EXCHANGE == 0
+    })
 }
 
 fn is_at((parent, name): &Name, place: Place) -> bool {
@@ -229,12 +249,13 @@ impl<F: Operations> Names<F> {
             let likely = overtaken.names.iter().filter(|it| it.2 || Some(it.1) == found);
             likely.map(|it| ((overtaken.directory, it.0.clone()), it.1))
         });
-        // A second pass has its names frozen, and cannot start over. It is failed only where it
-        // would otherwise be told of a success that it has not had.
+        // A second pass cannot start over, so it is not failed on a guess about the kernel's cache,
+        // unless it would otherwise be told of a success that it has not had.
         let is_second_pass = call.has_names_frozen();
+        let cached = cached.filter(|it| !is_second_pass || found == Some(it.1));
         let matters = |(name, child): &(Name, InodeId)| match is_at(name, place) {
             true => found != Some(*child) && !is_second_pass,
-            false => found == Some(*child) || found.is_some() && !is_second_pass,
+            false => found.is_some(),
         };
         looked_up.chain(cached).filter(|it| it.1 != place.0 && matters(it)).collect()
     }
@@ -245,9 +266,10 @@ impl<F: Operations> Names<F> {
         &self,
         call: &Call,
         place: Place<'_>,
-        found: Option<InodeId>,
-        names: Vec<(Name, InodeId)>,
+        attributes: Option<&Attributes>,
+        mut names: Vec<(Name, InodeId)>,
     ) -> Outcome<bool> {
+        let found = attributes.map(|it| it.inode);
         let is_frozen = || call.second_pass().is_some_and(|pass| pass.has_frozen(place.0));
         let was_frozen = is_frozen();
         // A failed lookup would discard an entry. So it is the refusal's own look that fails the call.
@@ -255,6 +277,31 @@ impl<F: Operations> Names<F> {
         if !system_call.may_be(SystemCall::Rename) {
             return Ok(true);
         }
+        let mut parted = Vec::new();
+        if let Some(target) = attributes {
+            let flags = call.flags_of_rename().await;
+            let is_judged = |(name, source): &(Name, InodeId)| {
+                let is_directory = self.cache.names.tree.borrow().has(*source);
+                let kinds_differ = is_directory != target.parent.is_some();
+                !is_at(name, place)
+                    && *source != target.inode
+                    && is_refused_unasked(flags, kinds_differ)
+            };
+            let judged: Vec<_> = names.extract_if(.., |it| is_judged(it)).collect();
+            for source in judged {
+                match self.compare(call, &source, place, target.inode).await? {
+                    Pair::Together => {}
+                    Pair::TargetChanged => return Ok(false),
+                    Pair::SourceChanged if call.has_names_frozen() => return Err(Errno::EIO.into()),
+                    Pair::SourceChanged => parted.push(source.0),
+                }
+            }
+        }
+        if !parted.is_empty() {
+            parted.push((place.0, place.1.clone()));
+            return Err(self.refuse(call, place, parted).into());
+        }
+        names.retain(|it| !call.has_names_frozen() || found == Some(it.1));
         // A name can leave and come back, so only a freeze proves that one inode has both at once.
         let stands = async |(name, child): &(Name, InodeId)| {
             Outcome::Ok(
@@ -286,6 +333,34 @@ impl<F: Operations> Names<F> {
             self.note_refusal(call, Refusal::Due(names));
         }
         Ok(true)
+    }
+
+    /// Reads both names of a rename at one moment. Fails if other nodes cannot be held off for that long.
+    async fn compare(
+        &self,
+        call: &Call,
+        (name, source): &(Name, InodeId),
+        place: Place<'_>,
+        target: InodeId,
+    ) -> Outcome<Pair> {
+        let (pass, directories) = (call.second_pass().unwrap_or_default(), [name.0, place.0]);
+        let is_frozen = || directories.iter().all(|&it| pass.has_frozen(it));
+        for _ in 0..MOST_PROOFS {
+            for directory in directories.into_iter().filter(|&it| !pass.has_frozen(it)) {
+                self.freeze(&pass, directory).await?;
+            }
+            let was_frozen = is_frozen();
+            if !self.still_stands(name, *source).await? {
+                return Ok(Pair::SourceChanged);
+            }
+            if self.filesystem.resolve(place.0, place.1).await? != Some(target) {
+                return Ok(Pair::TargetChanged);
+            }
+            if was_frozen && is_frozen() {
+                return Ok(Pair::Together);
+            }
+        }
+        Err(Errno::EIO.into())
     }
 
     /// A fencing or an outage must fail the call as such, since it may be unable to start over.

@@ -31,9 +31,6 @@ const MOST_TRIES: u32 = 200;
 const PAUSE: Duration = Duration::from_millis(2);
 /// A longer chain of entries, each in the way of the one before, is taken for a ring.
 const MOST_IN_THE_WAY: usize = 32;
-/// For an entry that has no name: one that was discarded, or a removed directory's. It is too long
-/// for the volume, so no user can have put a file, or its absence, into the kernel's cache under it.
-const PASSING_NAME: Bytes = Bytes::from_static(&[b'~'; 256]);
 /// Each directory costs a lock, and every node may have been fenced at once.
 const CATCH_UP_PAUSE: Duration = Duration::from_millis(10);
 const LISTED_AT_ONCE: usize = 1024;
@@ -56,7 +53,6 @@ struct Plan {
 struct Step {
     directory: InodeId,
     parent: InodeId,
-    is_removed: bool,
     version: Version,
 }
 
@@ -91,7 +87,7 @@ impl<F: Operations> Paths<F> {
         for directory in all {
             sleep(CATCH_UP_PAUSE).await;
             let Some(name) = self.cache.names.tree.borrow().last_name(directory) else { continue };
-            let Ok(Step { parent, is_removed: false, .. }) = self.read_step(directory).await else {
+            let Ok(Step { parent, .. }) = self.read_step(directory).await else {
                 continue;
             };
             self.cache.names.tree.borrow_mut().note_life(directory);
@@ -138,15 +134,11 @@ impl<F: Operations> Paths<F> {
         let mut seen = FxHashSet::default();
         while directory != self.cache.root.get() {
             let step = match self.read_step(directory).await {
-                Err(Error::Stale) if path.last().is_some_and(|it| !it.is_removed) => {
+                Err(Error::Stale) if !path.is_empty() => {
                     return Ok(false);
                 }
                 step => step?,
             };
-            if step.is_removed && !self.cache.names.moves.borrow().is_parent_needed(moved.directory)
-            {
-                return if path.is_empty() { Err(Error::Stale) } else { Ok(false) };
-            }
             if !seen.insert(directory) {
                 return Ok(false);
             }
@@ -160,14 +152,10 @@ impl<F: Operations> Paths<F> {
                 continue;
             }
             self.cache.follower.set_course(directory, parent);
-            let has_arrived = match step.is_removed {
-                true => self.place_removed(step).await,
-                false => match self.name_of(directory, parent, &moved.name).await? {
-                    Some(name) => self.place_one(step, (parent, name), in_the_way).await?,
-                    None => false,
-                },
+            let Some(name) = self.name_of(directory, parent, &moved.name).await? else {
+                return Ok(false);
             };
-            if !has_arrived {
+            if !self.place_one(step, (parent, name), in_the_way).await? {
                 return Ok(false);
             }
             self.cache.names.tree.borrow_mut().settle(directory, parent, step.version);
@@ -175,6 +163,8 @@ impl<F: Operations> Paths<F> {
         Ok(true)
     }
 
+    /// Fails for a removed directory. The kernel cannot move an entry without giving it a name, which
+    /// `getcwd` would show.
     async fn read_step(&self, directory: InodeId) -> Result<Step> {
         let version = self.cache.names.tree.borrow().version(directory);
         let attributes = match self.filesystem.outline(directory) {
@@ -185,8 +175,9 @@ impl<F: Operations> Paths<F> {
             attributes.as_ref().map_or_else(|it| *it == Error::Stale, |it| it.links == 0);
         if is_removed {
             self.cache.follower.note_end(directory);
+            return Err(Error::Stale);
         }
-        Ok(Step { directory, parent: attributes?.parent.ok_or(Error::Stale)?, is_removed, version })
+        Ok(Step { directory, parent: attributes?.parent.ok_or(Error::Stale)?, version })
     }
 
     /// A directory knows its parent, but not its name there.
@@ -198,10 +189,7 @@ impl<F: Operations> Paths<F> {
     ) -> Result<Option<Bytes>> {
         let last_name = self.cache.names.tree.borrow().last_name(child);
         for guess in [guess.clone()].into_iter().chain(last_name) {
-            if !guess.is_empty()
-                && guess != PASSING_NAME
-                && self.filesystem.resolve(parent, &guess).await? == Some(child)
-            {
+            if !guess.is_empty() && self.filesystem.resolve(parent, &guess).await? == Some(child) {
                 return Ok(Some(guess));
             }
         }
@@ -231,7 +219,6 @@ impl<F: Operations> Paths<F> {
         if from.as_ref() == Some(&to) {
             return Ok(true);
         }
-        let from = from.filter(|from| from.1 != PASSING_NAME);
         if let Some(other) = occupant().filter(|_| self.is_taken(place_of(&to)))
             && self.find_entry(other).await.as_ref() == Some(&to)
         {
@@ -305,7 +292,7 @@ impl<F: Operations> Paths<F> {
     async fn step_aside(&self, directory: InodeId) -> Result<bool> {
         let Some(from) = self.find_entry(directory).await else { return Ok(false) };
         let version = self.cache.names.tree.borrow().version(directory);
-        let step = Step { directory, parent: from.0, is_removed: false, version };
+        let step = Step { directory, parent: from.0, version };
         let names = self.cache.names.moves.borrow().names_since(directory, &from);
         for to in names.into_iter().filter(|to| to.0 == from.0 && !self.is_taken(place_of(to))) {
             if self.filesystem.resolve(to.0, &to.1).await?.is_none() {
@@ -316,20 +303,8 @@ impl<F: Operations> Paths<F> {
         Ok(false)
     }
 
-    /// Its entry has to be given a name in order to move, and is then discarded again.
-    async fn place_removed(&self, step: Step) -> bool {
-        let Some(from) = self.find_entry(step.directory).await else { return false };
-        if from.0 == step.parent {
-            return true;
-        }
-        let to = (step.parent, PASSING_NAME);
-        let has_moved = self.rename_entry(Plan { step, from, to, exchanged: None }).await;
-        self.cache.follower.discard(step.directory).await;
-        has_moved
-    }
-
-    /// Where the kernel has the directory. The name is [`PASSING_NAME`] if the entry was discarded.
-    /// `None` if the kernel does not have it, or has moved it meanwhile.
+    /// Where the kernel has the directory. `None` if it does not have it, has discarded its entry, or has
+    /// moved it meanwhile.
     async fn find_entry(&self, directory: InodeId) -> Option<Name> {
         let (own, node) = (self.cache.own_calls.clone(), self.cache.node_of(directory));
         let version = self.cache.names.tree.borrow().version(directory);
@@ -350,8 +325,7 @@ impl<F: Operations> Paths<F> {
             return None;
         }
         tree.note_sighting(directory, parent, name.map(Bytes::from));
-        let place = tree.places_of(directory).into_iter().rfind(|(of, _)| *of == parent);
-        Some(place.unwrap_or((parent, PASSING_NAME)))
+        tree.places_of(directory).into_iter().rfind(|(of, _)| *of == parent)
     }
 
     pub(super) async fn parent_in_kernel(&self, directory: InodeId) -> Option<InodeId> {
@@ -386,12 +360,8 @@ impl<F: Operations> Paths<F> {
         let (from, to, mut tree) =
             (place_of(from), place_of(to), self.cache.names.tree.borrow_mut());
         // It may have waited for those locks behind a call that has changed either name.
-        let is_source_right = match tree.occupant(from) {
-            None => *from.1 == PASSING_NAME,
-            Some(occupant) => occupant == *directory,
-        };
         let target = tree.occupant(to).filter(|&it| tree.is_alive(it));
-        if !is_source_right
+        if tree.occupant(from) != Some(*directory)
             || target != exchanged.map(|(other, _)| other)
             || ![(*directory, *version)]
                 .iter()

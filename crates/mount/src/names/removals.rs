@@ -13,6 +13,7 @@ use glockworks_runtime::{sleep, spawn};
 use nix::errno::Errno;
 
 use super::Names;
+use super::counts::survivors;
 use super::entries::LAST_CHECKS;
 use super::pairs::Trail;
 use super::retries::Race;
@@ -30,11 +31,11 @@ impl<F: Operations> Names<F> {
         self.note_locked(&believed);
         self.empty_before_freeing(&believed).await?;
         let remove = async |caller: &_| self.filesystem.unlink(caller, place.0, place.1).await;
-        let removed = self.on_behalf_of(call, &[call.inode], remove).await;
-        let survivor = removed.as_ref().ok().filter(|it| it.has_other_names).map(|it| it.inode);
-        let _under_way = survivor.map(|_| self.cache.names.names_may_change(&[place]));
-        if let Some(survivor) = survivor {
-            Box::pin(self.keep_count_above_zero(survivor)).await;
+        let mut removed = self.on_behalf_of(call, &[call.inode], remove).await;
+        let living = removed.as_ref().map_or(Vec::new(), |&it| survivors(&believed, Some(it)));
+        let _under_way = (!living.is_empty()).then(|| self.cache.names.names_may_change(&[place]));
+        if !living.is_empty() {
+            removed = Box::pin(self.keep_counts_above_zero(&living)).await.and(removed);
         }
         let unlinked = self.note_change(call, &[place], removed)?;
         self.note_unlinked(call, place, &believed, Some(unlinked));
@@ -125,17 +126,17 @@ impl<F: Operations> Names<F> {
         let outcome = self.on_behalf_of(call, &[from.0, to.0], rename).await;
         let mut outcome = self.unless_unexpected(call, &[from, to], outcome)?;
         let recalls = self.cache.names.recalls.of_all();
-        let survivor =
-            outcome.as_ref().ok().and_then(|it| it.replaced).filter(|it| it.has_other_names);
-        let _recounting = survivor.map(|_| self.cache.names.names_may_change(&[from, to]));
+        let living = outcome.as_ref().map_or(Vec::new(), |it| survivors(believed, it.replaced));
+        let _recounting =
+            (!living.is_empty()).then(|| self.cache.names.names_may_change(&[from, to]));
         let moved = outcome.iter().flat_map(|it| [Some(it.moved), it.exchanged]).flatten();
         let _unanswered: Vec<_> = moved
             .filter(|&it| self.cache.names.tree.borrow().has(it))
             .map(|it| self.cache.follower.expect_late_rename(it, call.caller()))
             .collect();
         if let Ok(Renamed { moved, exchanged, replaced }) = outcome {
-            if let Some(survivor) = survivor {
-                Box::pin(self.keep_count_above_zero(survivor.inode)).await;
+            if !living.is_empty() {
+                outcome = Box::pin(self.keep_counts_above_zero(&living)).await.and(outcome);
             }
             for inode in [Some(moved), exchanged, replaced.map(|it| it.inode)].into_iter().flatten()
             {
@@ -306,9 +307,6 @@ impl<F: Operations> Names<F> {
         unlinked
             .filter(|it| !it.has_other_names)
             .inspect(|it| self.cache.follower.note_end(it.inode));
-        let has_gone = |inode| unlinked.is_some_and(|it| it.inode == inode && !it.has_other_names);
-        let mut lowered = believed.to_vec();
-        lowered.extend(unlinked.map(|it| it.inode).filter(|inode| !believed.contains(inode)));
-        lowered.into_iter().filter(|&it| !has_gone(it)).for_each(|it| self.recount(call, it));
+        survivors(believed, unlinked).into_iter().for_each(|it| self.recount(call, it));
     }
 }

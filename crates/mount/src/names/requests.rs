@@ -11,6 +11,7 @@ use zerocopy::IntoBytes;
 
 use super::Names;
 use super::entries::LEAVES_THE_ENTRY;
+use super::file_handles::fail_if_by_handle;
 use super::pairs::Trail;
 use crate::admission::deadlines::in_time;
 use crate::callers::call::{Call, Outcome};
@@ -86,6 +87,7 @@ impl<F: Operations> Names<F> {
     /// Call for each request that is its thread's next step. Returns the trail that led to it, if it ends one.
     pub(crate) fn advance_walk(&self, call: &mut Call) -> Option<Trail> {
         self.walks.recounts.heard_from(call.thread());
+        self.advance_search(call);
         self.begin_step(call);
         let trail = self.walks.trails.borrow_mut().advance(call);
         if !call.is_part_of_a_walk() {
@@ -100,6 +102,7 @@ impl<F: Operations> Names<F> {
         self.sweep_attempts();
         self.walks.departures.sweep();
         self.sweep_retries();
+        self.sweep_searches();
         self.walks.likenesses.sweep();
     }
 
@@ -149,7 +152,7 @@ impl<F: Operations> Names<F> {
         if self.walks.trails.borrow_mut().is_refused(thread, place) {
             return Err(Errno::ESTALE.into());
         }
-        let (mut may_spare, mut may_recount, mut checked) = (true, true, None);
+        let (mut may_spare, mut checked) = (true, None);
         let (mut system_call, mut is_checking, mut arrived) = (None, None, None);
         let mut freezes_left = MOST_FREEZES;
         // An answer must be given in the poll in which it was read, so each wait is followed by
@@ -160,6 +163,10 @@ impl<F: Operations> Names<F> {
             let found = self.on_behalf_of(call, &[call.inode], look).await?;
             let child = found.value.as_ref().map(|child| &child.value);
             let inode = child.map(|child| child.inode);
+            if self.has_lost_search(call, inode) {
+                Box::pin(fail_if_by_handle(call)).await?;
+                continue;
+            }
             // A rename here can overtake a host's answer, which would then seem to move the entry back.
             if inode.is_some_and(|it| self.walks.departures.has_left_since(place, it, began)) {
                 continue;
@@ -181,7 +188,7 @@ impl<F: Operations> Names<F> {
             if checked != Some(inode) {
                 let names = self.names_in_question(call, place, inode);
                 if !names.is_empty() {
-                    let stands = Box::pin(self.check_pair(call, place, inode, names)).await?;
+                    let stands = Box::pin(self.check_pair(call, place, child, names)).await?;
                     checked = stands.then_some(inode);
                     continue;
                 }
@@ -228,11 +235,6 @@ impl<F: Operations> Names<F> {
                 let arrivals = self.cache.names.outwait_arrivals_elsewhere(child.inode, place.0);
                 Box::pin(in_time(arrivals)).await?;
                 arrived = inode;
-                continue;
-            }
-            if child.is_none() && self.walks.recounts.are_due() && std::mem::take(&mut may_recount)
-            {
-                Box::pin(self.walks.recounts.wait()).await;
                 continue;
             }
             self.note_answer(call, place, child, found.keep_for);
@@ -392,6 +394,9 @@ impl<F: Operations> Names<F> {
             true => Box::pin(self.list_with_likenesses(call, handle, offset)).await?,
             false => self.filesystem.list(call.inode, offset, room / SMALLEST_LISTED_BYTES).await?,
         };
+        if self.has_lost_search(call, None) {
+            Box::pin(fail_if_by_handle(call)).await?;
+        }
         let mut listing = Vec::new();
         for entry in entries {
             let header = DirectoryEntryOut {

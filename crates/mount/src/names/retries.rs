@@ -362,7 +362,7 @@ impl<F: Operations> Paths<F> {
         Ok(())
     }
 
-    async fn freeze(&self, pass: &SecondPass, directory: InodeId) -> Outcome {
+    pub(super) async fn freeze(&self, pass: &SecondPass, directory: InodeId) -> Outcome {
         if pass.kept.borrow().has_ended() {
             pass.keep_tree(self.filesystem.keep_tree().await?);
         }

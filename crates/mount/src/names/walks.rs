@@ -36,13 +36,14 @@ impl Walks {
     /// For the end of an incarnation, which system calls outlast.
     pub fn take_lasting(&self) -> Self {
         let (retries, trails) = (self.retries.take().into(), self.trails.take().into());
-        Self { retries, trails, ..Self::default() }
+        Self { retries, trails, seekers: Rc::new(self.seekers.take().into()), ..Self::default() }
     }
 
     /// For the start of the next.
     pub fn after_fencing(self) -> Self {
         self.retries.replace(self.retries.take().after_fencing());
         self.trails.replace(self.trails.take().after_fencing());
+        self.seekers.borrow_mut().values_mut().for_each(|it| *it = Rc::new(it.after_fencing()));
         self
     }
 

@@ -129,6 +129,7 @@ impl Thread {
     }
 
     pub(crate) async fn rename(&self, from: &Path, to: &Path, flags: u32) -> Result {
+        self.activity.rename_flags.set(flags);
         let walk = async |trust| {
             Ok((self.find_place(from, trust).await?, self.find_place(to, trust).await?))
         };

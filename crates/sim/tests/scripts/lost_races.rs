@@ -113,3 +113,26 @@ fn a_link_behind_the_removal_of_a_name_that_the_kernel_never_counted_finds_its_f
         must(stage, &writer, [Call::Close]).await;
     });
 }
+
+/// The kernel takes a link from the file that it had found, which another node has moved to safety.
+/// The remover is starved for long after that, and the `link` queues behind it for the file's lock.
+#[test]
+fn a_link_behind_a_stalled_removal_of_another_file_finds_its_own() {
+    play(async |_, stage, [root, _]| {
+        let [remover, linker] = [(); 2].map(|()| stage.cast(0, 0, Temper::PROMPT));
+        must(stage, &root, [make("/d/it")]).await;
+        must(stage, &remover, [Call::ChangeDirectory("/d".into())]).await;
+        seconds(3).await;
+        remover.starve_after(opcode::LOOKUP, Duration::from_secs(4));
+        let move_and_link = async {
+            world().sleep(MOMENT).await;
+            remover.starve_after(opcode::UNLINK, Duration::from_secs(6));
+            must(stage, &root, [Call::Rename("/d/it".into(), "/kept".into(), 0), make("/d/it")])
+                .await;
+            remover.begins_to_starve().await;
+            stage.call(&linker, Call::Link("/kept".into(), "/third".into())).await
+        };
+        let remove = must(stage, &remover, [Call::Unlink("it".into())]);
+        assert_eq!(join!(move_and_link, remove).0, Ok(Answer::Done));
+    });
+}

@@ -45,7 +45,9 @@ fn set_entry(world: &mut World, directory: Id, name: &str, id: Option<Id>) {
     let Some(id) = id else { return };
     inode.entries.insert(name.into(), id);
     if world.inode(id).is_directory() {
-        world.change(id).parent = directory;
+        let inode = world.change(id);
+        inode.has_moved |= inode.parent != directory;
+        inode.parent = directory;
     }
 }
 

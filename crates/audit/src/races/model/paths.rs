@@ -37,6 +37,12 @@ impl Steps<'_> {
 
     fn search(&mut self, directory: Id) -> Step {
         fail_if(!self.fixed().inode(directory).is_directory(), ENOTDIR)?;
+        // Unlike Linux, POSIX takes `.` and `..` from a removed directory. One that has moved may lack them.
+        if self.failed_with(ENOENT) {
+            self.require(ENOENT, |world| {
+                !(world.inode(directory).is_removed && world.inode(directory).has_moved)
+            })?;
+        }
         self.require_access(directory, SEARCH)
     }
 

@@ -83,6 +83,8 @@ pub struct Inode {
     pub entries: BTreeMap<String, Id>,
     pub parent: Id,
     pub is_removed: bool,
+    /// It is a directory that has had another parent.
+    pub has_moved: bool,
 }
 
 impl Inode {
@@ -105,6 +107,7 @@ impl Inode {
             entries: BTreeMap::new(),
             parent,
             is_removed: false,
+            has_moved: false,
         }
     }
 

@@ -34,6 +34,8 @@ struct Inode {
     listed: Option<(u32, u32)>,
     names: u32,
     parent: usize,
+    /// It is a directory that has had another parent.
+    has_moved: bool,
     entries: BTreeMap<String, usize>,
     size: u64,
     /// By offset. What a store past the end leaves is unspecified, which is `None`.
@@ -221,6 +223,11 @@ impl System {
                 vec![
                     (!directory.is_directory(), ENOTDIR),
                     (!directory.grants(user, SEARCH), EACCES),
+                    // Unlike Linux, POSIX takes `.` and `..` from a removed directory.
+                    (
+                        directory.names == 0 && directory.has_moved && event.answer == Err(ENOENT),
+                        ENOENT,
+                    ),
                 ]
             }
             Step::LookUp(path, name) => {
@@ -441,11 +448,12 @@ impl System {
             Call::Rename(.., flags) => {
                 let (moved, replaced) = (self.child(at[0], names[0]), self.child(at[1], names[1]));
                 if moved != replaced {
-                    self.point(
-                        at[0],
-                        names[0],
-                        replaced.filter(|_| flags == libc::RENAME_EXCHANGE),
-                    );
+                    let exchanged = replaced.filter(|_| flags == libc::RENAME_EXCHANGE);
+                    for id in moved.into_iter().chain(exchanged) {
+                        self.inode(id).has_moved |=
+                            at[0] != at[1] && self.inodes[id].is_directory();
+                    }
+                    self.point(at[0], names[0], exchanged);
                     self.point(at[1], names[1], moved);
                 }
             }
