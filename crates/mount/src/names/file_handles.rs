@@ -102,8 +102,8 @@ impl<F: Operations> Names<F> {
         outcome
     }
 
-    /// Call for every request. Every step of a search is about the parent.
-    /// Any other request shows that the thread has gone on to something else.
+    /// Call for every request. A search asks for the directory's attributes, and otherwise only about the
+    /// parent. Any other request shows that the thread has gone on to something else.
     pub(super) fn advance_search(&self, call: &mut Call) {
         let mut seekers = self.walks.seekers.borrow_mut();
         let Some(search) = seekers.get(&call.thread()) else { return };
@@ -111,7 +111,9 @@ impl<F: Operations> Names<F> {
             call.request.header.opcode,
             opcode::LOOKUP | opcode::GETATTR | opcode::GETXATTR | opcode::OPENDIR | opcode::READDIR
         );
-        if is_a_step && call.inode == search.parent {
+        let asks_its_number =
+            call.request.header.opcode == opcode::GETATTR && call.inode == search.directory;
+        if is_a_step && call.inode == search.parent || asks_its_number {
             call.passing_error = Some(LOST_SEARCH);
         } else {
             seekers.remove(&call.thread());

@@ -277,9 +277,10 @@ impl<F: Operations> Names<F> {
         if !system_call.may_be(SystemCall::Rename) {
             return Ok(true);
         }
-        let mut parted = Vec::new();
+        let (mut parted, mut forbids_replacing) = (Vec::new(), false);
         if let Some(target) = attributes {
             let flags = call.flags_of_rename().await;
+            forbids_replacing = flags.is_some_and(|it| it & libc::RENAME_NOREPLACE != 0);
             let is_judged = |(name, source): &(Name, InodeId)| {
                 let is_directory = self.cache.names.tree.borrow().has(*source);
                 let kinds_differ = is_directory != target.parent.is_some();
@@ -293,14 +294,12 @@ impl<F: Operations> Names<F> {
                     Pair::Together => {}
                     Pair::TargetChanged => return Ok(false),
                     Pair::SourceChanged if call.has_names_frozen() => return Err(Errno::EIO.into()),
-                    Pair::SourceChanged => parted.push(source.0),
+                    Pair::SourceChanged => parted.push(source),
                 }
             }
         }
-        if !parted.is_empty() {
-            parted.push((place.0, place.1.clone()));
-            return Err(self.refuse(call, place, parted).into());
-        }
+        // The kernel gives `EEXIST` before it checks any permission, so no later refusal would do.
+        let is_last_chance = forbids_replacing && !parted.is_empty();
         names.retain(|it| !call.has_names_frozen() || found == Some(it.1));
         // A name can leave and come back, so only a freeze proves that one inode has both at once.
         let stands = async |(name, child): &(Name, InodeId)| {
@@ -315,7 +314,7 @@ impl<F: Operations> Names<F> {
             return Ok(false);
         }
         let changed = names.into_iter().zip(standing).filter(|(_, stands)| !stands);
-        let (changed, children): (Vec<_>, Vec<_>) = changed.map(|(it, _)| it).unzip();
+        let (changed, children): (Vec<_>, Vec<_>) = changed.map(|(it, _)| it).chain(parted).unzip();
         if changed.is_empty() {
             return Ok(true);
         }
@@ -326,7 +325,7 @@ impl<F: Operations> Names<F> {
             found.is_some_and(|found| self.cache.names.tree.borrow().is_at(found, place));
         let mut names = changed;
         names.push((place.0, place.1.clone()));
-        if is_one_inode || !(is_one_name || is_familiar) {
+        if is_one_inode || is_last_chance || !(is_one_name || is_familiar) {
             return Err(self.refuse(call, place, names).into());
         }
         if system_call == SystemCall::Rename {
