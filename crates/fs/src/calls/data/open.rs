@@ -69,7 +69,7 @@ impl Data {
 
     /// It has no deadline once it has the lock, which must not leave before the witness is written.
     async fn store_time_of_open(self: &Rc<Self>, inode: InodeId) -> Attempt<()> {
-        let held = self.call_patiently(async || self.lock(inode, Mode::Shared).await).await?;
+        let held = self.call_patiently(async || Ok(self.lock(inode, Mode::Shared).await?)).await?;
         match held.mode() {
             Mode::Exclusive => {
                 let store = self.transact(|change| {
