@@ -65,6 +65,7 @@ impl KernelCache {
     pub fn forgotten(&self, inode: InodeId, lookups: u64) {
         self.protections.borrow_mut().forget(inode, lookups);
         if self.protections.borrow().get(inode).is_none() {
+            self.generations.forget(self.node_of(inode));
             self.forget_size(inode);
             self.follower.forget(inode);
         }

@@ -29,6 +29,7 @@ use rustc_hash::FxHashSet;
 use tokio::sync::oneshot;
 
 use crate::fuse::abi::Stat;
+use crate::fuse::generations::Generations;
 use crate::fuse::request::Request;
 pub use crate::linux::blocking::Lane;
 use crate::linux::killer::{Barred, Tree};
@@ -96,6 +97,11 @@ pub trait Machine {
     /// Whether the thread is one of the daemon's. Only a kernel that opens file handles gives cause to ask.
     fn is_our_thread(&self, _thread: u32) -> bool {
         false
+    }
+
+    /// The table that its workers go by, if they open inodes by handle.
+    fn generations(&self) -> Generations {
+        Generations::default()
     }
 
     /// The time since boot, which all processes share.
@@ -179,6 +185,11 @@ pub trait Worker {
         thread: u32,
         file: &'static str,
     ) -> Blocking<'_, Result<Vec<u8>, Unseen>>;
+
+    /// False while the mount is read-only, or `noatime`.
+    fn records_opens(&self) -> Blocking<'_, bool> {
+        Box::pin(async { true })
+    }
 
     /// The numbers of the thread's descriptors.
     fn descriptors(&self, thread: u32) -> Blocking<'_, Vec<u32>>;

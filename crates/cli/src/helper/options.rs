@@ -8,9 +8,9 @@ use anyhow::{Context, Result, bail};
 use glockworks_mount::Restrictions;
 
 pub const HELP: &str = "\
-Separated by commas. Mounts are always nosuid, nodev and noatime. relatime, lazytime, user_xattr and acl are accepted, and change nothing.
+Separated by commas. Mounts are always nosuid and nodev. nodiratime, lazytime, user_xattr and acl are accepted, and change nothing.
 
-ro, rw, noexec, exec: as for any file system. remount changes them.
+ro, rw, noexec, exec, noatime, relatime: as for any file system. remount changes them.
 
 name=NAME: what `glockworks status` calls this node. The default is the machine's name.
 
@@ -50,6 +50,7 @@ impl Options {
             match word.split_once('=').unwrap_or((word, "")) {
                 ("ro" | "rw", "") => options.restrictions.read_only = word == "ro",
                 ("noexec" | "exec", "") => options.restrictions.no_exec = word == "noexec",
+                ("noatime" | "relatime", "") => options.restrictions.no_atime = word == "noatime",
                 ("remount", "") => options.remount = true,
                 ("name", name) => {
                     crate::certify::check_name(name)?;
@@ -66,10 +67,9 @@ impl Options {
                 }
                 ("log", path) => options.log = Some(path.into()),
                 // True of every mount already.
-                ("" | "defaults" | "async" | "nosuid" | "nodev" | "noatime" | "nodiratime", "") => {
-                }
+                ("" | "defaults" | "async" | "nosuid" | "nodev" | "nodiratime", "") => {}
                 // These come with lines that were written for other file systems.
-                ("relatime" | "norelatime" | "lazytime" | "user_xattr" | "acl", "") => {}
+                ("norelatime" | "lazytime" | "user_xattr" | "acl", "") => {}
                 // For mount(8) and systemd.
                 ("_netdev" | "nofail" | "auto" | "noauto" | "nouser" | "comment", _) => {}
                 _ if word.starts_with(['x', 'X']) && word[1..].starts_with('-') => {}

@@ -25,12 +25,14 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 #[derive(clap::Args)]
 pub struct Arguments {
     mount_point: PathBuf,
-    // These two pass `ro` and `noexec` on from the mount helper, which turns them on only if it was
+    // These pass `ro`, `noexec` and `noatime` on from the mount helper, if it was
     // given those. `Restrictions` says what each gains. See journal/mounting-from-fstab.md.
     #[arg(long)]
     read_only: bool,
     #[arg(long)]
     no_exec: bool,
+    #[arg(long)]
+    no_atime: bool,
     /// For `glockworks mount`.
     #[arg(last = true)]
     flags: Vec<OsString>,
@@ -53,15 +55,17 @@ pub(super) fn arguments(
 }
 
 fn flags_for(
-    Restrictions { read_only, no_exec }: Restrictions,
+    Restrictions { read_only, no_exec, no_atime }: Restrictions,
 ) -> impl Iterator<Item = &'static str> {
-    [read_only.then_some("--read-only"), no_exec.then_some("--no-exec")].into_iter().flatten()
+    let flags = [(read_only, "--read-only"), (no_exec, "--no-exec"), (no_atime, "--no-atime")];
+    flags.into_iter().filter_map(|(is_on, flag)| is_on.then_some(flag))
 }
 
 pub fn run(arguments: &Arguments) -> Result<()> {
     crate::logging::start("info");
-    let Arguments { mount_point, read_only, no_exec, flags } = arguments;
-    let mut restrictions = Restrictions { read_only: *read_only, no_exec: *no_exec };
+    let Arguments { mount_point, read_only, no_exec, no_atime, flags } = arguments;
+    let mut restrictions =
+        Restrictions { read_only: *read_only, no_exec: *no_exec, no_atime: *no_atime };
     // Found now: after an upgrade, this path is the new program, and `current_exe` names no file.
     let program = std::env::current_exe()?;
     let files = Files::of(mount_point)?;

@@ -41,6 +41,10 @@ pub struct Arguments {
     /// Let no program be run from the volume
     #[arg(long)]
     no_exec: bool,
+    // `Restrictions` says what this gains, and why it is off. See journal/times-of-access.md.
+    /// Leave files' times of access as they are
+    #[arg(long)]
+    no_atime: bool,
     /// What the mount table shows. `mount -a` compares it with the line in fstab.
     #[arg(long, hide = true, default_value = "glockworks")]
     source: String,
@@ -113,6 +117,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
                 restrictions: Restrictions {
                     read_only: arguments.read_only,
                     no_exec: arguments.no_exec,
+                    no_atime: arguments.no_atime,
                 },
                 on_mounted: announce,
                 supervisor_arguments: vec!["supervise".into()],

@@ -116,7 +116,7 @@ async fn serve(config: &Config, name: &str, mount_point: &Path) -> Result<()> {
         mount: MountSettings {
             mount_point: mount_point.to_owned(),
             source: format!("glockworks@{name}"),
-            restrictions: Restrictions { read_only: true, no_exec: false },
+            restrictions: Restrictions { read_only: true, no_exec: false, no_atime: true },
             on_mounted: || println!(),
             supervisor_arguments: vec!["supervise".into()],
         },

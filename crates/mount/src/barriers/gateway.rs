@@ -8,6 +8,7 @@ use glockworks_fs::interface::InodeId;
 use super::own_calls::{Detours, OwnCalls};
 use crate::callers::Callers;
 use crate::fuse::abi;
+use crate::fuse::generations::Generations;
 use crate::fuse::handshake::Kernel;
 use crate::machine::Machine;
 use crate::supervisor::Link;
@@ -20,6 +21,7 @@ pub struct Gateway {
     pub root: Cell<InodeId>,
     /// The number of the mount's device, which is also that of its connection.
     pub device: Cell<u64>,
+    pub generations: Generations,
     pub callers: Callers,
     pub own_calls: OwnCalls,
     pub(super) detours: Detours,
@@ -32,6 +34,7 @@ impl Gateway {
         let callers = Callers::new(Rc::clone(&machine));
         let root = Cell::new(InodeId(abi::ROOT_NODE));
         Rc::new(Self {
+            generations: machine.generations(),
             machine,
             link,
             kernel,

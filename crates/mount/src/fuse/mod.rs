@@ -3,6 +3,7 @@
 pub mod abi;
 pub(crate) mod device;
 pub(crate) mod doorstep;
+pub(crate) mod generations;
 pub(crate) mod handshake;
 pub mod inodes;
 pub(crate) mod request;

@@ -86,7 +86,7 @@ fn open(root: OwnedFd) -> io::Result<File> {
 fn open_beside(get_a_file: impl FnOnce() -> io::Result<OwnedFd>) -> io::Result<File> {
     let before = nix::unistd::setfsgid(GROUP.into());
     scopeguard::defer!(nix::unistd::setfsgid(before););
-    let root = Root(get_a_file()?.into());
+    let root = Root(get_a_file()?.into(), Default::default());
     // A lookup waits for whoever is changing the top directory, so it is the second choice.
     let by_name = |_| openat(&root.0, NAME, OFlags::RDWR | OFlags::CLOEXEC, Mode::empty());
     let file = File::from(root.open(NUMBER, libc::O_RDWR).or_else(by_name)?);

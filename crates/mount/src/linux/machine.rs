@@ -34,6 +34,7 @@ use super::{anchors, crowding, shelves, starvation};
 use crate::fuse::abi::Stat;
 use crate::fuse::device::{Device, Reader};
 use crate::fuse::doorstep::Doorstep;
+use crate::fuse::generations::Generations;
 use crate::machine::{
     Anchor, BlockedThread, Blocking, Detention, Frame, Job, Machine, OwnFile, Requests, Worker,
 };
@@ -75,6 +76,10 @@ impl Linux {
 }
 
 impl Machine for Linux {
+    fn generations(&self) -> Generations {
+        self.own_mount.generations.clone()
+    }
+
     fn requests(&self) -> Requests {
         let device = self.device.clone();
         let mut reader = Reader::new(self.device.clone(), self.doorstep.clone());
@@ -295,6 +300,12 @@ impl Worker for Linux {
                 }
                 Ok(parent.stx_ino)
             })
+        })
+    }
+
+    fn records_opens(&self) -> Blocking<'_, bool> {
+        Box::pin(async {
+            self.own_mount.restrictions().is_none_or(|it| !it.read_only && !it.no_atime)
         })
     }
 

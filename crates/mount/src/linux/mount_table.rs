@@ -27,7 +27,7 @@ pub const TYPES: [&str; 2] = ["fuseblk.glockworks", "fuse.glockworks"];
 /// The kernel's own form of a device's number has the minor in this many low bits.
 const MINOR_BITS: u32 = 20;
 
-/// What an operator may choose to forbid on one mount. The kernel enforces it.
+/// What an operator may choose to forbid on one mount. The kernel's flags hold it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Restrictions {
     // This keeps a machine's programs from changing the volume. It is only the kernel's flag: the
@@ -39,12 +39,17 @@ pub struct Restrictions {
     // off, as on any file system, so that programs can be kept there. Turn it on where the volume
     // should hold only data. journal/mounting-from-fstab.md says how it outlasts a crash.
     pub no_exec: bool,
+    // This keeps this machine's opens out of files' times of access, which saves a write for each
+    // file in a day. It is off because a purge by those times would delete files that are in use.
+    // Turn it on for a machine that only backs up or indexes. See journal/times-of-access.md.
+    pub no_atime: bool,
 }
 
 impl Restrictions {
     /// Root on one node must not be able to plant a way to root on another, whatever is chosen.
     fn flags(self) -> MsFlags {
-        let mut flags = MsFlags::MS_NOSUID | MsFlags::MS_NODEV | MsFlags::MS_NOATIME;
+        let mut flags = MsFlags::MS_NOSUID | MsFlags::MS_NODEV;
+        flags |= if self.no_atime { MsFlags::MS_NOATIME } else { MsFlags::MS_RELATIME };
         flags.set(MsFlags::MS_RDONLY, self.read_only);
         flags.set(MsFlags::MS_NOEXEC, self.no_exec);
         flags
@@ -52,9 +57,8 @@ impl Restrictions {
 
     /// The same, for a new mount.
     fn attributes(self) -> MountAttrFlags {
-        let mut attributes = MountAttrFlags::MOUNT_ATTR_NOSUID
-            | MountAttrFlags::MOUNT_ATTR_NODEV
-            | MountAttrFlags::MOUNT_ATTR_NOATIME;
+        let mut attributes = MountAttrFlags::MOUNT_ATTR_NOSUID | MountAttrFlags::MOUNT_ATTR_NODEV;
+        attributes.set(MountAttrFlags::MOUNT_ATTR_NOATIME, self.no_atime);
         attributes.set(MountAttrFlags::MOUNT_ATTR_RDONLY, self.read_only);
         attributes.set(MountAttrFlags::MOUNT_ATTR_NOEXEC, self.no_exec);
         attributes
@@ -235,7 +239,7 @@ pub fn type_of(connection: u64) -> &'static str {
 pub fn restrictions_at(path: &Path) -> io::Result<Option<Restrictions>> {
     Ok(fields_at(path, 5)?.first().map(|options| {
         let has = |wanted| options.split(',').any(|option| option == wanted);
-        Restrictions { read_only: has("ro"), no_exec: has("noexec") }
+        Restrictions { read_only: has("ro"), no_exec: has("noexec"), no_atime: has("noatime") }
     }))
 }
 

@@ -19,14 +19,18 @@ use rustix::mount::{
     fsconfig_set_string, fsmount, fsopen,
 };
 
-use super::mount_table::device_number;
+use super::mount_table::{Restrictions, device_number, restrictions_at};
 use super::procfs;
 use crate::fuse::abi::ROOT_NODE;
 use crate::fuse::device::Device;
+use crate::fuse::generations::Generations;
 
 /// Its methods block, and their requests come to the session. All fail until [`Self::attach`].
 #[derive(Clone, Default)]
-pub struct OwnMount(Arc<OnceLock<Place>>);
+pub struct OwnMount {
+    place: Arc<OnceLock<Place>>,
+    pub(super) generations: Generations,
+}
 
 struct Place {
     mount_point: PathBuf,
@@ -37,7 +41,7 @@ struct Place {
 }
 
 /// The open root of a mount that is certainly ours.
-pub struct Root(pub File);
+pub struct Root(pub File, pub(super) Generations);
 
 /// No number of such a failure is passed on, since callers take some for news of an inode.
 #[derive(Debug, thiserror::Error)]
@@ -53,7 +57,7 @@ impl OwnMount {
         device: Device,
         loop_device: OwnedFd,
     ) {
-        self.0.get_or_init(|| Place {
+        self.place.get_or_init(|| Place {
             mount_point: mount_point.into(),
             connection,
             device,
@@ -83,9 +87,14 @@ impl OwnMount {
             procfs::enter()?;
             Ok(nix::unistd::fchdir(root)?)
         })?;
-        let file = open_by_handle(libc::AT_FDCWD, node, flags);
+        let file = open_by_handle(libc::AT_FDCWD, node, self.generations.of(node), flags);
         procfs::enter().expect("this has just worked, and needs no more memory");
         file
+    }
+
+    /// Those in force at the mount point, if it still has a volume.
+    pub fn restrictions(&self) -> Option<Restrictions> {
+        restrictions_at(&self.place.get()?.mount_point).ok()?
     }
 
     /// The kernel makes this wait for any `syncfs` that is under way.
@@ -96,13 +105,16 @@ impl OwnMount {
     fn root(&self, find: fn(&Place) -> io::Result<OwnedFd>) -> io::Result<Root> {
         self.approach(|place| {
             let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
-            Ok(Root(openat(find(place)?, ".", flags, Mode::empty())?.into()))
+            Ok(Root(
+                openat(find(place)?, ".", flags, Mode::empty())?.into(),
+                self.generations.clone(),
+            ))
         })
     }
 
     fn approach<T>(&self, way: impl FnOnce(&Place) -> io::Result<T>) -> io::Result<T> {
-        self.0.get().ok_or(Errno::ENODEV.into()).and_then(way).map_err(|error| {
-            let has_ended = self.0.get().is_some_and(|it| !it.device.is_connected());
+        self.place.get().ok_or(Errno::ENODEV.into()).and_then(way).map_err(|error| {
+            let has_ended = self.place.get().is_some_and(|it| !it.device.is_connected());
             let kind = if has_ended { io::ErrorKind::NotConnected } else { io::ErrorKind::Other };
             io::Error::new(kind, Unreachable(error))
         })
@@ -152,13 +164,13 @@ impl Place {
 }
 
 /// A `file_handle`: its length, FUSE's type, then the node's two halves and its generation.
-fn handle_of(node: u64) -> [u32; 5] {
-    [12, 0x81, (node >> 32) as u32, node as u32, 0]
+fn handle_of(node: u64, generation: u32) -> [u32; 5] {
+    [12, 0x81, (node >> 32) as u32, node as u32, generation]
 }
 
 #[expect(unsafe_code, reason = "there is no safe wrapper for this call")]
 fn node_of(file: &OwnedFd) -> io::Result<u64> {
-    let (mut handle, mut mount) = (handle_of(0), 0_i32);
+    let (mut handle, mut mount) = (handle_of(0, 0), 0_i32);
     // SAFETY: the kernel writes one number to `mount`, and no more of `handle` than its first field says.
     Errno::result(unsafe {
         libc::syscall(
@@ -174,8 +186,8 @@ fn node_of(file: &OwnedFd) -> io::Result<u64> {
 }
 
 #[expect(unsafe_code, reason = "there is no safe wrapper for this call")]
-fn open_by_handle(mount: RawFd, node: u64, flags: i32) -> io::Result<OwnedFd> {
-    let (handle, flags) = (handle_of(node), flags | libc::O_CLOEXEC);
+fn open_by_handle(mount: RawFd, node: u64, generation: u32, flags: i32) -> io::Result<OwnedFd> {
+    let (handle, flags) = (handle_of(node, generation), flags | libc::O_CLOEXEC);
     // SAFETY: the kernel only reads `handle`, and no more of it than its first field says.
     let descriptor = Errno::result(unsafe {
         libc::syscall(libc::SYS_open_by_handle_at, mount, handle.as_ptr(), flags)
@@ -187,7 +199,7 @@ fn open_by_handle(mount: RawFd, node: u64, flags: i32) -> io::Result<OwnedFd> {
 impl Root {
     /// Opens an inode with no need for a name. Fails with `ESTALE` if the kernel does not have it.
     pub fn open(&self, node: u64, flags: i32) -> io::Result<OwnedFd> {
-        open_by_handle(self.0.as_raw_fd(), node, flags)
+        open_by_handle(self.0.as_raw_fd(), node, self.1.of(node), flags)
     }
 
     /// A descriptor that only refers to a cached inode, and so causes no request about it.

@@ -143,7 +143,8 @@ impl<F: Operations> Paths<F> {
         self.cache.protections.borrow_mut().count_lookup(directory);
         let (inode, mode, user, group) = (directory.0, shown.mode, shown.user, shown.group);
         let stat = Stat { inode, mode, user, group, links: 2, ..Stat::default() };
-        Some(EntryOut { node, stat, ..EntryOut::default() })
+        let generation = self.cache.generations.of(node).into();
+        Some(EntryOut { node, generation, stat, ..EntryOut::default() })
     }
 
     /// Call in the same poll as any reply that tells the kernel that `place` stands for `child`.

@@ -1,6 +1,6 @@
 //! File handles, such as an NFS server gives to its clients.
 //!
-//! A handle holds an inode's id, which is the same on every node for the inode's whole life. If the
+//! A handle holds an inode's id and generation, which are the same on every node for the inode's whole life. If the
 //! kernel does not have that inode, it looks up `.` in it. It must then give a directory its place in
 //! the tree: it looks up `..`, lists that to learn the name, and looks the name up.
 

@@ -116,7 +116,8 @@ impl<F: Operations> Names<F> {
         self.cache.names.await_description(attributes.inode, call.caller());
         let (node, stat) = (self.cache.node_of(attributes.inode), self.show(attributes));
         self.cache.protections.borrow_mut().count_lookup(attributes.inode);
-        EntryOut { node, stat, ..missing_entry(name_timeout) }
+        let generation = self.cache.generations.give(node, attributes.generation());
+        EntryOut { node, generation, stat, ..missing_entry(name_timeout) }
     }
 
     fn new_link(&self, call: &Call, name: &Bytes, entry: &Entry) -> EntryOut {
