@@ -48,7 +48,7 @@ pub struct NodeSettings {
 }
 
 /// Joins, mounts and serves, and rejoins whenever the node is fenced. Stops cleanly on `SIGTERM`,
-/// `SIGINT` or an unmount. Call on the main thread.
+/// `SIGINT`, `SIGHUP` or an unmount. Call on the main thread.
 // A future's code is generated in the crate that polls it. Boxed here, the node is compiled once.
 #[inline(never)]
 pub fn run(
@@ -62,9 +62,12 @@ async fn live(environment: &Environment, mut settings: NodeSettings) -> Result<(
     settings.member.locks.max_cached_locks = settings.filesystem.cached_locks();
     let mut terminate = signal(SignalKind::terminate()).map_err(MountError::Signals)?;
     let mut interrupt = signal(SignalKind::interrupt()).map_err(MountError::Signals)?;
+    // At a shutdown, systemd sends this to a login's processes just after `SIGTERM`.
+    let mut hangup = signal(SignalKind::hangup()).map_err(MountError::Signals)?;
     let stop = async move {
         tokio::select! {
             biased;
+            _ = hangup.recv() => {}
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
         }

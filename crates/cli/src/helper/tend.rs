@@ -67,6 +67,8 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let files = Files::of(mount_point)?;
     block_on(async {
         let mut stop = signal(SignalKind::terminate())?;
+        // It comes with `SIGTERM` at a shutdown, and must not end this before the node has left.
+        let _ignored = signal(SignalKind::hangup())?;
         let mut pause = RESTART_PAUSE;
         loop {
             let mut node = Command::new(&program);
