@@ -1,10 +1,11 @@
 +++
 status = "fixed"
+about = "as on ext4"
 +++
 
 # `FIONREAD` misses what other nodes have written since its own node died or was fenced
 
-**With a fence agent, [no lock leaves a machine that has power](../no-lock-leaves-a-machine-with-power.md).** The case `bytes_left` of [`power-cut-leaves-nothing-stale`](../../tests/bugs/lost/power-cut-leaves-nothing-stale.py) covers it. It still shows on [a machine that is spared](spared-machine-gives-old-fionread.md). What follows is still true of [a farm that chooses `"none"`](no-fence-agent.md).
+**With a fence agent, [no lock leaves a machine that has power](../no-lock-leaves-a-machine-with-power.md).** The case `bytes_left` of [`power-cut-leaves-nothing-stale`](../../tests/bugs/lost/power-cut-leaves-nothing-stale.py) covers it. A machine with a file open [is not spared](../a-machine-in-use-loses-power.md). What follows is still true of [a farm that chooses `"none"`](no-fence-agent.md).
 
 ## How it shows
 
@@ -23,4 +24,5 @@ So the call cannot be made to wait or to fail, and the only right number is one 
 
 ## The test
 
-[`dead-mount-gives-old-fionread`](../../tests/bugs/wrong/dead-mount-gives-old-fionread.py) is expected to fail without a fence agent.
+[`dead-mount-gives-old-fionread`](../../tests/bugs/wrong/dead-mount-gives-old-fionread.py) has no agent. It also shuts down ext4 and XFS with a file open, mounts the disk again elsewhere, and grows the file there.
+All three dead mounts count 4,000 bytes for 5,000, while `read` fails.

@@ -1,11 +1,11 @@
 +++
-status = "open"
+status = "limit"
 class = "wrong-data"
-issue = "**A fenced node's kernel takes its open files to be 2^62 bytes long**, until it has joined again. An append then gives `EIO`, or `SIGXFSZ` under a limit, and a `copy_file_range` within a file can fail for 25 s more. A `stat` or `SEEK_END` that stands still just then can give that size, and a truncate can wait 25 s for a fault. Call again."
+issue = "**With no fence agent, a fenced node's kernel takes its open files to be 2^62 bytes long**, until it has joined again. An append then gives `EIO`, or `SIGXFSZ` under a limit, and a `copy_file_range` within a file can fail for 25 s more. A `stat` or `SEEK_END` that stands still just then can give that size, and a truncate can wait 25 s for a fault. Call again, or use an agent."
 scripts = ["fencing-kills-appender"]
 +++
 
-# A fenced node's kernel goes by a false size
+# With no fence agent, a fenced node's kernel goes by a false size
 
 ## How it shows
 
@@ -16,11 +16,23 @@ The first is shown at a fencing. The others follow by reading.
 
 A fenced node's locks move before it has opened its files again, so others can grow them unheard. Only a false size keeps `sendfile` from stopping at the old end.
 
-## What was tried
+## The fix, with an agent
 
-No write lands by that size: see [`hidden-end-makes-huge-file`](hidden-end-makes-huge-file.md) and [`fencing-throws-position-to-far-end`](fencing-throws-position-to-far-end.md). The three files above have the attempts at the rest.
-What is left to try is to kill every program that has a file open for reading on a fenced node, which would end P46.
+[A machine that has a file open loses its power](../a-machine-in-use-loses-power.md) before its locks move, so its ends are not hidden.
 
-## The test
+## Why it is a limit without one
 
-[`fencing-kills-appender`](../../tests/bugs/wrong/fencing-kills-appender.py) is expected to fail.
+`sendfile` at or past the kernel's size returns 0 and sends no request, and a frozen or cut-off node cannot learn the true size. So once another node has grown the file, one of four things is so.
+
+| The program | What that breaks |
+|---|---|
+| Goes on with the old size | It is told that a file ends where it does not: a stale read on a fenced node, which the brief forbids |
+| Has kept the locks from moving | One frozen node would freeze the farm, which the brief forbids |
+| Has been killed | This was built, and ends the bug. But every job with a file open then dies at a fencing, where P46 promises that its files stay usable. A farm that accepts that has an agent |
+| Goes on with a size that is too large | This bug |
+
+No write lands by that size: see [`hidden-end-makes-huge-file`](hidden-end-makes-huge-file.md) and [`fencing-throws-position-to-far-end`](fencing-throws-position-to-far-end.md).
+
+## The tests
+
+[`fenced-node-shows-false-size`](../../tests/bugs/wrong/fenced-node-shows-false-size.py) has an agent, and passes. [`fencing-kills-appender`](../../tests/bugs/wrong/fencing-kills-appender.py) has none, and is expected to fail.

@@ -1,10 +1,13 @@
 +++
-status = "fixed"
+status = "limit"
+class = "wrong-data"
+issue = "**`getcwd` can keep a removed path on a node that has failed**, while it is out, if the farm has no fence agent. With one, it can on the dead mount of a crashed daemon, until the new mount is in place. Call `stat` on `.` first, which waits or fails."
+races = ["getcwd-on-fenced-node"]
 +++
 
 # `getcwd` keeps a removed or old path on a node that is fenced
 
-**With a fence agent, [no lock leaves a machine that has power](../no-lock-leaves-a-machine-with-power.md).** `rmdir` now waits until the node has left the view, and then tells the node that answers for it. The cases `working_directory` of [`power-cut-leaves-nothing-stale`](../../tests/bugs/lost/power-cut-leaves-nothing-stale.py) cover it. A rename [does not wait](getcwd-lags-behind-rename.md), and [a dead mount that is spared](spared-machine-gives-old-fionread.md) hears nothing. What follows is still true of [a farm that chooses `"none"`](no-fence-agent.md).
+**With a fence agent, [no lock leaves a machine that has power](../no-lock-leaves-a-machine-with-power.md).** `rmdir` now waits until the node has left the view, and then tells the node that answers for it. The cases `working_directory` of [`power-cut-leaves-nothing-stale`](../../tests/bugs/lost/power-cut-leaves-nothing-stale.py) cover it. A rename [does not wait](getcwd-lags-behind-rename.md), and a dead mount that is spared, since no file was open, hears nothing. What follows is still true of [a farm that chooses `"none"`](no-fence-agent.md).
 
 ## How it shows
 

@@ -1,5 +1,5 @@
 +++
-status = "open"
+status = "limit"
 class = "two-holders"
 issue = "**A lease (`F_SETLEASE`) can have a holder on each node** if `allow_file_leases` is set, as `up` sets it, or if leases are turned on after the mount. Set `fs.leases-enable = 0`."
 races = ["lease-two-holders"]
@@ -53,6 +53,12 @@ So it would pass this bug's script, and leave the bug. At best it refuses every 
 No fix is left to try on a kernel that refuses BPF. It needs a change to Linux.
 
 A second reader of `fuse_notify` and `fuse_file_operations` agrees. A capability that refuses leases was proposed for Linux in 2024, but Linux 7.3 does not have it.
+
+## Why it is a limit
+
+By default no lease is granted: `F_SETLEASE` gives `EINVAL`, or the node does not mount. The one switch for that is `fs.leases-enable`, which is the whole machine's and has no namespace.
+`up` must not change its machine, and the tests mount farms of every kind on machines whose settings are not theirs. So they cannot do without the opt-out, and with it the kernel grants leases unasked.
+The only other way that was built, the guard above, still gave two holders and broke `execve`.
 
 ## The test
 

@@ -29,7 +29,9 @@ Through an overlay, `statx` and `/proc/PID/maps` give a device of the overlay's,
 
 ## The fix
 
-The search is now `linux::readers`. For each open or mapped file that may be on a stacked file system, it forces a `stat`. An overlay passes that to its layer, and a dead mount answers `ENOTCONN`.
+[The end of the superblock](../a-machine-in-use-loses-power.md) has since replaced all that follows.
+
+The search became `linux::readers`. For each open or mapped file that may be on a stacked file system, it forces a `stat`. An overlay passes that to its layer, and a dead mount answers `ENOTCONN`.
 So a container whose layers are all sound holds nothing up. A ring counts as a reader if it has any file registered but a socket or a pipe, or if it is mapped and has no descriptor.
 
 | Option | Why not |

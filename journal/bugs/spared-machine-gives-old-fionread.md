@@ -1,29 +1,23 @@
 +++
-status = "open"
-class = "wrong-data"
-issue = "**`FIONREAD` on a dead mount misses what other nodes have written,** if its daemon crashed or is fenced, and its machine kept its power. `getcwd` there can keep a removed path until the new mount is in place. Call `fstat` first, which fails."
-scripts = ["spared-machine-gives-old-fionread"]
-races = ["dead-mount-gives-old-fionread", "getcwd-on-fenced-node"]
+status = "fixed"
 +++
 
 # `FIONREAD` is old on the dead mount of a machine that was spared
 
 ## How it shows
 
-A daemon crashes. Its supervisor empties the cache, and the next daemon [proves that](../no-lock-leaves-a-machine-with-power.md), so the fence agent is not run. A program still has a file open on the dead mount.
-`read` and `fstat` fail there, but `FIONREAD` counts from the old size.
-
-By reading, two short windows are left too. `getcwd` on the dead mount keeps a removed path from when the locks move until the new mount takes its place, which is about as long as the agent's trial.
-And on a node that was fenced and has rejoined, `FIONREAD` is old until the file has been opened again for it.
+A daemon crashed. Its supervisor emptied the cache, and the next daemon [proved that](../no-lock-leaves-a-machine-with-power.md), so the fence agent was not run. A program still had a file open on the dead mount.
+`read` and `fstat` failed there, but `FIONREAD` counted from the old size. On a node that was fenced and had rejoined, it was old until the file had been opened again.
 
 ## The cause
 
-The kernel answers [`FIONREAD`](dead-mount-gives-old-fionread.md) and [`getcwd`](getcwd-on-fenced-node.md) by itself, and takes no notification on an aborted connection.
+The kernel answers `FIONREAD` by itself, and takes no notification on an aborted connection.
 
-## What was tried
+## The fix
 
-Nothing was built. The two cures are to cut the power after every crash that leaves a file open, or to kill every program that has one open. Both cost far more than a count that no `read` will follow up.
+[A machine that has a file open is not spared](../a-machine-in-use-loses-power.md). With no agent, [a dead mount answers as ext4's does](dead-mount-gives-old-fionread.md). What `getcwd` gives on a failed node is [a limit](getcwd-on-fenced-node.md).
 
 ## The test
 
-[`spared-machine-gives-old-fionread`](../../tests/bugs/wrong/spared-machine-gives-old-fionread.py) is expected to fail.
+[`spared-machine-gives-old-fionread`](../../tests/bugs/wrong/spared-machine-gives-old-fionread.py) has a crash and a fencing by order. It used to insist that the machine kept its power, and now insists that it has lost it.
+`proof-spares-machine` had programs with open files on the machine that it wanted spared, and now has none.

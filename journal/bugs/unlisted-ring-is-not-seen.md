@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "wrong-data"
-issue = "**Under `glockworks up`, a program can read old data through an io_uring that has no descriptor and no mapping,** if its node's three processes are killed together or root aborts the mount. End such programs."
-races = ["unlisted-ring-is-not-seen"]
+status = "fixed"
 +++
 
 # A dead mount's locks move while a ring that `/proc` does not show holds a file
@@ -14,13 +11,13 @@ Its node's three processes are killed together. Another node's write and `fsync`
 
 ## The cause
 
-`linux::readers` finds a ring by its descriptor or its mapping. Nothing in `/proc` shows one that has neither.
+A search of `/proc` for readers found a ring by its descriptor or its mapping. Nothing in `/proc` shows one that has neither.
 By reading, the same goes for a file that only the kernel holds, as for a loop device, and for one that moves between two processes during the search.
 
-## What is left to try
+## The fix
 
-Put another dead mount in this one's place, and take only the end of its [badge](new-container-waits-for-proof.md#the-fix) as proof. That is exact, but every working directory there, and each other namespace's copy of the mount, would hold the locks.
+The search has gone. [Only the end of the dead mount's superblock is proof](../a-machine-in-use-loses-power.md), and the kernel counts its users.
 
 ## The test
 
-[`unlisted-ring-is-not-seen`](../../tests/bugs/lost/unlisted-ring-is-not-seen.py) is expected to fail where the kernel has such rings.
+[`unlisted-ring-is-not-seen`](../../tests/bugs/lost/unlisted-ring-is-not-seen.py), where the kernel has such rings.

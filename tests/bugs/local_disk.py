@@ -35,6 +35,18 @@ class LocalDisk:
         fcntl.ioctl(top, FS_IOC_SHUTDOWN, struct.pack("I", WITHOUT_FLUSHING_THE_LOG))
         os.close(top)
 
+    def fail_over(self) -> str:
+        """Shuts it down, and returns where its disk has been mounted anew, as another machine would."""
+        self.shut_down()
+        # `mount` would take the first loop device again, and so find the dead file system.
+        device = subprocess.check_output(["losetup", "--find", "--show", self._image], text=True).strip()
+        other = tempfile.mkdtemp(dir="/dev/shm")
+        try:
+            _must("mount", *(["-o", "nouuid"] if self.kind == "xfs" else []), device, other)
+        finally:
+            _must("losetup", "--detach", device)
+        return other
+
     def crash_after(self, work: Callable[[], object]) -> None:
         """A child does the work and crashes the file system, with whatever it has left open. Returns once that is mounted again.
         The script itself must have nothing open there."""

@@ -2,6 +2,9 @@
 //!
 //! A node answers for an earlier one only if that one's pages are gone and its lock holders are
 //! dead: see [`Origin`]. And it leaves the cluster by itself only if its own pages are gone.
+//!
+//! The kernel answers some calls on an open file from memory, however empty its cache. So where an agent can
+//! cut the power, nobody answers for a node that ended with a file open.
 
 use std::cell::{Cell, OnceCell};
 use std::fs::File;
@@ -31,6 +34,7 @@ pub struct Leftovers {
     switch: OnceCell<(u64, File)>,
     /// The cluster's id and the node's name, once it has had a member.
     tenant: OnceCell<(u128, String)>,
+    has_power_switch: Cell<bool>,
     /// Otherwise the proof is only in memory.
     can_be_found: bool,
 }
@@ -52,7 +56,8 @@ impl Leftovers {
             if let Some((last, earlier)) = last.zip(earlier) {
                 let patience = if has_dead_mount { LONGEST_PURGE } else { LINGERING };
                 let has_ended = last.is_given_up_within(patience).await;
-                let is_clean = last.is_empty() && are_holders_dead;
+                let is_clean =
+                    last.is_empty() && last.get(Word::InUse).is_none() && are_holders_dead;
                 // One that was only detached may yet leave cleanly. Its proof is put aside below, where
                 // a new era looks at it as at any other mount's on the machine.
                 let is_detached = !has_ended && !has_dead_mount && last.tenancy().is_some();
@@ -61,7 +66,9 @@ impl Leftovers {
                 if has_ended && is_clean {
                     own.lineage = earlier.lineage;
                 } else if has_dead_mount {
-                    tracing::warn!("the last node may have left old pages or lock holders here");
+                    tracing::warn!(
+                        "the last node may have left old pages, open files or lock holders here"
+                    );
                 }
                 // Whoever fences its member may yet find it clean.
                 if own.lineage != earlier.lineage {
@@ -77,18 +84,36 @@ impl Leftovers {
             None => memfd_create("glockworks-proof", MFdFlags::MFD_CLOEXEC)?.into(),
         })?;
         origin.inspect(|&origin| proof.set_origin(origin));
-        let (switch, tenant) = Default::default();
-        Ok(Self { proof, device, origin: Cell::new(origin), switch, tenant, can_be_found })
+        let (switch, tenant, has_power_switch) = Default::default();
+        Ok(Self {
+            proof,
+            device,
+            origin: Cell::new(origin),
+            switch,
+            tenant,
+            has_power_switch,
+            can_be_found,
+        })
     }
 
     pub fn origin(&self) -> Option<Origin> {
         self.origin.get()
     }
 
-    /// For a node that has been fenced, and could not find all the holders of its locks.
-    pub fn note_living_holders(&self) {
+    /// Call once a fenced node has emptied the kernel's cache. Decides whether its next member answers for it.
+    pub fn note_fencing(&self, has_open_files: bool, are_holders_dead: bool) {
+        if has_open_files && self.has_power_switch.get() {
+            return self.give_up_proof("programs have files open");
+        }
+        self.proof.get(Word::Member).inspect(|&member| self.proof.note_clean(member));
+        if !are_holders_dead {
+            self.give_up_proof("some programs that held locks may be alive");
+        }
+    }
+
+    fn give_up_proof(&self, reason: &str) {
         let Some(last) = self.origin.get() else { return };
-        tracing::warn!("some programs that held locks may be alive, so this machine has no proof");
+        tracing::warn!("{reason}, so this machine has no proof");
         let origin = last.after_leftovers();
         self.proof.set_origin(origin);
         self.origin.set(Some(origin));
@@ -109,12 +134,17 @@ impl Leftovers {
         cluster_id: u128,
         node: &str,
         member: Incarnation,
+        has_power_switch: bool,
     ) -> io::Result<bool> {
+        self.has_power_switch.set(has_power_switch);
         // A file that had no room for its origin proves nothing, and must go on so.
         if !self.can_be_found || self.proof.origin().is_none() {
             return Ok(false);
         }
         self.tenant.get_or_init(|| (cluster_id, node.to_owned()));
+        if has_power_switch {
+            self.proof.set(Word::Switched, member)?;
+        }
         self.proof.set(Word::Member, member).map(|()| true)
     }
 

@@ -1,7 +1,8 @@
 //! Asking the other mounts on this machine for proof, through their [`Proof`] files.
 //!
 //! This is what `glockworks up` has in place of a fence agent. It needs no network, and kills no node.
-//! A mount whose file is in another `/run` cannot be asked, and is waited for until its [`Badge`] has gone.
+//! A mount whose processes are all dead, or whose file is in another `/run`, cannot be asked. It is waited
+//! for until its [`Badge`] has gone, which is when the kernel has let go of it and all its pages.
 
 use std::ffi::OsStr;
 use std::fs::{DirBuilder, File};
@@ -18,9 +19,8 @@ use rustix::fs::{Dir, Mode, OFlags, openat};
 use rustix::io::Errno;
 
 use crate::durability::exposure::path_of;
-use crate::handles::locked_files::LockedFiles;
 use crate::linux::loop_device::Badge;
-use crate::linux::{abort_switch, blocking, readers};
+use crate::linux::{abort_switch, blocking, mount_table};
 use crate::supervisor::{Proof, Tenancy, Word, wake_keepers};
 
 /// For a supervisor that is running to answer.
@@ -41,8 +41,6 @@ struct Neighbour {
     proof: Proof,
     member: Incarnation,
     tenancy: Tenancy,
-    /// Its programs are in our namespace of processes.
-    is_in_sight: bool,
 }
 
 impl Neighbours for LocalMounts {
@@ -105,7 +103,7 @@ impl LocalMounts {
     /// Whether each of the cluster's mounts has a proof that we can see, or is one of these `members`'.
     fn are_all_known(self, members: &[Origin]) -> io::Result<bool> {
         let mut known = members.to_vec();
-        self.visit(|proof, _| known.extend(proof.origin()))?;
+        self.visit(|proof| known.extend(proof.origin()))?;
         let is_known = |badge| known.iter().any(|&it| Badge::of(self.cluster_id, it) == badge);
         Ok(Badge::all_of(self.cluster_id)?.into_iter().all(is_known))
     }
@@ -116,23 +114,29 @@ impl LocalMounts {
         Badge::all_of(self.cluster_id).is_ok_and(|all| !all.contains(&badge))
     }
 
-    /// For a mount that has nobody left to answer for it. Nothing more can be opened on such a one.
-    fn is_disused(self, Neighbour { proof, tenancy, is_in_sight, .. }: &Neighbour) -> bool {
-        let connection = tenancy.connection;
-        let may_have_users =
-            || readers::may_exist(connection, LockedFiles::may_list_any(connection));
-        abort_switch::open(connection).is_err_and(|it| it.kind() == io::ErrorKind::NotFound)
-            || proof.origin().is_some_and(|it| self.has_gone(it))
-            || (*is_in_sight && proof.is_given_up() && !may_have_users())
+    /// Whether the kernel has let go of it. One that has nobody left to answer for it is taken out of
+    /// the tree first, so that only its users keep it.
+    fn is_disused(self, Neighbour { proof, tenancy, .. }: &Neighbour) -> bool {
+        let has_gone = || {
+            abort_switch::open(tenancy.connection)
+                .is_err_and(|it| it.kind() == io::ErrorKind::NotFound)
+                || proof.origin().is_some_and(|it| self.has_gone(it))
+        };
+        if proof.is_given_up()
+            && let Err(error) = mount_table::replace_dead_mount(tenancy.connection, || !has_gone())
+        {
+            tracing::debug!(%error, node = tenancy.node, "its dead mount stays until it is unmounted");
+        }
+        has_gone()
     }
 
     fn list(self) -> io::Result<Vec<Neighbour>> {
         let mut all = Vec::new();
-        self.visit(|proof, is_in_sight| {
+        self.visit(|proof| {
             if let Some(tenancy) = proof.tenancy().filter(|it| it.cluster_id == self.cluster_id)
                 && let Some(member) = proof.get(Word::Member)
             {
-                all.push(Neighbour { proof, member, tenancy, is_in_sight });
+                all.push(Neighbour { proof, member, tenancy });
             }
         })?;
         Ok(all)
@@ -140,14 +144,12 @@ impl LocalMounts {
 
     fn has_proof(self, is_wanted: impl Fn(&Proof) -> bool) -> io::Result<bool> {
         let mut is_found = false;
-        self.visit(|proof, _| is_found |= is_wanted(&proof)).map(|()| is_found)
+        self.visit(|proof| is_found |= is_wanted(&proof)).map(|()| is_found)
     }
 
-    /// Shows `visit` the proof of each mount since the boot, and whether that mount is in sight.
-    fn visit(self, mut visit: impl FnMut(Proof, bool)) -> io::Result<()> {
+    /// Shows `visit` the proof of each mount since the boot.
+    fn visit(self, mut visit: impl FnMut(Proof)) -> io::Result<()> {
         let example = path_of("/".as_ref(), "proof");
-        let namespace =
-            |path: &Path| Some(path.file_name()?.to_str()?.rsplit_once('-')?.0.to_owned());
         let (present, first) = (open_folder()?, FIRST_FOLDER.get());
         let identity = |folder: &File| folder.metadata().map(|it| (it.dev(), it.ino())).ok();
         for folder in
@@ -165,7 +167,7 @@ impl LocalMounts {
                         file => Proof::from(file?),
                     };
                 if proof.origin().is_some_and(|it| it.boot == self.boot) {
-                    visit(proof, namespace(name) == namespace(&example));
+                    visit(proof);
                 }
             }
         }

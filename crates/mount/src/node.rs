@@ -95,6 +95,7 @@ async fn live(environment: &Environment, mut settings: NodeSettings) -> Result<(
     let leftovers = Rc::clone(&mount.leftovers);
     let has_unreachable_cache = Rc::new(move || leftovers.has_unreachable_cache());
     let environment = &Environment { has_unreachable_cache, ..environment.clone() };
+    let has_power_switch = environment.fence_agent.as_ref().is_some_and(|it| it.cuts_power());
     let serve = async {
         settings.member.origin = mount.leftovers.origin();
         if !is_fit_to_mount(environment, &settings, stop.clone(), stop_joining.clone()).await? {
@@ -109,7 +110,12 @@ async fn live(environment: &Environment, mut settings: NodeSettings) -> Result<(
             relief.spawn(show_life(Rc::clone(&node.member), mount.cache()));
             let (member, leftovers) = (Rc::clone(&node.member), Rc::clone(&mount.leftovers));
             let can_be_asked = leftovers
-                .note_member(settings.cluster_id, &settings.member.name, member.incarnation())
+                .note_member(
+                    settings.cluster_id,
+                    &settings.member.name,
+                    member.incarnation(),
+                    has_power_switch,
+                )
                 .map_err(|source| MountError::Mount {
                     path: settings.mount.mount_point.clone(),
                     source,

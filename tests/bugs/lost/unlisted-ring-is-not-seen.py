@@ -23,7 +23,7 @@ def in_a_hidden_ring(path):
 def main():
     stop("node-0"); machine = start_traced("node-0"); save(M[1] + "/scene", b"old")
     reader = Program(lambda: in_a_hidden_ring(M[0] + "/scene"))
-    if reader.first != "old": return print("this kernel gives:", reader.first)
+    if reader.first != "old": skip(f"this kernel gives: {reader.first}")
     signal_all(machine, signal.SIGSTOP), signal_all(machine[::-1], signal.SIGKILL)
     change = Change(save, M[1] + "/scene", b"new"); is_stale = change.is_done and reader.sees() == "old"
     os.kill(reader.process, signal.SIGKILL), change.must_end()

@@ -73,12 +73,6 @@ impl LockedFiles {
         }
     }
 
-    /// For the mount that has this number, whoever's it is.
-    pub fn may_list_any(connection: u64) -> bool {
-        let stakes = File::open(second_name(connection)).and_then(|it| Stake::listed_in(&it));
-        !stakes.is_ok_and(|it| it.is_empty())
-    }
-
     pub fn keep_for(&mut self, mount_point: &Path, connection: u64) {
         let path = path_of(mount_point, "locked");
         let file = make_anew(&path, "every lock will be refused");

@@ -16,7 +16,6 @@ pub(crate) mod machine;
 pub(crate) mod mount_table;
 pub(crate) mod own_mount;
 pub mod procfs;
-pub(crate) mod readers;
 pub(crate) mod regions;
 mod shelves;
 pub mod stakes;

@@ -1,9 +1,10 @@
 //! Mounting and unmounting, without ever sending a request to the mount itself.
 
+use std::ffi::{OsStr, OsString};
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
-use std::os::unix::ffi::OsStrExt;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 
 use nix::errno::Errno;
@@ -22,7 +23,8 @@ use super::loop_device::LoopDevice;
 use super::{abort_switch, procfs};
 use crate::fuse::device::Device;
 
-/// What the mount table calls our mounts: those with a block device, and those of earlier releases without.
+/// What the mount table calls our mounts: those with a block device, and those without, which are
+/// placeholders or of earlier releases.
 pub const TYPES: [&str; 2] = ["fuseblk.glockworks", "fuse.glockworks"];
 /// The kernel's own form of a device's number has the minor in this many low bits.
 const MINOR_BITS: u32 = 20;
@@ -121,16 +123,18 @@ fn attach(root: &OwnedFd, path: &Path, predecessor: Option<u64>) -> io::Result<(
     let attach = |how| {
         move_mount(root, "", rustix::fs::CWD, path, how | MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)
     };
-    // An operator may have unmounted it while we were joining.
-    let Some(dead) = predecessor.map(|it| Anchor::at(path, it)).transpose()?.flatten() else {
+    // While we were joining, an operator may have unmounted it, or a neighbour replaced it.
+    let is_dead = |it: &u64| predecessor.is_some_and(|last| last == *it || is_anonymous(*it));
+    let dead_on_top = || connection_at(path).map(|top| top.filter(is_dead));
+    if dead_on_top()?.is_none() {
         return Ok(attach(MoveMountFlags::empty())?);
-    };
-    match attach(MoveMountFlags::MOVE_MOUNT_BENEATH) {
-        Ok(()) => dead.unmount(MntFlags::MNT_DETACH)?,
-        Err(error) => {
-            tracing::info!(%error, "the dead mount stays under this one until the node stops");
-            attach(MoveMountFlags::empty())?;
-        }
+    }
+    if let Err(error) = attach(MoveMountFlags::MOVE_MOUNT_BENEATH) {
+        tracing::info!(%error, "the dead mount stays under this one until the node stops");
+        return Ok(attach(MoveMountFlags::empty())?);
+    }
+    while let Some(dead) = dead_on_top()? {
+        detach(path, dead)?;
     }
     Ok(())
 }
@@ -143,7 +147,8 @@ pub fn make(
     loop_device: &LoopDevice,
 ) -> io::Result<OwnedFd> {
     let name = source.trim_end_matches('/');
-    let filesystem = loop_device.known_as(name, || create(device, name, restrictions))?;
+    let filesystem =
+        loop_device.known_as(name, || create("fuseblk", device, name.as_ref(), restrictions))?;
     Ok(fsmount(filesystem, FsMountFlags::FSMOUNT_CLOEXEC, restrictions.attributes())?)
 }
 
@@ -175,8 +180,13 @@ fn describe(kind: &str, device: RawFd, root_type: u32) -> io::Result<OwnedFd> {
     Ok(filesystem)
 }
 
-fn create(device: RawFd, source: &str, restrictions: Restrictions) -> io::Result<OwnedFd> {
-    let filesystem = describe("fuseblk", device, libc::S_IFDIR)?;
+fn create(
+    kind: &str,
+    device: RawFd,
+    source: &OsStr,
+    restrictions: Restrictions,
+) -> io::Result<OwnedFd> {
+    let filesystem = describe(kind, device, libc::S_IFDIR)?;
     fsconfig_set_string(&filesystem, "source", source)?;
     fsconfig_set_string(&filesystem, "subtype", "glockworks")?;
     let read_only = restrictions.read_only.then_some("ro");
@@ -228,7 +238,7 @@ pub fn writeback_settings(connection: u64) -> PathBuf {
 
 /// Which of [`TYPES`] a connection's mount has.
 pub fn type_of(connection: u64) -> &'static str {
-    TYPES[usize::from(connection >> MINOR_BITS == 0)]
+    TYPES[usize::from(is_anonymous(connection))]
 }
 
 /// Those in force at `path`, if the topmost mount there is one of ours.
@@ -252,19 +262,37 @@ pub fn count_of_nodes() -> io::Result<usize> {
     Ok(std::collections::BTreeSet::from_iter(devices).len())
 }
 
-/// Whether it stands for a file system that has no block device.
-pub fn is_anonymous(device: u64) -> bool {
+/// Whether it stands for a file system that has no block device, as a placeholder does.
+fn is_anonymous(device: u64) -> bool {
     device >> MINOR_BITS == 0
 }
 
-/// Those of a thread's mounts that are known not to show the pages of another file system.
-pub fn unstacked_devices(thread: u32) -> Vec<u64> {
-    let table = procfs::read_about_thread(thread, "mountinfo").unwrap_or_default();
-    let device_of = |line: &str| {
-        let (mount, filesystem) = line.split_once(" - ")?;
-        parse_device(mount.split(' ').nth(2)?).filter(|_| !filesystem.starts_with("overlay "))
-    };
-    String::from_utf8_lossy(&table).lines().filter_map(device_of).collect()
+/// Puts a *placeholder*, which is dead too but has never had a page, wherever a dead mount is in our tree.
+/// The kernel then lets go of that with its last user. Needs Linux 6.5.
+///
+/// `is_still_dead` is asked once the mount is held, since its number could have become another's.
+pub fn replace_dead_mount(connection: u64, is_still_dead: impl Fn() -> bool) -> io::Result<()> {
+    let table = procfs::read("self/mountinfo")?;
+    for line in table.split(|&byte| byte == b'\n') {
+        let fields = Vec::from_iter(line.split(|&byte| byte == b' '));
+        let [_, _, device, _, path, .., source, _] = fields[..] else { continue };
+        if parse_device(&String::from_utf8_lossy(device)) != Some(connection) {
+            continue;
+        }
+        let path = PathBuf::from(unescape(path));
+        if let Some(dead) = Anchor::at(&path, connection)?.filter(|_| is_still_dead()) {
+            let restrictions = restrictions_at(&path)?.unwrap_or_default();
+            dead.give_way_to(&make_placeholder(&unescape(source), restrictions)?)?;
+        }
+    }
+    Ok(())
+}
+
+/// Its connection ends as this returns.
+fn make_placeholder(source: &OsStr, restrictions: Restrictions) -> io::Result<OwnedFd> {
+    let device = File::options().read(true).write(true).open("/dev/fuse")?;
+    let filesystem = create("fuse", device.as_raw_fd(), source, restrictions)?;
+    Ok(fsmount(filesystem, FsMountFlags::FSMOUNT_CLOEXEC, restrictions.attributes())?)
 }
 
 /// A field of each mount at `path`, from the top down to the first that is not ours.
@@ -301,6 +329,16 @@ impl Anchor {
         }
         let root = nix::fcntl::open(path, OFlag::O_PATH | OFlag::O_CLOEXEC, Mode::empty())?;
         Ok((number_of(&root)? == connection).then(|| Self(Some(root))))
+    }
+
+    /// What lies under both never shows.
+    fn give_way_to(&self, next: &OwnedFd) -> io::Result<()> {
+        let root = self.0.as_ref().expect("only dropping takes it");
+        let how = MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH
+            | MoveMountFlags::MOVE_MOUNT_T_EMPTY_PATH
+            | MoveMountFlags::MOVE_MOUNT_BENEATH;
+        move_mount(next, "", root, "", how)?;
+        self.unmount(MntFlags::MNT_DETACH)
     }
 
     /// Goes by the descriptor: if somebody else is quicker, the path leads to what was underneath.
@@ -354,4 +392,25 @@ fn escape(path: &Path) -> Vec<u8> {
         _ => vec![byte],
     };
     path.as_os_str().as_bytes().iter().flat_map(escape_byte).collect()
+}
+
+fn unescape(field: &[u8]) -> OsString {
+    let mut pieces = field.split(|&byte| byte == b'\\');
+    let mut bytes = pieces.next().unwrap_or_default().to_vec();
+    for (digits, rest) in pieces.filter_map(|piece| piece.split_first_chunk::<3>()) {
+        bytes.push(digits.iter().fold(0, |byte, digit| byte << 3 | digit & 7));
+        bytes.extend(rest);
+    }
+    OsString::from_vec(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_path_is_read_back_as_the_table_spells_it() {
+        let path = Path::new("/mnt/a farm\\040\t\n");
+        assert_eq!(unescape(&escape(path)), path);
+    }
 }

@@ -36,7 +36,8 @@ const FAREWELL: usize = 8;
 const LAST_IN_TOUCH: usize = 9;
 /// The member that is being served, or zero once that is over.
 const MEMBER: usize = 10;
-const HEADER_WORDS: usize = 11;
+const OPEN_FILES: usize = 11;
+const HEADER_WORDS: usize = 12;
 const CLOSED: u64 = u64::MAX;
 /// A node, or zero; then what [`Row`] has.
 const ROW_WORDS: usize = 3;
@@ -145,6 +146,14 @@ impl Board {
 
     pub fn publish_member(&self, member: Option<Incarnation>) {
         self.words()[MEMBER].store(member.map_or(0, |it| it.0), SeqCst);
+    }
+
+    pub fn count_open_files(&self, change: i64) {
+        self.words()[OPEN_FILES].fetch_add(change as u64, SeqCst);
+    }
+
+    pub fn has_open_files(&self) -> bool {
+        self.words()[OPEN_FILES].load(SeqCst) != 0
     }
 
     pub fn set_covering(&self, covering: bool) {

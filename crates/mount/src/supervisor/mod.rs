@@ -318,7 +318,7 @@ impl Supervisor {
                     purges_owed += 1;
                     hidden_early.clear();
                     // A node can learn that it is fenced just after it has served a `stat`.
-                    hide_at = Some(stats_end);
+                    hide_at = must_hide.then_some(stats_end);
                     daemons_turn_ends = Some(now() + DAEMONS_TURN);
                 }
                 Some(Order::Refuse) => refuse_at = now(),
@@ -340,13 +340,18 @@ impl Supervisor {
                 (killing, has_searched) = (self.holders.kill().boxed_local().fuse(), true);
             }
             // A hidden end misleads programs, and is needed only once the locks can move.
+            // Under an agent they cannot, for as long as a file is open and the machine has power.
             if !must_hide
-                && (is_asked || is_told || is_aborting || self.member_if(Word::Guarded).is_none())
+                && (is_asked
+                    || is_aborting
+                    || is_told && self.member_if(Word::Switched).is_none()
+                    || self.member_if(Word::Guarded).is_none())
             {
                 (must_hide, hide_at) = (true, Some(stats_end));
             }
             let is_idle = hiding.is_terminated() && killing.is_terminated();
-            let is_clean = must_hide && cover.purge.is_done() && hide_at.is_none() && is_idle;
+            let is_clean =
+                (must_hide || is_told) && cover.purge.is_done() && hide_at.is_none() && is_idle;
             if let Some((proof, member)) = self.proof.as_ref().zip(asked_about)
                 && is_clean
                 && has_searched
@@ -426,7 +431,7 @@ impl Supervisor {
     fn abort(&mut self, cover: &Cover) -> io::Result<()> {
         let Some((switch, device)) = self.switch.take() else { return Ok(()) };
         if let Some(proof) = self.proof.as_ref().filter(|_| cover.purge.is_done()) {
-            proof.note_purge(&device);
+            proof.note_purge(&device, self.board.has_open_files());
         }
         switch.abort(&device)
     }

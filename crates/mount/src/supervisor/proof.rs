@@ -37,6 +37,10 @@ pub enum Word {
     Fenced = 80,
     /// That has been done.
     Clean = 88,
+    /// Its farm has an agent that cuts the power.
+    Switched = 96,
+    /// It was [`Self::Switched`], and ended with files open. Nothing answers for it, however clean.
+    InUse = 104,
 }
 
 /// Whose mount it is.
@@ -130,7 +134,11 @@ impl Proof {
 
     /// Call when a purge has finished after which nothing is served. Once a connection has been
     /// aborted its notifications fail, so a purge finishes without having done anything.
-    pub fn note_purge(&self, device: &Device) {
+    pub fn note_purge(&self, device: &Device, has_open_files: bool) {
+        let in_use = self.get(Word::Switched).filter(|_| has_open_files);
+        if self.set(Word::InUse, in_use.unwrap_or(Incarnation(0))).is_err() {
+            return;
+        }
         if device.is_connected() {
             self.note_empty();
         }
