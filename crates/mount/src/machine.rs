@@ -256,6 +256,12 @@ pub trait Worker {
         flags: u32,
     ) -> Blocking<'a, io::Result<()>>;
 
+    /// Opens a cached directory, as [`Self::open`] does.
+    fn open_guard(&self, directory: u64) -> Blocking<'_, io::Result<Box<dyn Guard>>>;
+
+    /// Those on which a program waits for a `flock`. Empty if that cannot be seen.
+    fn awaited_directories(&self, device: u64) -> Blocking<'_, FxHashSet<InodeId>>;
+
     /// The check of the inode's permissions may cause a GETATTR.
     fn anchor(&self, node: u64) -> Blocking<'_, io::Result<Anchor>>;
 
@@ -272,6 +278,14 @@ pub trait Worker {
         node: u64,
         flags: i32,
     ) -> Blocking<'_, io::Result<Box<dyn OwnFile>>>;
+}
+
+/// The daemon's own exclusive `flock` on a directory. It outlives the daemon, for as long as the supervisor
+/// does. Nothing here blocks, nor does dropping it.
+pub trait Guard: Send {
+    fn try_lock(&self) -> bool;
+
+    fn unlock(&self);
 }
 
 /// A file that a [`Worker`] has opened through our own mount.

@@ -72,7 +72,8 @@ impl Transfers {
     }
 }
 
-/// Begins to end the programs that must not keep their locks on a file. See [`super::mappers`].
+/// Begins to end the programs that must not keep their locks on a file, or offers a directory's turn.
+/// See [`super::mappers`] and [`super::turns`].
 type Reviewer = Box<dyn Fn(InodeId) -> Option<oneshot::Receiver<()>>>;
 
 pub struct Closes {

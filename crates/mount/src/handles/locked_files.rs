@@ -134,8 +134,11 @@ impl LockedFiles {
         }
     }
 
+    /// A directory stays listed for as long as it is open, since its lock is taken unheard.
     pub fn remove_all_locks(&mut self) {
-        while let Some(&key) = self.slots.keys().next() {
+        let locks =
+            self.slots.iter().filter(|&(_, &it)| self.stakes[it].kind != Kind::DirectoryLock);
+        for key in Vec::from_iter(locks.map(|(&key, _)| key)) {
             self.remove(key);
         }
     }

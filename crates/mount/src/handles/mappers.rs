@@ -70,7 +70,11 @@ impl<F: Operations> OpenFiles<F> {
 
     pub async fn watch_over_mappers(self: &Rc<Self>, closes: &Closes) -> Infallible {
         let session = Rc::downgrade(self);
-        closes.set_reviewer(Box::new(move |inode| Some(session.upgrade()?.review_mappers(inode))));
+        closes.set_reviewer(Box::new(move |inode| {
+            let session = session.upgrade()?;
+            session.offer_turn(inode);
+            Some(session.review_mappers(inode))
+        }));
         loop {
             self.filesystem.next_recovery().await;
             let open = self.handles.borrow().open_files();

@@ -1,6 +1,7 @@
 //! Open files, and the locks and claims that programs hold through them.
 
 pub(crate) mod closes;
+mod directories;
 mod handing_on;
 pub(crate) mod locked_files;
 pub(crate) mod lockers;
@@ -11,6 +12,7 @@ pub(crate) mod programs;
 mod reopening;
 mod server_locks;
 pub(crate) mod table;
+pub(crate) mod turns;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -41,6 +43,7 @@ pub struct OpenFiles<F> {
     lock_waiters: RefCell<FxHashMap<u64, oneshot::Sender<()>>>,
     lock_calls: Cell<usize>,
     killing_mappers: Mutex<()>,
+    turns: turns::Turns,
     /// By taker, while it is watched, and by handle: its last close since the latest look began.
     takers_closes: RefCell<FxHashMap<u32, FxHashMap<u64, u64>>>,
 }
@@ -65,6 +68,7 @@ impl<F: Operations> OpenFiles<F> {
             lock_waiters,
             lock_calls,
             killing_mappers,
+            turns: turns::Turns::default(),
             takers_closes,
         })
     }

@@ -13,6 +13,7 @@ use rangemap::RangeMap;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
+use super::directories::Directories;
 use super::locked_files::LockedFiles;
 use super::lockers::{Locker, Lockers};
 use super::long_appends::{Refused, Unfinished};
@@ -80,6 +81,7 @@ pub struct Handles {
     pub losses: Losses,
     pub exposure: Exposure,
     pub locked: LockedFiles,
+    pub directories: Directories,
 }
 
 #[derive(Clone, Copy)]
@@ -352,6 +354,7 @@ impl Handles {
     /// No lock may be granted until [`Self::note_killed`].
     pub fn lose_locks(&mut self) {
         self.are_locks_lost = true;
+        self.directories.shut_all();
     }
 
     pub fn condemned_on(&self, device: u64) -> Vec<Stake> {
@@ -371,6 +374,7 @@ impl Handles {
     pub fn note_killed(&mut self, stakes: &[Stake]) {
         if std::mem::take(&mut self.are_locks_lost) {
             self.locked.remove_all_locks();
+            self.directories.shut_all();
         }
         for stake in stakes {
             self.condemned.remove(&(InodeId(stake.inode), stake.kind));

@@ -30,12 +30,13 @@ use super::procfs::{self, Unseen, read_about_thread, status_of};
 use super::stakes::Stake;
 use super::subordinates::Subordinates;
 use super::tags::{Lead, Tag};
-use super::{anchors, crowding, shelves, starvation};
+use super::{anchors, crowding, guards, shelves, starvation};
 use crate::fuse::abi::Stat;
 use crate::fuse::device::{Device, Reader};
 use crate::fuse::doorstep::Doorstep;
 use crate::machine::{
-    Anchor, BlockedThread, Blocking, Detention, Frame, Job, Machine, OwnFile, Requests, Worker,
+    Anchor, BlockedThread, Blocking, Detention, Frame, Guard, Job, Machine, OwnFile, Requests,
+    Worker,
 };
 
 #[derive(Clone)]
@@ -324,6 +325,20 @@ impl Worker for Linux {
             self.own_mount.with_root(|root| {
                 Ok(renameat_with(root.reach(from.0)?, from.1, root.reach(to.0)?, to.1, flags)?)
             })
+        })
+    }
+
+    fn open_guard(&self, directory: u64) -> Blocking<'_, io::Result<Box<dyn Guard>>> {
+        Box::pin(async move {
+            let place = self.own_mount.open_at_the_mount_point(directory, libc::O_PATH);
+            guards::open(place.or_else(|_| self.reach(directory))?)
+        })
+    }
+
+    fn awaited_directories(&self, device: u64) -> Blocking<'_, FxHashSet<InodeId>> {
+        Box::pin(async move {
+            let ours = guards::waiters().into_iter().flatten().filter(|it| it.device == device);
+            ours.map(|it| InodeId(it.inode)).collect()
         })
     }
 

@@ -9,6 +9,7 @@ pub mod blocking;
 pub(crate) mod crowding;
 mod detention;
 pub(crate) mod futexes;
+pub(crate) mod guards;
 pub mod killer;
 pub mod loan_book;
 pub(crate) mod loop_device;

@@ -22,6 +22,8 @@ pub enum Kind {
     DescriptionLock = 3,
     Stores = 4,
     Program = 5,
+    /// The directory is open, and the kernel knows who has its `flock`.
+    DirectoryLock = 7,
 }
 
 impl Kind {
@@ -29,6 +31,7 @@ impl Kind {
         match self {
             Self::RecordLock => "it has lost an fcntl lock",
             Self::DescriptionLock => "it has lost a flock or an open file description lock",
+            Self::DirectoryLock => "it has lost a flock on a directory, or was waiting for one",
             Self::Stores => "stores to a file that it has mapped may have been lost",
             Self::Program => "another node has changed or removed its program, or is writing to it",
         }
@@ -64,8 +67,16 @@ pub fn ticks(uptime: Duration) -> u64 {
 /// One way in which a process has a file.
 #[derive(Clone, Copy)]
 pub enum Use<'a> {
-    Descriptor { access: u16, may_have_tag: &'a dyn Fn(u32) -> bool },
-    Mapping { stores: bool, runs: bool },
+    Descriptor {
+        access: u16,
+        may_have_tag: &'a dyn Fn(u32) -> bool,
+    },
+    Mapping {
+        stores: bool,
+        runs: bool,
+    },
+    /// It has a `flock` that the kernel has granted by itself, or waits for one.
+    LocalLock,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -119,15 +130,18 @@ impl Stake {
         match self.kind {
             Kind::RecordLock => self.taker == suspect.process,
             Kind::DescriptionLock => self.account == 0 || self.points_to(suspect),
+            Kind::DirectoryLock => self.account == 0 || suspect.accounts.contains(&self.account),
             Kind::Stores | Kind::Program => true,
         }
     }
 
     /// Whether a suspect whom it concerns is killed if it cannot be examined. To be root's is not
-    /// enough, since the machine's own services are.
+    /// enough, since the machine's own services are. Nor is it that its user has a directory open.
     pub fn points_to(&self, suspect: &Suspect) -> bool {
         self.taker == suspect.process
-            || self.account != 0 && suspect.accounts.contains(&self.account)
+            || self.account != 0
+                && self.kind != Kind::DirectoryLock
+                && suspect.accounts.contains(&self.account)
     }
 
     /// For one use of its file.
@@ -136,6 +150,8 @@ impl Stake {
         match (self.kind, how) {
             _ if !self.concerns(suspect) => Verdict::Clear,
             (Kind::RecordLock, _) => Verdict::Lost,
+            (Kind::DirectoryLock, _) => lost_if(matches!(how, Use::LocalLock)),
+            (_, Use::LocalLock) => Verdict::Clear,
             (Kind::Stores, _) => lost_if(matches!(how, Use::Mapping { stores: true, .. })),
             (Kind::Program, _) => lost_if(matches!(how, Use::Mapping { runs: true, .. })),
             (Kind::DescriptionLock, Use::Descriptor { access, may_have_tag }) => {

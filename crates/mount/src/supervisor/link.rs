@@ -25,7 +25,7 @@ use super::{Proof, Starting, ends, last_purge, reap, start_as, waker};
 use crate::fuse::device::Device;
 use crate::fuse::request::Request;
 use crate::linux::bell::Bell;
-use crate::linux::tags;
+use crate::linux::{guards, tags};
 use crate::machine::Machine;
 
 /// The undertaker has no socket to the daemon.
@@ -82,6 +82,7 @@ impl Starter {
             self.sentry.1.as_fd(),
             self.proof.as_fd(),
             tags::set()?,
+            guards::vault()?,
         ];
         channel::send_descriptors(
             &socket,

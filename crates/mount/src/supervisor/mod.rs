@@ -140,7 +140,8 @@ async fn supervise_over(
     mut orphaned: tokio::signal::unix::Signal,
     forced: LocalBoxFuture<'static, ()>,
 ) -> io::Result<()> {
-    let ([device, board, post, proof, tag_set], bell) = channel::receive_descriptors(&socket)?;
+    let ([device, board, post, proof, tag_set, vault], bell) =
+        channel::receive_descriptors(&socket)?;
     let (reports, mut orders) = channel::open(socket)?;
     let Some(Order::Watch(mut charge)) = orders.recv().await else { return Ok(()) };
     let holders = Rc::new(Holders::of(&charge));
@@ -155,7 +156,7 @@ async fn supervise_over(
     charge.processes[1] = std::process::id();
     let Charge { ref mount_point, connection, sentry, number, .. } = charge;
     let (descriptors, file) =
-        ([&device, &board, &post, &proof, &tag_set].map(AsRawFd::as_raw_fd), board.into());
+        ([&device, &board, &post, &proof, &tag_set, &vault].map(AsRawFd::as_raw_fd), board.into());
     tags::share_set(tag_set);
     let device = Device::from(device);
     let bell = bell.map(|it| Bell::over(it, device.clone(), mount_point)).transpose()?;

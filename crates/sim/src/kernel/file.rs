@@ -69,6 +69,7 @@ impl Drop for File {
     fn drop(&mut self) {
         let inode = Rc::clone(&self.inode);
         if let Some(kernel) = inode.kernel.upgrade().filter(|_| crate::world::is_running()) {
+            inode.flock.unlock(self.handle);
             let opcode = if inode.is_directory() { opcode::RELEASEDIR } else { opcode::RELEASE };
             let (to, parts) = ((opcode, inode.node), [self.handle.as_bytes(), &[0; 16]]);
             kernel.connection.send(None, to, &parts, Some(Box::new(move |_| drop(inode))));

@@ -14,6 +14,7 @@ use zerocopy::IntoBytes;
 
 use super::connection::parse;
 use super::dentries::Dentry;
+use super::flocks::Flock;
 use super::lists::CachedList;
 use super::lock::{Held, Lock, Mode};
 use super::pages::Pages;
@@ -51,6 +52,7 @@ pub struct Inode {
     /// A directory has only one dentry.
     pub alias: RefCell<Weak<Dentry>>,
     pub pages: Pages,
+    pub flock: Flock,
 }
 
 /// The moment at which a request was sent.
@@ -164,6 +166,7 @@ impl Kernel {
             is_dead: Cell::new(false),
             alias: RefCell::default(),
             pages: Pages::default(),
+            flock: Flock::default(),
         });
         self.inodes.borrow_mut().insert(node, Rc::downgrade(&inode));
         inode

@@ -7,7 +7,7 @@
 //! - `scheduler` and `lock` are threads, their waits, and what `/proc` shows of them.
 //! - `connection` carries requests and replies, and `machine` is what the mount sees of all this.
 //! - `inode`, `pages` and `dentries` are the three caches.
-//! - `walk`, `permission`, `names`, `attributes`, `file`, `mapping` and `uncached` are the system calls.
+//! - `walk`, `permission`, `names`, `attributes`, `file`, `flocks`, `mapping` and `uncached` are the system calls.
 //! - `program` makes those calls from a description, so that one script can run on Linux too.
 //!
 //! `tests/agreement` compares it with the kernel that the tests run on.
@@ -16,6 +16,7 @@ mod attributes;
 mod connection;
 pub(crate) mod dentries;
 pub(crate) mod file;
+mod flocks;
 mod frames;
 pub(crate) mod inode;
 mod lists;

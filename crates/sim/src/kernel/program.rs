@@ -188,6 +188,12 @@ impl Program {
         self.0.thread.enter(make).await
     }
 
+    /// Takes an exclusive `flock` on the directory that is open, until that is closed.
+    pub async fn lock_directory(&self, may_wait: bool) -> Result {
+        let file = self.0.file.borrow().clone().expect("a directory is open");
+        self.0.thread.enter(async move |thread| thread.lock_directory(&file, may_wait).await).await
+    }
+
     /// Asks about the open file as the kernel does before a truncate. Any user can, by `fgetxattr`.
     pub async fn feign_a_truncate(&self) {
         let file = self.0.file.borrow().clone().expect("a file is open");
@@ -333,7 +339,8 @@ impl State {
     }
 
     async fn list(&self, path: &str) -> Result<Answer> {
-        let directory = self.thread.open(&self.path(path), libc::O_DIRECTORY, 0).await?;
+        let directory =
+            self.thread.open(&self.path(path), libc::O_DIRECTORY | libc::O_NONBLOCK, 0).await?;
         let listed: BTreeMap<_, _> = self.thread.list(&directory).await?.into_iter().collect();
         let names = listed.keys().map(|name| String::from_utf8_lossy(name).into_owned());
         Ok(Answer::Names(names.filter(|name| name != "." && name != "..").collect()))

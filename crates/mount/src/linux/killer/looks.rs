@@ -4,6 +4,7 @@ use std::io::{BufRead, BufReader};
 
 use rustc_hash::FxHashMap;
 
+use crate::linux::guards::{self, Waiter};
 use crate::linux::procfs::{self, Unseen, field_of};
 use crate::linux::regions::Region;
 use crate::linux::stakes::{Kind, Stake, Suspect, Use, Verdict};
@@ -13,6 +14,8 @@ use crate::linux::tags;
 pub struct Losses {
     by_inode: FxHashMap<u64, Vec<Stake>>,
     subordinates: Subordinates,
+    /// They would get a directory's lock as soon as its holder or its guard had gone.
+    waiters: Vec<Waiter>,
 }
 
 /// `None` if the thing has gone, which unlike any other failure is an answer.
@@ -31,9 +34,12 @@ fn users_if_running(thread: u32) -> Result<Option<String>, Unseen> {
 
 impl Losses {
     pub fn new(stakes: Vec<Stake>) -> Self {
+        let has_directories = stakes.iter().any(|it| it.kind == Kind::DirectoryLock);
+        let waiters =
+            has_directories.then(guards::waiters).and_then(Result::ok).unwrap_or_default();
         let mut by_inode = FxHashMap::<u64, Vec<Stake>>::default();
         stakes.into_iter().for_each(|stake| by_inode.entry(stake.inode).or_default().push(stake));
-        Self { by_inode, subordinates: Subordinates::at_present() }
+        Self { by_inode, subordinates: Subordinates::at_present(), waiters }
     }
 
     pub fn concerning(&self, suspect: &Suspect) -> impl Iterator<Item = Stake> {
@@ -68,6 +74,8 @@ impl Losses {
                 .filter(|it| it.device == device)
                 .for_each(|it| report(*it, it.judge(suspect, how)));
         };
+        let waits = self.waiters.iter().filter(|it| it.process == suspect.process);
+        waits.for_each(|it| judge(it.device, it.inode, Use::LocalLock));
         let first = threads[0];
         for &thread in threads {
             if (thread == first || !tags::share_descriptors([first, thread]))
@@ -101,6 +109,9 @@ impl Losses {
                 let may_have_tag = &|tag| tags::may_be_tagged(thread, descriptor, tag);
                 let device = procfs::device_behind(thread, descriptor)?;
                 judge(device, inode, Use::Descriptor { access, may_have_tag });
+                if field_of(&about, "lock:").is_some_and(|it| it.contains("FLOCK")) {
+                    judge(device, inode, Use::LocalLock);
+                }
             }
             Ok(["UserFiles:", "scm_fds:"].into_iter().any(|name| number(name, 10) > Some(0)))
         };

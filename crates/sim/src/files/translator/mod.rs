@@ -310,7 +310,9 @@ impl Translator {
     }
 
     async fn list(&self, thread: &Thread, dentry: Rc<Dentry>) -> Result<Listing> {
-        let directory = thread.open_inode(dentry.inode()?, Some(dentry), O_DIRECTORY).await?;
+        let directory = thread
+            .open_inode(dentry.inode()?, Some(dentry), O_DIRECTORY | libc::O_NONBLOCK)
+            .await?;
         let (id, listed) = (self.id_of(&directory.inode), thread.list(&directory).await?);
         let [(dot, own), (dots, parent), rest @ ..] = &listed[..] else {
             panic!("a listing lacks . or ..")
