@@ -106,8 +106,8 @@ struct Handle {
     opener: Opener,
     /// That of its file's contents, if it is being run.
     version: Option<i64>,
-    /// Keeps the kernel's size of the file up with its growth.
-    _watch: Box<dyn Any>,
+    /// Keeps the kernel's size of the file up with its growth, and the handle on the board.
+    _while_open: Box<dyn Any>,
     /// Not open in this incarnation, and never will be.
     broken: bool,
     /// Its last append landed elsewhere than the kernel believes, which has moved the position wrongly.
@@ -159,7 +159,14 @@ impl Handles {
         user == 0 || self.count_by_user.get(&user).is_none_or(|&count| count < MOST_HANDLES)
     }
 
-    pub fn add(&mut self, inode: InodeId, flags: u32, opener: Opener, watch: Box<dyn Any>) -> u64 {
+    /// `while_open` is given the handle's number, and its result is dropped with the handle.
+    pub fn add<T: Any>(
+        &mut self,
+        inode: InodeId,
+        flags: u32,
+        opener: Opener,
+        while_open: impl FnOnce(u64) -> T,
+    ) -> u64 {
         let (access, claim) = (Access::of(flags), Claim::of(flags));
         *self.count_by_user.entry(opener.account).or_default() += 1;
         let number = self.next_number();
@@ -175,7 +182,7 @@ impl Handles {
             claim,
             opener,
             version: None,
-            _watch: watch,
+            _while_open: Box::new(while_open(number)),
             broken: false,
             is_astray: false,
             tag: None,

@@ -36,8 +36,7 @@ const FAREWELL: usize = 8;
 const LAST_IN_TOUCH: usize = 9;
 /// The member that is being served, or zero once that is over.
 const MEMBER: usize = 10;
-const OPEN_FILES: usize = 11;
-const HEADER_WORDS: usize = 12;
+const HEADER_WORDS: usize = 11;
 const CLOSED: u64 = u64::MAX;
 /// A node, or zero; then what [`Row`] has.
 const ROW_WORDS: usize = 3;
@@ -49,6 +48,7 @@ const ATTRIBUTES: u64 = u64::MAX - 1;
 const WATCHED: u64 = u64::MAX - 2;
 const TIMED: u64 = u64::MAX - 3;
 const CALL: u64 = u64::MAX - 4;
+const OPEN: u64 = u64::MAX - 5;
 const WRITE_BACK: u64 = 1 << 63;
 
 pub struct Board {
@@ -76,6 +76,8 @@ pub enum Row {
     WriteBack { unique: u64, length: u32 },
     /// The daemon has yet to answer this request, and the kernel cannot send it again.
     Call { unique: u64 },
+    /// A program has the file open.
+    Open { handle: u64 },
 }
 
 /// Whether other nodes can be told that nothing is left of this one.
@@ -148,12 +150,11 @@ impl Board {
         self.words()[MEMBER].store(member.map_or(0, |it| it.0), SeqCst);
     }
 
-    pub fn count_open_files(&self, change: i64) {
-        self.words()[OPEN_FILES].fetch_add(change as u64, SeqCst);
-    }
-
-    pub fn has_open_files(&self) -> bool {
-        self.words()[OPEN_FILES].load(SeqCst) != 0
+    pub fn open_handles(&self) -> impl Iterator<Item = u64> {
+        self.rows().filter_map(|(_, row)| match row {
+            Row::Open { handle } => Some(handle),
+            _ => None,
+        })
     }
 
     pub fn set_covering(&self, covering: bool) {
@@ -212,6 +213,7 @@ impl Board {
             Row::File { end } => (WHOLE_FILE, *end),
             Row::Attributes => (ATTRIBUTES, 0),
             Row::Call { unique } => (CALL, *unique),
+            Row::Open { handle } => (OPEN, *handle),
             Row::Timed => (TIMED, 0),
             Row::Watched { size } => (WATCHED, *size),
             Row::Read(pages) => (pages.start, pages.end),
@@ -241,6 +243,7 @@ impl Board {
                 [node, WHOLE_FILE, end] => Some((node, Row::File { end })),
                 [node, ATTRIBUTES, _] => Some((node, Row::Attributes)),
                 [node, CALL, unique] => Some((node, Row::Call { unique })),
+                [node, OPEN, handle] => Some((node, Row::Open { handle })),
                 [node, TIMED, _] => Some((node, Row::Timed)),
                 [node, WATCHED, size] => Some((node, Row::Watched { size })),
                 [node, length, unique] if length >= WRITE_BACK => {

@@ -141,6 +141,13 @@ impl Cover {
         }
     }
 
+    /// Those whose releases have come since the daemon last looked do not count.
+    pub fn has_open_files(&self, board: &Board) -> bool {
+        let releases = self.held.iter().filter(|it| it.header.opcode == opcode::RELEASE);
+        let closed = FxHashSet::from_iter(releases.filter_map(|it| it.peek::<u64>().ok()));
+        board.open_handles().any(|handle| !closed.contains(&handle))
+    }
+
     pub fn is_refusing(&self) -> bool {
         self.refusal.is_some()
     }

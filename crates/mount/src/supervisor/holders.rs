@@ -24,6 +24,8 @@ const LONGEST_DOUBT: Duration = Duration::from_secs(20);
 const LAST_CHANCE: Duration = Duration::from_secs(5);
 /// The last purge waits for this, so it takes only a part of the lease that is left.
 const LONGEST_LISTING: Duration = Duration::from_millis(200);
+/// To read those that are waiting. A file that was closed just before a crash must not cost the power.
+const TIME_FOR_RELEASES: Duration = Duration::from_millis(10);
 
 /// How long the first error is put off for a listing, when a lease has not come back.
 const LONGEST_LISTING_IN_A_LAPSE: Duration = Duration::from_secs(1);
@@ -95,6 +97,9 @@ impl Holders {
                 () = last_purge::refuse_for(machine, &mut cover, LAST_CHANCE) => {}
             }
         };
+        if cover.has_open_files(board) {
+            last_purge::refuse_for(machine, &mut cover, TIME_FOR_RELEASES).await;
+        }
         if let Some(list) = self.list.as_ref().filter(|_| are_dead) {
             let _or_they_are_looked_for_again = list.set_len(0);
         }

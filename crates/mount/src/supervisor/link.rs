@@ -253,14 +253,12 @@ impl Link {
         !self.0.board.lease_left().is_zero()
     }
 
-    /// A program's file counts as open until the result is dropped.
-    pub fn count_open_file(&self) -> impl Drop + use<> {
-        self.0.board.count_open_files(1);
-        scopeguard::guard(self.clone(), |link| link.0.board.count_open_files(-1))
+    pub fn list_open(&self, node: u64, handle: u64) -> Listing {
+        self.list(node, &Row::Open { handle })
     }
 
     pub fn has_open_files(&self) -> bool {
-        self.0.board.has_open_files()
+        self.0.board.open_handles().next().is_some()
     }
 
     pub fn list_file(&self, node: u64) -> Listing {

@@ -432,7 +432,7 @@ impl Supervisor {
     fn abort(&mut self, cover: &Cover) -> io::Result<()> {
         let Some((switch, device)) = self.switch.take() else { return Ok(()) };
         if let Some(proof) = self.proof.as_ref().filter(|_| cover.purge.is_done()) {
-            proof.note_purge(&device, self.board.has_open_files());
+            proof.note_purge(&device, cover.has_open_files(&self.board));
         }
         switch.abort(&device)
     }

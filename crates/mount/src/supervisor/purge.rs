@@ -72,7 +72,7 @@ impl Purge {
                 Row::Attributes | Row::Watched { .. } => {
                     _ = purge.machine.invalidate_attributes(node)
                 }
-                Row::Timed | Row::Call { .. } => {}
+                Row::Timed | Row::Call { .. } | Row::Open { .. } => {}
                 Row::Read(pages) => purge.read_arrived(node, pages),
                 Row::WriteBack { unique, length } => _ = purge.acknowledge(node, unique, length),
             }

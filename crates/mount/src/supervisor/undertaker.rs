@@ -105,7 +105,7 @@ pub fn run(socket: UnixStream) -> io::Result<()> {
         background.widen();
         let mut cover = holders.end_with_the_mount(&machine, &board).await;
         if cover.purge.is_done() {
-            proof.note_purge(&device, board.has_open_files());
+            proof.note_purge(&device, cover.has_open_files(&board));
         }
         sentry::prepare_farewell(&*machine, &device, &board, &cover, charge.processes[0]);
         sentry::prepare_farewell_if_unmounted(
