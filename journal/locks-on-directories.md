@@ -4,7 +4,7 @@ topic = "running"
 
 # Locks on directories
 
-**A `flock` on a directory holds only within one node, and we found no acceptable way to change that.** It needs a change to Linux.
+**Nodes take turns at a directory's `flock`. That can refuse a free lock, where there used to be two holders.** Right answers throughout need a change to Linux.
 GFS2 does not share the fault: its directories have the same lock operations as its files.
 
 A second reader has since found that a BPF hook may wait after all, so what is said of that below is wrong. [Their design](what-fuse-leaves-no-way-to-do.md) has [been tried in part](bugs/directory-lock-two-holders.md#what-was-tried).
@@ -30,9 +30,28 @@ Two nodes then both had `LOCK_EX`. Only `flock` can give two winners, since a di
 | Refuse the call with a BPF security hook | It cannot wait for other nodes, so it would refuse programs that use one node too. Many kernels do not have it turned on. |
 | Let only one node at a time lock a directory. On the others, the daemon holds a `flock` of its own while the directory is open. | There would never be two winners, and one node alone would notice nothing. But see below. |
 
-The last is a real way, which was [built and not kept](bugs/directory-lock-two-holders.md#what-was-tried). The daemon cannot tell an open that will lock from one that will only list, so every open of a directory
-would need a cluster lock. A refused `LOCK_NB` leaves no trace, so it would fail whenever another node merely had the directory open.
-We would not know which mode is wanted, so shared locks on two nodes, which work today, would wait for each other.
-That trades a rare fault for wrong errors and endless waits in common cases.
+The last was [built once and not kept](bugs/directory-lock-two-holders.md#what-was-tried), for its refusals and its cost. We now hold that a refusal which a program can see is better than a second holder which it cannot.
 
-Programs should lock a file in the directory.
+## What is built
+
+An open returns only once the node has the directory's *turn*, which is a record lock, or its *guard*, the daemon's own `flock`, has the lock. It needs no new message: a node that is refused a record lock
+already asks the holder's node to deal with its closes, and that now offers the turn too.
+
+| In 044e067d | Now | Why |
+|---|---|---|
+| Every open was guarded | Not one with `O_DIRECTORY` and `O_NONBLOCK` | `ls` and `find` pay nothing. It leaves [a limit](bugs/listing-handle-lock-two-holders.md) |
+| An open waited up to 150 ms for the turn | It asks once | Programs open a directory to `fsync` it, and those on different nodes must not queue |
+| The holder of a turn asked the master every 5 ms whether it was wanted | It is told | A directory can stay open for days |
+| The event loop read `/proc/locks` every 5 ms for each directory | A worker reads it for all, every 5 to 250 ms, and only while some guard has a lock | That read waits for every processor |
+| A guard ended with the daemon | A copy lies in a socket that the supervisor and the undertaker have too | A waiter got the lock when its daemon died |
+| A holder outlived its node | Holders and waiters are killed, as `fdinfo` and `/proc/locks` show them | As for any lock. A waiter cannot be given an error |
+
+Three other ways were thought through and not built.
+
+- **Send each guard to the supervisor.** An open would then wait for that process, and a new supervisor would need them all again. The socket needs nobody's attention.
+- **Open the guard only when the turn is elsewhere.** That saves most of the cost. But a fenced node cannot open anything through its mount until it serves again, and by then it must be guarded.
+- **Open the guard on the mount itself.** It closes a moment after the program's descriptor, so `close` and then `umount` would give `EBUSY`. It is on a copy of the mount.
+
+## The cost
+
+COSTS

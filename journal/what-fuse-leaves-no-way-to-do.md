@@ -10,7 +10,7 @@ For how a bug stands now, see its own file in [the index](README.md#open-bugs).
 
 **Conclusion.** Most of what a first reading found has been mended. Of the grave bugs that are left, only two have no cure: a direct read from another
 file system into a shared mapping, and the killing of all of a node's processes at once. The first loses data, so it stays a bug although GFS2 has it too.
-**Locks on directories and locks counted from the end of a file both seemed curable.** The second has been cured, and [the first has not](bugs/directory-lock-two-holders.md). One rule would end parts of five more entries: serve no caller that the daemon cannot see.
+**Locks on directories and locks counted from the end of a file both seemed curable.** The second has been cured, and [the first in part](bugs/directory-lock-two-holders.md). One rule would end parts of five more entries: serve no caller that the daemon cannot see.
 
 A difference from a local file system may stay only if FUSE leaves no way round it, or if GFS2 differs in the same way. Even then it may
 never be lost data, a way past permissions, or two winners. "It would be slow" does not count as having no way.
@@ -41,7 +41,7 @@ A function marked † was not read, and the last section says [what was](#what-w
 `fuse_dir_operations` has no entry for locks, so the `flock` call grants them by itself. GFS2 is right here, since `gfs2_dir_fops` has one.
 [The earlier study](locks-on-directories.md) says that only a change to Linux will do, and that a BPF hook cannot wait for other nodes. Both claims are too strong.
 
-Both ways below have since [been tried](bugs/directory-lock-two-holders.md#what-was-tried), and neither could be used.
+Both ways below have since [been tried](bugs/directory-lock-two-holders.md#what-was-tried), and the nodes now [take turns](locks-on-directories.md#what-is-built).
 
 - **An exact way, where BPF security hooks are on.** `flock` calls `security_file_lock` first, for unlocks too, and a program on that hook may sleep. It may call
   `bpf_get_file_xattr` (since Linux 6.8), which sends us an ordinary `GETXATTR` and waits. So let it ask for a reserved name on our directories, and return our error.

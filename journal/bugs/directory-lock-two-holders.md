@@ -1,9 +1,5 @@
 +++
-status = "open"
-class = "two-holders"
-grave = true
-issue = "**A `flock` on a directory holds only within one node**. Lock a file in the directory."
-scripts = ["directory-lock-two-holders"]
+status = "fixed"
 +++
 
 # A `flock` on a directory holds only within one node
@@ -12,7 +8,7 @@ Its finder was not noted when it was listed.
 
 ## How it shows
 
-A `flock` on a directory holds only within one node. Lock a file in the directory.
+Two nodes each granted an exclusive `flock` on one directory.
 
 ## The cause
 
@@ -72,10 +68,11 @@ We did not keep the turns, since programs that work today on one node would get 
 
 A second reader of `fuse_dir_operations` agrees that it has no such operation.
 
-## The verdict
+## The fix
 
-FUSE's directories have no `flock` operation, so the kernel grants the lock by itself and sends nothing. It needs a change to Linux. By reading, GFS2 is right.
+[Nodes now take turns](../locks-on-directories.md#what-is-built), since a false refusal does less harm than a second holder. [A descriptor that was opened for a listing](listing-handle-lock-two-holders.md) is left out.
 
-## The test
+## The tests
 
-[`directory-lock-two-holders`](../../tests/bugs/lost/directory-lock-two-holders.py) is expected to fail.
+[`directory-lock-two-holders`](../../tests/bugs/lost/directory-lock-two-holders.py) has holders and waiters on three nodes.
+[`directory-lock-outlives-its-node`](../../tests/bugs/lost/directory-lock-outlives-its-node.py) has a crash, a fencing, a pause and a stop. The simulator's stories are in `directory_locks`.

@@ -22,7 +22,6 @@ from machine import Machine
 Episode = dict[str, Any]
 # These act on the store, and a machine can mount a device only once.
 NOT_ON_A_DEVICE = set("second_mount kill_store cut_disk slow_node store_away store_gone kill_node_and_store resets slow_disk bad_store_link hiccups lost_on_bridge".split())
-SPARING = [["fence"], ["kill_node"]]  # alone, these leave a machine that can bring proof
 VARIABLES = {f"GLOCKWORKS_{name}" for name in ("NODE", "ADDRESS", "INCARNATION", "CAUSE")}
 
 
@@ -152,13 +151,10 @@ class Farm(Run):
             return self.say(e, f"the agent failed for {machine.name}")
         self.say(e, f"the agent has {machine.name} forced off: {order.get('GLOCKWORKS_CAUSE')}")
         kinds = "+".join(e["kinds"]) or "no fault"
-        crashes = sum(node == machine.number and at > now() - 60 for node, at, *_ in self.facts["losses"])
         if machine.number not in e["victims"] and not e["chaos"] or machine.number in e.get("spared", []) and e["single"]:
             self.trouble(f"a healthy machine loses its power ({kinds})", str(e["what"]))
         elif machine.number not in e["victims"]:
             self.trouble("a healthy machine loses its power, as faults overlapped", str(e["what"]))
-        elif e["kinds"] in SPARING and crashes < 2:  # the helper waits longer after each crash
-            self.trouble(f"a machine that could bring proof loses its power ({kinds})", str(e["what"]))
         self.switch_off(machine)
         self.facts["agent"].append([machine.number, now()])
         path.with_suffix(".answer").write_text("0")

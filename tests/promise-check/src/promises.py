@@ -61,7 +61,7 @@ BREAKS = [
     ("^a sync fails after a pinned", [14, 19], "overwritten-late-store-gives-eio"),
     ("^a sync fails after a punch", [19, 25, 37], "punch-beside-faults-gives-ebusy"),
     ("FIONREAD", [19, 37], "fionread-beside-truncate, -growth, or spared-machine-gives-old-fionread"),
-    ("^locks on a directory: two", [30], "directory-lock-two-holders"),
+    ("^locks on a directory: refused", [30], "the turns of journal/locks-on-directories.md"),
     ("^ETXTBSY: refused because", [34, 37], "refused-writer-refuses-exec"),
     ("undertaker killed too", [13, 49], "killed-node-leaves-unkillable-programs"),
     ("^EAGAIN through an io_uring", [19, 37], "racing-ring-write-is-in-doubt"),
