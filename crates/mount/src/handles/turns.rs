@@ -9,6 +9,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
+use std::io;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -78,7 +79,15 @@ impl<F: Operations> OpenFiles<F> {
         account: u32,
     ) -> Result<(), Errno> {
         let is_known = self.handles.borrow().directories.has(inode);
-        let guard = if is_known { None } else { Some(self.open_guard(inode).await?) };
+        let guard = match is_known {
+            true => None,
+            false => match in_time(self.open_guard(inode)).await? {
+                Ok(guard) => Some(guard),
+                // It is in no tree yet, so this is the kernel's own open, in search of a file handle's name.
+                Err(error) if error.raw_os_error() == Some(libc::ESTALE) => return Ok(()),
+                Err(error) => return Err(refuse(inode, &error)),
+            },
+        };
         let time = ticks(self.cache.machine.uptime());
         self.handles.borrow_mut().directories.add((inode, handle), guard, account, time)?;
         let unopened = scopeguard::guard((), |()| self.close_for_locks(handle));
@@ -153,16 +162,13 @@ impl<F: Operations> OpenFiles<F> {
         }
     }
 
-    async fn open_guard(&self, inode: InodeId) -> Result<Box<dyn Guard>, Errno> {
+    async fn open_guard(&self, inode: InodeId) -> io::Result<Box<dyn Guard>> {
         let (own, node) = (self.cache.own_calls.clone(), self.cache.node_of(inode));
         let guard = self.cache.machine.start(async move |worker| {
             let _own = own.enter(worker, inode, Purpose::Probe);
             worker.open_guard(node).await
         });
-        in_time(guard).await?.map_err(|error| {
-            tracing::warn!(inode = inode.0, %error, "cannot guard a directory, so its open fails");
-            if error.raw_os_error() == Some(libc::EMFILE) { Errno::ENFILE } else { Errno::EIO }
-        })
+        guard.await
     }
 
     /// Fails if nobody has it open.
@@ -196,4 +202,9 @@ impl<F: Operations> OpenFiles<F> {
         self.turns.all.borrow_mut().remove(&inode);
         drop(self.drop_locks(inode, [NODE]));
     }
+}
+
+fn refuse(inode: InodeId, error: &io::Error) -> Errno {
+    tracing::warn!(inode = inode.0, %error, "cannot guard a directory, so its open fails");
+    if error.raw_os_error() == Some(libc::EMFILE) { Errno::ENFILE } else { Errno::EIO }
 }
