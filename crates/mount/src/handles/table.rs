@@ -16,10 +16,11 @@ use smallvec::SmallVec;
 use super::directories::Directories;
 use super::locked_files::LockedFiles;
 use super::lockers::{Locker, Lockers};
-use super::long_appends::{Refused, Unfinished};
+use super::long_appends::{LongWrite, Refused, Unfinished};
 use super::programs::Claim;
 use crate::durability::exposure::{Exposure, Legacy};
 use crate::durability::losses::Losses;
+use crate::durability::superblock::Superblock;
 use crate::linux::killer::{Barred, Tree};
 use crate::linux::stakes::{Kind, Stake};
 use crate::linux::tags::Tag;
@@ -79,6 +80,7 @@ pub struct Handles {
     /// This daemon's own, of which `losses` has all that they lost.
     incarnations: FxHashSet<Incarnation>,
     pub losses: Losses,
+    pub superblock: Superblock,
     pub exposure: Exposure,
     pub locked: LockedFiles,
     pub directories: Directories,
@@ -141,6 +143,7 @@ struct OpenFile {
     /// The pages that have been written back, each with the newest handle at that time.
     stored_pages: RangeMap<u64, u64>,
     append: Option<Unfinished>,
+    long_write: Option<LongWrite>,
     refused: Refused,
     /// Those in its record that were reported before it was opened here, or that `losses` has been given.
     known_losses: LossCounts,
@@ -422,6 +425,11 @@ impl Handles {
         self.files.entry(inode).and_modify(|file| file.is_written_here = true);
     }
 
+    pub fn may_have_written(&self, handle: u64) -> bool {
+        let writer = self.handles.get(&handle).filter(|it| it.access != Access::Read && !it.broken);
+        writer.is_some_and(|it| self.files[&it.inode].is_written_here)
+    }
+
     /// Whether each of these pages has been written back since the handle was opened.
     pub fn has_stored_to(&self, handle: u64, pages: &Range<u64>) -> bool {
         self.handles.get(&handle).is_some_and(|it| {
@@ -477,6 +485,14 @@ impl Handles {
         new: Option<Unfinished>,
     ) -> Option<Unfinished> {
         std::mem::replace(&mut self.files.get_mut(&inode)?.append, new)
+    }
+
+    pub fn replace_long_write(
+        &mut self,
+        inode: InodeId,
+        new: Option<LongWrite>,
+    ) -> Option<LongWrite> {
+        std::mem::replace(&mut self.files.get_mut(&inode)?.long_write, new)
     }
 
     pub fn refused(&mut self, inode: InodeId) -> Option<&mut Refused> {
@@ -566,6 +582,13 @@ impl Handles {
     pub fn note_loss(&mut self, inode: InodeId, error: Errno) {
         let forgotten = self.losses.note(inode, error, self.last_handle);
         self.exposure.note_loss(inode, forgotten);
+        self.review_superblock();
+    }
+
+    /// A record cannot be taken back, and a predecessor that was only detached may yet save everything.
+    pub fn review_superblock(&mut self) {
+        let is_sure = self.losses.has_untold() && self.exposure.hopeful_predecessor().is_none();
+        self.superblock.follow(is_sure);
     }
 
     /// Call for a handle that has just been added.
@@ -680,6 +703,7 @@ impl Handles {
         self.stored.retain(|&inode| !is_durable(inode));
         self.only_touched.retain(|&inode| !is_durable(inode));
         self.exposure.review(is_durable, self.losses.has_untold());
+        self.review_superblock();
     }
 
     /// Its writers must not go on as if their earlier writes were there.
