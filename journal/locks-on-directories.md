@@ -54,4 +54,19 @@ Three other ways were thought through and not built.
 
 ## The cost
 
-COSTS
+Medians in µs, on real mounts in the `quick` build, on four cores of a busy machine. Each figure is one run, and the builds ran alternately.
+
+| Use | Before | With turns |
+|---|---|---|
+| A listing, by `opendir` | 147, 121, 140 | 135, 141, 137 |
+| The same through a guarded descriptor, as every listing would be if none were left out | 147, 133, 145 | 369, 345, 362 |
+| `open` and `close` | 25, 25 | 212, 198 |
+| `open`, `fsync` and `close`, on three nodes at once | 92, 85 | 529, 617 |
+| `flock DIRECTORY command`, 180 times on three nodes | 102 and 79 overlaps, in 0.5 s | No overlap, in 1.5 s |
+
+The main job opens no directory. While a master is away, an open that is not for a listing waits for up to 2 s, and then goes on under the guard.
+
+## Wrong guesses
+
+- I took every open of a directory for a program's. The kernel also opens a parent to find the name behind a file handle, while that is in no tree. The daemon cannot open such a directory, so the handle never worked again. It now goes unguarded.
+- The unmount helper opened the root to sync it, and so waited for a master that was away. The node then could not leave, and its machine lost its power. It now opens as for a listing.

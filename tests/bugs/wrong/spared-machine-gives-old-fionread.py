@@ -21,7 +21,7 @@ def order() -> None:
 
 def main() -> bool:
     use_power_switch()
-    for fault, flags in (crash, os.O_WRONLY), (order, os.O_RDONLY):
+    for fault, flags in (order, os.O_RDONLY), (crash, os.O_WRONLY):
         boot(); name = "/" + fault.__name__; save(M[1] + name, bytes(5000))
         program = Program(lambda: bytes_left(M[0] + name, flags)); assert program.first == "4000"
         removals = len(logged("fencing done"))
