@@ -23,7 +23,7 @@ A placeholder is a FUSE mount whose device has been closed, so paths go on givin
 
 | Option | Verdict |
 |---|---|
-| Kill every program that has a file open on a failed node | Built as a trial, in +79 −534 lines. It ends the false size on every farm. It lost, since a fenced node's open files would no longer stay usable (P46), even where no power can be cut |
+| Kill every program that has a file open on a failed node | Built in 88d72193, in +79 −534 lines. It ends the false size on every farm. It lost, since a fenced node's open files would no longer stay usable (P46), even where no power can be cut |
 | Only a new boot is proof | The smallest. But an idle machine would be switched off for each `glockworks fence`, and each crash of its daemon |
 | **No proof with a file open** | Chosen |
 | The end of the superblock as proof under an agent too | Not built. It would spare a machine whose jobs had ended since the crash. But it needs Linux 6.5, and a fenced daemon that lives has no such end, so there would be two rules |

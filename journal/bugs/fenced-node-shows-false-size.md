@@ -28,7 +28,7 @@ A fenced node's locks move before it has opened its files again, so others can g
 |---|---|
 | Goes on with the old size | It is told that a file ends where it does not: a stale read on a fenced node, which the brief forbids |
 | Has kept the locks from moving | One frozen node would freeze the farm, which the brief forbids |
-| Has been killed | This was built, and ends the bug. But every job with a file open then dies at a fencing, where P46 promises that its files stay usable. A farm that accepts that has an agent |
+| Has been killed | 88d72193 built this, and it ends the bug. But every job with a file open then dies at a fencing, where P46 promises that its files stay usable. A farm that accepts that has an agent |
 | Goes on with a size that is too large | This bug |
 
 No write lands by that size: see [`hidden-end-makes-huge-file`](hidden-end-makes-huge-file.md) and [`fencing-throws-position-to-far-end`](fencing-throws-position-to-far-end.md).

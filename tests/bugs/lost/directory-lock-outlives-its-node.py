@@ -1,4 +1,4 @@
-# needs: kind=waits cores=2 seconds=25
+# needs: kind=waits cores=2 seconds=12
 """A node is fenced, crashes or is stopped. One program there holds the `flock` of a directory, and another waits for one that is held elsewhere.
 Right: the holder is dead when another node gets its lock, and the waiter never gets its own. A program that only has a directory open goes on."""
 from holders import *
