@@ -24,6 +24,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [A killed node's farewell](a-killed-nodes-farewell.md): why a killed daemon costs 0.3 s
 - [A lease that the masters bridge](a-lease-that-masters-bridge.md): why an outage of the disk empties no cache
 - [A lost lock ends its holder](a-lost-lock-ends-its-holder.md)
+- [A fenced machine that is in use loses its power](a-machine-in-use-loses-power.md): why open files cost a fenced machine its power, and what proves that a dead mount is unused
 - [A thousand nodes](a-thousand-nodes.md): what was measured, what only simulated, and what gives out first
 - [What an idle node costs](an-idle-node.md): one beat for all timers, and a small etcd
 - [Detecting failures without fencing the healthy](detecting-failures.md)
@@ -237,21 +238,21 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A workstation's append brings an old page back](bugs/workstations-append-brings-old-page-back.md)
 
 **Two holders of one lock**
-- [A `flock` on a directory holds only within one node](bugs/directory-lock-two-holders.md)
-- [A job that has detached itself from a lock's holder outlives the lock](bugs/detached-job-outlives-lock.md)
 - [A lease (`F_SETLEASE`) can have a holder on each node](bugs/lease-two-holders.md)
+- [A `flock` through a listing's descriptor holds only within one node](bugs/listing-handle-lock-two-holders.md)
 - [A workstation's job goes on after it has lost its NFS lock](bugs/nfs-job-outlives-lock.md)
 - [An exclusive lock by SMB is only shared, if the file is open for reading](bugs/smb-exclusive-lock-is-shared.md)
 - [An SMB client takes its lock again after another holder has had it](bugs/smb-reconnection-takes-lock-again.md)
 
 **Stale or wrong data**
 - [A failed append reaches `sendfile` late](bugs/failed-append-reaches-sendfile-late.md)
-- [A fenced node's kernel goes by a false size](bugs/fenced-node-shows-false-size.md)
+- [With no fence agent, a fenced node's kernel goes by a false size](bugs/fenced-node-shows-false-size.md)
 - [`FIONREAD` on two nodes disagrees during a third's append](bugs/fionread-beside-growth.md)
 - [`FIONREAD` counts from an old size during another node's truncate](bugs/fionread-beside-truncate.md)
 - [Five stale reads were once seen on Linux 6.1](bugs/five-stale-reads-on-6-1.md)
 - [`getcwd` gives `ENOENT`, and mounts beneath a directory are detached](bugs/getcwd-fails-beside-moves.md)
 - [`getcwd` can give an old path just after another node's rename](bugs/getcwd-lags-behind-rename.md)
+- [`getcwd` keeps a removed or old path on a node that is fenced](bugs/getcwd-on-fenced-node.md)
 - [A deleted file's handle fits a new file once in 4 million uses of its sector](bugs/handle-names-another-file.md)
 - [A raise that no node has seen is forgotten with etcd](bugs/idle-raise-is-forgotten.md)
 - [A store to a pinned page reaches the file late](bugs/late-store-is-merged-late.md)
@@ -260,8 +261,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [The file position is wrong after appends that race](bugs/racing-append-position-is-wrong.md)
 - [A write through an `io_uring` that races a growth is in doubt](bugs/racing-ring-write-is-in-doubt.md)
 - [SMB gives an open file's old time](bugs/smb-shows-old-time.md)
-- [`FIONREAD` is old on the dead mount of a machine that was spared](bugs/spared-machine-gives-old-fionread.md)
-- [A dead mount's locks move while a ring that `/proc` does not show holds a file](bugs/unlisted-ring-is-not-seen.md)
 - [A new inode that the disk wipes can look deleted](bugs/wiped-young-inode-looks-deleted.md)
 - [A cached read shows zeros past the end](bugs/zeros-past-the-end.md)
 
@@ -457,15 +456,17 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A damaged group map still gave `ENOSPC` on a disk that had been formatted before](bugs/damaged-map-on-used-disk.md)
 - [A dead descriptor, or an `O_PATH` one, was taken for a lost lock](bugs/dead-descriptor-is-taken-for-lost-lock.md)
 - [`FIONREAD` gave zero or less on a node without a lease](bugs/dead-mount-gives-false-fionread.md)
-- [`FIONREAD` misses what other nodes have written since its own node died or was fenced](bugs/dead-mount-gives-old-fionread.md)
+- [`FIONREAD` misses what other nodes have written since its own node died or was fenced](bugs/dead-mount-gives-old-fionread.md): as on ext4
 - [On a dead mount, a file handle gives `ESTALE` though its file has a name](bugs/dead-mount-makes-handle-stale.md): as on XFS
 - [A zeroing that ran out of time was left half done](bugs/deadline-leaves-punch-half-done.md)
 - [An open file description's lock gave `EDEADLK`](bugs/description-lock-gives-edeadlk.md)
 - [A daemon that crashes after `umount -l` keeps its locks](bugs/detached-crash-keeps-locks.md)
+- [A job that has detached itself from a lock's holder outlives the lock](bugs/detached-job-outlives-lock.md): as on ext4
 - [A new mount's sync failed while the detached node was still at work](bugs/detached-node-fails-new-sync.md)
 - [A read-only remount that bypassed the helper hid a loss from `syncfs`](bugs/direct-remount-hides-loss.md)
 - [A long append through an `io_uring` was torn if its file had `O_DIRECT`](bugs/direct-ring-append-is-torn.md)
 - [A node that walks many directories grows past its memory budget](bugs/directories-outgrow-memory-budget.md)
+- [A `flock` on a directory holds only within one node](bugs/directory-lock-two-holders.md)
 - [After a repair had discarded a journal, a file held another user's bytes](bugs/discarded-journal-shows-other-file.md)
 - [A burst of discards stalled the block store, leases included](bugs/discards-stall-leases.md)
 - [`down` and `umount -f` cut a long purge short](bugs/down-cuts-purge-short.md)
@@ -546,13 +547,13 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A healthy node was fenced while its write gathered busy pages](bugs/gathering-pages-fences-writer.md)
 - [`getcwd` gave a path of tildes](bugs/getcwd-gives-tildes.md)
 - [`getcwd` kept the path of a removed directory](bugs/getcwd-keeps-removed-path.md)
-- [`getcwd` keeps a removed or old path on a node that is fenced](bugs/getcwd-on-fenced-node.md)
 - [`grow --size +3G` grows to 3G](bugs/grow-drops-the-plus.md)
 - [`grow` can fail past 512 TiB, with only `error 5`](bugs/grow-fails-past-512-tib.md)
 - [`grow` spared a dead mount's machine the fence agent](bugs/grow-spares-agent.md)
 - [`grow` wipes live files if both superblocks have gone back and the group map is damaged](bugs/grow-still-wipes-live-groups.md)
 - [`grow` wiped live groups if both superblocks had gone back](bugs/grow-wipes-live-groups.md)
 - [A device that returns after a growth is taken for another](bugs/grown-device-is-never-reopened.md)
+- [A shutdown's `SIGHUP` kills a node that was mounted by hand](bugs/hangup-kills-node.md)
 - [After `umount -l`, or once etcd has lost its data, sound machines can be switched off](bugs/healthy-machine-loses-power.md)
 - [Writeback waited behind reads that the daemon held](bugs/held-writeback-may-wait.md)
 - [`stat` or `SEEK_END` gives 2^62](bugs/hidden-end-is-seen.md)
@@ -834,6 +835,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A snapshot on btrfs takes the store's reserve](bugs/snapshot-shares-stores-reserve.md)
 - [The store aborts when snapshots fill its host](bugs/snapshots-fill-store-aborts.md)
 - [A healthy node logs that a sound inode has gone back to an older copy](bugs/sound-inode-is-called-damaged.md)
+- [`FIONREAD` is old on the dead mount of a machine that was spared](bugs/spared-machine-gives-old-fionread.md)
 - [Once mappings had used the reserve, a reader's page let a store be dropped](bugs/spent-reserve-fails-holes.md): the dropped store is cured, and the reader gets `SIGBUS`, as on a full tmpfs
 - [SQLite in WAL mode loses sight of a committed transaction](bugs/sqlite-wal-hides-commit.md)
 - [`cp` and `sendfile` fail while a broken handle has the file mapped](bugs/stale-mapping-fails-copies.md)
@@ -907,6 +909,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A change that could not be listed in `/run` was accepted, and an unreadable list was taken for empty](bugs/unlisted-change-is-accepted.md)
 - [A lock that could not be listed was granted, and a list that could not be read was taken for empty](bugs/unlisted-holder-goes-on.md)
 - [A machine that the agent could not find was let in](bugs/unlisted-machine-is-never-fenced.md)
+- [A dead mount's locks move while a ring that `/proc` does not show holds a file](bugs/unlisted-ring-is-not-seen.md)
 - [An unlock after an append freed the wrong bytes, and two nodes held one range](bugs/unlock-after-append-frees-wrong-bytes.md)
 - [An unlock after an append and a relative seek freed the wrong bytes](bugs/unlock-after-relative-seek-frees-wrong-bytes.md)
 - [An unlock that a fencing cut short did not give the lock up](bugs/unlock-at-fencing-stays-lost.md)
