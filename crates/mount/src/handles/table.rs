@@ -13,6 +13,7 @@ use rangemap::RangeMap;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
+use super::directories::Directories;
 use super::locked_files::LockedFiles;
 use super::lockers::{Locker, Lockers};
 use super::long_appends::{LongWrite, Refused, Unfinished};
@@ -82,6 +83,7 @@ pub struct Handles {
     pub superblock: Superblock,
     pub exposure: Exposure,
     pub locked: LockedFiles,
+    pub directories: Directories,
 }
 
 #[derive(Clone, Copy)]
@@ -106,8 +108,8 @@ struct Handle {
     opener: Opener,
     /// That of its file's contents, if it is being run.
     version: Option<i64>,
-    /// Keeps the kernel's size of the file up with its growth.
-    _watch: Box<dyn Any>,
+    /// Keeps the kernel's size of the file up with its growth, and the handle on the board.
+    _while_open: Box<dyn Any>,
     /// Not open in this incarnation, and never will be.
     broken: bool,
     /// Its last append landed elsewhere than the kernel believes, which has moved the position wrongly.
@@ -160,7 +162,14 @@ impl Handles {
         user == 0 || self.count_by_user.get(&user).is_none_or(|&count| count < MOST_HANDLES)
     }
 
-    pub fn add(&mut self, inode: InodeId, flags: u32, opener: Opener, watch: Box<dyn Any>) -> u64 {
+    /// `while_open` is given the handle's number, and its result is dropped with the handle.
+    pub fn add<T: Any>(
+        &mut self,
+        inode: InodeId,
+        flags: u32,
+        opener: Opener,
+        while_open: impl FnOnce(u64) -> T,
+    ) -> u64 {
         let (access, claim) = (Access::of(flags), Claim::of(flags));
         *self.count_by_user.entry(opener.account).or_default() += 1;
         let number = self.next_number();
@@ -176,7 +185,7 @@ impl Handles {
             claim,
             opener,
             version: None,
-            _watch: watch,
+            _while_open: Box::new(while_open(number)),
             broken: false,
             is_astray: false,
             tag: None,
@@ -355,6 +364,7 @@ impl Handles {
     /// No lock may be granted until [`Self::note_killed`].
     pub fn lose_locks(&mut self) {
         self.are_locks_lost = true;
+        self.directories.shut_all();
     }
 
     pub fn condemned_on(&self, device: u64) -> Vec<Stake> {
@@ -374,6 +384,7 @@ impl Handles {
     pub fn note_killed(&mut self, stakes: &[Stake]) {
         if std::mem::take(&mut self.are_locks_lost) {
             self.locked.remove_all_locks();
+            self.directories.shut_all();
         }
         for stake in stakes {
             self.condemned.remove(&(InodeId(stake.inode), stake.kind));
