@@ -29,6 +29,7 @@ use rustc_hash::FxHashSet;
 use tokio::sync::oneshot;
 
 use crate::fuse::abi::Stat;
+use crate::fuse::generations::Generations;
 use crate::fuse::request::Request;
 pub use crate::linux::blocking::Lane;
 use crate::linux::killer::{Barred, Tree};
@@ -96,6 +97,11 @@ pub trait Machine {
     /// Whether the thread is one of the daemon's. Only a kernel that opens file handles gives cause to ask.
     fn is_our_thread(&self, _thread: u32) -> bool {
         false
+    }
+
+    /// The table that its workers go by, if they open inodes by handle.
+    fn generations(&self) -> Generations {
+        Generations::default()
     }
 
     /// The time since boot, which all processes share.
@@ -180,6 +186,11 @@ pub trait Worker {
         file: &'static str,
     ) -> Blocking<'_, Result<Vec<u8>, Unseen>>;
 
+    /// False while the mount is read-only, or `noatime`.
+    fn records_opens(&self) -> Blocking<'_, bool> {
+        Box::pin(async { true })
+    }
+
     /// The numbers of the thread's descriptors.
     fn descriptors(&self, thread: u32) -> Blocking<'_, Vec<u32>>;
 
@@ -256,6 +267,12 @@ pub trait Worker {
         flags: u32,
     ) -> Blocking<'a, io::Result<()>>;
 
+    /// Opens a cached directory, as [`Self::open`] does.
+    fn open_guard(&self, directory: u64) -> Blocking<'_, io::Result<Box<dyn Guard>>>;
+
+    /// Those on which a program waits for a `flock`. Empty if that cannot be seen.
+    fn awaited_directories(&self, device: u64) -> Blocking<'_, FxHashSet<InodeId>>;
+
     /// The check of the inode's permissions may cause a GETATTR.
     fn anchor(&self, node: u64) -> Blocking<'_, io::Result<Anchor>>;
 
@@ -272,6 +289,14 @@ pub trait Worker {
         node: u64,
         flags: i32,
     ) -> Blocking<'_, io::Result<Box<dyn OwnFile>>>;
+}
+
+/// The daemon's own exclusive `flock` on a directory. It outlives the daemon, for as long as the supervisor
+/// does. Nothing here blocks, nor does dropping it.
+pub trait Guard: Send {
+    fn try_lock(&self) -> bool;
+
+    fn unlock(&self);
 }
 
 /// A file that a [`Worker`] has opened through our own mount.

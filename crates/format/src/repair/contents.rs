@@ -27,6 +27,8 @@ pub(crate) struct Contents {
     pub(crate) extents: Vec<Extent>,
     /// Extents whose blocks another inode has claimed, and that need a copy.
     pub(super) shared: Vec<Extent>,
+    /// The items of its checksums. A repair reads no data, so it keeps them all: no damage becomes good.
+    pub(super) sums: BTreeMap<u64, Vec<u8>>,
     pub(super) inline: Vec<u8>,
     pub(super) attributes: BTreeMap<Vec<u8>, Vec<u8>>,
     /// Whether the tree on the disk differs from all this.
@@ -40,7 +42,19 @@ impl Contents {
     pub(super) async fn read(volume: Reader<'_>, sector: &[u8]) -> Result<Self, DiskError> {
         let mut sifter = Sifter::new(volume.geometry, sector);
         volume.walk(sector, &mut |met| sifter.meet(met)).await?;
-        Ok(sifter.finish())
+        let mut contents = sifter.finish();
+        let inode = *contents.inode();
+        if let Some(witness) = volume.inode_witness(inode.id()).await? {
+            let place = volume.geometry.inode_place(inode.id());
+            if witness.check(Inode::view(sector), place).is_err()
+                && witness.excuse(contents.inode_mut())
+            {
+                contents.lose("keep an older copy of it, without its last changes");
+            } else if let Some(opened) = witness.opened(&inode) {
+                contents.inode_mut().accessed = opened;
+            }
+        }
+        Ok(contents)
     }
 
     /// Reads an inode again that the census found alive. Only a writer can have freed it since.
@@ -119,7 +133,7 @@ impl<'a> Sifter<'a> {
                 self.contents.bad_nodes.push(run);
                 let what = match self.contents.file_type() {
                     FileType::Directory => "the names in it are gone",
-                    _ => "what it held of the file will read as zeros",
+                    _ => "what it held of the file will read as zeros, or lack its checksums",
                 };
                 self.contents.lose(format_args!("drop the damaged block {}; {what}", run.start));
             }
@@ -139,6 +153,9 @@ impl<'a> Sifter<'a> {
             }
             (ItemKind::Entry, Directory) => self.add_entries(key.number, value),
             (ItemKind::Extent, Regular) => self.add_extent(extents::decode(key.number, value)),
+            (ItemKind::Sums, Regular) if self.geometry.features().has_checksums() => {
+                self.contents.sums.insert(key.number, value.to_vec());
+            }
             (kind, _) => self.contents.lose(format_args!("drop its stray {kind:?} items")),
         }
     }

@@ -1,9 +1,11 @@
 //! What one node can ask of an inode's host, and what it gets back.
 
+use std::num::NonZeroU64;
 use std::ops::Range;
 
 use bytes::Bytes;
 use glockworks_cluster::rivalry::Use;
+use glockworks_format::sums::Sum;
 use serde::{Deserialize, Serialize};
 
 use super::claims::{Claim, Delivery, Grant, Reservation};
@@ -11,6 +13,7 @@ use super::tails::Tail;
 use super::tips::Tips;
 use crate::interface::{AttributeChanges, Attributes, Error, InodeId, Interest, Listed, LossTally};
 use crate::peers::watchers::Word;
+use crate::scrub::Scrubbed;
 use crate::setback::Attempt;
 use crate::volume::contents::Segment;
 use crate::volume::entries::Child;
@@ -120,6 +123,17 @@ pub(crate) enum Work {
     Lend(Range<u64>),
     /// Makes holes again of those that are still unwritten. From level 15.
     Repay(Vec<Range<u64>>),
+    /// A second look at bytes that did not match their sums, which no write can overtake. The sender
+    /// holds their pages' locks. From level 16.
+    Reread {
+        offset: u64,
+        length: u32,
+    },
+    /// One step of a [scrub](crate::scrub), from this page on. From level 16.
+    Scrub {
+        from: u64,
+        may_fill: bool,
+    },
 }
 
 impl Work {
@@ -191,9 +205,50 @@ pub(crate) enum Answer {
     Losses(LossTally),
     /// The runs of pages that were holes.
     Lent(Vec<Range<u64>>),
+    /// Stands for `Layout`, with its sums. From level 16, which every node of a volume with sums has.
+    SummedLayout(Layout, Vec<Sum>),
+    Scrubbed(Scrubbed),
+    /// These stand for `Description`, `Met` and `EarlyMet`, with a time of birth. From level 16 too.
+    BornDescription(NonZeroU64, Attributes),
+    BornMet(NonZeroU64, Attributes, Interest),
+    BornEarlyMet(NonZeroU64, Attributes, Tail),
 }
 
 impl Answer {
+    /// As it travels. One without sums or a time of birth goes as an earlier release expects it.
+    pub(crate) fn packed(self) -> Self {
+        match self {
+            Self::Layout(mut layout) if !layout.sums.is_empty() => {
+                let sums = std::mem::take(&mut layout.sums);
+                Self::SummedLayout(layout, sums)
+            }
+            Self::Description(it @ Attributes { born: Some(born), .. }) => {
+                Self::BornDescription(born, it)
+            }
+            Self::Met((it @ Attributes { born: Some(born), .. }, interest)) => {
+                Self::BornMet(born, it, interest)
+            }
+            Self::EarlyMet(it @ Attributes { born: Some(born), .. }, tail) => {
+                Self::BornEarlyMet(born, it, tail)
+            }
+            other => other,
+        }
+    }
+
+    pub(super) fn unpacked(self) -> Self {
+        let with = |born, attributes| Attributes { born: Some(born), ..attributes };
+        match self {
+            Self::SummedLayout(mut layout, sums) => {
+                layout.sums = sums;
+                Self::Layout(layout)
+            }
+            Self::BornDescription(born, it) => Self::Description(with(born, it)),
+            Self::BornMet(born, it, interest) => Self::Met((with(born, it), interest)),
+            Self::BornEarlyMet(born, it, tail) => Self::EarlyMet(with(born, it), tail),
+            other => other,
+        }
+    }
+
     /// These have been compared with the durable view, and have waited for a commit if it differed.
     /// A hot inode nearly always has one under way, which is mostly of other names or pages.
     pub(super) fn is_borne_by_the_disk(&self) -> bool {

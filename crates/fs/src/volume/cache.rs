@@ -11,6 +11,7 @@ use glockworks_format::journal::RecordBuilder;
 use glockworks_format::{Place, seal};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::opens::LastOpen;
 use super::{Loading, Owner, Settling, View};
 use crate::interface::{Error, InodeId};
 
@@ -29,6 +30,8 @@ struct Block {
     /// Kept only until that is durable, for readers of the durable view.
     freed_in: Option<u64>,
     recently_used: Cell<bool>,
+    /// Only for an inode.
+    last_open: Cell<LastOpen>,
 }
 
 #[derive(Default)]
@@ -147,6 +150,10 @@ impl Cache {
         }
     }
 
+    pub(super) fn last_open(&self, address: u64) -> Option<&Cell<LastOpen>> {
+        self.blocks.get(&address).map(|block| &block.last_open)
+    }
+
     /// True once each time that blocks have been used `count` times.
     pub(super) fn take_uses(&self, count: u64) -> bool {
         self.uses.get() >= count && self.uses.take() > 0
@@ -206,6 +213,7 @@ impl Cache {
             unplaced_since: None,
             freed_in: None,
             recently_used: Cell::new(true),
+            last_open: Cell::default(),
         };
         assert!(self.blocks.insert(place.address, block).is_none(), "{place} has two owners");
     }
@@ -264,12 +272,30 @@ impl Cache {
     fn touch(&mut self, address: u64) -> &mut Block {
         self.touch_owner(self.blocks[&address].owner);
         let block = self.blocks.get_mut(&address).expect("it was just indexed");
+        block.last_open.set(LastOpen::IN_THE_INODE);
         if block.last_commit != self.gathering {
             block.last_commit = self.gathering;
             self.gathered.push(address);
             self.gathered_bytes += RecordBuilder::change_bytes_max(block.current.len());
         }
         block
+    }
+
+    /// Logs a step between the newest record and the commit being gathered, which must be sealed next.
+    /// `amend` is shown each block that this commit changes, as it was, and may return another image.
+    pub(super) fn amend_sealed(
+        &mut self,
+        record: &mut RecordBuilder,
+        amend: impl Fn(Owner, &[u8]) -> Option<Vec<u8>>,
+    ) {
+        for address in &self.gathered {
+            let block = self.blocks.get_mut(address).expect("changed blocks stay cached");
+            if let Some(mut image) = block.sealed.as_ref().and_then(|it| amend(block.owner, it)) {
+                seal(&mut image);
+                record.change(*address, block.sealed.as_deref(), &image);
+                block.sealed = Some(image.into());
+            }
+        }
     }
 
     /// Ends the gathering of one commit, and starts the next.

@@ -20,15 +20,19 @@ pub(crate) mod file;
 pub(crate) mod growth;
 pub(crate) mod lists;
 pub(crate) mod losses;
+pub(crate) mod opens;
+mod overwrites;
 mod patient;
 pub(crate) mod reaping;
 pub(crate) mod shape;
 pub(crate) mod shortage;
 pub(crate) mod space;
 mod stretch;
+pub(crate) mod sums;
 mod transaction;
 mod unmade;
 pub(crate) mod unwritten;
+mod witnesses;
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Rc;
@@ -36,11 +40,11 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures::FutureExt;
-use futures::future::{LocalBoxFuture, Shared};
+use futures::future::{LocalBoxFuture, OptionFuture, Shared};
 use glockworks_cluster::Deadline;
 use glockworks_disk::{Disk, DiskError};
 use glockworks_format::{
-    BLOCK_BYTES, BlockKind, Damage, Geometry, Inode, Place, Run, read_superblock,
+    BLOCK_BYTES, BlockKind, Damage, Features, Geometry, Inode, Place, Run, read_superblock,
 };
 use glockworks_runtime::{Instant, now};
 
@@ -50,6 +54,7 @@ pub(crate) use self::commit::Committer;
 use self::commit::Demand;
 use self::edges::Sectors;
 pub(crate) use self::patient::PatientDisk;
+use self::sums::Summing;
 pub(crate) use self::transaction::{Step, Stop, Transaction, Want};
 use crate::Settings;
 use crate::interface::{Error, InodeId, Result};
@@ -102,6 +107,8 @@ pub(crate) struct Storage {
     geometry: Geometry,
     /// As the superblock was when last read. The volume may grow at any time.
     latest_geometry: Cell<Geometry>,
+    /// Those that this node knows the volume to have, durably.
+    pub(crate) features: Cell<Features>,
     /// Bounds on what one commit holds, and so on the time that a demote can take.
     commit_metadata_bytes: usize,
     commit_data_bytes: usize,
@@ -116,6 +123,7 @@ pub(crate) struct Storage {
     is_riding_along: Cell<bool>,
     quickest_load: Cell<Option<Duration>>,
     data_reads: Queue,
+    pub(crate) summing: Summing,
     pub(crate) onlooker: OnceCell<Onlooker>,
 }
 
@@ -125,6 +133,7 @@ impl Storage {
             disk,
             geometry: geometry.allowing_growth(),
             latest_geometry: Cell::new(geometry),
+            features: Cell::new(geometry.features()),
             commit_metadata_bytes: (geometry.ring_bytes() as usize / 8)
                 .min(settings.cache_bytes() / 8),
             commit_data_bytes: settings.buffer_bytes(),
@@ -137,6 +146,7 @@ impl Storage {
             is_riding_along: Cell::new(false),
             quickest_load: Cell::default(),
             data_reads: Queue::default(),
+            summing: Summing::default(),
             onlooker: OnceCell::new(),
         }
     }
@@ -185,7 +195,8 @@ impl Storage {
             return Err(Error::Fenced.into());
         }
         let (mut cache, mut buffer) = (self.cache.borrow_mut(), self.buffer.borrow_mut());
-        let mut transaction = Transaction::new(&self.geometry, view, &cache, &buffer, space);
+        let mut transaction =
+            Transaction::new(&self.geometry, view, &cache, &buffer, space, &self.summing);
         let output = body(&mut transaction)?;
         let changes = transaction.finish()?;
         // An overwrite that was free counts too, so that the node learns when they no longer are.
@@ -346,24 +357,19 @@ impl Storage {
         if self.stopped.get() { Err(Error::Fenced) } else { Ok(()) }
     }
 
-    /// The least version that the block at `place` can have. The disk is asked at once, if at all.
-    pub(crate) fn witnessed_version(&self, place: Place) -> impl Future<Output = Result<u64>> {
-        let witness = self.geometry.witness_place(place);
-        let read =
-            witness.map(|it| (it, self.disk.read_sealed(it.address, self.geometry.sector_bytes())));
-        async move {
-            let Some((witness, read)) = read else { return Ok(0) };
-            Ok(self.geometry.witnessed_version(&read.await?, witness))
-        }
-    }
-
     /// Brings a metadata block into the cache, or at least gives cause to try again. With a
-    /// `copy` of what the disk has, the disk is not read.
-    pub(crate) async fn load(&self, place: Place, copy: Option<Bytes>) -> Result<()> {
+    /// `copy` of what the disk has, the disk is not read. `is_alone` says that no other node has its lock.
+    pub(crate) async fn load(
+        &self,
+        place: Place,
+        copy: Option<Bytes>,
+        is_alone: bool,
+    ) -> Result<()> {
         let length = self.geometry.length_of(place.kind);
         let (mut asked_at, is_inode) = (None, place.kind == BlockKind::Inode);
+        let copy = copy.filter(|copy| copy.len() == length);
         let is_from_disk = copy.is_none();
-        let start = || match copy.filter(|copy| copy.len() == length) {
+        let start = || match copy {
             Some(copy) => async { Ok(copy) }.boxed_local().shared(),
             None => {
                 asked_at = Some(now());
@@ -371,30 +377,22 @@ impl Storage {
             }
         };
         let loading = self.cache.borrow_mut().join_load(place, start);
-        let witnessed = self.witnessed_version(place);
+        // A copy has been checked by the node that gave it.
+        let testimony = is_from_disk.then(|| self.read_witness(place));
         let loaded = loading.clone().await;
         if let Some(took) = asked_at.filter(|_| loaded.is_ok()).map(Instant::elapsed) {
             self.quickest_load.update(|quickest| Some(quickest.unwrap_or(took).min(took)));
         }
         let outcome: Result<_> = async {
-            let (block, version) = (loaded?, witnessed.await?);
-            let mut verdict = self.verify(&block, place).await?;
-            if verdict.is_ok() && is_inode && is_from_disk && Inode::view(&block).is(place.owner) {
-                verdict = self.geometry.ask_inode_witness(&*self.disk, &block).await?;
-            }
-            if let Err(damage) = verdict
-                && is_inode
-                && Box::pin(self.was_never_made(&block, damage)).await?
-            {
-                return Err(Error::Stale);
-            }
-            Ok((verdict.and_then(|()| place.check_not_older(&block, version)), block))
+            let block = loaded?;
+            let testimony = OptionFuture::from(testimony).await.transpose()?.flatten();
+            Ok((self.judge(&block, place, testimony.as_deref()).await?, block, testimony))
         }
         .await;
         if !self.cache.borrow_mut().end_load(place, &loading) {
             return Ok(());
         }
-        let (verdict, block) = outcome?;
+        let (verdict, block, testimony) = outcome?;
         verdict?;
         // An inode's sector may be another's by now, which is not ours to cache.
         if is_inode && !Inode::view(&block).is(place.owner) {
@@ -402,6 +400,9 @@ impl Storage {
         }
         // A copy, because the original may be a slice of a much larger buffer.
         self.cache.borrow_mut().insert_clean(place, Bytes::copy_from_slice(&block));
+        if is_inode && is_from_disk {
+            self.note_last_open(place, testimony.as_deref(), is_alone);
+        }
         Ok(())
     }
 
@@ -453,7 +454,10 @@ impl Storage {
     }
 
     /// Reads file data as it stands when called, whether or not it has reached the disk.
-    pub(crate) fn read_data(&self, run: Run) -> impl Future<Output = Result<Bytes>> + use<> {
+    fn read_data(
+        &self,
+        run: Run,
+    ) -> impl Future<Output = std::result::Result<Bytes, DiskError>> + use<> {
         let newer = self.buffer.borrow().within(run);
         let length = run.length as usize * BLOCK;
         let read = (newer.bytes() < length as u64)
@@ -462,7 +466,7 @@ impl Storage {
         async move {
             let _reading = ticket;
             let mut data = match read {
-                Some(read) if newer.is_empty() => return Ok(Deadline::at_the_disk(read).await?),
+                Some(read) if newer.is_empty() => return Deadline::at_the_disk(read).await,
                 Some(read) => BytesMut::from(Deadline::at_the_disk(read).await?),
                 None => BytesMut::zeroed(length),
             };

@@ -4,6 +4,7 @@
 //! [`Want`], its private copies are thrown away, and it is run again once that is there. So it
 //! needs no undo and no mutex, and a commit can never catch it half done.
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -18,8 +19,11 @@ use super::backing::Bill;
 use super::buffer::DataBuffer;
 use super::cache::Cache;
 use super::edges::Sectors;
+use super::opens::LastOpen;
+use super::overwrites::Overwrites;
 use super::shortage::Search;
 use super::space::{Room, Space};
+use super::sums::Summing;
 use super::{BLOCK, View};
 use crate::interface::{Error, InodeId};
 use crate::setback::Setback;
@@ -31,6 +35,11 @@ pub(crate) enum Want {
         inode: InodeId,
         block: u64,
         needed: Sectors,
+    },
+    /// That this file's witness be read, for its time of access.
+    LastOpen {
+        inode: InodeId,
+        is_to_change: bool,
     },
     /// That all changes so far to this inode be durable.
     Commit(InodeId),
@@ -53,6 +62,8 @@ pub(crate) enum Want {
         page: u64,
         search: Search,
     },
+    /// Room for a tree node, only for the sums of blocks that their file has already.
+    RoomForSums(Search),
     /// That the written blocks of these pages, which lie past the file's end, hold only zeros.
     Zeros {
         inode: InodeId,
@@ -101,6 +112,7 @@ pub(super) struct Changes {
     freed_offcuts: Vec<(Place, Bytes, InodeId)>,
     data: Vec<DataWrite>,
     lost_data: Option<InodeId>,
+    overwrites: Overwrites,
     has_stream: bool,
     is_a_loan: bool,
     pub(super) bill: Bill,
@@ -113,10 +125,12 @@ pub(crate) struct Transaction<'a> {
     pub(crate) may_use_reserve: bool,
     /// Where its new blocks come from otherwise.
     pub(crate) room: Room,
-    /// It only lends blocks to holes or takes them back, so a crash that undid it would lose nothing.
+    /// It only lends blocks to holes, takes them back or fills in sums, so a crash that undid it would lose nothing.
     pub(crate) is_a_loan: bool,
     /// The slot of the node that it is made for.
     pub(crate) author: Option<u32>,
+    /// The volume has that feature, and with it times of birth and of opens.
+    pub(crate) has_checksums: bool,
     /// Its changes are thrown away even if it succeeds.
     pub(crate) is_rehearsal: bool,
     pub(crate) search: Search,
@@ -124,6 +138,9 @@ pub(crate) struct Transaction<'a> {
     pub(crate) zeroed_pages: Range<u64>,
     /// An earlier attempt's [`Want::NewVersion`] has been met.
     pub(crate) has_new_version: bool,
+    /// Whether a block that has no sum gets one when it is written.
+    pub(crate) starts_sums: bool,
+    pub(super) summing: &'a Summing,
     view: View,
     cache: &'a Cache,
     buffer: &'a DataBuffer,
@@ -140,6 +157,7 @@ impl<'a> Transaction<'a> {
         cache: &'a Cache,
         buffer: &'a DataBuffer,
         space: &'a Space,
+        summing: &'a Summing,
     ) -> Self {
         let (changes, to_free, offcuts) = Default::default();
         let (may_use_reserve, search) = (false, Search::Always);
@@ -150,10 +168,13 @@ impl<'a> Transaction<'a> {
             room: Room::Blocks,
             is_a_loan: false,
             author: None,
+            has_checksums: false,
             is_rehearsal: false,
             search,
             zeroed_pages: 0..0,
             has_new_version: false,
+            starts_sums: false,
+            summing,
             view,
             cache,
             buffer,
@@ -173,8 +194,26 @@ impl<'a> Transaction<'a> {
     }
 
     pub(crate) fn inode(&mut self, inode: InodeId) -> Step<Inode> {
-        let found = *self.tree(inode).inode(self)?;
+        let mut found = *self.tree(inode).inode(self)?;
+        self.last_open(self.geometry.inode_place(inode.0)).apply_to(&mut found);
         if found.is(inode.0) { Ok(found) } else { Err(Error::Stale.into()) }
+    }
+
+    fn last_open(&self, place: Place) -> LastOpen {
+        let known = self.cache.last_open(place.address).filter(|_| self.copy_of(place).is_none());
+        known.map_or(LastOpen::IN_THE_INODE, Cell::get)
+    }
+
+    /// Call before a file's time of access is shown, or its inode changed.
+    pub(super) fn require_last_open(&self, stored: &Inode, is_to_change: bool) -> Step<()> {
+        let place = self.geometry.inode_place(stored.id());
+        if self.has_checksums
+            && self.last_open(place).is_in_doubt(*stored, is_to_change)
+            && self.geometry.witness_place(place).is_some()
+        {
+            return Err(Stop::Wants(Want::LastOpen { inode: InodeId(stored.id()), is_to_change }));
+        }
+        Ok(())
     }
 
     pub(super) fn sees(&self, commit: u64) -> bool {
@@ -260,12 +299,17 @@ impl<'a> Transaction<'a> {
     }
 
     /// Takes whole blocks, or just one if it is an edge.
-    pub(crate) fn write_data(&mut self, inode: InodeId, block: u64, pages: Bytes, is_edge: bool) {
+    pub(super) fn write_data(&mut self, inode: InodeId, block: u64, pages: Bytes, is_edge: bool) {
         assert!(
             pages.len() == BLOCK
                 || !is_edge && pages.len() > BLOCK && pages.len().is_multiple_of(BLOCK)
         );
         self.changes.data.push(DataWrite { inode, block, pages, is_edge });
+    }
+
+    /// Says that the new bytes of this page's `block` do not match the sum that it had.
+    pub(super) fn note_overwrite(&mut self, block: u64, inode: InodeId, page: u64) {
+        self.changes.overwrites.add(block, inode, page);
     }
 
     /// Says that the disk need not cache the data of this commit.
@@ -360,7 +404,11 @@ impl BlocksMut for Transaction<'_> {
         let index = match self.copy_of(place) {
             Some(index) => index,
             None => {
-                let bytes = self.cached(place)?.to_vec();
+                let mut bytes = self.cached(place)?.to_vec();
+                if place.kind == BlockKind::Inode {
+                    self.require_last_open(Inode::view(&bytes), true)?;
+                    self.last_open(place).apply_to(Inode::view_mut(&mut bytes));
+                }
                 self.changes.copies.push(PrivateCopy { place, bytes, new: false });
                 self.changes.copies.len() - 1
             }
@@ -406,6 +454,7 @@ impl Changes {
 
     pub(super) fn apply(self, cache: &mut Cache, buffer: &mut DataBuffer) {
         buffer.has_stream |= self.has_stream;
+        buffer.overwrites.append(self.overwrites);
         cache.takes_a_loan = self.is_a_loan;
         self.freed_nodes.into_iter().for_each(|address| cache.free(address));
         cache.change(self.copies.into_iter().map(|copy| (copy.place, copy.bytes.into(), copy.new)));

@@ -13,12 +13,14 @@ use rangemap::RangeMap;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
+use super::directories::Directories;
 use super::locked_files::LockedFiles;
 use super::lockers::{Locker, Lockers};
-use super::long_appends::{Refused, Unfinished};
+use super::long_appends::{LongWrite, Refused, Unfinished};
 use super::programs::Claim;
 use crate::durability::exposure::{Exposure, Legacy};
 use crate::durability::losses::Losses;
+use crate::durability::superblock::Superblock;
 use crate::linux::killer::{Barred, Tree};
 use crate::linux::stakes::{Kind, Stake};
 use crate::linux::tags::Tag;
@@ -78,8 +80,10 @@ pub struct Handles {
     /// This daemon's own, of which `losses` has all that they lost.
     incarnations: FxHashSet<Incarnation>,
     pub losses: Losses,
+    pub superblock: Superblock,
     pub exposure: Exposure,
     pub locked: LockedFiles,
+    pub directories: Directories,
 }
 
 #[derive(Clone, Copy)]
@@ -104,8 +108,8 @@ struct Handle {
     opener: Opener,
     /// That of its file's contents, if it is being run.
     version: Option<i64>,
-    /// Keeps the kernel's size of the file up with its growth.
-    _watch: Box<dyn Any>,
+    /// Keeps the kernel's size of the file up with its growth, and the handle on the board.
+    _while_open: Box<dyn Any>,
     /// Not open in this incarnation, and never will be.
     broken: bool,
     /// Its last append landed elsewhere than the kernel believes, which has moved the position wrongly.
@@ -139,6 +143,7 @@ struct OpenFile {
     /// The pages that have been written back, each with the newest handle at that time.
     stored_pages: RangeMap<u64, u64>,
     append: Option<Unfinished>,
+    long_write: Option<LongWrite>,
     refused: Refused,
     /// Those in its record that were reported before it was opened here, or that `losses` has been given.
     known_losses: LossCounts,
@@ -157,7 +162,14 @@ impl Handles {
         user == 0 || self.count_by_user.get(&user).is_none_or(|&count| count < MOST_HANDLES)
     }
 
-    pub fn add(&mut self, inode: InodeId, flags: u32, opener: Opener, watch: Box<dyn Any>) -> u64 {
+    /// `while_open` is given the handle's number, and its result is dropped with the handle.
+    pub fn add<T: Any>(
+        &mut self,
+        inode: InodeId,
+        flags: u32,
+        opener: Opener,
+        while_open: impl FnOnce(u64) -> T,
+    ) -> u64 {
         let (access, claim) = (Access::of(flags), Claim::of(flags));
         *self.count_by_user.entry(opener.account).or_default() += 1;
         let number = self.next_number();
@@ -173,7 +185,7 @@ impl Handles {
             claim,
             opener,
             version: None,
-            _watch: watch,
+            _while_open: Box::new(while_open(number)),
             broken: false,
             is_astray: false,
             tag: None,
@@ -352,6 +364,7 @@ impl Handles {
     /// No lock may be granted until [`Self::note_killed`].
     pub fn lose_locks(&mut self) {
         self.are_locks_lost = true;
+        self.directories.shut_all();
     }
 
     pub fn condemned_on(&self, device: u64) -> Vec<Stake> {
@@ -371,6 +384,7 @@ impl Handles {
     pub fn note_killed(&mut self, stakes: &[Stake]) {
         if std::mem::take(&mut self.are_locks_lost) {
             self.locked.remove_all_locks();
+            self.directories.shut_all();
         }
         for stake in stakes {
             self.condemned.remove(&(InodeId(stake.inode), stake.kind));
@@ -409,6 +423,11 @@ impl Handles {
 
     pub fn note_write(&mut self, inode: InodeId) {
         self.files.entry(inode).and_modify(|file| file.is_written_here = true);
+    }
+
+    pub fn may_have_written(&self, handle: u64) -> bool {
+        let writer = self.handles.get(&handle).filter(|it| it.access != Access::Read && !it.broken);
+        writer.is_some_and(|it| self.files[&it.inode].is_written_here)
     }
 
     /// Whether each of these pages has been written back since the handle was opened.
@@ -466,6 +485,14 @@ impl Handles {
         new: Option<Unfinished>,
     ) -> Option<Unfinished> {
         std::mem::replace(&mut self.files.get_mut(&inode)?.append, new)
+    }
+
+    pub fn replace_long_write(
+        &mut self,
+        inode: InodeId,
+        new: Option<LongWrite>,
+    ) -> Option<LongWrite> {
+        std::mem::replace(&mut self.files.get_mut(&inode)?.long_write, new)
     }
 
     pub fn refused(&mut self, inode: InodeId) -> Option<&mut Refused> {
@@ -555,6 +582,13 @@ impl Handles {
     pub fn note_loss(&mut self, inode: InodeId, error: Errno) {
         let forgotten = self.losses.note(inode, error, self.last_handle);
         self.exposure.note_loss(inode, forgotten);
+        self.review_superblock();
+    }
+
+    /// A record cannot be taken back, and a predecessor that was only detached may yet save everything.
+    pub fn review_superblock(&mut self) {
+        let is_sure = self.losses.has_untold() && self.exposure.hopeful_predecessor().is_none();
+        self.superblock.follow(is_sure);
     }
 
     /// Call for a handle that has just been added.
@@ -669,6 +703,7 @@ impl Handles {
         self.stored.retain(|&inode| !is_durable(inode));
         self.only_touched.retain(|&inode| !is_durable(inode));
         self.exposure.review(is_durable, self.losses.has_untold());
+        self.review_superblock();
     }
 
     /// Its writers must not go on as if their earlier writes were there.

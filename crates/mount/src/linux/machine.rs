@@ -30,12 +30,14 @@ use super::procfs::{self, Unseen, read_about_thread, status_of};
 use super::stakes::Stake;
 use super::subordinates::Subordinates;
 use super::tags::{Lead, Tag};
-use super::{anchors, crowding, shelves, starvation};
+use super::{anchors, crowding, guards, shelves, starvation};
 use crate::fuse::abi::Stat;
 use crate::fuse::device::{Device, Reader};
 use crate::fuse::doorstep::Doorstep;
+use crate::fuse::generations::Generations;
 use crate::machine::{
-    Anchor, BlockedThread, Blocking, Detention, Frame, Job, Machine, OwnFile, Requests, Worker,
+    Anchor, BlockedThread, Blocking, Detention, Frame, Guard, Job, Machine, OwnFile, Requests,
+    Worker,
 };
 
 #[derive(Clone)]
@@ -75,6 +77,10 @@ impl Linux {
 }
 
 impl Machine for Linux {
+    fn generations(&self) -> Generations {
+        self.own_mount.generations.clone()
+    }
+
     fn requests(&self) -> Requests {
         let device = self.device.clone();
         let mut reader = Reader::new(self.device.clone(), self.doorstep.clone());
@@ -298,6 +304,12 @@ impl Worker for Linux {
         })
     }
 
+    fn records_opens(&self) -> Blocking<'_, bool> {
+        Box::pin(async {
+            self.own_mount.restrictions().is_none_or(|it| !it.read_only && !it.no_atime)
+        })
+    }
+
     fn shown_name(&self, directory: u64) -> Blocking<'_, io::Result<Vec<u8>>> {
         Box::pin(async move {
             let directory = self.reach(directory)?;
@@ -324,6 +336,20 @@ impl Worker for Linux {
             self.own_mount.with_root(|root| {
                 Ok(renameat_with(root.reach(from.0)?, from.1, root.reach(to.0)?, to.1, flags)?)
             })
+        })
+    }
+
+    fn open_guard(&self, directory: u64) -> Blocking<'_, io::Result<Box<dyn Guard>>> {
+        Box::pin(async move {
+            let place = self.own_mount.open_at_the_mount_point(directory, libc::O_PATH);
+            guards::open(place.or_else(|_| self.reach(directory))?)
+        })
+    }
+
+    fn awaited_directories(&self, device: u64) -> Blocking<'_, FxHashSet<InodeId>> {
+        Box::pin(async move {
+            let ours = guards::waiters().into_iter().flatten().filter(|it| it.device == device);
+            ours.map(|it| InodeId(it.inode)).collect()
         })
     }
 

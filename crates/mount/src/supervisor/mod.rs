@@ -140,7 +140,8 @@ async fn supervise_over(
     mut orphaned: tokio::signal::unix::Signal,
     forced: LocalBoxFuture<'static, ()>,
 ) -> io::Result<()> {
-    let ([device, board, post, proof, tag_set], bell) = channel::receive_descriptors(&socket)?;
+    let ([device, board, post, proof, tag_set, vault], bell) =
+        channel::receive_descriptors(&socket)?;
     let (reports, mut orders) = channel::open(socket)?;
     let Some(Order::Watch(mut charge)) = orders.recv().await else { return Ok(()) };
     let holders = Rc::new(Holders::of(&charge));
@@ -155,7 +156,7 @@ async fn supervise_over(
     charge.processes[1] = std::process::id();
     let Charge { ref mount_point, connection, sentry, number, .. } = charge;
     let (descriptors, file) =
-        ([&device, &board, &post, &proof, &tag_set].map(AsRawFd::as_raw_fd), board.into());
+        ([&device, &board, &post, &proof, &tag_set, &vault].map(AsRawFd::as_raw_fd), board.into());
     tags::share_set(tag_set);
     let device = Device::from(device);
     let bell = bell.map(|it| Bell::over(it, device.clone(), mount_point)).transpose()?;
@@ -318,7 +319,7 @@ impl Supervisor {
                     purges_owed += 1;
                     hidden_early.clear();
                     // A node can learn that it is fenced just after it has served a `stat`.
-                    hide_at = Some(stats_end);
+                    hide_at = must_hide.then_some(stats_end);
                     daemons_turn_ends = Some(now() + DAEMONS_TURN);
                 }
                 Some(Order::Refuse) => refuse_at = now(),
@@ -340,13 +341,18 @@ impl Supervisor {
                 (killing, has_searched) = (self.holders.kill().boxed_local().fuse(), true);
             }
             // A hidden end misleads programs, and is needed only once the locks can move.
+            // Under an agent they cannot, for as long as a file is open and the machine has power.
             if !must_hide
-                && (is_asked || is_told || is_aborting || self.member_if(Word::Guarded).is_none())
+                && (is_asked
+                    || is_aborting
+                    || is_told && self.member_if(Word::Switched).is_none()
+                    || self.member_if(Word::Guarded).is_none())
             {
                 (must_hide, hide_at) = (true, Some(stats_end));
             }
             let is_idle = hiding.is_terminated() && killing.is_terminated();
-            let is_clean = must_hide && cover.purge.is_done() && hide_at.is_none() && is_idle;
+            let is_clean =
+                (must_hide || is_told) && cover.purge.is_done() && hide_at.is_none() && is_idle;
             if let Some((proof, member)) = self.proof.as_ref().zip(asked_about)
                 && is_clean
                 && has_searched
@@ -426,7 +432,7 @@ impl Supervisor {
     fn abort(&mut self, cover: &Cover) -> io::Result<()> {
         let Some((switch, device)) = self.switch.take() else { return Ok(()) };
         if let Some(proof) = self.proof.as_ref().filter(|_| cover.purge.is_done()) {
-            proof.note_purge(&device);
+            proof.note_purge(&device, cover.has_open_files(&self.board));
         }
         switch.abort(&device)
     }
