@@ -20,7 +20,7 @@ On a volume with no free block, new trees go over old ones by way of the journal
 They go in passes, each of which fits. A tree takes only blocks that it or an earlier one has released, so no pass touches the old tree of a later one.
 Trees are now built in the order in which their inodes must be written: rescued ones, the root, and the rest. So a repair that stops between two passes leaves what one with free blocks could.
 
-It costs nothing if one pass is enough. Still open: [one tree that is larger than all the journals](huge-tree-repair-is-unsafe.md).
+It costs nothing if one pass is enough. A [redo file](huge-tree-repair-is-unsafe.md) has since replaced the passes.
 
 ## The tests
 

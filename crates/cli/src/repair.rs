@@ -7,7 +7,7 @@ use glockworks_cluster::timing::LEASE;
 use glockworks_disk::Disk;
 use glockworks_disk::salvage::SalvagingDisk;
 use glockworks_format::{
-    Action, Repair, RepairError, Report, VolumeError, is_tool_key, read_cluster_area,
+    Action, RedoFolder, Repair, RepairError, Report, VolumeError, is_tool_key, read_cluster_area,
     read_tool_claim,
 };
 use glockworks_runtime::{now, sleep, sleep_until};
@@ -41,13 +41,12 @@ pub struct Arguments {
     /// disk cannot fence, power them off first, and end any earlier repair
     #[arg(long, requires = "repair")]
     fence_crashed: bool,
-    // This allows a repair whose new trees fit neither in a full volume's reserve nor in its
-    // journals. No gain was measured. It is off because an interruption would damage those trees.
-    // Turn it on only when a repair has been refused for that, and the disk has been copied. See
-    // journal/bugs/repair-outgrows-reserve.md.
-    /// Make a repair even if an interruption of it would do more damage
+    // This lets a repair go on although the redo file of an interrupted one is lost. No gain was
+    // measured. It is off because the trees that were half written are then given up. Turn it on
+    // when that file's machine is gone. See journal/bugs/huge-tree-repair-is-unsafe.md.
+    /// Go on without the file that an interrupted repair left beside its configuration
     #[arg(long, requires = "repair")]
-    risk_interruption: bool,
+    give_up_redo: bool,
     // This lets a repair end on a disk with bad sectors. No gain was measured. It is off because the
     // disk may give such a sector later, and the repair writes over it. Turn it on when a rescue tool
     // cannot read it either. See journal/bugs/tools-stop-at-bad-block.md.
@@ -89,7 +88,8 @@ pub async fn run(
         refuse_live_nodes(disk, &cluster_area).await?;
     }
     let stages = Stages::new();
-    let repair = Repair::plan(disk, |progress| stages.show(progress)).await;
+    let redo = RedoFolder { path: config.folder.clone(), gives_up_missing: arguments.give_up_redo };
+    let repair = Repair::plan_with_redo(disk, Some(redo), |progress| stages.show(progress)).await;
     drop(stages);
     let (planned, rotten, unreadable) = (now(), disk.rotten(), disk.unreadable());
     let has_bad_sectors = !disk.salvaged().is_empty();
@@ -111,12 +111,6 @@ pub async fn run(
             println!("loss: write over the sectors that cannot be read");
         }
     }
-
-    ensure!(
-        repair.can_be_interrupted() || arguments.risk_interruption,
-        "the volume is too full for this repair to be safe against an interruption, so nothing was \
-         changed; take a copy of the disk, and add --risk-interruption"
-    );
 
     ensure!(
         has_keys || !repair.follows_another() || arguments.fence_crashed,

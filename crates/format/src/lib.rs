@@ -45,7 +45,7 @@ pub use items::{
 };
 pub use journal::{Replayed, replay};
 pub use mkfs::{MkfsError, MkfsOptions, check_blank, mkfs};
-pub use repair::{Action, Repair, RepairError, read_cluster_area};
+pub use repair::{Action, RedoFolder, Repair, RepairError, read_cluster_area};
 pub use superblock::{
     FORMAT_VERSION, FORMAT_VERSION_WITH_FEATURES, PLACE_OF_VOLUME_ID, SUPERBLOCK_BYTES,
     SuperblockError,

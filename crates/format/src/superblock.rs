@@ -11,6 +11,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 use crate::block::{checksum, view, view_mut};
 use crate::features::UNFINISHED_UPGRADE;
 use crate::geometry::Format;
+use crate::repair::RedoName;
 use crate::{CLUSTER_AREA, Features, Geometry, LayoutError};
 
 pub const FORMAT_VERSION: u32 = 4;
@@ -53,10 +54,13 @@ pub const PLACE_OF_VOLUME_ID: std::ops::Range<usize> =
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Condition {
-    Usable = 0,
-    UnderRepair = 1,
-    /// The same, but the journals hold only a part of the repair's records, and count as empty.
-    Staging = 2,
+    Usable,
+    UnderRepair,
+    /// The same, from a release before 0.7.0. The journals hold only a part of the repair's records,
+    /// and count as empty.
+    Staging,
+    /// The same, and some of the writes in this file have yet to be made.
+    Redoing(RedoName),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -177,10 +181,19 @@ pub(crate) async fn write(disk: &dyn Disk, bytes: Vec<u8>) -> Result<(), DiskErr
 }
 
 impl Condition {
+    fn code(self) -> u32 {
+        match self {
+            Self::Usable => 0,
+            Self::UnderRepair => 1,
+            Self::Staging => 2,
+            Self::Redoing(name) => name.0,
+        }
+    }
+
     pub(crate) fn admit(self, geometry: Geometry) -> Result<Geometry, SuperblockError> {
         match self {
             Self::Usable => Ok(geometry),
-            Self::UnderRepair | Self::Staging => Err(SuperblockError::UnderRepair),
+            _ => Err(SuperblockError::UnderRepair),
         }
     }
 }
@@ -237,6 +250,7 @@ impl Geometry {
         let condition = match stored.under_repair.get() {
             0 => Condition::Usable,
             2 => Condition::Staging,
+            name @ RedoName::MARK.. => Condition::Redoing(RedoName(name)),
             _ => Condition::UnderRepair,
         };
         Ok((geometry, condition))
@@ -273,7 +287,7 @@ impl Geometry {
             groups: self.groups.into(),
             group_blocks: self.group_blocks.into(),
             group_inodes: self.group_inodes.into(),
-            under_repair: (condition as u32).into(),
+            under_repair: condition.code().into(),
             cluster_id: self.cluster_id.into(),
             repair_stamp: self.repair_stamp.into(),
             compatible_features: compatible.into(),

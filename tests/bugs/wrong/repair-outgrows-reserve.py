@@ -1,8 +1,8 @@
 # needs: kind=busy cores=4 seconds=18
-"""A block rots in a very large tree on a full volume. Its new tree fits neither in the reserve nor in the journals, so the repair is not safe
-to interrupt. Right: it is refused with nothing written, and names the way out, which then mends the volume."""
+"""A block rots in a very large tree on a full volume. Its new tree fits neither in the reserve nor in the journals, so the repair was not safe
+to interrupt. Right: its writes are saved off the volume first. If they cannot be, it fails, and a later repair mends the volume."""
 from tools import *
-FILES, MARK = 1, b"rots in file %d"
+FILES, MARK, CRAMPED = 1, b"rots in file %d", "/dev/shm/cramped"
 def main():
     journal_bytes, slots = struct.unpack_from("<QI", peek(0), 24)
     for number in range(FILES):
@@ -13,12 +13,12 @@ def main():
     assert attempt(os.posix_fallocate, filler, 0, 1 << 30) == "ENOSPC"; os.close(filler)
     leave_only_the_store()
     for number in range(FILES): assert [flip(address) for address in addresses_of(MARK % number)]
-    state = lambda: (peek(0), sorted(gw("fsck", "--config", DIR).stdout.splitlines())); before = state()
-    repair = gw("fsck", "--config", DIR, "--repair", "--yes"); assert "DO NOT INTERRUPT" in repair.stdout, repair.stdout[-600:] + repair.stderr
-    if repair.returncode == 0: return True
-    assert "copy of the disk" in repair.stderr and "add --risk-interruption" in repair.stderr, repair.stderr
-    assert state() == before
-    assert "Repaired." in gw("fsck", "--config", DIR, "--repair", "--yes", "--risk-interruption").stdout
-    assert gw("fsck", "--config", DIR).returncode == 0
+    os.mkdir(CRAMPED, 0o755), subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1M,mode=755", "none", CRAMPED], check=True)
+    subprocess.run(["cp", "-a", DIR + "/cluster.toml", DIR + "/tls", CRAMPED], check=True)
+    repair = gw("fsck", "--config", CRAMPED, "--repair", "--yes"); print(repair.stdout[-600:], repair.stderr)
+    if repair.returncode == 0 or "DO NOT INTERRUPT" in repair.stdout: return True
+    assert ".redo, which cannot be written" in repair.stderr
+    assert "Repaired." in gw("fsck", "--config", DIR, "--repair", "--yes").stdout
+    assert gw("fsck", "--config", DIR).returncode == 0 and not glob.glob(DIR + "/*.redo")
 del M[1:]
 run(main, "--size", "1G")

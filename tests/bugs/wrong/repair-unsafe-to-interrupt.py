@@ -1,6 +1,6 @@
 # needs: kind=busy cores=4 seconds=18
 """A block rots in each of several large trees on a full volume. Together, their new trees fit neither in the reserve nor in the journals, so the repair was refused
-as unsafe to interrupt. Right: it is made, in several passes (P118)."""
+as unsafe to interrupt. Right: it is made (P118)."""
 from tools import *
 FILES, MARK = 8, b"rots in file %d"
 def main():

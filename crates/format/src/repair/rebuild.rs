@@ -1,15 +1,12 @@
 //! Turns the changed inodes into writes, building a new tree for each one that needs it.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use bytes::Bytes;
-use glockworks_runtime::random;
 
-use super::{Contents, Mender, NewTree, Pass, RepairError, Space, Turn};
+use super::{Contents, Mender, NewTree, RepairError, Space, Turn};
 use crate::extents::{self, Extent};
 use crate::items::Collision;
-use crate::journal::{RecordBuilder, Ring, Write};
 use crate::{
     BLOCK_BYTES, Blocks, BlocksMut, Damage, Geometry, Inode, ItemKind, Place, Run, directory,
     extended_attributes, inline, seal,
@@ -96,28 +93,8 @@ impl Mender<'_> {
             let inode = (self.geometry.inode_address(id), sector.into());
             self.writes.trees.push(NewTree { turn, nodes, inode });
         }
-        self.divide_into_passes(0..self.writes.trees.len());
-        if self.writes.are_unprotected {
-            self.mend(
-                "write new trees over old ones, for lack of room: DO NOT INTERRUPT this repair",
-            );
-        }
+        self.writes.overwrites_trees = self.space.has_reused;
         Ok(())
-    }
-
-    fn divide_into_passes(&mut self, trees: Range<usize>) {
-        let journal = match self.space.has_reused {
-            true => journal_of(self.geometry, &self.writes.trees[trees.clone()]),
-            false => Some(Vec::new()),
-        };
-        // A block that had two owners is still the later one's when the earlier has released it.
-        if journal.is_none() && trees.len() > 1 && !self.space.has_met_sharing {
-            let middle = trees.start + trees.len() / 2;
-            self.divide_into_passes(trees.start..middle);
-            return self.divide_into_passes(middle..trees.end);
-        }
-        self.writes.are_unprotected |= journal.is_none();
-        self.writes.passes.push(Pass { trees, journal: journal.unwrap_or_default() });
     }
 
     fn copy_shared(&mut self, contents: &mut Contents) {
@@ -137,26 +114,6 @@ impl Mender<'_> {
             }
         }
     }
-}
-
-/// Trees that go over old ones must take effect at once. So they are first written to the journals,
-/// which are empty by then, and the superblock says when all of them are there. `None` if they do not fit.
-fn journal_of(geometry: &Geometry, trees: &[NewTree]) -> Option<Vec<Write>> {
-    let (mut blocks, mut writes) = (trees.iter().flat_map(NewTree::blocks).peekable(), Vec::new());
-    for slot in 0..geometry.slots() {
-        let (mut ring, mut record) = (Ring::empty(geometry, slot, random()), RecordBuilder::new());
-        let room =
-            ring.free_bytes() as usize - RecordBuilder::change_bytes_max(BLOCK_BYTES as usize);
-        while let Some((address, block)) = blocks.next_if(|_| record.len() <= room) {
-            record.change(*address, None, block);
-        }
-        writes.extend(ring.header(ring.tail()));
-        writes.extend(ring.place(&record).expect("it was made to fit"));
-        if blocks.peek().is_none() {
-            return Some(writes);
-        }
-    }
-    None
 }
 
 impl Contents {

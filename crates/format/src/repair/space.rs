@@ -27,7 +27,6 @@ pub(super) struct Space {
     /// Blocks that are marked but have no owner go last, since they may hold what has been lost.
     has_used_all_unmarked: bool,
     pub(super) has_reused: bool,
-    pub(super) has_met_sharing: bool,
 }
 
 impl Space {
@@ -42,7 +41,6 @@ impl Space {
             next_group: 0,
             has_used_all_unmarked: false,
             has_reused: false,
-            has_met_sharing: false,
         }
     }
 
@@ -67,7 +65,6 @@ impl Space {
         if self.header_for(run).mark(run).is_ok() {
             return true;
         }
-        self.has_met_sharing = true;
         for start in run.start..run.end() {
             let block = Run { start, length: 1 };
             if self.header_for(block).mark(block).is_ok() {

@@ -42,14 +42,27 @@ fn list(disk: &Rc<MemoryDisk>) -> Listing {
     listing
 }
 
+thread_local!(static REDO: tempfile::TempDir = tempfile::tempdir().unwrap());
+
+fn try_to_plan(disk: &dyn Disk, gives_up_missing: bool) -> Result<Repair, RepairError> {
+    let folder = RedoFolder { path: REDO.with(|it| it.path().into()), gives_up_missing };
+    block_on(Repair::plan_with_redo(disk, Some(folder), |_| {}))
+}
+
 fn plan(disk: &dyn Disk) -> Repair {
-    block_on(Repair::plan(disk, |_| {})).unwrap()
+    try_to_plan(disk, false).unwrap()
 }
 
 /// Returns whether it admitted to a loss.
 #[track_caller]
 fn repair(disk: &MemoryDisk) -> bool {
-    let repair = plan(disk);
+    // With a copy of the redo files, since one interruption is judged several times.
+    let folder = tempfile::tempdir().unwrap();
+    for file in REDO.with(|it| it.path().read_dir().unwrap()).map(Result::unwrap) {
+        std::fs::copy(file.path(), folder.path().join(file.file_name())).unwrap();
+    }
+    let redo = RedoFolder { path: folder.path().into(), gives_up_missing: false };
+    let repair = block_on(Repair::plan_with_redo(disk, Some(redo), |_| {})).unwrap();
     let loses = repair.actions.iter().any(|action| action.loses);
     block_on(repair.apply(&*disk.medium().open())).unwrap();
     let report = block_on(fsck(disk, |_| {})).unwrap();
@@ -322,13 +335,7 @@ fn a_repair_with_no_free_block_can_be_cut_short() {
 }
 
 #[test]
-fn a_repair_with_no_free_block_can_be_cut_short_if_its_trees_need_several_journals() {
-    let (sample, before) = full(20);
-    can_be_cut_short(&sample, |loses, after| assert_eq!((loses, &after), (false, &before)));
-}
-
-#[test]
-fn a_repair_with_no_free_block_can_be_cut_short_if_its_trees_need_several_passes() {
+fn a_repair_with_no_free_block_can_be_cut_short_among_several_trees() {
     let (sample, _) = damaged(|it| {
         for name in ["a", "b", "c"] {
             let file = it.volume.create(it.root, name, FileType::Regular);
@@ -344,7 +351,6 @@ fn a_repair_with_no_free_block_can_be_cut_short_if_its_trees_need_several_passes
         vec![]
     });
     let before = list(&sample.volume.disk);
-    assert!(plan(&*sample.volume.disk).can_be_interrupted());
     can_be_cut_short(&sample, |loses, after| assert_eq!((loses, &after), (false, &before)));
 }
 
@@ -361,18 +367,27 @@ fn a_repair_with_no_free_block_names_a_lost_directorys_files_in_the_blocks_that_
 }
 
 #[test]
-fn a_repair_with_no_free_block_warns_if_its_trees_are_too_large_for_all_journals() {
+fn a_repair_with_no_free_block_can_be_cut_short_however_large_one_tree_is() {
     let (sample, before) = full(60);
-    let actions = plan(&*sample.volume.disk).actions;
-    assert!(actions.iter().any(|action| action.description.contains("DO NOT INTERRUPT")));
-    repair(&sample.volume.disk);
-    assert_eq!(list(&sample.volume.disk), before);
+    can_be_cut_short(&sample, |loses, after| assert_eq!((loses, &after), (false, &before)));
 }
 
 #[test]
-#[should_panic(expected = "it must not be interrupted")]
-fn a_repair_with_no_free_block_can_be_cut_short_however_large_one_tree_is() {
-    assert!(plan(&*full(60).0.volume.disk).can_be_interrupted(), "it must not be interrupted");
+fn a_repair_goes_on_without_its_redo_file_only_if_told_to() {
+    let (sample, _) = full(0);
+    let job = |rationed: &Rationed| block_on(plan(&*rationed.disk).apply(rationed)).is_ok();
+    let mut refusals = 0;
+    at_every_point(sample.volume.disk.medium(), job, |disk| {
+        for file in REDO.with(|it| it.path().read_dir().unwrap()) {
+            std::fs::write(file.unwrap().path(), "cut short").unwrap();
+        }
+        let Err(refusal) = try_to_plan(&*disk, false) else { return };
+        assert!(matches!(refusal, RepairError::RedoMissing { .. }), "{refusal}");
+        refusals += 1;
+        block_on(try_to_plan(&*disk, true).unwrap().apply(&*disk.medium().open())).unwrap();
+        assert!(block_on(fsck(&*disk, |_| {})).unwrap().is_clean());
+    });
+    assert!(refusals > 0);
 }
 
 #[test]
