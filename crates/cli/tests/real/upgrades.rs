@@ -22,6 +22,8 @@ fn unpack(name: &str) -> Farm {
     let farm = Farm::empty();
     let archive = volumes(&format!("{name}.tar.xz"));
     Job::start(Command::new("tar").arg("-xf").arg(archive).current_dir(farm.path(""))).succeeds();
+    // As an operator says that a copy of a store is the latest.
+    fs::remove_file(farm.path("store/provenance")).ok();
     farm
 }
 
