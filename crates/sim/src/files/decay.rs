@@ -56,7 +56,7 @@ pub async fn simulate() {
     scene.vandal.rot_data().await;
     for (inode, contents) in kept {
         let read = Call::Read { inode, bytes: 0..u64::MAX, cached: world().dice.one_in(2) };
-        match simulation.any_mount().await.must(read).await {
+        match simulation.any_mount().await.call(read).await {
             Err(Failure::Refused(Error::DamagedData { .. })) => {}
             read => {
                 assert!(read.map(Answer::data) == Ok(contents), "rot of {inode:x?} is believed")
