@@ -24,6 +24,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [A killed node's farewell](a-killed-nodes-farewell.md): why a killed daemon costs 0.3 s
 - [A lease that the masters bridge](a-lease-that-masters-bridge.md): why an outage of the disk empties no cache
 - [A lost lock ends its holder](a-lost-lock-ends-its-holder.md)
+- [A fenced machine that is in use loses its power](a-machine-in-use-loses-power.md): why open files cost a fenced machine its power, and what proves that a dead mount is unused
 - [A thousand nodes](a-thousand-nodes.md): what was measured, what only simulated, and what gives out first
 - [What an idle node costs](an-idle-node.md): one beat for all timers, and a small etcd
 - [Detecting failures without fencing the healthy](detecting-failures.md)
@@ -70,6 +71,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [A lock for each page](a-lock-for-each-page.md)
 - [A record of losses](a-record-of-losses.md): how one node's sync learns what another has lost
 - [A shrink and its last block](a-shrink-and-its-last-block.md)
+- [`close` commits what was written](closing-commits.md)
 - [Keeping a large file's pages when its lock leaves](keeping-a-large-files-pages.md)
 - [Lending blocks to holes](lending-blocks-to-holes.md)
 - [Names in a hot directory: two journals, exactly once](names-in-a-hot-directory.md)
@@ -96,6 +98,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Names that change during a call](names-that-change-during-a-call.md)
 - [Notice of a truncate](notice-of-a-truncate.md)
 - [One gate for sizes](one-gate-for-sizes.md)
+- [Programs outlive their node](programs-outlive-their-node.md): a design that lost
 - [Punching before the reply](punching-before-the-reply.md)
 - [Punching beside stores](punching-beside-stores.md)
 - [Readers of a growing file](readers-of-a-growing-file.md)
@@ -220,42 +223,36 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A workstation's append overwrites the farm's line](bugs/workstations-append-overwrites-line.md)
 - [A recent copy that is written over the store's folder is believed](bugs/copy-over-the-folder-believed.md)
 - [A SAN device that has gone back by a moment is believed](bugs/device-goes-back-unnoticed.md)
-- [A read-only remount that bypasses the helper hides a loss from `syncfs`](bugs/direct-remount-hides-loss.md)
 - [A repair of one very large tree on a full volume is refused, or is unsafe to interrupt](bugs/huge-tree-repair-is-unsafe.md)
-- [A later opener that writes is not told of a dead node's loss](bugs/later-writer-misses-loss.md)
-- [A lone writer's loss is told only on its own machine](bugs/lone-writer-hides-loss.md)
+- [A loss that comes to light during a read-only remount is hidden from `syncfs`](bugs/loss-during-remount-is-hidden.md)
 - [A dead mount fails one `syncfs` for each handle](bugs/old-kernels-dead-handle.md)
 - [A page can be missed by its catch](bugs/old-kernels-miss-a-page.md)
 - [With Debian 12's own Samba, a rename replaces a file that the farm has just made](bugs/old-samba-replaces-new-file.md)
-- [Another node's rename publishes a file whose write was lost](bugs/other-node-publishes-lost-write.md)
-- [A hole that was mapped in an outage of the masters has no room](bugs/outage-leaves-hole-without-room.md)
 - [A replica of the disk that lags by a moment is believed after a crash of everything](bugs/recent-replica-of-disk-believed.md)
 - [An `msync` of a job's own pages hides another node's loss in them](bugs/shared-page-hides-loss.md)
 - [An SMB close deletes the farm's new frame, if that workstation has opened it too](bugs/smb-close-deletes-reopened-frame.md)
 - [An SMB close deletes a frame that the farm has rewritten](bugs/smb-close-deletes-rewritten-frame.md)
 - [After an SMB reconnection, a descriptor writes to another file](bugs/smb-reconnection-opens-other-file.md)
 - [A second open by SMB gets the file that the farm has replaced](bugs/smb-second-open-gets-old-file.md)
-- [Once mappings have used the reserve, a hole cannot be read](bugs/spent-reserve-fails-holes.md)
 - [The block store misses a sector that goes back with its checksum](bugs/store-misses-paired-rot.md)
 - [A workstation's append brings an old page back](bugs/workstations-append-brings-old-page-back.md)
 
 **Two holders of one lock**
-- [A `flock` on a directory holds only within one node](bugs/directory-lock-two-holders.md)
-- [A job that has detached itself from a lock's holder outlives the lock](bugs/detached-job-outlives-lock.md)
 - [A lease (`F_SETLEASE`) can have a holder on each node](bugs/lease-two-holders.md)
+- [A `flock` through a listing's descriptor holds only within one node](bugs/listing-handle-lock-two-holders.md)
 - [A workstation's job goes on after it has lost its NFS lock](bugs/nfs-job-outlives-lock.md)
 - [An exclusive lock by SMB is only shared, if the file is open for reading](bugs/smb-exclusive-lock-is-shared.md)
 - [An SMB client takes its lock again after another holder has had it](bugs/smb-reconnection-takes-lock-again.md)
 
 **Stale or wrong data**
-- [Another node's truncate or write comes between the pieces of a long write](bugs/long-write-is-split.md)
-- [A hot file grows after an append has given `EIO`](bugs/failed-write-is-seen-late.md)
-- [A fenced node's kernel goes by a false size](bugs/fenced-node-shows-false-size.md)
+- [A failed append reaches `sendfile` late](bugs/failed-append-reaches-sendfile-late.md)
+- [With no fence agent, a fenced node's kernel goes by a false size](bugs/fenced-node-shows-false-size.md)
 - [`FIONREAD` on two nodes disagrees during a third's append](bugs/fionread-beside-growth.md)
 - [`FIONREAD` counts from an old size during another node's truncate](bugs/fionread-beside-truncate.md)
 - [Five stale reads were once seen on Linux 6.1](bugs/five-stale-reads-on-6-1.md)
-- [`getcwd` gives `ENOENT` or tildes, and mounts beneath a directory are detached](bugs/getcwd-fails-beside-moves.md)
+- [`getcwd` gives `ENOENT`, and mounts beneath a directory are detached](bugs/getcwd-fails-beside-moves.md)
 - [`getcwd` can give an old path just after another node's rename](bugs/getcwd-lags-behind-rename.md)
+- [`getcwd` keeps a removed or old path on a node that is fenced](bugs/getcwd-on-fenced-node.md)
 - [A deleted file's handle fits a new file once in 4 million uses of its sector](bugs/handle-names-another-file.md)
 - [A raise that no node has seen is forgotten with etcd](bugs/idle-raise-is-forgotten.md)
 - [A store to a pinned page reaches the file late](bugs/late-store-is-merged-late.md)
@@ -264,8 +261,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [The file position is wrong after appends that race](bugs/racing-append-position-is-wrong.md)
 - [A write through an `io_uring` that races a growth is in doubt](bugs/racing-ring-write-is-in-doubt.md)
 - [SMB gives an open file's old time](bugs/smb-shows-old-time.md)
-- [`FIONREAD` is old on the dead mount of a machine that was spared](bugs/spared-machine-gives-old-fionread.md)
-- [A dead mount's locks move while a ring that `/proc` does not show holds a file](bugs/unlisted-ring-is-not-seen.md)
 - [A new inode that the disk wipes can look deleted](bugs/wiped-young-inode-looks-deleted.md)
 - [A cached read shows zeros past the end](bugs/zeros-past-the-end.md)
 
@@ -336,7 +331,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [One node's crash kills a locked file's mappers on healthy nodes](bugs/crash-kills-other-nodes-mappers.md)
 - [After a crash, a sync gives `EIO` though nothing was lost](bugs/crash-raises-false-alarm.md)
 - [A dead node's clean pages fail another node's sync](bugs/dead-mapper-fails-others-sync.md)
-- [On a dead mount, a file handle gives `ESTALE` though its file has a name](bugs/dead-mount-makes-handle-stale.md)
 - [An open file description's lock is misreported](bugs/description-lock-is-misreported.md)
 - [A healthy node's move once gave `EIO` after 2.7 s, beside a cut link](bugs/early-eio-beside-cut.md)
 - [A call gives `EIO` before its 25 s](bugs/early-eio-in-outage.md)
@@ -352,7 +346,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Calls in hot directories give `EIO` on a starved machine](bugs/hot-moves-on-starved-machine.md)
 - [An unused `O_RDWR` handle keeps a file from being cached on two nodes](bugs/idle-writer-empties-readers-caches.md)
 - [After a killed copy, a new NBD reader is refused](bugs/killed-copy-refuses-next-reader.md)
-- [`link` can give `ENOENT` if its node stalls for a second](bugs/link-count-still-too-low.md)
 - [A lost lock kills processes that never worked under it](bugs/lost-lock-kills-bystanders.md)
 - [A former holder is killed with a lock's holders, after all of its node's processes were](bugs/massacre-kills-former-holders.md)
 - [A directory's move gives `ESTALE` beside a cut](bugs/move-beside-cut-gives-estale.md)
@@ -363,7 +356,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A long cached write is cut short](bugs/old-kernels-long-write-is-cut.md)
 - [In the simulator, a `close` on an old kernel once gave `EIO`](bugs/old-mounts-close-gives-eio.md)
 - [A store to a pinned page is refused beside another node's write](bugs/overwritten-late-store-gives-eio.md)
-- [A directory's file handle can give `ESTALE` if its node pauses while another renames it](bugs/pause-makes-directorys-handle-stale.md)
 - [A punch gives `EBUSY` or `EOPNOTSUPP`, and a slow punch or shrink fails a fault or the next sync](bugs/punch-beside-faults-gives-ebusy.md)
 - [A punch interrupts a mapper's timed wait](bugs/punch-interrupts-timed-wait.md)
 - [A punch is said to have wiped stores that nobody made](bugs/punch-raises-false-alarm.md)
@@ -374,7 +366,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A removed inode behind `O_PATH` or a working directory gives `ESTALE`](bugs/removed-inode-gives-estale.md)
 - [A healthy node's rename, create or `stat` gives `ESTALE`](bugs/rename-behind-fencing-gives-estale.md)
 - [Retained pages get a job killed in its cgroup](bugs/retained-pages-kill-job.md)
-- [A rename is refused for two files that were never there together](bugs/returning-name-gives-eexist.md)
 - [A ring's read into a page that was recalled is refused](bugs/ring-read-into-recalled-page-is-refused.md)
 - [A rotten sector fails writes to the rest of its block](bugs/rotten-neighbour-blocks-write.md)
 - [A lock gives `ENOLCK` if its `struct flock` is in secret memory](bugs/secret-range-gives-enolck.md)
@@ -465,13 +456,17 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A damaged group map still gave `ENOSPC` on a disk that had been formatted before](bugs/damaged-map-on-used-disk.md)
 - [A dead descriptor, or an `O_PATH` one, was taken for a lost lock](bugs/dead-descriptor-is-taken-for-lost-lock.md)
 - [`FIONREAD` gave zero or less on a node without a lease](bugs/dead-mount-gives-false-fionread.md)
-- [`FIONREAD` misses what other nodes have written since its own node died or was fenced](bugs/dead-mount-gives-old-fionread.md)
+- [`FIONREAD` misses what other nodes have written since its own node died or was fenced](bugs/dead-mount-gives-old-fionread.md): as on ext4
+- [On a dead mount, a file handle gives `ESTALE` though its file has a name](bugs/dead-mount-makes-handle-stale.md): as on XFS
 - [A zeroing that ran out of time was left half done](bugs/deadline-leaves-punch-half-done.md)
 - [An open file description's lock gave `EDEADLK`](bugs/description-lock-gives-edeadlk.md)
 - [A daemon that crashes after `umount -l` keeps its locks](bugs/detached-crash-keeps-locks.md)
+- [A job that has detached itself from a lock's holder outlives the lock](bugs/detached-job-outlives-lock.md): as on ext4
 - [A new mount's sync failed while the detached node was still at work](bugs/detached-node-fails-new-sync.md)
+- [A read-only remount that bypassed the helper hid a loss from `syncfs`](bugs/direct-remount-hides-loss.md)
 - [A long append through an `io_uring` was torn if its file had `O_DIRECT`](bugs/direct-ring-append-is-torn.md)
 - [A node that walks many directories grows past its memory budget](bugs/directories-outgrow-memory-budget.md)
+- [A `flock` on a directory holds only within one node](bugs/directory-lock-two-holders.md)
 - [After a repair had discarded a journal, a file held another user's bytes](bugs/discarded-journal-shows-other-file.md)
 - [A burst of discards stalled the block store, leases included](bugs/discards-stall-leases.md)
 - [`down` and `umount -f` cut a long purge short](bugs/down-cuts-purge-short.md)
@@ -493,6 +488,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [One failed write on the store's own disk fences a node](bugs/failed-store-write-fences-node.md)
 - [An unlock gave `ENOLCK`, and the lock stayed held](bugs/failed-unlock-keeps-lock.md)
 - [A wait for a file lock can give `EIO` in an outage, and keep the lock](bugs/failed-wait-keeps-lock.md)
+- [A hot file grew after an append had given `EIO`](bugs/failed-write-is-seen-late.md)
 - [A write to a hot file took effect after it had given `EIO`](bugs/failed-write-lands-later.md): a write to a hot file reached its host, and took effect, after it had given `EIO`
 - [A holder that ended on the fault's own error left its child running](bugs/failing-holder-leaves-child.md)
 - [One node's failover gets a healthy node fenced](bugs/failover-fences-bystander.md)
@@ -549,14 +545,15 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [The manual's NFS-Ganesha let a barred user read](bugs/ganesha-ignores-lists.md)
 - [NFS-Ganesha lets in a user whom only a list's mask bars](bugs/ganesha-misreads-mask.md)
 - [A healthy node was fenced while its write gathered busy pages](bugs/gathering-pages-fences-writer.md)
+- [`getcwd` gave a path of tildes](bugs/getcwd-gives-tildes.md)
 - [`getcwd` kept the path of a removed directory](bugs/getcwd-keeps-removed-path.md)
-- [`getcwd` keeps a removed or old path on a node that is fenced](bugs/getcwd-on-fenced-node.md)
 - [`grow --size +3G` grows to 3G](bugs/grow-drops-the-plus.md)
 - [`grow` can fail past 512 TiB, with only `error 5`](bugs/grow-fails-past-512-tib.md)
 - [`grow` spared a dead mount's machine the fence agent](bugs/grow-spares-agent.md)
 - [`grow` wipes live files if both superblocks have gone back and the group map is damaged](bugs/grow-still-wipes-live-groups.md)
 - [`grow` wiped live groups if both superblocks had gone back](bugs/grow-wipes-live-groups.md)
 - [A device that returns after a growth is taken for another](bugs/grown-device-is-never-reopened.md)
+- [A shutdown's `SIGHUP` kills a node that was mounted by hand](bugs/hangup-kills-node.md)
 - [After `umount -l`, or once etcd has lost its data, sound machines can be switched off](bugs/healthy-machine-loses-power.md)
 - [Writeback waited behind reads that the daemon held](bugs/held-writeback-may-wait.md)
 - [`stat` or `SEEK_END` gives 2^62](bugs/hidden-end-is-seen.md)
@@ -602,12 +599,14 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Late threads overflowed the daemon's stack](bugs/late-threads-abort-daemon.md)
 - [A range of user numbers that was given out after the mount could deny everybody record locks](bugs/late-user-numbers-deny-locks.md)
 - [A node that opened a file after another's lost store was not told](bugs/later-opener-misses-loss.md)
+- [A later opener that writes is not told of a dead node's loss](bugs/later-writer-misses-loss.md): as on ext4
 - [A launcher's other jobs are killed](bugs/launchers-other-jobs-are-killed.md)
 - [A node that unmounted while flushes stalled was fenced](bugs/leaving-node-is-fenced.md)
 - [One bad bit in the ledger ended every daemon, or fenced every node](bugs/ledger-bit-ends-every-node.md)
 - [After a hot log is truncated or renamed, `sendfile` and mappings can miss its growth](bugs/leftover-host-lock-hides-growth.md)
 - [A mapping loses a store, and shows the bytes from before it again](bugs/lent-page-brings-old-bytes-back.md)
 - [A `link` that found its file without a name](bugs/link-beside-unlink-gives-enoent.md)
+- [`link` can give `ENOENT` if its node stalls for a second](bugs/link-count-still-too-low.md)
 - [`link` gave `ENOENT` beside the removal of a name that the kernel had not counted](bugs/link-count-too-low.md)
 - [A check that overlaps a list's removal goes by the old mode](bugs/list-removal-lets-barred-user-in.md)
 - [A listing of a hot directory can be old just after its host changes](bugs/listing-misses-names-at-a-new-host.md)
@@ -623,10 +622,12 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A starved thread's page got its node fenced](bugs/locked-page-fences-node.md)
 - [`sendfile` stops at a file's old end while one of its pages is locked](bugs/locked-page-keeps-old-end.md)
 - [The connection was aborted before the kernel's cache was empty](bugs/lone-daemon-stale-mapping.md)
+- [A lone writer's loss is told only on its own machine](bugs/lone-writer-hides-loss.md): as on ext4
 - [An append of over 1 MiB or 256 segments was torn](bugs/long-append-is-torn.md)
 - [A user with no right to a file made others' mappings of it give `SIGBUS`](bugs/long-maps-deny-others-pages.md)
 - [A store outage of ten minutes fenced a node](bugs/long-outage-fences-holder.md)
 - [An outage of every server kills programs whose locks were never lost](bugs/long-outage-kills-holders.md)
+- [Another node's truncate or write came between the pieces of a long write](bugs/long-write-is-split.md)
 - [A longer entry of an `io_uring` was believed for a shorter write](bugs/longer-ring-entry-misplaces-write.md)
 - [A healthy node was fenced six seconds after the store's link had stopped losing packets](bugs/loss-leaves-connection-crawling.md)
 - [Records of losses used up the room that is kept for deletions](bugs/loss-records-use-up-reserve.md)
@@ -696,7 +697,9 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [One name in `cluster.toml` that does not resolve stops every command and mount](bugs/one-unknown-name-stops-every-command.md)
 - [An open for writing gave `EIO` while the masters were away](bugs/open-for-writing-needs-master.md)
 - [A node failed its calls for a thread that was waiting on another node's mount](bugs/other-mounts-caller-fails-calls.md)
+- [Another node's rename published a file whose write was lost](bugs/other-node-publishes-lost-write.md)
 - [A locked file's mapper died in an outage of the masters](bugs/outage-kills-locked-mapper.md)
+- [A hole that was mapped in an outage of the masters had no room](bugs/outage-leaves-hole-without-room.md)
 - [In an outage of over 25 s, a file handle gives `ESTALE` though its file has a name](bugs/outage-makes-handle-stale.md)
 - [The daemon guessed for callers that it could not see](bugs/outsiders-are-refused.md)
 - [A dead mount's locks move while a program reads it through an overlay](bugs/overlay-reader-is-not-seen.md)
@@ -705,6 +708,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A node whose flushes alone stalled was never fenced](bugs/own-flushes-stall.md)
 - [A daemon's own stall hid a long queue, and calls outlasted 30 s](bugs/own-stall-hides-long-queue.md)
 - [Any sleep in state D was taken for an old call](bugs/own-thread-taken-for-overdue-call.md)
+- [A directory's file handle can give `ESTALE` if its node pauses while another renames it](bugs/pause-makes-directorys-handle-stale.md)
 - [A direct read that ended while the daemon was paused lost its store in silence](bugs/paused-daemon-loses-pinned-store.md)
 - [A rename or a removal was refused by a new mode and an old name](bugs/permission-refused-wrongly.md)
 - [A pinned page that the supervisor dropped lost its store in silence](bugs/pin-outlasts-paused-daemon.md)
@@ -773,6 +777,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A name gave `ENOENT` after another node had put it back](bugs/restored-name-gives-enoent.md)
 - [A timed waiter that was suspended and resumed is not woken from another node](bugs/resumed-waiter-is-not-woken.md)
 - [A SAN device that goes and comes back is never opened again](bugs/returning-device-is-never-reopened.md)
+- [A rename is refused for two files that were never there together](bugs/returning-name-gives-eexist.md)
 - [A disk that had been put to another use was still taken for the volume](bugs/reused-disk-is-written-over.md)
 - [An `RWF_APPEND` write overwrote another node's append](bugs/reused-ring-entry-overwrites-append.md): an `RWF_APPEND` write overwrote another node's append if its `io_uring` entry was used again
 - [A revoked machine can still write a SAN or Ceph](bugs/revoked-node-keeps-disk.md)
@@ -830,6 +835,8 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A snapshot on btrfs takes the store's reserve](bugs/snapshot-shares-stores-reserve.md)
 - [The store aborts when snapshots fill its host](bugs/snapshots-fill-store-aborts.md)
 - [A healthy node logs that a sound inode has gone back to an older copy](bugs/sound-inode-is-called-damaged.md)
+- [`FIONREAD` is old on the dead mount of a machine that was spared](bugs/spared-machine-gives-old-fionread.md)
+- [Once mappings had used the reserve, a reader's page let a store be dropped](bugs/spent-reserve-fails-holes.md): the dropped store is cured, and the reader gets `SIGBUS`, as on a full tmpfs
 - [SQLite in WAL mode loses sight of a committed transaction](bugs/sqlite-wal-hides-commit.md)
 - [`cp` and `sendfile` fail while a broken handle has the file mapped](bugs/stale-mapping-fails-copies.md)
 - [A disk that completed no flush for ten minutes got a holder fenced](bugs/stalled-flushes-fence-holder.md)
@@ -902,6 +909,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A change that could not be listed in `/run` was accepted, and an unreadable list was taken for empty](bugs/unlisted-change-is-accepted.md)
 - [A lock that could not be listed was granted, and a list that could not be read was taken for empty](bugs/unlisted-holder-goes-on.md)
 - [A machine that the agent could not find was let in](bugs/unlisted-machine-is-never-fenced.md)
+- [A dead mount's locks move while a ring that `/proc` does not show holds a file](bugs/unlisted-ring-is-not-seen.md)
 - [An unlock after an append freed the wrong bytes, and two nodes held one range](bugs/unlock-after-append-frees-wrong-bytes.md)
 - [An unlock after an append and a relative seek freed the wrong bytes](bugs/unlock-after-relative-seek-frees-wrong-bytes.md)
 - [An unlock that a fencing cut short did not give the lock up](bugs/unlock-at-fencing-stays-lost.md)

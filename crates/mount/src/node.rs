@@ -48,7 +48,7 @@ pub struct NodeSettings {
 }
 
 /// Joins, mounts and serves, and rejoins whenever the node is fenced. Stops cleanly on `SIGTERM`,
-/// `SIGINT` or an unmount. Call on the main thread.
+/// `SIGINT`, `SIGHUP` or an unmount. Call on the main thread.
 // A future's code is generated in the crate that polls it. Boxed here, the node is compiled once.
 #[inline(never)]
 pub fn run(
@@ -62,9 +62,12 @@ async fn live(environment: &Environment, mut settings: NodeSettings) -> Result<(
     settings.member.locks.max_cached_locks = settings.filesystem.cached_locks();
     let mut terminate = signal(SignalKind::terminate()).map_err(MountError::Signals)?;
     let mut interrupt = signal(SignalKind::interrupt()).map_err(MountError::Signals)?;
+    // At a shutdown, systemd sends this to a login's processes just after `SIGTERM`.
+    let mut hangup = signal(SignalKind::hangup()).map_err(MountError::Signals)?;
     let stop = async move {
         tokio::select! {
             biased;
+            _ = hangup.recv() => {}
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
         }
@@ -92,6 +95,7 @@ async fn live(environment: &Environment, mut settings: NodeSettings) -> Result<(
     let leftovers = Rc::clone(&mount.leftovers);
     let has_unreachable_cache = Rc::new(move || leftovers.has_unreachable_cache());
     let environment = &Environment { has_unreachable_cache, ..environment.clone() };
+    let has_power_switch = environment.fence_agent.as_ref().is_some_and(|it| it.cuts_power());
     let serve = async {
         settings.member.origin = mount.leftovers.origin();
         if !is_fit_to_mount(environment, &settings, stop.clone(), stop_joining.clone()).await? {
@@ -106,7 +110,12 @@ async fn live(environment: &Environment, mut settings: NodeSettings) -> Result<(
             relief.spawn(show_life(Rc::clone(&node.member), mount.cache()));
             let (member, leftovers) = (Rc::clone(&node.member), Rc::clone(&mount.leftovers));
             let can_be_asked = leftovers
-                .note_member(settings.cluster_id, &settings.member.name, member.incarnation())
+                .note_member(
+                    settings.cluster_id,
+                    &settings.member.name,
+                    member.incarnation(),
+                    has_power_switch,
+                )
                 .map_err(|source| MountError::Mount {
                     path: settings.mount.mount_point.clone(),
                     source,
