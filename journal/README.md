@@ -57,6 +57,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 **On disk**
 - [A witness for each group](a-witness-for-each-group.md)
 - [Journal byte ranges, and cancel them with Forget records](byte-range-journal.md)
+- [Checksums of data](checksums-of-data.md): where a block's sum lies, and why no crash or race looks like damage
 - [Cutting whole branches](cutting-whole-branches.md): with what `statfs` shows
 - [Fixed inode tables that are never initialised](fixed-lazy-inode-tables.md)
 - [fsck at full size](fsck-at-full-size.md)
@@ -234,7 +235,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [An SMB close deletes a frame that the farm has rewritten](bugs/smb-close-deletes-rewritten-frame.md)
 - [After an SMB reconnection, a descriptor writes to another file](bugs/smb-reconnection-opens-other-file.md)
 - [A second open by SMB gets the file that the farm has replaced](bugs/smb-second-open-gets-old-file.md)
-- [The block store misses a sector that goes back with its checksum](bugs/store-misses-paired-rot.md)
 - [A workstation's append brings an old page back](bugs/workstations-append-brings-old-page-back.md)
 
 **Two holders of one lock**
@@ -857,6 +857,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A machine is switched off if its mount is stopped while it waits to begin](bugs/stopped-mount-loses-power.md)
 - [The ends of open files were hidden late, or never](bugs/stopped-node-gives-old-end.md)
 - [An upgrade that stops the farm leaves it at the old level](bugs/stopped-upgrade-keeps-old-level.md)
+- [The block store misses a sector that goes back with its checksum](bugs/store-misses-paired-rot.md)
 - [Every node emptied its cache when the store was away](bugs/store-restart-empties-caches.md)
 - [The block store served rot](bugs/store-serves-rot.md)
 - [A store under a write lease failed the next sync](bugs/store-under-lease-fails-sync.md)
