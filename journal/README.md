@@ -116,7 +116,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 
 **Running it**
 - [A certificate for a node](a-certificate-for-a-node.md): keeping a node's key out of etcd and the operator's chair, and revoking it
-- [A gateway's locks](a-gateways-locks.md): what the node makes of an NFS or SMB server's record locks
+- [A gateway's locks](a-gateways-locks.md): what release 0.6.0 made of an NFS or SMB server's record locks
 - [A hostile user](a-hostile-user.md)
 - [A short queue in the kernel](a-short-queue-in-the-kernel.md)
 - [An NFS or SMB server's changes](an-nfs-servers-changes.md): why each is committed before its reply, and how the node knows the server
@@ -127,6 +127,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Locks that end with a close](locks-that-end-with-a-close.md): with `ETXTBSY`
 - [Looking into a stuck farm](looking-into-a-stuck-farm.md)
 - [Mounting from fstab](mounting-from-fstab.md)
+- [One writing side](one-writing-side.md): why a folder is written by the farm or by one gateway, and never by both
 - [Protocol levels](protocol-levels.md): how two releases share a cluster, and why an operator raises the level
 - [Quotas and restarts: two designs that are not built](quotas-and-restarts-unbuilt.md): designs for quotas and for handing a mount to a new daemon, neither of which is built
 - [Quotas](quotas.md): built but not merged: how quotas are counted without a lock, shared among nodes, and put on a tree that is in use
@@ -217,7 +218,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 **Lost data**
 - [Damage that a SAN does not report is believed](bugs/silent-damage-is-believed.md)
 - [A store to a pinned page of a mapping is lost, though `msync` returns 0](bugs/unseen-pin-loses-store.md)
-- [A workstation's append overwrites the farm's line](bugs/workstations-append-overwrites-line.md)
 - [A recent copy that is written over the store's folder is believed](bugs/copy-over-the-folder-believed.md)
 - [A SAN device that has gone back by a moment is believed](bugs/device-goes-back-unnoticed.md)
 - [A read-only remount that bypasses the helper hides a loss from `syncfs`](bugs/direct-remount-hides-loss.md)
@@ -226,26 +226,17 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A lone writer's loss is told only on its own machine](bugs/lone-writer-hides-loss.md)
 - [A dead mount fails one `syncfs` for each handle](bugs/old-kernels-dead-handle.md)
 - [A page can be missed by its catch](bugs/old-kernels-miss-a-page.md)
-- [With Debian 12's own Samba, a rename replaces a file that the farm has just made](bugs/old-samba-replaces-new-file.md)
 - [Another node's rename publishes a file whose write was lost](bugs/other-node-publishes-lost-write.md)
 - [A hole that was mapped in an outage of the masters has no room](bugs/outage-leaves-hole-without-room.md)
 - [A replica of the disk that lags by a moment is believed after a crash of everything](bugs/recent-replica-of-disk-believed.md)
 - [An `msync` of a job's own pages hides another node's loss in them](bugs/shared-page-hides-loss.md)
-- [An SMB close deletes the farm's new frame, if that workstation has opened it too](bugs/smb-close-deletes-reopened-frame.md)
-- [An SMB close deletes a frame that the farm has rewritten](bugs/smb-close-deletes-rewritten-frame.md)
-- [After an SMB reconnection, a descriptor writes to another file](bugs/smb-reconnection-opens-other-file.md)
-- [A second open by SMB gets the file that the farm has replaced](bugs/smb-second-open-gets-old-file.md)
 - [Once mappings have used the reserve, a hole cannot be read](bugs/spent-reserve-fails-holes.md)
 - [The block store misses a sector that goes back with its checksum](bugs/store-misses-paired-rot.md)
-- [A workstation's append brings an old page back](bugs/workstations-append-brings-old-page-back.md)
 
 **Two holders of one lock**
 - [A `flock` on a directory holds only within one node](bugs/directory-lock-two-holders.md)
 - [A job that has detached itself from a lock's holder outlives the lock](bugs/detached-job-outlives-lock.md)
 - [A lease (`F_SETLEASE`) can have a holder on each node](bugs/lease-two-holders.md)
-- [A workstation's job goes on after it has lost its NFS lock](bugs/nfs-job-outlives-lock.md)
-- [An exclusive lock by SMB is only shared, if the file is open for reading](bugs/smb-exclusive-lock-is-shared.md)
-- [An SMB client takes its lock again after another holder has had it](bugs/smb-reconnection-takes-lock-again.md)
 
 **Stale or wrong data**
 - [Another node's truncate or write comes between the pieces of a long write](bugs/long-write-is-split.md)
@@ -263,18 +254,15 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A cached write shows early](bugs/old-kernels-write-shows-early.md)
 - [The file position is wrong after appends that race](bugs/racing-append-position-is-wrong.md)
 - [A write through an `io_uring` that races a growth is in doubt](bugs/racing-ring-write-is-in-doubt.md)
-- [SMB gives an open file's old time](bugs/smb-shows-old-time.md)
 - [`FIONREAD` is old on the dead mount of a machine that was spared](bugs/spared-machine-gives-old-fionread.md)
 - [A dead mount's locks move while a ring that `/proc` does not show holds a file](bugs/unlisted-ring-is-not-seen.md)
 - [A new inode that the disk wipes can look deleted](bugs/wiped-young-inode-looks-deleted.md)
 - [A cached read shows zeros past the end](bugs/zeros-past-the-end.md)
 
 **What one user can do to others**
-- [NFS-Ganesha ignores a new mask on a file that it has open](bugs/ganesha-misreads-new-mask.md)
 - [Files that are moved onto a volume without lists can be read by users whom those barred](bugs/listless-volume-widens-access.md)
 - [A starved program keeps real-time priority](bugs/loan-outlives-undertaker.md)
 - [A starved program's `sched_setscheduler` gives `EPERM`, and its child can shed niceness](bugs/loan-refuses-scheduler-calls.md)
-- [Debian 12's own NFS-Ganesha lets a barred user read](bugs/old-ganesha-ignores-lists.md)
 - [A starved reader slows a log's appends on all nodes](bugs/starved-reader-holds-up-appends.md)
 - [A user holds up a directory on all nodes, 3 s at a time](bugs/starved-second-pass-holds-directory.md)
 - [A user slows a node for its other users](bugs/starved-threads-slow-a-node.md)
@@ -381,10 +369,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A 32-bit program's `mkdir` gives `ESTALE`](bugs/short-pointers-mkdir-gives-estale.md)
 - [A slot that rots while its node has it](bugs/slot-rots-under-its-node.md)
 - [Small loans still take room from writers](bugs/small-loans-refuse-write.md)
-- [An exclusive lock by SMB cannot be made shared](bugs/smb-downgrade-stays-exclusive.md)
-- [Symbolic links cannot be used by SMB](bugs/smb-links-are-refused.md)
-- [A name in another case is not found by SMB](bugs/smb-other-case-is-refused.md)
-- [A rename by SMB is refused if the farm has just taken its new name](bugs/smb-rename-is-refused-beside-farm.md)
 - [SQLite's WAL mode is refused to a second node](bugs/sqlite-wal-is-refused.md)
 - [A program's store to a mapping breaks its own write lease](bugs/store-breaks-own-lease.md)
 - [A mapper was killed though its last store survived](bugs/surviving-stores-kill-mapper.md)
@@ -393,7 +377,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [The simulator has seen refusals that no order of calls explains](bugs/unexplained-refusals.md)
 - [A range of user numbers that a node does not know of can deny everybody record locks](bugs/unknown-user-numbers-deny-locks.md)
 - [A node that has waited on a copy calls the right disk an old copy](bugs/waiting-node-refuses-right-disk.md)
-- [A workstation's record lock with no end excludes the farm's `flock`](bugs/workstations-record-lock-meets-flock.md)
+- [A workstation's record lock excludes the farm's `flock`](bugs/workstations-record-lock-meets-flock.md)
 - [A zeroing gives `EBUSY` during another node's truncate](bugs/zeroing-beside-truncate-gives-ebusy.md)
 
 ## Fixed bugs
@@ -548,6 +532,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A semaphore or mutex in a mapped file wakes no waiter on another node](bugs/futex-stays-on-its-node.md)
 - [The manual's NFS-Ganesha let a barred user read](bugs/ganesha-ignores-lists.md)
 - [NFS-Ganesha lets in a user whom only a list's mask bars](bugs/ganesha-misreads-mask.md)
+- [NFS-Ganesha ignores a new mask on a file that it has open](bugs/ganesha-misreads-new-mask.md)
 - [A healthy node was fenced while its write gathered busy pages](bugs/gathering-pages-fences-writer.md)
 - [`getcwd` kept the path of a removed directory](bugs/getcwd-keeps-removed-path.md)
 - [`getcwd` keeps a removed or old path on a node that is fenced](bugs/getcwd-on-fenced-node.md)
@@ -665,6 +650,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A new volume reported the loss of the last one on its folder](bugs/new-volume-inherits-false-alarm.md)
 - [NFS 4.2 gives Linux 6.12 zeros for a file's bytes](bugs/nfs-4-2-reads-zeros.md)
 - [After a gateway is fenced, an NFS client's COMMIT can succeed over lost writes](bugs/nfs-commit-hides-lost-writes.md)
+- [A workstation's job goes on after it has lost its NFS lock](bugs/nfs-job-outlives-lock.md)
 - [A listing by NFS ends early, with no error](bugs/nfs-listing-ends-early.md)
 - [A listing by NFS 3 never ended while its folder was changing](bugs/nfs-listing-never-ends.md)
 - [An NFS client gets a lock back after another holder has had it](bugs/nfs-lock-returns-after-another-holder.md)
@@ -676,6 +662,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A short pause while the disk's flushes stalled got a node fenced](bugs/notice-in-a-stall-fences-node.md)
 - [A lock that outlived its close when a node was slow](bugs/ofd-lock-outlives-close.md)
 - [A slightly old copy of the store can be believed, and the right disk then refused](bugs/old-copy-displaces-right-disk.md)
+- [Debian 12's own NFS-Ganesha lets a barred user read](bugs/old-ganesha-ignores-lists.md)
 - [An old copy of an inode showed another file's data](bugs/old-inode-shows-other-file.md)
 - [On old kernels, a recall went on without waiting for writeback](bugs/old-kernel-recall-goes-on.md)
 - [Overlapping `syncfs` calls shared an error on a detached mount](bugs/old-kernels-detached-syncfs.md)
@@ -689,6 +676,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Before Linux 6.16, stores to mappings rested on a workaround that had never run there](bugs/old-kernels-writeback.md)
 - [The daemon reached its own mount by path](bugs/old-node-renames-for-real.md)
 - [Samba 4.17 could not rename over a file](bugs/old-samba-cannot-replace.md)
+- [With Debian 12's own Samba, a rename replaces a file that the farm has just made](bugs/old-samba-replaces-new-file.md)
 - [Nodes took over a mebibyte more than a full store had room for](bugs/old-share-overfills-store.md)
 - [A dead node's locks never move if the fence agent fails on one other node](bugs/one-bad-agent-blocks-fencing.md)
 - [One machine's reboot is taken for the farm's power cut](bugs/one-reboot-is-taken-for-power-cut.md)
@@ -816,14 +804,25 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A small punch that wiped a later store](bugs/small-punch-wipes-later-store.md)
 - [A gateway's crash undoes a rename that SMB had answered](bugs/smb-change-is-undone.md)
 - [An SMB close deletes the farm's new frame](bugs/smb-close-deletes-new-frame.md)
+- [An SMB close deletes the farm's new frame, if that workstation has opened it too](bugs/smb-close-deletes-reopened-frame.md)
+- [An SMB close deletes a frame that the farm has rewritten](bugs/smb-close-deletes-rewritten-frame.md)
 - [One program's SMB close frees another's shared lock](bugs/smb-close-frees-others-lock.md)
+- [An exclusive lock by SMB cannot be made shared](bugs/smb-downgrade-stays-exclusive.md)
+- [An exclusive lock by SMB is only shared, if the file is open for reading](bugs/smb-exclusive-lock-is-shared.md): as on ext4
 - [Samba granted a far lock that the node had refused](bugs/smb-far-lock-is-not-held.md)
 - [An SMB flush of a lost write is never answered](bugs/smb-flush-is-never-answered.md)
-- [`F_GETLK` by SMB turns its caller's exclusive lock into a shared one](bugs/smb-lock-test-weakens-lock.md)
+- [Symbolic links cannot be used by SMB](bugs/smb-links-are-refused.md)
+- [`F_GETLK` by SMB turns its caller's exclusive lock into a shared one](bugs/smb-lock-test-weakens-lock.md): as on ext4
+- [A name in another case is not found by SMB](bugs/smb-other-case-is-refused.md)
+- [After an SMB reconnection, a descriptor writes to another file](bugs/smb-reconnection-opens-other-file.md)
+- [An SMB client takes its lock again after another holder has had it](bugs/smb-reconnection-takes-lock-again.md): as on ext4
 - [Removing a folder by SMB empties the folders that it links to](bugs/smb-removal-follows-link.md)
 - [A rename by SMB replaces what a link points to](bugs/smb-rename-follows-link.md)
+- [A rename by SMB is refused if the farm has just taken its new name](bugs/smb-rename-is-refused-beside-farm.md)
 - [A rename by SMB replaces a file that the farm has just made](bugs/smb-rename-replaces-new-file.md)
 - [A save by SMB overwrites a name that differs in case](bugs/smb-save-overwrites-other-case.md)
+- [A second open by SMB gets the file that the farm has replaced](bugs/smb-second-open-gets-old-file.md): as on ext4
+- [SMB gives an open file's old time](bugs/smb-shows-old-time.md)
 - [A hot directory in a snapshot can have times from before its last change](bugs/snapshot-has-old-directory-times.md)
 - [A hot directory in a snapshot can have another time at each mount](bugs/snapshot-has-times-from-its-future.md)
 - [`snapshot mount` reads another configuration than it was given](bugs/snapshot-mount-ignores-config-name.md)
@@ -932,6 +931,8 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [SQLite's WAL mode lets a second node in beside a reader who cannot write, and a crash then loses commits](bugs/wal-viewer-lets-second-node-in.md)
 - [A walk found a name that another node had renamed, beside a starved thread](bugs/walk-passes-late-guard.md)
 - [A fenced node's write could land, and a failed agent was ignored](bugs/weak-reservations-late-write.md)
+- [A workstation's append brings an old page back](bugs/workstations-append-brings-old-page-back.md): as on ext4
+- [A workstation's append overwrites the farm's line](bugs/workstations-append-overwrites-line.md): as on ext4
 - [A workstation's `flock` does not exclude the farm's](bugs/workstations-flock-two-holders.md)
 - [A call waited for one writeback after another](bugs/writebacks-wait-in-turn.md)
 - [After a crash, a synced young file had times from before it was made](bugs/young-file-has-early-times.md)

@@ -1,11 +1,11 @@
 +++
 topic = "running"
-about = "what the node makes of an NFS or SMB server's record locks"
+about = "what release 0.6.0 made of an NFS or SMB server's record locks"
 +++
 
 # A gateway's locks
 
-A server turns its clients' locks into record locks, and something is lost on the way. The node [knows the servers](an-nfs-servers-changes.md), and [puts back what it can](../crates/mount/src/handles/server_locks.rs).
+A server turns its clients' locks into record locks, and something is lost on the way. Release 0.6.0 knew the servers, and put back what it could, as told here. [One writing side](one-writing-side.md#locks) has replaced all but the last of these.
 
 ## A `flock` comes as a record lock
 

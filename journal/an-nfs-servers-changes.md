@@ -21,7 +21,8 @@ The node must know whose calls these are.
 | Option | Verdict |
 |---|---|
 | A mount option | A gateway that lacks it loses data in silence, and every other program there would pay |
+| **A private mount, which `glockworks gateway` makes** | Chosen since 0.7.0: see [one writing side](one-writing-side.md#whose-call-it-is) |
 | Whoever calls `open_by_handle_at` | The kernel sends nothing for that if it has the inode |
-| **The process's name, `ganesha.nfsd`, `nfsd`, `smbd` or `smbd[ADDRESS]`** | Chosen. It is read once a second for each thread that changes, locks or lists anything. A thread that cannot be seen counts as a server, and a program that takes the name gains no right |
+| The process's name, `ganesha.nfsd`, `nfsd`, `smbd` or `smbd[ADDRESS]` | Chosen at first. It was read once a second for each thread that changes, locks or lists anything. A thread that cannot be seen counts as a server, and a program that takes the name gains no right |
 
-Another server, or one that is renamed, is not recognised. The kernel's own has not been run.
+A server on an ordinary mount is not recognised. The kernel's own has not been run.

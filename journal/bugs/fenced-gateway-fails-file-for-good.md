@@ -24,6 +24,10 @@ Right: the loss is reported, and the gateway then serves every change that has r
 
 None beyond those commits.
 
+## Since release 0.7.0
+
+The node knows a server by [its mount](../one-writing-side.md#whose-call-it-is).
+
 ## The test
 
-[`fenced-gateway-fails-file-for-good`](../../tests/bugs/lost/fenced-gateway-fails-file-for-good.py) showed it on release 0.5.0, and passes now.
+[`fenced-gateway-fails-file-for-good`](../../tests/bugs/lost/fenced-gateway-fails-file-for-good.py) showed it on release 0.5.0. Later settings had Ganesha close its descriptor after a second, so the script could no longer fail. It now keeps the file open by version 4, and fails if the node takes the server for an ordinary program.

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "users"
-issue = "**A mask that newly takes away a right that others have does not hold by NFS until Ganesha has closed the file,** about a second after its last use. Take the right from the user's own entry."
-races = ["ganesha-misreads-new-mask"]
+status = "fixed"
 +++
 
 # NFS-Ganesha ignores a new mask on a file that it has open
@@ -15,10 +12,14 @@ It is what is left of [a wider bug](ganesha-misreads-mask.md), and was found whi
 
 The node refuses Ganesha's opens, and Ganesha reads the list through the descriptor that it has.
 
-## What is left to try
+## What was considered
 
 Failing the handles that Ganesha has of such a file.
 
+## The fix
+
+On a gateway's mount every read and write reaches the node, which judges it as it does an open.
+
 ## The test
 
-[`ganesha-misreads-new-mask`](../../tests/bugs/users/ganesha-misreads-new-mask.py) is expected to fail.
+[`ganesha-misreads-new-mask`](../../tests/bugs/users/ganesha-misreads-new-mask.py) fails without that.

@@ -1,13 +1,10 @@
 +++
-status = "open"
-class = "two-holders"
-issue = "**After Ganesha restarts, a workstation's job that had locked a guard file goes on changing other files,** while the farm can have the lock. Lock the very file that is changed, or read the guard before each change."
-scripts = ["nfs-job-outlives-lock"]
+status = "fixed"
 +++
 
 # A workstation's job goes on after it has lost its NFS lock
 
-Found by an independent tester of the gateways, with [the manual's settings](../../docs/gateways.md).
+Found by an independent tester of the gateways, with the settings of release 0.6.0.
 
 ## How it shows
 
@@ -22,8 +19,12 @@ The lock ends with Ganesha. Linux's client fails only reads and writes of the lo
 
 No setting is known to cure it, and a mount with `noac,sync` does not. With a grace period the client would [take the lock back](nfs-lock-returns-after-another-holder.md), which is no better.
 The node cannot cure it: a program that never had the lock sends the very same write, and must succeed. Keeping the lock for a dead server would stop the farm for good.
-With `LOCAL_DISK=FOLDER` the script shows the same on ext4, with no cluster.
+Its script showed the same on ext4, with no cluster.
+
+## The fix
+
+[Each file has one writing side](../one-writing-side.md), so the farm cannot take the lock or change the counter. Ganesha can therefore have its grace period again, which keeps other workstations out until the holder has its lock back.
 
 ## The test
 
-[`nfs-job-outlives-lock`](../../tests/bugs/lost/nfs-job-outlives-lock.py) is expected to fail, and passes with `CONTROL=1`. It sends what Linux's client does, so a change in that client would not show in it.
+[`nfs-lock-returns-after-another-holder`](../../tests/bugs/lost/nfs-lock-returns-after-another-holder.py) checks both, and replaces this bug's own script.

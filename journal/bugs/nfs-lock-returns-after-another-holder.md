@@ -28,6 +28,10 @@ Keeping the farm out during a grace period would need locks that outlive their n
 
 A restart of Ganesha takes every NFSv4 lock away, and its holder gets an error. A client that locks files must use version 4.
 
+## Since release 0.7.0
+
+[Each file has one writing side](../one-writing-side.md), so the farm cannot take the lock meanwhile. The grace period is back, and a restart takes no lock from a client that reclaims it.
+
 ## The test
 
-[`nfs-lock-returns-after-another-holder`](../../tests/bugs/lost/nfs-lock-returns-after-another-holder.py) showed it on release 0.5.0, and passes now.
+[`nfs-lock-returns-after-another-holder`](../../tests/bugs/lost/nfs-lock-returns-after-another-holder.py) used to end as soon as a reclaim was refused, which the settings made certain. It now has the farm and a second workstation ask for the lock after a fencing, and fails without the rule, or with `Graceless = true`.

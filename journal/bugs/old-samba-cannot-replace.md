@@ -20,6 +20,10 @@ The rule holds only for a process that is named `smbd[ADDRESS]`, as 4.22's are a
 
 Samba 4.17 goes without the first fix.
 
+## Since release 0.7.0
+
+That guard is deleted, and `gateway` refuses that version.
+
 ## The test
 
-[`old-samba-cannot-replace`](../../tests/bugs/answers/old-samba-cannot-replace.py) showed it before this fix, and passes now.
+[`gateway-starts-unsafely`](../../tests/bugs/users/gateway-starts-unsafely.py) checks the refusal. This bug's own script is deleted, since it needed that version.

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**With Samba 4.17, a rename by SMB that must replace nothing can replace a file that the farm makes at that moment.** Install 4.22 from the backports."
-races = ["old-samba-replaces-new-file"]
+status = "fixed"
 +++
 
 # With Debian 12's own Samba, a rename replaces a file that the farm has just made
@@ -17,10 +14,14 @@ It is what is left of [a wider bug](smb-rename-replaces-new-file.md), for a gate
 
 That version keeps no descriptor of what it has found under the new name. Treating it like 4.22 [refused every rename over a file](old-samba-cannot-replace.md).
 
-## What is left to try
+## What was considered
 
 Noting that its thread has just found the name free. The kernel may answer that from its cache, so the node would have to stop it caching.
 
+## The fix
+
+[Each file has one writing side](../one-writing-side.md), so no folder takes names from both. `gateway` also refuses that version.
+
 ## The test
 
-[`old-samba-replaces-new-file`](../../tests/bugs/lost/old-samba-replaces-new-file.py) is expected to fail.
+[`workstations-change-farms-files`](../../tests/bugs/lost/workstations-change-farms-files.py) and [`farm-changes-published-files`](../../tests/bugs/lost/farm-changes-published-files.py) check those refusals, and fail without the rule. The script that had both sides write one file is deleted, since that can no longer be set up.

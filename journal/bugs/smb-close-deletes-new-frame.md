@@ -20,7 +20,7 @@ This is inferred from its behaviour. A local program's rename on a local disk me
 
 ## The fix
 
-Samba has a descriptor of any file that it means to delete. If its process has none of what the name stands for now, the node [gives `ENOENT`](../../crates/mount/src/names/samba.rs), and the close reports that.
+Samba has a descriptor of any file that it means to delete. If its process has none of what the name stands for now, the node gives `ENOENT`, and the close reports that.
 
 | Other option | Verdict |
 |---|---|
@@ -32,6 +32,10 @@ Samba has a descriptor of any file that it means to delete. If its process has n
 
 Each deletion by SMB reads its process's list of descriptors. [A narrower case remains](smb-close-deletes-reopened-frame.md), and so does [a frame that is rewritten in place](smb-close-deletes-rewritten-frame.md).
 
+## Since release 0.7.0
+
+[Each file has one writing side](../one-writing-side.md), so the case cannot arise, and that guard is deleted.
+
 ## The test
 
-[`smb-close-deletes-new-frame`](../../tests/bugs/lost/smb-close-deletes-new-frame.py) showed it before the fix, and passes now. With `LOCAL_DISK=FOLDER` it shows on ext4 too. It now allows the last close to report that the name was not found.
+[`workstations-change-farms-files`](../../tests/bugs/lost/workstations-change-farms-files.py) and [`farm-changes-published-files`](../../tests/bugs/lost/farm-changes-published-files.py) check those refusals, and fail without the rule. The script that had both sides write one file is deleted, since that can no longer be set up.

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**If a file is deleted by SMB while a workstation has it open, and that workstation then opens the farm's new file of that name too, closing the old one deletes the new one.** Close viewers before rendering a deleted frame again."
-scripts = ["smb-close-deletes-reopened-frame"]
+status = "fixed"
 +++
 
 # An SMB close deletes the farm's new frame, if that workstation has opened it too
@@ -16,10 +13,14 @@ A frame that the farm renames into place between the node's look at the name and
 
 The node lets Samba unlink any file of which its process has a descriptor. With one of each file, it cannot tell which is meant.
 
-## What is left to try
+## What was considered
 
 A Samba that compares the name's inode with the handle's. Refusing whenever the process has the old file open [refuses ordinary deletions](smb-close-deletes-new-frame.md).
 
+## The fix
+
+[Each file has one writing side](../one-writing-side.md). The deletion is refused at once in the farm's folders, and the farm's write in a published one.
+
 ## The test
 
-[`smb-close-deletes-reopened-frame`](../../tests/bugs/lost/smb-close-deletes-reopened-frame.py) is expected to fail.
+[`workstations-change-farms-files`](../../tests/bugs/lost/workstations-change-farms-files.py) and [`farm-changes-published-files`](../../tests/bugs/lost/farm-changes-published-files.py) check those refusals, and fail without the rule. The script that had both sides write one file is deleted, since that can no longer be set up.

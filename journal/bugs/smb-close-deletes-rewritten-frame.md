@@ -1,13 +1,10 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**If a file is deleted by SMB while a workstation has it open, the farm can still rewrite it, and that workstation's close then deletes it.** Close viewers before rendering a deleted frame again."
-scripts = ["smb-close-deletes-rewritten-frame"]
+status = "fixed"
 +++
 
 # An SMB close deletes a frame that the farm has rewritten
 
-Found by an independent tester of the gateways, with [the manual's settings](../../docs/gateways.md).
+Found by an independent tester of the gateways, with the settings of release 0.6.0.
 
 ## How it shows
 
@@ -21,8 +18,12 @@ Samba puts a deletion off until the last close. Unlike in [the case of a renamed
 
 `vfs objects = recycle` does not cure it: the name still goes, and a `.recycle` folder appears.
 The node hears nothing of the deletion before the last close.
-With `LOCAL_DISK=FOLDER` the script shows the same on ext4, with no cluster.
+Its script showed the same on ext4, with no cluster.
+
+## The fix
+
+[Each file has one writing side](../one-writing-side.md). The deletion is refused at once in the farm's folders, and the farm's write in a published one.
 
 ## The test
 
-[`smb-close-deletes-rewritten-frame`](../../tests/bugs/lost/smb-close-deletes-rewritten-frame.py) is expected to fail, and passes with `CONTROL=1`.
+[`workstations-change-farms-files`](../../tests/bugs/lost/workstations-change-farms-files.py) and [`farm-changes-published-files`](../../tests/bugs/lost/farm-changes-published-files.py) check those refusals, and fail without the rule. The script that had both sides write one file is deleted, since that can no longer be set up.

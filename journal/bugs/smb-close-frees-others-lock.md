@@ -23,7 +23,10 @@ The node gives Samba's locks to its process, and keeps them until it unlocks the
 
 A look at `/proc` once a second for each thread that takes record locks.
 
+## Since release 0.7.0
+
+[Each file has one writing side](../one-writing-side.md), so only a workstation can ask for the exclusive lock, and Samba refuses that itself. The node's guard is deleted.
+
 ## The test
 
-[`smb-close-frees-others-lock`](../../tests/bugs/lost/smb-close-frees-others-lock.py) showed it before the fix, and passes now. With `LOCAL_DISK=FOLDER` it shows on ext4 too.
-[`smb-second-holder-outlives-fencing`](../../tests/bugs/lost/smb-second-holder-outlives-fencing.py) checks that the lock's loss still kills that process.
+[`smb-close-frees-others-lock`](../../tests/bugs/lost/smb-close-frees-others-lock.py) now has the farm and a second workstation ask. [`smb-second-holder-outlives-fencing`](../../tests/bugs/lost/smb-second-holder-outlives-fencing.py) checks that the loss of a lock which outlasts another handle's close still kills its process. It uses an exclusive lock, since no shared one keeps the farm out any more.

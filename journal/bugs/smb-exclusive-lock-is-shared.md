@@ -1,13 +1,11 @@
 +++
-status = "open"
-class = "two-holders"
-issue = "**An exclusive lock by SMB through a handle for reading, as the `flock` command takes, keeps out neither the farm's shared locks nor its twin on another gateway.** Open the file for writing."
-scripts = ["smb-exclusive-lock-is-shared"]
+status = "fixed"
+about = "as on ext4"
 +++
 
 # An exclusive lock by SMB is only shared, if the file is open for reading
 
-Found by an independent tester of the gateways, with [the manual's settings](../../docs/gateways.md).
+Found by an independent tester of the gateways, with the settings of release 0.6.0.
 
 ## How it shows
 
@@ -21,8 +19,12 @@ The kernel gives no write lock through a descriptor for reading, so Samba takes 
 
 No setting is known to cure it. Keeping a show's workstations on one gateway leaves only the farm's shared locks.
 Commit e69213e4 took each of Samba's locks through a handle for reading as exclusive. The script then passed, but a second workstation was refused an ordinary shared lock (one run of each), so it was undone.
-The node gets the very same request for both kinds. With `LOCAL_DISK=FOLDER` the script shows the same on ext4, with no cluster.
+The node gets the very same request for both kinds. Its script showed the same on ext4, with no cluster.
+
+## The fix
+
+[Each file has one writing side](../one-writing-side.md). A gateway can lock only its own files, where Samba keeps its workstations apart, and the farm can take no exclusive lock there. The farm's shared lock is still granted beside such a lock, as on ext4, and the manual says so.
 
 ## The test
 
-[`smb-exclusive-lock-is-shared`](../../tests/bugs/lost/smb-exclusive-lock-is-shared.py) is expected to fail, and passes with `CONTROL=1`.
+[`workstations-change-farms-files`](../../tests/bugs/lost/workstations-change-farms-files.py) and [`farm-changes-published-files`](../../tests/bugs/lost/farm-changes-published-files.py) check those refusals, and fail without the rule. The script that had both sides write one file is deleted, since that can no longer be set up. [`workstations-fare-worse-than-on-ext4`](../../tests/bugs/lost/workstations-fare-worse-than-on-ext4.py) compares what is left with ext4 and XFS.

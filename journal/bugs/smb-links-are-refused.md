@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**By SMB, a symbolic link cannot be followed or replaced, and a folder that has one cannot be removed.** Use the target's own path, or NFS."
-scripts = ["smb-links-are-refused"]
+status = "fixed"
 +++
 
 # Symbolic links cannot be used by SMB
@@ -15,12 +12,16 @@ It is the known cost of the fixes of [a removal](smb-removal-follows-link.md) an
 
 ## The cause
 
-The manual has `follow symlinks = no`. Samba can only follow a link for every purpose or for none.
+Release 0.6.0's settings had `follow symlinks = no`. Samba can only follow a link for every purpose or for none.
 
-## What is left to try
+## What was considered
 
 SMB 3.1.1's extensions for POSIX, with which Linux's client follows links itself. They do nothing for Windows.
 
+## The fix
+
+The share `farm` [cannot be written](../one-writing-side.md), so it safely follows links, in published folders too. A published folder's own share still does not, and the manual says so.
+
 ## The test
 
-[`smb-links-are-refused`](../../tests/bugs/answers/smb-links-are-refused.py) is expected to fail.
+[`smb-links-are-refused`](../../tests/bugs/answers/smb-links-are-refused.py) showed it on release 0.6.0, and passes now.

@@ -1,5 +1,6 @@
 +++
 status = "fixed"
+about = "as on ext4"
 +++
 
 # `F_GETLK` by SMB turns its caller's exclusive lock into a shared one
@@ -22,6 +23,10 @@ The node makes no downgrade for Samba, so a range stays exclusive until it is un
 
 [A true downgrade stays exclusive too](smb-downgrade-stays-exclusive.md).
 
+## Since release 0.7.0
+
+[Each file has one writing side](../one-writing-side.md), so the weakened lock can let no writer of the farm's in, and that guard is deleted with its false error. The guard never kept other workstations' shared locks out, since Samba grants those itself. The farm's readers now get in too, as on ext4, and the manual says so.
+
 ## The test
 
-[`smb-lock-test-weakens-lock`](../../tests/bugs/lost/smb-lock-test-weakens-lock.py) showed it before the fix, and passes now. With `LOCAL_DISK=FOLDER` it shows on ext4 too.
+[`workstations-fare-worse-than-on-ext4`](../../tests/bugs/lost/workstations-fare-worse-than-on-ext4.py) compares it with ext4 and XFS, and replaces this bug's own script.

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**By SMB, `take` does not find `Take`,** though programs for Windows and macOS may expect it to. Give each name in its own case."
-scripts = ["smb-other-case-is-refused"]
+status = "fixed"
 +++
 
 # A name in another case is not found by SMB
@@ -13,12 +10,16 @@ It is the known cost of [a fix](smb-save-overwrites-other-case.md). The answer i
 
 ## The cause
 
-The manual has `case sensitive = yes`.
+Release 0.6.0's settings had `case sensitive = yes`.
 
-## What is left to try
+## What was considered
 
 Ignoring case only in opens for reading. Samba has no such setting.
 
+## The fix
+
+The share `farm` [cannot be written](../one-writing-side.md), so it safely ignores case, in published folders too. A published folder's own share still does not, and the manual says so.
+
 ## The test
 
-[`smb-other-case-is-refused`](../../tests/bugs/answers/smb-other-case-is-refused.py) is expected to fail.
+[`smb-other-case-is-refused`](../../tests/bugs/answers/smb-other-case-is-refused.py) showed it on release 0.6.0, and passes now.

@@ -1,13 +1,10 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**After a workstation's SMB connection ends, its descriptors stand for whatever has their names by then,** so a write can land in a file that the farm has put there. Close files before the farm replaces them, or use NFS."
-scripts = ["smb-reconnection-opens-other-file"]
+status = "fixed"
 +++
 
 # After an SMB reconnection, a descriptor writes to another file
 
-Found by an independent tester of the gateways, with [the manual's settings](../../docs/gateways.md).
+Found by an independent tester of the gateways, with the settings of release 0.6.0.
 
 ## How it shows
 
@@ -23,8 +20,12 @@ Linux's client opens its files again by name, and does not check that they are t
 With durable handles, leases, `posix locking = no` and a mount with `resilienthandles`, Linux 6.1's write gave `EINVAL`, and both files stayed whole. But leases let a client cache what the farm changes, and its locks would no longer reach the farm. So that was dropped.
 With the manual's settings, `resilienthandles` does not cure it. Each was run once.
 The node cannot cure it: a new program that opens the new file sends the very same requests, and must succeed.
-With `LOCAL_DISK=FOLDER` the script shows the same on ext4, with no cluster.
+Its script showed the same on ext4, with no cluster.
+
+## The fix
+
+[Each file has one writing side](../one-writing-side.md). A workstation cannot write the farm's files, and the farm cannot move a published file, or any folder on its path.
 
 ## The test
 
-[`smb-reconnection-opens-other-file`](../../tests/bugs/lost/smb-reconnection-opens-other-file.py) is expected to fail, and passes with `CONTROL=1`. It sends what Linux's client does, so a change in that client would not show in it.
+[`workstations-change-farms-files`](../../tests/bugs/lost/workstations-change-farms-files.py) and [`farm-changes-published-files`](../../tests/bugs/lost/farm-changes-published-files.py) check those refusals, and fail without the rule. The script that had both sides write one file is deleted, since that can no longer be set up.

@@ -1,13 +1,11 @@
 +++
-status = "open"
-class = "two-holders"
-issue = "**When a workstation's SMB connection ends, its locks are freed and then taken again in silence,** though the farm may have held them in between. Lock by NFS 4."
-scripts = ["smb-reconnection-takes-lock-again"]
+status = "fixed"
+about = "as on ext4"
 +++
 
 # An SMB client takes its lock again after another holder has had it
 
-Found by an independent tester of the gateways, with [the manual's settings](../../docs/gateways.md).
+Found by an independent tester of the gateways, with the settings of release 0.6.0.
 
 ## How it shows
 
@@ -22,8 +20,12 @@ The lock ends with that process. Linux's client connects again and asks for its 
 
 Durable handles, with leases and a mount with `resilienthandles`, did not cure it for Linux 6.1, in one run. A mount with `persistenthandles` failed. [NFS had the same bug](nfs-lock-returns-after-another-holder.md), but there a client says that it is reclaiming.
 The node cannot cure it: a new program that takes the free lock sends the very same requests, and must succeed.
-With `LOCAL_DISK=FOLDER` the script shows the same on ext4, with no cluster.
+Its script showed the same on ext4, with no cluster.
+
+## The fix
+
+[Each file has one writing side](../one-writing-side.md), so the farm can neither write nor lock exclusively what a workstation can lock. Between two workstations it stays, as on ext4, and the manual says so.
 
 ## The test
 
-[`smb-reconnection-takes-lock-again`](../../tests/bugs/lost/smb-reconnection-takes-lock-again.py) is expected to fail, and passes with `CONTROL=1`. It sends what Linux's client does, so a change in that client would not show in it.
+[`workstations-change-farms-files`](../../tests/bugs/lost/workstations-change-farms-files.py) and [`farm-changes-published-files`](../../tests/bugs/lost/farm-changes-published-files.py) check those refusals, and fail without the rule. The script that had both sides write one file is deleted, since that can no longer be set up. [`workstations-fare-worse-than-on-ext4`](../../tests/bugs/lost/workstations-fare-worse-than-on-ext4.py) compares what is left with ext4 and XFS.

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**A rename by SMB that may replace a file is refused if the farm makes or replaces that file at the same moment.** Try it again. The last close of a deleted file also reports that its name was not found, if the farm has replaced it. That can be ignored."
-scripts = ["smb-rename-is-refused-beside-farm"]
+status = "fixed"
 +++
 
 # A rename by SMB is refused if the farm has just taken its new name
@@ -17,11 +14,14 @@ It is the known cost of [a fix](smb-rename-replaces-new-file.md). The client is 
 
 Samba does not pass on whether replacing is allowed, so the node lets it replace only a file that it has seen.
 
-## What is left to try
+## What was considered
 
 A Samba that passes `RENAME_NOREPLACE` on.
 
+## The fix
+
+[Each file has one writing side](../one-writing-side.md), so the farm cannot take the name, and the guard that refused the rename is deleted.
+
 ## The test
 
-[`smb-rename-is-refused-beside-farm`](../../tests/bugs/answers/smb-rename-is-refused-beside-farm.py) is expected to fail.
-The close's error is [another cost](smb-close-deletes-new-frame.md#the-fix). `smb-close-deletes-new-frame` used to demand that it succeed, and now allows it.
+[`workstations-change-farms-files`](../../tests/bugs/lost/workstations-change-farms-files.py) and [`farm-changes-published-files`](../../tests/bugs/lost/farm-changes-published-files.py) check those refusals, and fail without the rule. The script that had both sides write one file is deleted, since that can no longer be set up.

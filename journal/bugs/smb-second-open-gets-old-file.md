@@ -1,13 +1,11 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**While a Linux workstation has a file open by SMB, a second open of its name there gets that same file,** though the farm has replaced it. Reads are old, and a synced write is lost. Close the file first."
-no_test_yet = "Only Linux's own client shows it, and the guests of `make test` have no network. The case `second_open` of tests/bugs/by-linux.py shows it."
+status = "fixed"
+about = "as on ext4"
 +++
 
 # A second open by SMB gets the file that the farm has replaced
 
-Found by an independent tester of the gateways, with [the manual's settings](../../docs/gateways.md).
+Found by an independent tester of the gateways, with the settings of release 0.6.0.
 
 ## How it shows
 
@@ -25,6 +23,10 @@ Linux's client seems to use an open handle of the same name again. Its traffic w
 
 Mounting with `nolease,cache=none,closetimeo=0,actimeo=0` does not cure it. No setting of the gateway is known to.
 
+## The fix
+
+[Each file has one writing side](../one-writing-side.md), so no write can be lost. The node also fails a gateway's read of another side's file that has no name left. A file that was only moved aside is still read, as on ext4, and the manual says so.
+
 ## The test
 
-The case `second_open` of [`by-linux.py`](../../tests/bugs/by-linux.py) prints what was read and what is left. `make test` does not run it.
+[`smb-second-open-gets-old-file`](../../tests/bugs/wrong/smb-second-open-gets-old-file.py) reads through the old handle, as Linux's client does. [`workstations-fare-worse-than-on-ext4`](../../tests/bugs/lost/workstations-fare-worse-than-on-ext4.py) compares what is left with ext4 and XFS.

@@ -1,13 +1,11 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**A workstation's append can undo what the farm has changed earlier in the same page,** if it has kept the file open. By SMB that takes Linux 6.12 and a file that was mapped or sent with `sendfile`. Open the file anew for each append."
-scripts = ["workstations-append-brings-old-page-back"]
+status = "fixed"
+about = "as on ext4"
 +++
 
 # A workstation's append brings an old page back
 
-Found by an independent tester of the gateways, with [the manual's settings](../../docs/gateways.md).
+Found by an independent tester of the gateways, with the settings of release 0.6.0.
 
 ## How it shows
 
@@ -22,8 +20,12 @@ The client seems to widen a write to the whole of its cached page, so the node s
 
 Mounting SMB with `cache=none` cured it. Mounting NFS with `noac` did not, nor with `noac,sync`. No setting of the gateway is known to cure it.
 No gateway can cure it: a program that means to put the old line back sends the very same requests, and must succeed.
-With `LOCAL_DISK=FOLDER` the script shows the same on ext4, with no cluster.
+Its script showed the same on ext4, with no cluster.
+
+## The fix
+
+[Each file has one writing side](../one-writing-side.md), so the farm's write or the workstation's open is refused. Between two workstations it stays, as on ext4, and the manual says so.
 
 ## The test
 
-[`workstations-append-brings-old-page-back`](../../tests/bugs/lost/workstations-append-brings-old-page-back.py) is expected to fail, and passes with `CONTROL=1`. It sends what Linux's client does, so a change in that client would not show in it.
+[`workstations-change-farms-files`](../../tests/bugs/lost/workstations-change-farms-files.py) and [`farm-changes-published-files`](../../tests/bugs/lost/farm-changes-published-files.py) check those refusals, and fail without the rule. The script that had both sides write one file is deleted, since that can no longer be set up. [`workstations-fare-worse-than-on-ext4`](../../tests/bugs/lost/workstations-fare-worse-than-on-ext4.py) compares what is left with ext4 and XFS.

@@ -1,14 +1,11 @@
 +++
-status = "open"
-class = "lost-data"
-grave = true
-issue = "**A workstation's append, by NFS or SMB, overwrites what the farm has appended and synced since it last heard the size.** Give each workstation a log of its own."
-scripts = ["workstations-append-overwrites-line"]
+status = "fixed"
+about = "as on ext4"
 +++
 
 # A workstation's append overwrites the farm's line
 
-Found by an independent tester of the gateways, with [the manual's settings](../../docs/gateways.md).
+Found by an independent tester of the gateways, with the settings of release 0.6.0.
 
 ## How it shows
 
@@ -22,8 +19,12 @@ The client chooses the place, so the node sees an ordinary write.
 
 Mounting NFS with `noac` kept the line, but must leave a race between the question and the write. Mounting SMB with `cache=none,actimeo=0` did not keep it, nor did leases with durable handles. No setting of the gateway is known to cure it.
 No gateway can cure it: a program that means to overwrite that line sends the very same requests, and must succeed.
-With `LOCAL_DISK=FOLDER` the script shows the same on ext4, with no cluster.
+Its script showed the same on ext4, with no cluster.
+
+## The fix
+
+[Each file has one writing side](../one-writing-side.md), so the farm's append or the workstation's open is refused. Between two workstations it stays, as on ext4, and the manual says so.
 
 ## The test
 
-[`workstations-append-overwrites-line`](../../tests/bugs/lost/workstations-append-overwrites-line.py) is expected to fail, and passes with `CONTROL=1`. It sends what Linux's client does, so a change in that client would not show in it.
+[`workstations-change-farms-files`](../../tests/bugs/lost/workstations-change-farms-files.py) and [`farm-changes-published-files`](../../tests/bugs/lost/farm-changes-published-files.py) check those refusals, and fail without the rule. The script that had both sides write one file is deleted, since that can no longer be set up. [`workstations-fare-worse-than-on-ext4`](../../tests/bugs/lost/workstations-fare-worse-than-on-ext4.py) compares what is left with ext4 and XFS.

@@ -22,7 +22,10 @@ When a server takes a record lock that has no end, its node takes a `flock` with
 
 One more message to a master for each such lock and unlock. [A true record lock with no end now meets the farm's `flock`s too](workstations-record-lock-meets-flock.md).
 
+## Since release 0.7.0
+
+[Each file has one writing side](../one-writing-side.md). A workstation gets no lock on the farm's files, and on a published file the farm's `flock` is a record lock. The second lock is gone.
+
 ## The test
 
-[`workstations-flock-two-holders`](../../tests/bugs/lost/workstations-flock-two-holders.py) showed it before the fix, and passes now. With `LOCAL_DISK=FOLDER` it shows on ext4 too.
-[`nfs-flock-two-holders`](../../tests/bugs/lost/nfs-flock-two-holders.py) follows a lock through an upgrade that fails, a downgrade, an unlock and the server's death.
+[`workstations-flock-two-holders`](../../tests/bugs/lost/workstations-flock-two-holders.py) tries both kinds of file. [`nfs-flock-two-holders`](../../tests/bugs/lost/nfs-flock-two-holders.py) follows a lock through an upgrade that fails, a downgrade, an unlock and the server's death.

@@ -1,11 +1,11 @@
 +++
 status = "open"
 class = "false-errors"
-issue = "**A workstation's record lock that has no end and a `flock` on the farm exclude each other,** unlike on a local disk. Give the record lock a length."
+issue = "**On a published file, a workstation's exclusive record lock and a shared `flock` on the farm exclude each other,** unlike on a local disk. Wait for the lock."
 scripts = ["workstations-record-lock-meets-flock"]
 +++
 
-# A workstation's record lock with no end excludes the farm's `flock`
+# A workstation's record lock excludes the farm's `flock`
 
 Found while making the fix that is named below.
 
@@ -15,7 +15,7 @@ It is the known cost of [a fix](workstations-flock-two-holders.md).
 
 ## The cause
 
-Neither NFS nor SMB tells a `flock` from such a lock, so the node takes it for both.
+Neither NFS nor SMB tells a `flock` from such a lock, so on a published file [the farm's `flock` is a record lock too](../one-writing-side.md#locks).
 
 ## What is left to try
 

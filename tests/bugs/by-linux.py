@@ -1,161 +1,232 @@
 """Usage: GLOCKWORKS=target/quick/glockworks scripts/isolated python3 tests/bugs/by-linux.py [CASE]...
-Tries the gateways' open bugs with Linux's own clients, and prints what each case saw. Run fetch-workstation first.
-KERNEL is 6.1 or 6.12, and KINDS picks from ALL. OPTIONS is added to the mount's, SHARE to Samba's share, and NFSV4 to that block of Ganesha's."""
+Linux's own clients try what could go wrong through a gateway, in a folder of the farm's and in a published one. A case may be refused, but must not answer wrongly, except for those that it does on ext4 too.
+Run fetch-workstation first. KERNEL is 6.1 or 6.12, and KINDS picks from ALL."""
 from workstation import *
+from nfs_client import FARM, Desk, Refused, xdr
 
-CASES, OPTIONS = {}, os.environ.get("OPTIONS", "")
+CASES, ALL = {}, ("smb", "3", "4.1")
 case = lambda *kinds: lambda work: CASES.setdefault(work.__name__, (work, kinds))
-ALL = "smb", "3", "4.0", "4.1"
+# By SMB. lost/workstations-fare-worse-than-on-ext4.py compares them.
+AS_ON_EXT4 = {("second_open_reads_file_moved_aside", "farm"), ("exclusive_lock_is_shared", "by-smb"), ("two_desks_append", "by-smb"), ("two_desks_lock", "by-smb")}
+refused = lambda answer: isinstance(answer, str) and answer.startswith("E")
+
+
+def farm(work):
+    try: return work()
+    except OSError as error: return errno.errorcode[error.errno]
 
 
 def append(name, data):
-    file = os.open(M[1] + name, os.O_WRONLY | os.O_APPEND); os.write(file, data), os.fsync(file), os.close(file)
+    with open(M[1] + name, "ab", 0) as file: file.write(data), os.fsync(file)
 
 
-def reconnect(desk):
-    end_sessions(samba); time.sleep(1)
-    until(lambda: isinstance(desk("os.listdir('/w')"), list))
+def replace(name, data): make(name + ".draft", data), os.rename(M[1] + name + ".draft", M[1] + name)
+
+
+def add_one(counter, lock):
+    with open(M[1] + lock, "r+b") as guard, open(M[1] + counter, "r+b") as file:
+        fcntl.lockf(guard, fcntl.LOCK_EX), os.pwrite(file.fileno(), b"%d" % (int(file.read()) + 1), 0), os.fsync(file)
+
+
+def lock_on_farm(name):
+    with open(M[1] + name, "r+b") as file: fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+def make(name, data, mode=0o666):
+    """As the farm, whichever side may."""
+    save(M[1] + name, data), os.chmod(M[1] + name, mode)
+
+
+def reconnect():
+    end_sessions(samba.server), time.sleep(1), until(lambda: isinstance(desk("os.listdir('/w')"), list))
+
+
+def put(name, data):
+    """Whichever side may make the file does so."""
+    if refused(farm(lambda: make(at + name, data))): assert desk(f"f = os.open('{name}', os.O_CREAT | os.O_WRONLY, 0o666);; os.write(f, {data});; os.fsync(f);; os.close(f)") is None
+
+
+# Each returns whether it was wrong, and what it saw.
+@case(*ALL)
+def reads_and_publishes():
+    if "by-" not in at: make(at + "frame", b"take 1"); seen = desk("open('frame', 'rb').read()")
+    else: desk("f = open('draft', 'wb');; f.write(b'take 1');; f.close();; os.rename('draft', 'scene')"); seen = farm(lambda: contents(at + "scene"))
+    return seen != b"take 1", seen
 
 
 @case(*ALL)
-def append_overwrites_line(desk, at):
-    make(at + "log", b"start\n"); desk("f = os.open('log', os.O_WRONLY | os.O_APPEND);; os.write(f, b'desk 1\\n');; os.fsync(f)")
-    append(at + "log", b"farm 1\n"); time.sleep(2)
-    return desk("os.write(f, b'desk 2\\n'), os.fsync(f), os.close(f)"), contents(at + "log")
+def append_overwrites_line():
+    put("log", b"start\n")
+    if refused(opened := desk("f = os.open('log', os.O_WRONLY | os.O_APPEND)")): return False, "desk " + opened
+    desk("os.write(f, b'desk\\n'), os.fsync(f)"); farms = farm(lambda: append(at + "log", b"farm\n")); desk("os.write(f, b'desk\\n'), os.close(f)")
+    return not farms and b"farm" not in contents(at + "log"), f"farm {farms}", contents(at + "log")
 
 
-@case(*ALL)
-def append_brings_old_page_back(desk, at):
-    make(at + "log", b"state=old\n"); desk("f = os.open('log', os.O_RDWR | os.O_APPEND);; os.read(f, 99)")
-    make(at + "log", b"state=new\n"); time.sleep(2)
-    return desk("os.write(f, b'desk\\n'), os.fsync(f), os.close(f)"), contents(at + "log")
-
-
-@case(*ALL)
-def second_append_brings_old_page_back(desk, at):
-    make(at + "log", b"state=old\n"); desk("f = os.open('log', os.O_RDWR | os.O_APPEND);; os.write(f, b'desk\\n'), os.fsync(f)")
-    make(at + "log", b"state=new\n"); time.sleep(2)
-    return desk("os.write(f, b'desk\\n'), os.fsync(f), os.close(f)"), contents(at + "log")
+@case("3", "4.1")
+def append_brings_old_page_back():
+    put("log", b"state=old\n")
+    if refused(opened := desk("f = os.open('log', os.O_RDWR | os.O_APPEND);; os.read(f, 99)")): return False, "desk " + opened
+    farms = farm(lambda: make(at + "log", b"state=new\n")); desks = desk("os.write(f, b'desk\\n'), os.fsync(f), os.close(f)")
+    return not farms and b"new" not in contents(at + "log"), f"farm {farms}, desk {desks}", contents(at + "log")
 
 
 @case("smb")
-def mapped_append_brings_old_page_back(desk, at):
-    make(at + "log", b"state=old\n"); desk("f = os.open('log', os.O_RDWR | os.O_APPEND);; m = mmap.mmap(f, 0, prot=mmap.PROT_READ);; m[0]")
-    make(at + "log", b"state=new\n"); time.sleep(2)
-    return desk("os.write(f, b'desk\\n'), os.fsync(f), m.close(), os.close(f)"), contents(at + "log")
-
-
-@case(*ALL)
-def read(desk, at):
-    make(at + "scene", b"the farm's")
-    return desk("open('scene', 'rb').read()")
-
-
-@case(*ALL)
-def listing(desk, at):
-    def churn():
-        for n in range(10**9): write(f"{M[1]}{at}draft-{n}", b""), n >= 20 and os.unlink(f"{M[1]}{at}draft-{n - 20}"), time.sleep(0.002)
-    for n in range(1000): write(f"{M[1]}{at}frame-{n}", b"")
-    renderer = fork(churn); counts = [desk("sum(name.startswith('frame') for name in os.listdir('.'))") for _ in range(3)]
-    os.kill(renderer, signal.SIGKILL), wait(renderer)
-    return "of 1000 frames", counts
+def close_deletes_frame():
+    put("frame", b"bad take"); desk("f = os.open('frame', os.O_RDONLY)")
+    told = sh("smbclient", "-s", HERE + "/smb.conf", "-U", "nobody%secret", "//127.0.0.1/" + share, "-c", f"del {at.split('/')[-2]}/frame").stdout
+    farms = farm(lambda: make(at + "frame", b"good take")); desk("os.close(f)"); time.sleep(3)
+    return not farms and not os.path.exists(M[1] + at + "frame"), f"farm {farms}, desk {told[:31]}", os.listdir(M[1] + at)
 
 
 @case("smb", "4.1")
-def links(desk, at):
-    for folder in "library", "shot": os.mkdir(M[1] + at + folder)
-    make(at + "library/tree", b"tree"), os.symlink("../library", M[1] + at + "shot/assets")
-    make(at + "v1", b"take 1"), make(at + "draft", b"take 2"), os.symlink("v1", M[1] + at + "latest")
-    return desk("os.system('/usr/bin/rm -r shot'), os.rename('draft', 'latest')"), os.path.exists(M[1] + at + "library/tree"), contents(at + "v1")
+def exclusive_lock_is_shared():
+    put("guard", b"x")
+    desks = desk("f = os.open('guard', os.O_RDONLY);; fcntl.flock(f, fcntl.LOCK_EX | fcntl.LOCK_NB)")
+    with open(M[1] + at + "guard") as file: farms = farm(lambda: fcntl.lockf(file, fcntl.LOCK_SH | fcntl.LOCK_NB))
+    desk("os.close(f)")
+    return not desks and not farms, f"farm {farms}, desk {desks}"
 
 
 @case("smb", "4.1")
-def read_only_flock(desk, at):
-    make(at + "lock", b"")
-    return desk("f = os.open('lock', os.O_RDONLY);; fcntl.flock(f, fcntl.LOCK_EX)"), farm_may_lock(at + "lock", fcntl.LOCK_SH), desk("os.close(f)")
-
-
-@case("smb", "4.0", "4.1")
-def flock(desk, at):
-    make(at + "lock", b""); farm = os.open(M[1] + at + "lock", os.O_RDWR); fcntl.flock(farm, fcntl.LOCK_EX)
-    seen = desk("f = os.open('lock', os.O_RDWR);; fcntl.flock(f, fcntl.LOCK_EX | fcntl.LOCK_NB) or 'granted'"); os.close(farm), desk("os.close(f)")
-    return seen
-
-
-@case(*ALL)
-def record_lock(desk, at):
-    make(at + "lock", b""); taken = desk("f = os.open('lock', os.O_RDWR);; fcntl.lockf(f, fcntl.LOCK_EX | fcntl.LOCK_NB)")
-    return taken, farm_may_lock(at + "lock"), desk("os.close(f)"), farm_may_lock(at + "lock")
-
-
-@case("smb", "4.1")
-def lock_test(desk, at):
-    make(at + "lock", b"x"); desk("f = os.open('lock', os.O_RDWR);; fcntl.lockf(f, fcntl.LOCK_EX, 1)"); before = farm_may_lock(at + "lock", fcntl.LOCK_SH)
-    told = desk("struct.unpack('hhqqi4x', fcntl.fcntl(f, fcntl.F_GETLK, struct.pack('hhqqi4x', fcntl.F_RDLCK, 0, 0, 1, 0)))")
-    return before, told, farm_may_lock(at + "lock", fcntl.LOCK_SH), desk("os.close(f)")
-
-
-@case("smb", "4.1")
-def close_frees_others_lock(desk, at):
-    make(at + "lock", b"x"); desk("f = os.open('lock', os.O_RDONLY);; fcntl.flock(f, fcntl.LOCK_SH)")
-    other = desk("import subprocess;; p = subprocess.Popen(['/usr/bin/flock', '-s', 'lock', 'cat'], stdin=-1, stdout=-1, bufsize=0);; p.stdin.write(b'x');; p.stdout.read(1)")
-    before = farm_may_lock(at + "lock"); desk("os.close(f)"); time.sleep(2)
-    return other, before, farm_may_lock(at + "lock"), desk("p.communicate()")
-
-
-@case("smb", "4.1")
-def second_open(desk, at):
-    make(at + "cache", b"old old"); desk("f = os.open('cache', os.O_RDWR)"); CONTROL and desk("os.close(f)")
-    make(at + "draft", b"new new"), os.rename(M[1] + at + "draft", M[1] + at + "cache"), time.sleep(10)
-    return desk("g = os.open('cache', os.O_RDWR);; os.pread(g, 9, 0), os.pwrite(g, b'DESK', 0), os.fsync(g), os.close(g)"), CONTROL or desk("os.close(f)"), contents(at + "cache")
+def shared_lock_is_refused_or_holds():
+    put("guard", b"x")
+    desks = desk("f = os.open('guard', os.O_RDONLY);; fcntl.lockf(f, fcntl.LOCK_SH | fcntl.LOCK_NB)"); farms = farm(lambda: lock_on_farm(at + "guard")); desk("os.close(f)")
+    return not desks and not farms, f"farm {farms}, desk {desks}"
 
 
 @case("smb")
-def other_case(desk, at):
-    make(at + "Take", b"the farm's")
-    return desk("f = open('take', 'w');; f.write('desk');; f.close()"), {name: contents(at + name) for name in os.listdir(M[1] + at)}
+def second_open_loses_write():
+    put("cache", b"old old")
+    if refused(opened := desk("f = os.open('cache', os.O_RDWR)")): return False, "desk " + opened
+    farms = farm(lambda: replace(at + "cache", b"new new")); time.sleep(2)
+    desks = desk("g = os.open('cache', os.O_RDWR);; os.pwrite(g, b'DESK', 0), os.fsync(g), os.close(g)"); desk("os.close(f)")
+    return not refused(desks) and b"DESK" not in contents(at + "cache"), f"farm {farms}", contents(at + "cache")
+
+
+def second_read(change):
+    put("frame", b"old"); desk("f = os.open('frame', os.O_RDONLY)")
+    farms = farm(change); time.sleep(2)
+    seen = desk("g = os.open('frame', os.O_RDONLY);; os.read(g, 9)"); desk("os.close(f)"), desk("os.close(g)")
+    return not farms and seen == b"old", f"farm {farms}", seen
 
 
 @case("smb")
-def reconnection_opens_other_file(desk, at):
-    make(at + "cache", b"old old old"); desk("f = os.open('cache', os.O_RDWR)")
-    make(at + "draft", b"new new new"), os.rename(M[1] + at + "cache", M[1] + at + "kept"), os.rename(M[1] + at + "draft", M[1] + at + "cache"), reconnect(desk)
-    return desk("os.write(f, b'DESK'), os.fsync(f), os.close(f)"), contents(at + "cache"), contents(at + "kept")
+def second_open_reads_replaced_file(): return second_read(lambda: replace(at + "frame", b"new"))
+@case("smb")
+def second_open_reads_file_moved_aside(): return second_read(lambda: os.rename(M[1] + at + "frame", M[1] + at + "kept") or make(at + "frame", b"new"))
 
 
 @case("smb")
-def reconnection_takes_lock_again(desk, at):
-    make(at + "count", b"0"); desk("f = os.open('count', os.O_RDWR);; fcntl.lockf(f, fcntl.LOCK_EX);; n = int(os.pread(f, 1, 0))")
-    end_sessions(samba), add_one(at + "count"), reconnect(desk)
-    return desk("os.pwrite(f, b'%d' % (n + 1), 0), os.fsync(f), fcntl.lockf(f, fcntl.LOCK_UN), os.close(f)"), contents(at + "count")
+def old_time():
+    put("frame", b"take 1"); farm(lambda: os.utime(M[1] + at + "frame", (10**9, 10**9))); desk("f = os.open('frame', os.O_RDONLY)")
+    farms = farm(lambda: make(at + "frame", b"take 2")); time.sleep(2)
+    given = struct.unpack_from("<24xQ", Station().create(at[1:].replace("/", "\\") + "frame", READ))[0] // 10**7 - 11644473600; desk("os.close(f)")
+    return abs(given - os.stat(M[1] + at + "frame").st_mtime) > 9, f"farm {farms}", given
 
 
-@case("4.0", "4.1")
-def job_outlives_lock(desk, at):
+@case("smb")
+def links_and_case():
+    if "by-" in at: return False, "-"
+    make(at + "Take", b"take 1"), os.symlink("Take", M[1] + at + "latest")
+    return False, desk("open('take').read()"), desk("open('latest').read()")
+
+
+@case("smb")
+def reconnection_writes_other_file():
+    put("cache", b"old old")
+    if refused(opened := desk("f = os.open('cache', os.O_RDWR)")): return False, "desk " + opened
+    farms = farm(lambda: replace(at + "cache", b"new new")); reconnect()
+    desks = desk("os.write(f, b'DESK'), os.fsync(f), os.close(f)")
+    return contents(at + "cache") == b"DESKnew", f"farm {farms}, desk {desks}", contents(at + "cache")
+
+
+@case("smb")
+def reconnection_reads_other_file():
+    put("frame", b"old"); desk("f = os.open('frame', os.O_RDONLY)")
+    farms = farm(lambda: replace(at + "frame", b"new")); reconnect(); seen = desk("os.read(f, 9)"); desk("os.close(f)")
+    return seen == b"new", f"farm {farms}", seen
+
+
+def lose_lock(fault, guard):
+    put("count", b"0"), guard == "count" or put(guard, b"")
+    if refused(locked := desk(f"f = os.open('{guard}', os.O_RDWR);; fcntl.lockf(f, fcntl.LOCK_EX);; n = int(open('count').read() if '{guard}' != 'count' else os.pread(f, 1, 0))")): return False, "desk " + locked
+    fault(); farms = farm(lambda: add_one(at + "count", at + guard))
+    if guard == "count": reconnect()
+    desks = desk(f"g = f if '{guard}' == 'count' else os.open('count', os.O_WRONLY);; os.pwrite(g, b'%d' % (n + 1), 0), os.fsync(g), os.close(f)")
+    return not farms and not refused(desks) and contents(at + "count") == b"1", f"farm {farms}, desk {desks}", contents(at + "count")
+
+
+def restart_ganesha():
     global ganesha
-    make(at + "count", b"0"), make(at + "lock", b""); desk("f = os.open('lock', os.O_RDWR);; fcntl.lockf(f, fcntl.LOCK_EX);; n = int(open('count').read())")
-    ganesha.kill(), ganesha.wait(); ganesha = start_ganesha(); add_one(at + "count", at + "lock")
-    return desk("g = os.open('count', os.O_WRONLY);; os.write(g, b'%d' % (n + 1)), os.fsync(g), os.close(g), fcntl.lockf(f, fcntl.LOCK_UN), os.close(f)"), contents(at + "count")
+    os.kill(ganesha.server, signal.SIGKILL), ganesha.process.wait(); ganesha = start_ganesha()
 
 
 @case("smb")
-def change_is_undone(desk, at):
-    """This ends the gateway, so it runs only when it is named."""
-    told = desk("f = os.open('draft', os.O_CREAT | os.O_WRONLY);; os.write(f, b'take 2'), os.fsync(f), os.close(f), os.rename('draft', 'scene'), os.fsync(os.open('.', os.O_RDONLY))")
-    os.kill(pid("node-0"), signal.SIGKILL), until(lambda: logged("fencing done"))
-    return told, {name: contents(at + name) for name in os.listdir(M[1] + at)}
+def reconnection_takes_lock_again(): return lose_lock(lambda: end_sessions(samba.server), "count")
+@case("4.1")
+def job_outlives_lock(): return lose_lock(restart_ganesha, "guard")
+
+
+def other_desk(name):
+    desk = Station(share); return desk, desk.open(at.split("/")[-2] + "\\" + name, READ | WRITE)
+
+
+@case("smb")
+def two_desks_append():
+    if "by-" not in at: return False, "-"
+    put("log", b"start\n"), desk("f = os.open('log', os.O_WRONLY | os.O_APPEND);; os.write(f, b'one\\n'), os.fsync(f)")
+    other, file = other_desk("log"); other.write(file, b"two\n", other.size(file)), other.close(file); desk("os.write(f, b'one\\n'), os.close(f)")
+    return b"two" not in contents(at + "log"), contents(at + "log")
+
+
+@case("smb")
+def two_desks_lock():
+    if "by-" not in at: return False, "-"
+    put("count", b"0"), desk("f = os.open('count', os.O_RDWR);; fcntl.lockf(f, fcntl.LOCK_EX);; n = int(os.pread(f, 1, 0))"), end_sessions(samba.server), time.sleep(1)
+    other, file = other_desk("count"); assert other.lock(file, EXCLUSIVE) == 0; other.write(file, b"1"), other.close(file), reconnect()
+    desks = desk("os.pwrite(f, b'%d' % (n + 1), 0), os.fsync(f), os.close(f)")
+    return not refused(desks) and contents(at + "count") == b"1", desks, contents(at + "count")
+
+
+@case("4.1")
+def two_desks_lock_by_nfs():
+    if "by-" not in at: return False, "-"
+    put("guard", b""), desk("f = os.open('guard', os.O_RDWR);; fcntl.lockf(f, fcntl.LOCK_EX)"), restart_ganesha()
+    def rival():
+        other = Desk(1); folder = [*FARM, *(xdr(15, it) for it in at.strip("/").split("/"))]
+        opened = other.call(*folder, xdr(18, 0, 3, 0, other.client, "opener", 0, 0, "guard"))[:16]
+        other.call(*folder, xdr(15, "guard"), xdr(12, 2, 0, bytes(8), b"\xff" * 8, 1, 0, opened, 0, other.client, "locker"))
+    def answer():
+        try: return rival() or "granted"
+        except Refused as status: return {10013: "grace", 10010: "denied"}[status.args[0]]
+    answers = [answer()]; desk("os.listdir('.')"), time.sleep(8), answers.append(answer()), desk("os.close(f)")
+    return "granted" in answers, answers
+
+
+@case("3")
+def new_mask():
+    if "by-" in at: return False, "-"
+    make(at + "scene", b"the ending", 0o644); fetch = lambda: sh("nfs-cat", f"{url(at[1:] + 'scene', 3)}&uid={ARTIST}&gid={ARTIST}").stdout
+    assert fetch() == b"the ending"; sh("setfacl", "-m", f"u:{ARTIST}:r,m::w", M[1] + at + "scene", check=True)
+    return (seen := fetch()) == b"the ending", seen
 
 
 def main():
-    global samba, ganesha
-    samba, ganesha, desk = start_samba(), start_ganesha(), Workstation()
+    global samba, ganesha, desk, at, share
+    samba, ganesha, desk, wrong = start_samba(), start_ganesha(), Workstation(), []
     for kind in os.environ.get("KINDS", " ".join(ALL)).split():
-        desk.mount(kind, OPTIONS)
-        for name, (work, kinds) in CASES.items():
-            if kind in kinds and name in (sys.argv[1:] or CASES.keys() - {"change_is_undone"}):
-                os.mkdir(M[1] + (at := f"/{name}-{kind}/")); until(lambda: desk(f"os.chdir('/w{at}')") is None)
-                print(kind, name, work(desk, at), flush=True)
+        for top in "", "/by-smb" if kind == "smb" else "/by-nfs":
+            share = top[1:] if kind == "smb" and top else "farm"
+            desk.mount(kind, share); base = "/w" + top * (share == "farm")
+            for name, (work, kinds) in CASES.items():
+                if kind not in kinds or name not in (sys.argv[1:] or CASES): continue
+                at = f"{top}/{name}-{kind}/"; there = f"{base}/{name}-{kind}"
+                assert not refused(farm(lambda: os.mkdir(M[1] + at))) or desk(f"os.mkdir('{there}')") is None
+                until(lambda: desk(f"os.chdir('{there}')") is None)
+                is_wrong, *seen = work(); is_usual = kind == "smb" and (name, share) in AS_ON_EXT4; wrong += [name] * (is_wrong and not is_usual)
+                print("ok   " if not is_wrong else "ext4 " if is_usual else "WRONG", kind, "published" if top else "farm's", name, *seen, flush=True)
+    return wrong
 
 
-del M[3:]
+del M[2:]
 run_gateway(main)

@@ -1,4 +1,4 @@
-"""Samba with the settings of docs/gateways.md, and just enough of an SMB 2.1 client to hold files open and flush them, which smbclient cannot."""
+"""A gateway with Samba, and just enough of an SMB 2.1 client to hold files open and flush them, which smbclient cannot."""
 from gateway import *
 import hmac
 
@@ -9,35 +9,26 @@ SHARED, EXCLUSIVE, UNLOCK = 0x11, 0x12, 4                        # no lock waits
 wide = lambda text: text.encode("utf-16-le")
 
 
-def start_samba(edit=lambda text: text):
-    os.chmod(M[0], 0o777)
+def start_samba() -> Gateway:
     places = "".join(f"{place} = {HERE}\n" for place in ["private dir", "lock directory", "state directory", "cache directory", "pid directory", "ncalrpc dir"])
-    write(HERE + "/smb.conf", edit(settings("samba") + os.environ.get("SHARE", "")).replace("[global]\n", "[global]\n" + places).encode())
+    write(HERE + "/smb.conf", f"[global]\n{places}".encode())
     sh("smbpasswd", "-c", HERE + "/smb.conf", "-s", "-a", "nobody", input=b"secret\nsecret\n", check=True)
-    return serve(445, "smbd", "-F", "--no-process-group", "-s", HERE + "/smb.conf")
+    return start_publisher("smb", "--include", HERE + "/smb.conf")
 
 
-def start_second_samba():
-    """Node 1 is a gateway too, at port 446."""
-    os.mkdir(there := HERE + "/second")
-    write(there + "/smb.conf", open(HERE + "/smb.conf").read().replace(HERE, there).replace(M[0], M[1]).replace("[global]\n", "[global]\nsmb ports = 446\n").encode())
-    sh("smbpasswd", "-c", there + "/smb.conf", "-s", "-a", "nobody", input=b"secret\nsecret\n", check=True)
-    return serve(446, "smbd", "-F", "--no-process-group", "-s", there + "/smb.conf")
-
-
-def end_sessions(samba):
+def end_sessions(samba: int) -> None:
     """Kills the process that serves each connection, as a restart of Samba does."""
-    for server in set(re.findall(r"pid=(\d+)", sh("ss", "-Htnp", "sport", "445").stdout.decode())) - {str(samba.pid)}: os.kill(int(server), signal.SIGKILL)
+    for server in set(re.findall(r"pid=(\d+)", sh("ss", "-Htnp", "sport", "445").stdout.decode())) - {str(samba)}: os.kill(int(server), signal.SIGKILL)
 
 
-def smbclient(command):
-    words = "smbclient", "-s", HERE + "/smb.conf", "-U", "nobody%secret", "//127.0.0.1/farm", "-c", command
+def smbclient(command, share="farm"):
+    words = "smbclient", "-s", HERE + "/smb.conf", "-U", "nobody%secret", "//127.0.0.1/" + share, "-c", command
     return sh(*words, env={**os.environ, "TZ": "UTC"}).stdout.decode()
 
 
 class Station:
-    def __init__(self, port=445):
-        self.link, self.sent, self.session, self.tree = socket.create_connection(("127.0.0.1", port), 35), 0, 0, 0
+    def __init__(self, share="farm"):
+        self.link, self.sent, self.session, self.tree = socket.create_connection(("127.0.0.1", 445), 35), 0, 0, 0
         self.answers = self.link.makefile("rb")
         self.must(0, struct.pack("<HHHHI16sQH", 36, 1, 1, 0, 0, os.urandom(16), 0, 0x210))
         setup, flags = lambda token: struct.pack("<HBBIIHHQ", 25, 0, 1, 0, 0, 88, len(token), 0) + token, 0x80205
@@ -50,7 +41,7 @@ class Station:
         for field in b"", proof, b"", user, b"", b"":
             token += struct.pack("<HHI", len(field), len(field), at); at += len(field)
         self.must(1, setup(token + struct.pack("<I", flags) + proof + user))
-        share = wide(r"\\127.0.0.1\farm"); self.must(3, struct.pack("<4H", 9, 0, 72, len(share)) + share)
+        share = wide(rf"\\127.0.0.1\{share}"); self.must(3, struct.pack("<4H", 9, 0, 72, len(share)) + share)
 
     def ask(self, command, body):
         """Returns the status and the answer's body, or raises `TimeoutError` after 35 s of silence."""

@@ -54,10 +54,10 @@ class Workstation:
         self.machine.stdin.write(repr(code).encode() + b"\n"), self.machine.stdin.flush()
         return self.answer()
 
-    def mount(self, kind, more=""):
-        """Mounts the farm at /w, which becomes the working directory. `kind` is "smb", or a version of NFS."""
-        how = "cifs //10.0.2.2/farm -o ip=10.0.2.2,user=nobody,pass=secret" if kind == "smb" else \
+    def mount(self, kind, share="farm"):
+        """Mounts the farm, or an SMB share, at /w, which becomes the working directory. `kind` is "smb", or a version of NFS."""
+        how = f"cifs //10.0.2.2/{share} -o ip=10.0.2.2,user=nobody,pass=secret" if kind == "smb" else \
               f"nfs 10.0.2.2:/farm -o addr=10.0.2.2,vers={kind},proto=tcp" + (",nolock,mountproto=tcp" if kind == "3" else ",clientaddr=10.0.2.15")
         words = how.split()
-        assert self(f"os.chdir('/');; os.seteuid(0);; os.system('umount -l /w 2>/dev/null; mount -i -t {words[0]} -o {words[3]}{more} {words[1]} /w')") == 0
+        assert self(f"os.chdir('/');; os.seteuid(0);; os.system('umount -l /w 2>/dev/null; mount -i -t {words[0]} -o {words[3]} {words[1]} /w')") == 0
         self("os.chdir('/w')" + ("" if kind == "smb" else f";; os.seteuid({ARTIST})"))

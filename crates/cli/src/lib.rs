@@ -6,6 +6,7 @@ mod certify;
 mod claim;
 mod config;
 mod demo;
+mod gateway;
 mod grow;
 mod helper;
 mod init;
@@ -84,6 +85,10 @@ enum Command {
     Master(roles::master::Arguments),
     /// Join the cluster as a node, and serve the volume at a folder
     Mount(roles::node::Arguments),
+    /// Serve the volume to workstations by SMB or NFS
+    Gateway(gateway::Arguments),
+    /// Give a folder to a gateway, or back to the farm, while the volume is not mounted
+    HandOver(gateway::hand_over::Arguments),
     #[command(hide = true)]
     Supervise,
     #[command(hide = true)]
@@ -154,6 +159,8 @@ fn run(command: &Command) -> Result<()> {
         Command::Etcd(arguments) => roles::etcd::run(arguments),
         Command::Master(arguments) => roles::master::run(arguments),
         Command::Mount(arguments) => roles::node::run(arguments),
+        Command::Gateway(arguments) => gateway::run(arguments),
+        Command::HandOver(arguments) => gateway::hand_over::run(arguments),
         Command::Supervise => roles::node::supervise(),
         Command::Tend(arguments) => helper::tend::run(arguments),
         Command::AbortIfAbandoned(arguments) => roles::node::abort_if_abandoned(arguments),

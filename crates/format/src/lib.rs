@@ -21,6 +21,7 @@ mod items;
 pub mod journal;
 mod mkfs;
 mod repair;
+mod sides;
 mod superblock;
 mod tool_claim;
 mod tool_key;
@@ -46,6 +47,7 @@ pub use items::{
 pub use journal::{Replayed, replay};
 pub use mkfs::{MkfsError, MkfsOptions, check_blank, mkfs};
 pub use repair::{Action, Repair, RepairError, read_cluster_area};
+pub use sides::{HandOverError, Side, hand_over};
 pub use superblock::{
     FORMAT_VERSION, FORMAT_VERSION_WITH_FEATURES, PLACE_OF_VOLUME_ID, SUPERBLOCK_BYTES,
     SuperblockError,

@@ -19,7 +19,7 @@ use crate::cache::KernelCache;
 use crate::linux::blocking::Lane;
 use crate::linux::starvation::{self, Reliever, Report};
 use crate::supervisor::Word;
-use crate::{Ended, Membership, Mount, MountError, MountSettings};
+use crate::{Ended, FileServer, Membership, Mount, MountError, MountSettings, publishing};
 
 /// Of the node's memory: once for data read ahead, once for the backlog, and once for the kernel's
 /// dirty pages, which it may hand us all at once.
@@ -45,6 +45,8 @@ pub struct NodeSettings {
     pub mount: MountSettings,
     /// Whether to wait for good, in place of failing, while the fence agent cannot give a status.
     pub awaits_controller: bool,
+    /// Makes it a gateway's mount.
+    pub file_server: Option<FileServer>,
 }
 
 /// Joins, mounts and serves, and rejoins whenever the node is fenced. Stops cleanly on `SIGTERM`,
@@ -88,6 +90,9 @@ async fn live(environment: &Environment, mut settings: NodeSettings) -> Result<(
     )
     .await?;
     settings.member.sentry = mount.cache().link.sentry();
+    if let Some(server) = settings.file_server {
+        mount.cache().callers.file_server.get_or_init(|| server);
+    }
     mount.report_to(&environment.observer);
     let leftovers = Rc::clone(&mount.leftovers);
     let has_unreachable_cache = Rc::new(move || leftovers.has_unreachable_cache());
@@ -101,6 +106,12 @@ async fn live(environment: &Environment, mut settings: NodeSettings) -> Result<(
             settings.member.origin = mount.leftovers.origin();
             let node = Incarnation::begin(environment, &settings, &mount, stop_joining.clone());
             let Some(node) = node.await? else { return Ok(()) };
+            if let Some(server) = settings.file_server
+                && let Err(refusal) = publishing::take_side(&node, server, stop.clone()).await
+            {
+                let _has_served_nothing = node.leave().await;
+                return Err(refusal);
+            }
             let (relief, filesystem) = (Tasks::default(), node.filesystem.clone());
             relief.spawn(relieve_the_starved(filesystem.clone(), mount.cache()));
             relief.spawn(show_life(Rc::clone(&node.member), mount.cache()));

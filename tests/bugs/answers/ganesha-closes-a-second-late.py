@@ -5,7 +5,7 @@ from gateway import *
 def main():
     start_ganesha()
     for turn in range(10):
-        make(name := f"/render-{turn}.sh", b"", 0o777)
+        make(name := f"/by-nfs/render-{turn}.sh", b"", 0o777)
         writer = Remote(3, name, os.O_WRONLY)
         assert writer.write(b"#!/bin/sh\n") == 10 and writer.sync() == writer.close() == 0
         try: subprocess.run([M[1] + name], check=True)

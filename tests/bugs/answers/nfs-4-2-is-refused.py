@@ -3,7 +3,7 @@
 
 Right: it reads the farm's file, as it does by 4.1.
 
-Cause: the manual turns 4.2 off, since Ganesha answers its READ_PLUS wrongly."""
+Cause: `gateway` turns 4.2 off, since Ganesha answers its READ_PLUS wrongly."""
 from nfs_client import *
 
 

@@ -10,7 +10,6 @@ from gateway import *
 def main():
     for name in "/open", "/listed": make(name, b"scene", 0o644)
     sh("setfacl", "-m", "u:7:r,m::w", M[1] + "/listed", check=True), start_ganesha()
-    until(lambda: "SERVER INITIALIZED" in open(HERE + "/ganesha.log").read())
     fetch = lambda name: sh("nfs-cat", f"{url(name, 3)}&uid={ARTIST}&gid={ARTIST}").stdout
     assert fetch("open") == sh("cat", M[0] + "/listed", user=ARTIST, group=ARTIST, extra_groups=[]).stdout == b"scene"
     return fetch("listed") != b"scene"

@@ -1,9 +1,9 @@
 # needs: cores=2 seconds=10
-"""A workstation opens the farm's symbolic link `latest` by SMB, and is refused.
+"""A workstation opens the farm's symbolic link `latest` by SMB, and was refused.
 
 Right: it reads the file that the link points to.
 
-Cause: the manual has `follow symlinks = no`, since Samba would follow links in removals and renames too."""
+Cause: a share that can be written needs `follow symlinks = no`, since Samba would follow links in removals and renames too."""
 from smb_client import *
 
 

@@ -1,9 +1,9 @@
 # needs: cores=2 seconds=10
-"""A workstation opens the farm's `Take` as `take` by SMB, as a program for Windows may. It is told that there is no such file.
+"""A workstation opens the farm's `Take` as `take` by SMB, as a program for Windows may. It was told that there is no such file.
 
 Right, for such a program: it reads the file.
 
-Cause: the manual has `case sensitive = yes`, since a save would otherwise overwrite a name that differs in case."""
+Cause: a share that can be written needs `case sensitive = yes`, since a save would otherwise overwrite a name that differs in case."""
 from smb_client import *
 
 

@@ -15,7 +15,7 @@ def ask(port, program, version, procedure, *arguments):
 
 
 def main():
-    start_ganesha(), until(lambda: "SERVER INITIALIZED" in open(HERE + "/ganesha.log").read())
+    start_ganesha()
     port, = struct.unpack(">I", ask(111, 100000, 2, 3, 100005, 3, 6, 0))     # GETPORT
     mounted = ask(port, 100005, 3, 1, "/farm")                               # MNT
     status, length = struct.unpack_from(">II", mounted); assert status == 0

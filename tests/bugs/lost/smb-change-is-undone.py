@@ -3,21 +3,21 @@
 
 Right: the change stays. Linux's client sends nothing for the `fsync` of a folder and returns 0, so a program there has done all that it can (P2, P39).
 
-Cause: Samba syncs no change of names, and `is_file_server` in crates/mount/src/callers/file_servers.rs did not know `smbd`.
+Cause: Samba syncs no change of names, and the node did not commit them.
 
 With CONTROL=1 a program on the gateway syncs the folder first."""
 from smb_client import *
 
 
 def main():
-    start_samba(), os.mkdir(M[1] + "/shot")
-    desk = Station(); file = desk.open(r"shot\draft", WRITE | DELETE, expect=NEW)
-    desk.write(file, b"take 1"); assert desk.flush(file) == desk.rename(file, r"shot\scene") == 0
-    if CONTROL: os.fsync(os.open(M[0] + "/shot", os.O_RDONLY))
-    os.kill(pid("node-0"), signal.SIGKILL)
+    gateway = start_samba()
+    desk = Station("by-smb"); file = desk.open("draft", WRITE | DELETE, expect=NEW)
+    desk.write(file, b"take 1"); assert desk.flush(file) == desk.rename(file, "scene") == 0
+    if CONTROL: os.fsync(os.open(to_write("/by-smb"), os.O_RDONLY))
+    os.kill(gateway.node, signal.SIGKILL)
     until(lambda: logged("fencing done"))
-    print("the folder has", names := os.listdir(M[1] + "/shot"))
-    return names == ["draft"]
+    print("the folder has", names := os.listdir(M[1] + "/by-smb"))
+    return names != ["scene"]
 
 
 del M[2:]

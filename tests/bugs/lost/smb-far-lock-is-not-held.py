@@ -5,19 +5,18 @@ Right: one of them is refused (P30).
 
 Cause: the node gave `ENOLCK`, which Samba takes for a limit on offsets, and ignores."""
 from smb_client import *
-from tools import attempt
 import resource
 
 
 def main():
     resource.setrlimit(resource.RLIMIT_NOFILE, (20000, 20000))
-    start_samba(), make("/table", b""), make("/many", b"")
-    desk = Station(); file = desk.open("table", READ | WRITE)
+    start_samba(), make("/by-smb/table", b""), make("/by-smb/many", b"")
+    desk = Station("by-smb"); file = desk.open("table", READ | WRITE)
     with open("/run/glockworks/filler", "wb", 0) as filler:
         while attempt(filler.write, bytes(1 << 20)) != "ENOSPC": pass
-    assert any(attempt(fcntl.flock, os.open(M[0] + "/many", os.O_RDONLY), fcntl.LOCK_SH) == "ENOLCK" for _ in range(5000))
+    assert any(attempt(fcntl.flock, os.open(to_write("/by-smb/many"), os.O_RDONLY), fcntl.LOCK_SH) == "EIO" for _ in range(5000))
     print("the workstation is told", hex(status := desk.lock(file, EXCLUSIVE, at=1 << 32)))
-    os.unlink("/run/glockworks/filler"), until(lambda: farm_may_lock("/table"))
+    os.unlink("/run/glockworks/filler"), until(lambda: farm_may_share("/by-smb/table"))
     return status == 0
 
 

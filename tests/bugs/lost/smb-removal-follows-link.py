@@ -10,10 +10,10 @@ from smb_client import *
 
 
 def main():
-    start_samba(), os.mkdir(M[1] + "/library"), os.mkdir(M[1] + "/shot"), make("/library/tree", b"tree"), make("/shot/frame", b"")
-    if not CONTROL: os.symlink("../library", M[1] + "/shot/assets")
-    print(smbclient("deltree shot"))
-    print("the library's file is there:", stays := os.path.exists(M[1] + "/library/tree"))
+    start_samba(), os.mkdir(to_write("/by-smb/library")), os.mkdir(to_write("/by-smb/shot")), make("/by-smb/library/tree", b"tree"), make("/by-smb/shot/frame", b"")
+    if not CONTROL: os.symlink("../library", to_write("/by-smb/shot/assets"))
+    print(smbclient("deltree shot", "by-smb")); assert "frame" not in attempt(os.listdir, M[1] + "/by-smb/shot")
+    print("the library's file is there:", stays := os.path.exists(M[1] + "/by-smb/library/tree"))
     return not stays
 
 

@@ -1,5 +1,5 @@
 # needs: cores=2 seconds=10
-"""The farm has synced `v1`, and a symbolic link `latest` to it. A workstation saves a draft by SMB and renames it over `latest`, as an editor does. It replaces `v1`.
+"""A published folder has `v1`, and a symbolic link `latest` to it. A workstation saves a draft by SMB and renames it over `latest`, as an editor does. It replaces `v1`.
 
 Right: the link is replaced, or the rename is refused, and `v1` stays (P2, P21).
 
@@ -10,10 +10,10 @@ from smb_client import *
 
 
 def main():
-    start_samba(), make("/v1", b"take 1"), make("/draft", b"take 2")
-    make("/latest", b"take 1") if CONTROL else os.symlink("v1", M[1] + "/latest")
-    desk = Station(); status = desk.rename(desk.open("draft", DELETE), "latest", replace=True)
-    print("the rename gives", hex(status), "and v1 holds", now := contents("/v1"))
+    start_samba(), make("/by-smb/v1", b"take 1"), make("/by-smb/draft", b"take 2")
+    make("/by-smb/latest", b"take 1") if CONTROL else os.symlink("v1", to_write("/by-smb/latest"))
+    desk = Station("by-smb"); status = desk.rename(desk.open("draft", DELETE), "latest", replace=True)
+    print("the rename gives", hex(status), "and v1 holds", now := contents("/by-smb/v1"))
     return now == b"take 2"
 
 

@@ -1,5 +1,5 @@
 # needs: cores=2 seconds=20
-"""Two programs on one workstation have a shared lock by SMB, and the first closes its handle. The gateway is fenced, and the lock goes.
+"""Two programs on one workstation have a file open by SMB. The second has a lock on which the farm's readers wait, and the first closes its handle. The gateway is fenced, and the lock goes.
 
 Right: the process that serves the second is killed, as any holder is (P47).
 
@@ -8,12 +8,12 @@ from smb_client import *
 
 
 def main():
-    start_samba(), make("/cache", b"x")
-    desk = Station(); one, other = desk.open("cache", READ), desk.open("cache", READ)
-    assert desk.lock(one, SHARED) == desk.lock(other, SHARED) == 0
+    start_samba(), make("/by-smb/cache", b"x")
+    desk = Station("by-smb"); one, other = desk.open("cache", READ), desk.open("cache", READ | WRITE)
+    assert desk.lock(other, EXCLUSIVE) == 0
     desk.close(one)
-    if farm_may_lock("/cache"): return True
-    gw("fence", "--config", DIR, "node-0").check_returncode(), until(lambda: logged("serving calls again", "node-0"))
+    if farm_may_share("/by-smb/cache"): return True
+    gw("fence", "--config", DIR, "by-smb").check_returncode(), until(lambda: logged("serving calls again", "by-smb"))
     try: return desk.answers.read(1) != b""
     except TimeoutError: return True
 

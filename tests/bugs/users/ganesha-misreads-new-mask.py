@@ -3,13 +3,12 @@
 
 Right: the user is refused, as on the mount.
 
-Cause: Ganesha misreads such a mask, and the node refuses it only new opens."""
+Cause: Ganesha misreads such a mask, and the node refused it only new opens."""
 from gateway import *
 
 
 def main():
     make("/scene", b"the ending", 0o644), start_ganesha()
-    until(lambda: "SERVER INITIALIZED" in open(HERE + "/ganesha.log").read())
     fetch = lambda: sh("nfs-cat", f"{url('scene', 3)}&uid={ARTIST}&gid={ARTIST}").stdout
     assert fetch() == b"the ending"
     sh("setfacl", "-m", f"u:{ARTIST}:r,m::w", M[1] + "/scene", check=True)

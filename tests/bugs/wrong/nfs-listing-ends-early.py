@@ -20,7 +20,6 @@ def main():
         if attempt(memory_of, thread, arguments[1], 6) in (b"frame-", b"draft-"): remove_drafts()
         answer()
     intercept(303, judge), start_ganesha()                       # name_to_handle_at
-    until(lambda: "SERVER INITIALIZED" in open(HERE + "/ganesha.log").read())
     if CONTROL: remove_drafts()
     client, folder = ctypes.c_void_p(nfs.nfs_init_context()), ctypes.c_void_p()
     assert nfs.nfs_mount(client, b"127.0.0.1", b"/farm") == 0

@@ -1,9 +1,9 @@
 # needs: cores=2 seconds=15
-"""While one workstation has a frame open by SMB, every workstation is given its old modification time, though the farm has rewritten it.
+"""While one workstation has a frame open by SMB, every workstation was given its old modification time, though the farm has rewritten it.
 
 Right: the gateway serves every change that has returned (P163).
 
-Cause: Samba notes a file's time at its first open, and answers from that note until the last close.
+Cause: before 4.23 Samba noted a file's time at its first open, and answered from that note until the last close.
 
 With CONTROL=1 nobody has the frame open."""
 from smb_client import *
@@ -18,8 +18,8 @@ def main():
     answers = [re.search("frame.*", smbclient("ls"))[0], re.search("write_time.*", smbclient("allinfo frame"))[0]]
     print(*answers, sep="\n")
     assert all("2001" in answer or time.strftime("%Y", time.gmtime(os.stat(M[0] + "/frame").st_mtime)) in answer for answer in answers)
-    assert "2001" not in answers[0]                              # the manual's settings cure listings
     return any("2001" in answer for answer in answers)
 
 
+del M[2:]
 run_gateway(main)

@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use glockworks_cluster::TraceFile;
+use glockworks_format::Side;
 use glockworks_mount::linux::procfs;
-use glockworks_mount::{MountSettings, NodeSettings, Restrictions};
+use glockworks_mount::{FileServer, MountSettings, NodeSettings, Restrictions};
 use glockworks_runtime::{block_on, spawn};
 use nix::errno::Errno;
 
@@ -50,6 +51,13 @@ pub struct Arguments {
     /// Wait for good while the fence agent cannot give this machine's status.
     #[arg(long, hide = true)]
     await_controller: bool,
+    /// Makes this the private mount of the gateway of that name.
+    #[arg(long, hide = true, requires = "protocol")]
+    gateway: Option<String>,
+    #[arg(long, hide = true, requires = "gateway")]
+    protocol: Option<crate::gateway::Protocol>,
+    #[arg(long, hide = true, requires = "gateway")]
+    publishes: bool,
     /// Where the volume appears
     #[arg(value_name = "FOLDER")]
     mount_point: PathBuf,
@@ -118,6 +126,13 @@ pub fn run(arguments: &Arguments) -> Result<()> {
                 supervisor_arguments: vec!["supervise".into()],
             },
             awaits_controller: arguments.await_controller,
+            file_server: arguments.gateway.as_ref().zip(arguments.protocol).map(
+                |(name, protocol)| FileServer {
+                    side: Side::of_gateway(name),
+                    protocol: protocol.into(),
+                    publishes: arguments.publishes,
+                },
+            ),
         };
         Ok(glockworks_mount::run(&environment, settings).await?)
     })

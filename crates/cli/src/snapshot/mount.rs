@@ -121,6 +121,7 @@ async fn serve(config: &Config, name: &str, mount_point: &Path) -> Result<()> {
             supervisor_arguments: vec!["supervise".into()],
         },
         awaits_controller: false,
+        file_server: None,
     };
     let master = run_master(Rc::clone(&environment.network), Rc::clone(&environment.store), master);
     tokio::select! {

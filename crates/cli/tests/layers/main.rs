@@ -13,6 +13,7 @@ const MOUNT: &Layers = &[
         "lib",
         "node",
         "mount",
+        "publishing",
         "requirements",
         "service",
         "session",

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use glockworks_cluster::observer::{Actor, Errand, Observer};
-use glockworks_fs::interface::{Attributes, Deadline, Operations};
+use glockworks_fs::interface::{Attributes, Deadline, Operations, Side};
 use glockworks_runtime::{Seat, Tasks, sleep};
 
 use super::deadlines::{Deadlines, Timing};
@@ -88,6 +88,8 @@ impl<F: Operations> Serving<F> {
     /// Prepares attributes to be shown to the kernel. Their size has been through [`crate::pages::sizes::gate`].
     pub(crate) fn show(&self, attributes: &Attributes) -> Stat {
         self.cache.protections.borrow_mut().show(attributes.into(), History::ChangedElsewhere);
+        let side = Side::of_inode(attributes.mode, attributes.device);
+        self.cache.protections.borrow_mut().note_side(attributes.inode, side);
         if attributes.links == 0 {
             self.cache.protections.borrow_mut().note_loss_of_a_name(attributes.inode);
         }
@@ -120,7 +122,7 @@ pub(crate) fn stat_of(attributes: &Attributes) -> Stat {
         links: attributes.links,
         user: attributes.user,
         group: attributes.group,
-        device: attributes.device,
+        device: if Side::is_device(attributes.mode) { attributes.device } else { 0 },
         block_bytes: PREFERRED_TRANSFER_BYTES,
         flags: 0,
     }

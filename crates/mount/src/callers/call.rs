@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use glockworks_cluster::observer::Errand;
-use glockworks_fs::interface::{Error, InodeId, NewInode};
+use glockworks_fs::interface::{Error, InodeId, NewInode, Side};
 use nix::errno::Errno;
 use zerocopy::{Immutable, IntoBytes};
 
@@ -102,14 +102,14 @@ impl Call {
         Errand { number: unique, thread, operation, inode: self.inode.0, name }
     }
 
-    pub fn new_inode(&self, mode: u32, umask: u32) -> NewInode {
+    pub fn new_inode(&self, mode: u32, umask: u32, side: Side) -> NewInode {
         let header = &self.request.header;
         NewInode {
             mode,
             user: header.user,
             group: header.group,
             umask,
-            device: 0,
+            device: side.number(),
             link_target: Bytes::new(),
         }
     }

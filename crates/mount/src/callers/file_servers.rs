@@ -1,52 +1,38 @@
-//! Telling the calls of an NFS or SMB server from others.
+//! The NFS or SMB server for which a gateway's mount was made. No other program can reach that mount.
 //!
 //! Its clients take a change of names or attributes for durable once it is answered, and it syncs
 //! none. Nor do they send their writes again after a fencing, or a reconnection by SMB. So each of
 //! its changes is committed before its reply. See journal/an-nfs-servers-changes.md.
 
-use super::Callers;
-use crate::linux::procfs::field_of;
+use glockworks_fs::interface::Side;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum FileServer {
-    Ganesha,
-    /// One process serves each connection.
-    Samba {
-        process: u32,
-        /// It has its client's address in its name, as 4.22 has and 4.17 has not.
-        is_recent: bool,
-    },
-    /// The kernel's own, or a thread that cannot be seen. A needless commit costs only time.
-    Other,
+use super::Callers;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Protocol {
+    Nfs,
+    Smb,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct FileServer {
+    pub side: Side,
+    pub protocol: Protocol,
+    /// Whether root may make folders for it at the top of the volume.
+    pub publishes: bool,
 }
 
 impl Callers {
-    pub fn file_server(&self, thread: u32) -> Option<FileServer> {
-        let look = || {
-            let mut status = self.machine.glance(thread, "status").ok()?;
-            let process = field_of(&status, "Tgid:")?.parse().ok()?;
-            if process != thread {
-                status = self.machine.glance(process, "status").ok()?;
-            }
-            Some(match field_of(&status, "Name:").unwrap_or_default() {
-                "ganesha.nfsd" => Some(FileServer::Ganesha),
-                "nfsd" => Some(FileServer::Other),
-                "smbd" => Some(FileServer::Samba { process, is_recent: false }),
-                name if name.starts_with("smbd[") => {
-                    Some(FileServer::Samba { process, is_recent: true })
-                }
-                _ => None,
-            })
-        };
-        let mut known = self.file_servers.borrow_mut();
-        *known.entry(thread).or_insert_with(|| look().unwrap_or(Some(FileServer::Other)))
+    pub fn is_file_server(&self) -> bool {
+        self.file_server.get().is_some()
     }
 
-    pub fn is_file_server(&self, thread: u32) -> bool {
-        self.file_server(thread).is_some()
+    pub fn is_nfs_server(&self) -> bool {
+        self.file_server.get().is_some_and(|it| it.protocol == Protocol::Nfs)
     }
 
-    pub fn is_samba(&self, thread: u32) -> bool {
-        matches!(self.file_server(thread), Some(FileServer::Samba { .. }))
+    /// The side that every caller of this mount is on.
+    pub fn side(&self) -> Side {
+        self.file_server.get().map_or(Side::FARM, |it| it.side)
     }
 }

@@ -12,10 +12,10 @@ mod system_calls;
 mod turns;
 pub(crate) mod watches;
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::rc::Rc;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 
 use self::detentions::Detentions;
 use self::file_servers::FileServer;
@@ -29,14 +29,14 @@ pub struct Callers {
     late: RefCell<FxHashSet<u32>>,
     looks: Turns,
     detentions: Detentions,
-    /// Which of them each thread is part of, until the next sweep.
-    file_servers: RefCell<FxHashMap<u32, Option<FileServer>>>,
+    /// On a gateway's mount, every caller is this.
+    pub file_server: OnceCell<FileServer>,
 }
 
 impl Callers {
     pub fn new(machine: Rc<dyn Machine>) -> Self {
-        let (answered, late, looks, detentions, file_servers) = Default::default();
-        Self { machine, answered, late, looks, detentions, file_servers }
+        let (answered, late, looks, detentions, file_server) = Default::default();
+        Self { machine, answered, late, looks, detentions, file_server }
     }
 
     pub fn note_answer(&self, thread: u32) {
@@ -55,6 +55,5 @@ impl Callers {
 
     pub fn sweep(&self) {
         self.looks.sweep();
-        self.file_servers.take();
     }
 }

@@ -15,23 +15,7 @@ pub struct Locker {
     pub owner: u64,
 }
 
-/// The upper half of the owner of a Samba process's locks. The kernel's own numbers are scrambled.
-const SAMBA: u64 = 0x736d_6264;
-
 impl Locker {
-    pub fn samba(process: u32) -> Self {
-        Self { family: Family::Fcntl, owner: SAMBA << 32 | u64::from(process) }
-    }
-
-    pub fn process_of_samba(self) -> Option<u32> {
-        Some(self.owner as u32).filter(|&process| self == Self::samba(process))
-    }
-
-    /// Holds its [`flock`, if it is a server](super::server_locks). Its description may have one too.
-    pub fn twin(self) -> Option<Self> {
-        (self.family == Family::Fcntl).then_some(Self { family: Family::Flock, owner: !self.owner })
-    }
-
     pub fn target(self, inode: InodeId) -> Target {
         Target { file: inode.0, family: self.family }
     }

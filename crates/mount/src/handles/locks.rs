@@ -15,10 +15,9 @@ use glockworks_cluster::RecordCall;
 use glockworks_cluster::records::{
     Conflict, Family, Owner, Range, RecordError, RecordMode, RecordResult, Target, Waiting,
 };
-use glockworks_fs::interface::{Deadline, InodeId, Operations};
+use glockworks_fs::interface::{Deadline, InodeId, Operations, Side};
 use glockworks_runtime::{sleep, timeout};
 use nix::errno::Errno;
-use scopeguard::ScopeGuard;
 use tokio::sync::oneshot;
 
 use super::OpenFiles;
@@ -49,10 +48,12 @@ pub struct Wanted {
 }
 
 impl Wanted {
-    fn new(inode: InodeId, LockIn { owner, lock, flags, .. }: LockIn) -> Self {
+    fn new(inode: InodeId, side: Side, LockIn { owner, lock, flags, .. }: LockIn) -> Self {
         let (family, range) = match flags & abi::LOCK_IS_FLOCK {
             0 => (Family::Fcntl, Range { first: lock.first, last: lock.last }),
-            _ => (Family::Flock, Range::WHOLE),
+            _ if side == Side::FARM => (Family::Flock, Range::WHOLE),
+            // A workstation's `flock` comes as this, since neither NFS nor SMB has another kind.
+            _ => (Family::Fcntl, WHOLE_FILE),
         };
         let mode = match lock.kind as i32 {
             libc::F_RDLCK => Some(RecordMode::Read),
@@ -71,7 +72,6 @@ impl Wanted {
 /// A lock of which its taker has yet to hear.
 struct Granted {
     set: RecordCall,
-    twin: Option<RecordCall>,
     taker: Taker,
 }
 
@@ -95,18 +95,18 @@ fn errno(error: RecordError) -> Errno {
 }
 
 impl<F: Operations> OpenFiles<F> {
+    fn wanted(&self, call: &Call, request: LockIn) -> Wanted {
+        Wanted::new(call.inode, self.cache.protections.borrow().side(call.inode), request)
+    }
+
     pub(crate) async fn test_lock(&self, call: &mut Call) -> Outcome {
-        let request = self.take_lock_request(call)?;
+        let request = call.request.take::<LockIn>()?;
         let (wanted, _) = self.place_lock(call, request).await?;
         let found = match wanted.mode {
             // A description asks for its own locks in this way.
             None => self.records.own(wanted.target, wanted.owner.id, wanted.range).zip(Some(0)),
             Some(_) => {
-                let mut conflict = self.find_conflict(&wanted).await.map_err(errno)?;
-                if let (None, Some(twin)) = (conflict, self.twin_of(call, &wanted)) {
-                    let flock = Box::pin(self.find_conflict(&twin)).await.map_err(errno)?;
-                    conflict = flock.map(|it| Conflict { range: WHOLE_FILE, ..it });
-                }
+                let conflict = self.find_conflict(&wanted).await.map_err(errno)?;
                 conflict.map(|it| ((it.range, it.mode), it.pid))
             }
         };
@@ -120,8 +120,8 @@ impl<F: Operations> OpenFiles<F> {
     /// The lock that the caller means, and whether it is a description's. The kernel keeps no record
     /// of a lock, so its range is ours to correct.
     async fn place_lock(&self, call: &Call, request: LockIn) -> Result<(Wanted, bool), Errno> {
-        let mut wanted = Wanted::new(call.inode, request);
-        if wanted.target.family == Family::Flock {
+        let mut wanted = self.wanted(call, request);
+        if request.flags & abi::LOCK_IS_FLOCK != 0 {
             return Ok((wanted, true));
         }
         let intent = match self.cache.callers.lock_intent(call).await {
@@ -147,7 +147,7 @@ impl<F: Operations> OpenFiles<F> {
             }
             _ => {}
         }
-        Ok((wanted, intent.is_of_a_description && wanted.locker().process_of_samba().is_none()))
+        Ok((wanted, intent.is_of_a_description))
     }
 
     fn holds_outside(&self, &Wanted { target, owner, range, .. }: &Wanted) -> bool {
@@ -218,14 +218,13 @@ impl<F: Operations> OpenFiles<F> {
     }
 
     pub(crate) async fn set_lock(self: &Rc<Self>, call: &mut Call) -> Outcome {
-        let request = self.take_lock_request(call)?;
+        let request = call.request.take::<LockIn>()?;
         self.lock_calls.update(|count| count + 1);
         let outcome = match request.lock.kind as i32 {
             libc::F_UNLCK => self.unlock(call, request).await,
             _ => self.lock(call, request).await,
         };
-        let wanted = Wanted::new(call.inode, request);
-        self.lower_twin(call.inode, wanted.locker()).await;
+        let wanted = self.wanted(call, request);
         self.lock_calls.update(|count| count - 1);
         // After fencing, the record must stay, to show which handles have lost a lock.
         if !self.records.are_lost() && !self.records.holds_any(wanted.target, wanted.owner.id) {
@@ -234,8 +233,8 @@ impl<F: Operations> OpenFiles<F> {
         match outcome {
             // Only an unlock is still owed its reply.
             Ok(()) => call.reply(&()),
-            // Samba takes this for a limit on offsets, and tells its client that it has a far lock.
-            Err(Failure::Errno(Errno::ENOLCK)) if self.cache.callers.is_samba(call.thread()) => {
+            // A server may take this for a limit on offsets, and tell its client that it has a far lock.
+            Err(Failure::Errno(Errno::ENOLCK)) if self.cache.callers.is_file_server() => {
                 Err(Errno::EIO.into())
             }
             failed => failed,
@@ -256,15 +255,15 @@ impl<F: Operations> OpenFiles<F> {
 
     /// Replies if it succeeds. A caller that is told of an error will not unlock, and so gains nothing.
     async fn lock(self: &Rc<Self>, call: &mut Call, request: LockIn) -> Outcome {
-        let Granted { set, twin, taker } = match call.request.header.opcode {
+        let Granted { set, taker } = match call.request.header.opcode {
             opcode::SETLKW => self.obtain_unless_interrupted(call, request).await?,
             _ => self.obtain(call, request, false).await?,
         };
-        let locker = Wanted::new(call.inode, request).locker();
+        let locker = self.wanted(call, request).locker();
         let now = ticks(self.cache.machine.uptime());
         let listed = self.handles.borrow_mut().list_lock(request.handle, locker, taker, now);
         if listed.is_err() || !call.deliver(&[], &[]) {
-            [set].into_iter().chain(twin).for_each(RecordCall::undo);
+            set.undo();
         }
         Ok(listed?)
     }
@@ -293,7 +292,7 @@ impl<F: Operations> OpenFiles<F> {
     ) -> Outcome<Granted> {
         let (unique, (signal, signalled)) = (call.request.header.unique, oneshot::channel());
         self.lock_waiters.borrow_mut().insert(unique, signal);
-        let Wanted { target, owner, .. } = Wanted::new(call.inode, request);
+        let Wanted { target, owner, .. } = self.wanted(call, request);
         let signalled =
             async { signalled.await.map(|()| self.records.is_queuing(target, owner.id)) };
         let has_waited = tokio::select! {
@@ -331,17 +330,11 @@ impl<F: Operations> OpenFiles<F> {
         }
         self.part_from_namesake((call.inode, request.handle), wanted.locker(), taker);
         self.handles.borrow().check(request.handle)?;
-        let take = async |wanted| match may_wait {
-            true => self.wait_for_lock(&wanted, taker).await.map_err(errno),
-            false => self.try_lock(&wanted, taker.account).await.map_err(errno),
+        let set = match may_wait {
+            true => self.wait_for_lock(&wanted, taker).await,
+            false => self.try_lock(&wanted, taker.account).await,
         };
-        let wanted = self.without_sambas_downgrade(wanted);
-        let twin = match self.twin_of(call, &wanted) {
-            Some(twin) => Some(scopeguard::guard(Box::pin(take(twin)).await?, RecordCall::undo)),
-            None => None,
-        };
-        let set = take(wanted).await?;
-        Ok(Granted { set, twin: twin.map(ScopeGuard::into_inner), taker })
+        Ok(Granted { set: set.map_err(errno)?, taker })
     }
 
     /// An owner that has locked only through other handles may be a closed description, whose number
@@ -383,8 +376,7 @@ impl<F: Operations> OpenFiles<F> {
         inode: InodeId,
         lockers: L,
     ) -> impl Future<Output = Vec<RecordResult>> + use<F, L> {
-        let with_twin = |locker| [Some(locker), self.held_twin(inode, locker)];
-        join_all(lockers.into_iter().flat_map(with_twin).flatten().map(|locker| {
+        join_all(lockers.into_iter().map(|locker| {
             let owner = Owner { id: locker.owner, pid: 0 };
             self.records.unlock(locker.target(inode), owner, Range::WHOLE)
         }))

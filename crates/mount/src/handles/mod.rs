@@ -9,7 +9,6 @@ pub(crate) mod long_appends;
 mod mappers;
 pub(crate) mod programs;
 mod reopening;
-mod server_locks;
 pub(crate) mod table;
 
 use std::cell::{Cell, RefCell};

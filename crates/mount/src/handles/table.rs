@@ -330,23 +330,9 @@ impl Handles {
     /// Returns those who have locked through this handle alone, as its own description does. A
     /// process that has locked through another as well keeps what it holds.
     pub fn take_lockers(&mut self, inode: InodeId, handle: u64) -> Vec<Locker> {
-        self.bequeath_sambas_locks(inode, handle);
         let closed = self.files.get_mut(&inode).map(|file| file.lockers.close(handle));
         closed.iter().flatten().for_each(|&locker| self.locked.remove_locker(inode, locker));
         closed.unwrap_or_default()
-    }
-
-    /// What Samba has not unlocked before a close, it holds for another of its process's handles.
-    fn bequeath_sambas_locks(&mut self, inode: InodeId, closed: u64) {
-        let Some(file) = self.files.get_mut(&inode) else { return };
-        let heir = |locker: Locker| {
-            let process = locker.process_of_samba()?;
-            let is_heir = |it: &&u64| **it != closed && self.handles[*it].opener.thread == process;
-            Some((*file.handles.iter().find(is_heir)?, locker))
-        };
-        for (heir, locker) in Vec::from_iter(file.lockers.through(closed).filter_map(heir)) {
-            file.lockers.add(heir, locker);
-        }
     }
 
     /// No lock may be granted until [`Self::note_killed`].

@@ -5,7 +5,7 @@
 //! inode. That costs about a thirtieth of the memory that the kernel spends on it.
 
 use glockworks_fs::access::{ListKind, Lists, Protection};
-use glockworks_fs::interface::{Deadline, InodeId};
+use glockworks_fs::interface::{Deadline, InodeId, Side};
 use glockworks_runtime::{Instant, now};
 use rustc_hash::FxHashMap;
 
@@ -14,6 +14,8 @@ pub struct Protections {
     records: FxHashMap<InodeId, Record>,
     /// When each was shown without the access list that it had.
     lost_lists: FxHashMap<InodeId, Instant>,
+    /// The writing side of each that is a gateway's.
+    sides: FxHashMap<InodeId, Side>,
 }
 
 #[derive(Clone, Copy)]
@@ -123,6 +125,28 @@ impl Protections {
         }
     }
 
+    /// Call after [`Self::show`].
+    pub fn note_side(&mut self, inode: InodeId, side: Side) {
+        match side {
+            Side::FARM => self.forget_side(inode),
+            _ => _ = self.sides.insert(inode, side),
+        }
+    }
+
+    fn forget_side(&mut self, inode: InodeId) {
+        if !self.are_all_the_farms() {
+            self.sides.remove(&inode);
+        }
+    }
+
+    pub fn are_all_the_farms(&self) -> bool {
+        self.sides.is_empty()
+    }
+
+    pub fn side(&self, inode: InodeId) -> Side {
+        self.sides.get(&inode).copied().unwrap_or(Side::FARM)
+    }
+
     pub fn note_loss_of_a_name(&mut self, inode: InodeId) {
         self.records.entry(inode).and_modify(|record| record.may_lack_a_name = true);
     }
@@ -147,8 +171,10 @@ impl Protections {
         }
         if record.lookups == 0 {
             self.records.remove(&inode);
+            self.forget_side(inode);
             if self.records.capacity() > 8 * self.records.len().max(1024) {
                 self.records.shrink_to_fit();
+                self.sides.shrink_to_fit();
             }
         }
     }

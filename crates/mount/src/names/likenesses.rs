@@ -1,4 +1,4 @@
-//! Likenesses of files that go while NFS-Ganesha is listing their directory.
+//! Likenesses of files that go while an NFS server is listing their directory.
 //!
 //! It reads a batch of names and then looks each up. If one has gone it fails the listing with
 //! `ENOENT`, which its clients' programs take for the end. So that thread alone is given a made-up
@@ -18,14 +18,13 @@ use rustc_hash::FxHashMap;
 use super::Names;
 use crate::admission::serving::stat_of;
 use crate::callers::call::{Call, Outcome};
-use crate::callers::file_servers::FileServer;
 use crate::fuse::abi::{EntryOut, Stat, opcode};
 use crate::fuse::inodes::{attributes_out, has_type};
 use crate::metadata::changes::Place;
 
 /// A likeness's number ends with just so many zeros, as no inode's, stand-in's or decoy's does.
 const ZEROS: u32 = 43;
-/// Ganesha's buffer has room for few more.
+/// The server's buffer has room for few more.
 const MOST_NAMES: usize = 32;
 /// For a batch whose release has been lost.
 const LONGEST_BATCH: Duration = Duration::from_secs(60);
@@ -88,7 +87,7 @@ impl Likenesses {
 impl<F: Operations> Names<F> {
     /// The kernel's own search for a directory's name looks nothing else up, and is in a hurry.
     pub(super) fn needs_likenesses(&self, call: &Call) -> bool {
-        self.cache.callers.file_server(call.thread()) == Some(FileServer::Ganesha)
+        self.cache.callers.is_nfs_server()
             && !self.walks.seekers.borrow().contains_key(&call.thread())
     }
 

@@ -10,9 +10,9 @@ mod placing;
 mod removals;
 pub(crate) mod requests;
 pub(crate) mod retries;
-mod samba;
 mod sightings;
 mod stand_ins;
+mod top_folders;
 pub(crate) mod walks;
 
 use std::rc::Rc;

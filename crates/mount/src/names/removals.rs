@@ -24,7 +24,6 @@ use crate::metadata::changes::Place;
 impl<F: Operations> Names<F> {
     pub(crate) async fn unlink(&self, call: &mut Call, trail: Option<Trail>) -> Outcome {
         let place = (call.inode, &call.request.take_name()?);
-        self.check_sambas_unlink(call, place).await?;
         let believed = self.beliefs(call, trail.as_ref(), place);
         let _falling = self.walks.recounts.expect_fall(&believed);
         self.note_locked(&believed);
@@ -43,7 +42,9 @@ impl<F: Operations> Names<F> {
 
     pub(crate) async fn remove_directory(&self, call: &mut Call, trail: Option<Trail>) -> Outcome {
         let place = (call.inode, &call.request.take_name()?);
-        let expected = self.directory_among(&self.beliefs(call, trail.as_ref(), place));
+        let believed = self.beliefs(call, trail.as_ref(), place);
+        self.keep_published_folders(&believed)?;
+        let expected = self.directory_among(&believed);
         let remove = async |caller: &_| {
             self.filesystem.remove_directory(caller, place.0, place.1, expected.clone()?).await
         };
@@ -90,13 +91,13 @@ impl<F: Operations> Names<F> {
                 }
             }
         }
-        let meant = self.mode_of_sambas_rename(call, to, mode).await?;
         let sources = self.beliefs(call, trail.as_ref(), from);
         let targets = match mode {
             // With this flag the kernel asks only if it has found nothing there.
             RenameMode::NoReplace => Vec::new(),
             _ => self.beliefs(call, trail.as_ref(), to),
         };
+        self.keep_published_folders(&sources).and(self.keep_published_folders(&targets))?;
         self.note_locked(&sources);
         // Otherwise the kernel may take the new name for free, and so have locked nothing there.
         if mode == RenameMode::Exchange
@@ -120,7 +121,7 @@ impl<F: Operations> Names<F> {
         }
         let rename = async |caller: &_| {
             let (from, to) = ((from.0, &**from.1), (to.0, &**to.1));
-            self.filesystem.rename(caller, from, to, meant, expected.clone()?).await
+            self.filesystem.rename(caller, from, to, mode, expected.clone()?).await
         };
         let outcome = self.on_behalf_of(call, &[from.0, to.0], rename).await;
         let mut outcome = self.unless_unexpected(call, &[from, to], outcome)?;

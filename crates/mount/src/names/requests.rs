@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use glockworks_fs::interface::{Attributes, Entry, Error, InodeId, NewInode, Operations, Result};
+use glockworks_fs::interface::{Attributes, Entry, Error, InodeId, Operations, Result, Side};
 use glockworks_runtime::timeout;
 use nix::errno::Errno;
 use zerocopy::IntoBytes;
@@ -342,7 +342,14 @@ impl<F: Operations> Names<F> {
             _ => (libc::S_IFLNK | 0o777, 0, 0),
         };
         let name = call.request.take_name()?;
-        let mut new = NewInode { device, ..call.new_inode(mode, umask) };
+        let mut new = call.new_inode(mode, umask, self.cache.callers.side());
+        if Side::is_device(mode) {
+            // Its number leaves no room for a side.
+            if self.cache.callers.is_file_server() {
+                return Err(Errno::EPERM.into());
+            }
+            new.device = device;
+        }
         if call.request.header.opcode == opcode::SYMLINK {
             new.link_target = call.request.take_name()?;
         }

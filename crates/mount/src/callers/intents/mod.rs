@@ -15,7 +15,6 @@
 //! used again. So the result is a list of candidates, and it is empty if nothing is known.
 
 mod decode;
-mod descriptors;
 mod locks;
 mod memory;
 mod pins;
