@@ -77,4 +77,7 @@ What that costs a gateway was not measured.
 
 ## The result
 
-RESULT
+With Linux 6.12 as the workstation, by SMB, NFS 3 and NFS 4.1, [48 of 52 cases](../tests/bugs/by-linux.py) are right or refused (one run). The other four are [as on ext4](../docs/gateways.md#as-on-a-local-disk), and none loses a write of the farm's.
+Each part was taken out in turn, and its scripts failed: the check, the kept folder, the judged read, the commits, the `flock` and the grace period.
+
+The price is that an artist cannot delete a bad frame, the farm cannot write beside a scene, and a published folder has one protocol and one gateway.

@@ -18,6 +18,8 @@ def main():
     def farm_reads(): return [b"7, 8, 9" in sh("h5dump", cache).stdout, sh("sqlite3", database, "SELECT * FROM shots").stdout == b"opening\n"]
     if farm_reads() != [True, True]: return True
     assert b"readonly database" in sh("sqlite3", database, "DELETE FROM shots").stderr
+    assert sh("sqlite3", HERE + "/shots.db", "PRAGMA journal_mode=WAL").stdout == b"wal\n" and "NT_STATUS" not in smbclient(f"put {HERE}/shots.db wal.db", "by-smb")
+    assert sh("sqlite3", f"file:{M[1]}/by-smb/wal.db?immutable=1", "SELECT * FROM shots").stdout == b"opening\n"
 
     desk = Station("by-smb"); files = desk.open("cache.h5", READ | WRITE), desk.open("shots.db", READ | WRITE)
     def desk_locks(mode): return [desk.lock(files[0], mode, 2**63) == 0, desk.lock(files[1], mode, 512, PENDING_BYTE) == 0]

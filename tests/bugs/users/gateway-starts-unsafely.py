@@ -1,7 +1,7 @@
 # needs: kind=waits cores=2 seconds=20
 """`gateway` is started with Debian 12's own servers, which ignore lists and give old times. It is started on a folder of the farm's, on another gateway's, and a second time under one name.
 
-Right: each is refused with its cause, and leaves nothing mounted. A gateway serves only its clients, and one that publishes nothing lets them write nothing.
+Right: each is refused with its cause, and leaves nothing mounted. A gateway serves only its clients, and one that publishes nothing lets them write nothing. One that is killed takes its server and its node along.
 
 Cause: an operator started the servers by hand, so nothing checked them."""
 from smb_client import *
@@ -22,7 +22,8 @@ def main():
     use_backports(); samba = start_samba()
     if not all(is_refused("glockworks hand-over", "nfs", "other", "--publish", folder) for folder in ("frames", "by-smb")): return True
     if not is_refused("is running already", "nfs", "by-smb"): return True
-    samba.stop(), Gateway("nfs", "by-smb")
+    samba.process.kill(); until(lambda: not listens(445) and samba.count(" left "))
+    Gateway("nfs", "by-smb")
     assert sh("nfs-cat", url("frames/1", 4)).stdout == b"take 1" and sh("nfs-cp", HERE + "/smb.conf", url("by-smb/new", 3)).returncode
 
     words = gateway_command("smb", "far", "--include", HERE + "/smb.conf"); words[words.index("--clients") + 1] = "192.0.2.0/24"
