@@ -80,10 +80,10 @@ def farm_may_share(name: str, take=fcntl.lockf) -> bool:
 def farm_sees_lock(name: str) -> bool:
     with open(M[1] + name, "rb") as file:
         return struct.unpack_from("h", fcntl.fcntl(file, fcntl.F_GETLK, struct.pack("hhqqi4x", fcntl.F_WRLCK, 0, 0, 0, 0)))[0] != fcntl.F_UNLCK
-def run_gateway(main, backports=True, room_for_lists=None):
+def prepare_machine(backports=True, room_for_lists=None):
     """The nodes keep lists in /run, so that is replaced before they start."""
     for folder in ("/run", "/var/log"): sh("mount", "-t", "tmpfs", "-o", "mode=755", "none", folder, check=True)
     os.mkdir(HERE, 0o755), os.mkdir("/run/rpcbind"), os.mkdir("/var/log/samba"), serve(111, "rpcbind", "-f")
     if room_for_lists: os.mkdir("/run/glockworks"), sh("mount", "-t", "tmpfs", "-o", f"mode=700,size={room_for_lists}", "none", "/run/glockworks", check=True)
     if backports: use_backports()
-    run(main, "--size", "1G")
+def run_gateway(main, **machine): prepare_machine(**machine), run(main, "--size", "1G")
