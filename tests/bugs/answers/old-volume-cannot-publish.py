@@ -9,8 +9,8 @@ from upgraded import unpack
 
 
 def main():
-    folder = min(it.name for it in os.scandir(M[1]) if it.is_dir() and os.listdir(it) and all(file.is_file() and file.stat().st_nlink == 1 for file in os.scandir(it)))
-    name = min(os.listdir(f"{M[1]}/{folder}")); data = contents(f"/{folder}/{name}")
+    folder, name = "empty", "scene"
+    os.rename(M[1] + "/show/cut", f"{M[1]}/{folder}/{name}"), os.chmod(f"{M[1]}/{folder}/{name}", 0o644); data = contents(f"/{folder}/{name}")
     def hand_over(): return gw("hand-over", "--config", DIR, folder, "--to-gateway", "studio")
     if b"glockworks upgrade" not in sh(*gateway_command("nfs", "studio", "--publish", "new")).stderr: return True
     reader = Gateway("nfs", "studio"); assert sh("nfs-cat", url(f"{folder}/{name}", 4)).stdout == data
