@@ -98,11 +98,6 @@ pub trait Machine {
         false
     }
 
-    /// Whether [`Worker::move_position`] can work.
-    fn moves_positions(&self) -> bool {
-        false
-    }
-
     /// The time since boot, which all processes share.
     fn uptime(&self) -> Duration;
 
@@ -193,17 +188,6 @@ pub trait Worker {
 
     /// Ties the tag to a description. The flushes that this causes come from [`Self::thread`].
     fn attach_tag<'a>(&'a self, tag: &'a Tag, lead: Lead) -> Blocking<'a, io::Result<()>>;
-
-    /// Waits until a detained thread has stopped. Then sets the descriptor's position to the end of `jump`,
-    /// if it is at its start. The flush that this causes comes from [`Self::thread`].
-    fn move_position(
-        &self,
-        _thread: u32,
-        _: Lead,
-        _jump: Range<u64>,
-    ) -> Blocking<'_, io::Result<()>> {
-        Box::pin(async { Err(io::ErrorKind::Unsupported.into()) })
-    }
 
     /// Empty if it cannot be had.
     fn family_tree(&self) -> Blocking<'_, Tree>;

@@ -125,10 +125,6 @@ impl Machine for Linux {
         self.subordinates.account_of(user)
     }
 
-    fn moves_positions(&self) -> bool {
-        true
-    }
-
     fn is_our_thread(&self, thread: u32) -> bool {
         procfs::is_our_thread(thread)
     }
@@ -204,15 +200,6 @@ impl Worker for Linux {
 
     fn attach_tag<'a>(&'a self, tag: &'a Tag, lead: Lead) -> Blocking<'a, io::Result<()>> {
         Box::pin(async move { tag.attach(lead) })
-    }
-
-    fn move_position(
-        &self,
-        thread: u32,
-        lead: Lead,
-        jump: Range<u64>,
-    ) -> Blocking<'_, io::Result<()>> {
-        Box::pin(async move { super::positions::move_position(thread, lead, jump) })
     }
 
     fn family_tree(&self) -> Blocking<'_, Tree> {

@@ -15,7 +15,6 @@ pub(crate) mod loop_device;
 pub(crate) mod machine;
 pub(crate) mod mount_table;
 pub(crate) mod own_mount;
-mod positions;
 pub mod procfs;
 pub(crate) mod readers;
 pub(crate) mod regions;

@@ -63,26 +63,13 @@ pub struct Tag {
     is_attached: AtomicBool,
 }
 
-/// A descriptor that a process is using in a call. It may have become another file's since.
+/// A descriptor by which a process is asking for a lock. It may have become another file's since.
 #[derive(Clone, Copy)]
 pub struct Lead {
     pub process: u32,
     pub descriptor: i32,
     pub device: u64,
     pub inode: u64,
-}
-
-impl Lead {
-    pub(super) fn copy(self) -> io::Result<OwnedFd> {
-        let copy = copy_of(self.process, self.descriptor)?;
-        let file =
-            statx(&copy, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::INO)?;
-        let device = device_number(file.stx_dev_major.into(), file.stx_dev_minor.into());
-        if (device, file.stx_ino) != (self.device, self.inode) {
-            return Err(Errno::EBADF.into());
-        }
-        Ok(copy)
-    }
 }
 
 fn slots() -> MutexGuard<'static, Slab<()>> {
@@ -107,7 +94,13 @@ impl Tag {
     /// Each close of a copy sends a flush from this thread. The daemon must answer that at once,
     /// and with an error unless it names the handle that is being locked.
     pub(super) fn attach(&self, lead: Lead) -> io::Result<()> {
-        let copy = lead.copy()?;
+        let copy = copy_of(lead.process, lead.descriptor)?;
+        let file =
+            statx(&copy, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::INO)?;
+        let device = device_number(file.stx_dev_major.into(), file.stx_dev_minor.into());
+        if (device, file.stx_ino) != (lead.device, lead.inode) {
+            return Err(Errno::EBADF.into());
+        }
         let number = self.reserved_number() as i32;
         let numbered = fcntl_dupfd_cloexec(&copy, number)?;
         if numbered.as_raw_fd() != number {

@@ -13,7 +13,6 @@ pub(crate) mod file_data;
 mod late_stores;
 mod long_writes;
 mod merging;
-mod positions;
 mod punches;
 mod recalls;
 mod requests;

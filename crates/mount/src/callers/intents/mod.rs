@@ -287,17 +287,6 @@ impl Call {
         })
     }
 
-    /// The descriptor of an append that moves its position, and has just so many bytes, or a list of them.
-    pub async fn descriptor_of_append(&self, length: u64) -> Option<u32> {
-        let direction = Direction::Write { handle_appends: true };
-        match self.arguments(direction).await.ok()?.shape(direction) {
-            Shape::Transfer(it) if it.position.is_none() => {
-                it.descriptor.filter(|_| it.length.is_none_or(|all| all == length))
-            }
-            _ => None,
-        }
-    }
-
     /// A `pwrite` appends too if its handle does, but leaves the position as it was.
     pub async fn append_moves_position(&self) -> bool {
         let direction = Direction::Write { handle_appends: true };
