@@ -151,7 +151,8 @@ impl<F: Operations> FileData<F> {
         let direction = Direction::Write { handle_appends };
         let all_say = |appends| intents.iter().all(|it| it.appends(direction) == appends);
         let is_known = is_certain(intents);
-        let at = if all_say(true) && is_known {
+        let is_likely = may_be_the_end && handle_appends;
+        let at = if all_say(true) && (is_known || is_likely) {
             end
         } else if all_say(false) && (is_known || !intents.is_empty() && !may_be_the_end) {
             WriteAt::Offset(offset)
