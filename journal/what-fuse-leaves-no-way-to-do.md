@@ -118,7 +118,7 @@ The first three rows are the differences that `docs/semantics.md` has gained, an
 | A starved caller holds up growth, a `chown`, or changes of names | `fuse_do_setattr` and `fuse_lookup`† install a reply when its thread next runs, and nothing can withdraw it. On GFS2 a starved holder of a lock holds up other nodes too. |
 | After a loss, `syncfs` keeps failing for callers in another process namespace | They cannot be told apart. It is a clear error. |
 | A long append is [cut short](bugs/long-append-is-torn.md) | `fuse_direct_io` sends one piece at a time, and none is marked as the last. The next piece can wait without end for a fault in the user's buffer, so other nodes cannot be kept out meanwhile. |
-| The file position after [appends that race](bugs/racing-append-position-is-wrong.md) | `fuse_direct_write_iter` fixes the position before it sends anything, and the reply carries only a length. |
+| The file position after [appends that race](bugs/racing-append-position-is-wrong.md) | `fuse_direct_write_iter` fixes the position before it sends anything, and the reply carries only a length. Passthrough sends a request first, but excludes cached handles and mappings. |
 | inotify, leases, FIFOs and sockets stay within a node | No request is sent for them, and `fuse_notify` has no message for a file's events. |
 | `F_GETLK` gives a process id of another machine | The answer has no room for a machine's name. |
 | A frozen machine shows cached pages as it wakes | A load from a mapped page runs no code at all, and programs can be scheduled before we are. |

@@ -1,5 +1,5 @@
 +++
-status = "open"
+status = "limit"
 class = "wrong-data"
 issue = "**The file position is wrong after an append** that overlaps another node's change of the size. An unlock from `SEEK_CUR` then gives `ENOLCK` and frees nothing, even after a seek, unless it is from the start and names all that its owner holds. Hold a lock, or do not rely on the position."
 races = ["racing-append-position-is-wrong", "unlock-at-wrong-position-is-refused"]
@@ -19,7 +19,7 @@ Two kernels with the same size each start an append there, and only one of the a
 
 ## What was tried
 
-[Telling every handle of growth](append-position-is-wrong.md) cured appends that take turns. For the others FUSE leaves no way:
+[Telling every handle of growth](append-position-is-wrong.md) cured appends that take turns. For the others no reply helps:
 
 - `fuse_direct_write_iter` calls `generic_write_checks`, which sets the position to the kernel's size, before any request is sent. So no lock of ours can be taken first.
 - `fuse_direct_io` adds the reply's length to that position. The reply has no other field, and a length greater than the request's gives `EIO`.
@@ -41,11 +41,51 @@ Both scripts then passed, in one run. These figures are from a crowded machine, 
 | That appender, 45 s into a pause | Its calls return | Still stopped |
 
 The supervisor cannot let go of another process's tracee, so a frozen daemon hung ordinary loggers for good. That is worse than this bug.
-It is left to try a tracer in a process of its own, which lets go after a time.
+
+We then concluded that FUSE has no cure. **That was wrong:** with passthrough, a request does come before the position is chosen. Both cures were built again, on four shared cores.
+
+### Stopping the caller, again
+
+This is 54ed603b, reverted. It is the cheap one, since only an append that has lost a race pays.
+
+| | Without | With |
+|---|---|---|
+| Wrong positions in 200 racing appends | 188 | 0 |
+| The same under a debugger | 194 | 198 |
+| Pauses of the daemon that left the appender stopped | 0 of 40 | 7 of 40 |
+| That appender, 35 s into a pause | | Still stopped |
+MAINJOB
+So it does not stop the main job, but it breaks the promise that a call ends within 30 s. A tracer in a process of its own would mend that, and was not built, because it would still be no cure.
+A thread has only one tracer, a ring's worker cannot be stopped, and another thread can read the position before it is moved. And every job would be under `ptrace` at each line that it logs.
+
+### Passthrough and a turn
+
+This is b06853a3, reverted: a prototype apart from the daemon, with no disk, TLS or locks. Writes pass through to a second mount, and `backing_file_write_iter` sends a `GETXATTR` first.
+There the node takes the log's turn from its host, and gives the second mount the true size. The append ends the turn.
+
+| Appends a second to one log, on loaded cores | | Wrong positions |
+|---|---|---|
+| 12 nodes, racing | 94,912 | All |
+| 12 nodes, in turns | 15,985 | 0 |
+| 96 nodes, in turns, two runs | 8,190 and 3,188 | 0 |
+
+We had expected turns to stop the main job, which needs 2,000. On one machine they do not, though each turn on a farm would add a round trip.
+
+What rules it out is that **the kernel lets no file have a passthrough handle and a cached one at once** (`fuse_file_io_open`). The prototype got `EIO` from `open`, whichever came first.
+So a node on which a log is mapped, or read through the cache, could not append to it, and the other way round. The only way round that is to pass every handle of every file through, and to keep all pages in the second mount.
+That doubles each open, and needs Linux 6.9, while older kernels are supported.
+
+### Other ideas, by reading
+
+| Idea | Against it |
+|---|---|
+| Cure only appenders that can see their position | `lseek` sends no request, so nothing says who will. `FOPEN_NONSEEKABLE` makes it give `ESPIPE`, but for the handle's life, and fails Python's rotating logs |
+| Hold the position's mutex from a copy of the descriptor, until it is right | A caller with several threads has that mutex during its write, and can take it again ahead of a waiter |
+| Hold the inode's lock in the kernel while the turn is elsewhere | No request says that an appender is waiting |
 
 ## The verdict
 
-Within FUSE there is no cure. The kernel sets the position before it sends any request, and a write's reply has only a length, in Linux 7.3 too. By reading, GFS2 also picks the offset after it has dropped its lock.
+A limit. No cure is complete on the kernels that are supported. Of the two that were built, one hangs programs beside a paused node, and the other refuses to open a file. By reading, GFS2 and NFS give wrong positions too, and CephFS does not.
 
 ## The test
 

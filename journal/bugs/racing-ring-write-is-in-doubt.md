@@ -1,5 +1,5 @@
 +++
-status = "open"
+status = "limit"
 class = "wrong-data"
 issue = "**A write through an `io_uring` that races another node's growth gives `EAGAIN`**, unless it appends through a handle with `O_APPEND`. An `RWF_NOAPPEND` write through such a handle can be appended if its entry is used again at once. Append with `O_APPEND`, and write at offsets through another handle."
 races = ["racing-ring-append-is-refused"]
@@ -46,6 +46,20 @@ The misplaced write now gives `EAGAIN`. So did 93 and 95 of 100 racing `RWF_APPE
 
 By reading, two wrong answers are left, and FUSE allows no fix for them. `RWF_NOAPPEND` through an entry that is used again at once can be appended.
 And of two ring appends with `O_DIRECT` and the same bytes, one can be taken for the other's refused piece.
+
+## Why it is a limit
+
+No right answer can be had, as shown above. The only clear error is `EAGAIN` for every ring write that races, through a handle with `O_APPEND` too. That was built in 649758ac, and reverted.
+
+| 200 appends through a ring and `O_APPEND`, beside one other node's | Refused |
+|---|---|
+| As it is | 0 |
+| With 649758ac | 158 |
+
+A log that all nodes share is raced at nearly every append, so trying again does not help. That stops the main job, appending to shared logs, for any program whose runtime writes through a ring. The manual of 0.6.0 told those to use `O_APPEND`.
+Programs that call `write` are not affected either way. Nor does it cure the second wrong answer.
+
+What it would buy is one write that is appended in place of overwriting, and so destroys nothing. That needs `RWF_NOAPPEND` on a handle with `O_APPEND`, at the very end of the file, in a race, through an entry that is used again at once.
 
 ## The test
 

@@ -223,13 +223,18 @@ fn reports_anothers_loss(record: &Record, sync: &Call) -> bool {
                 && (node != sync.node && had_changes_to_lose(record, node, fault, is_in_file)
                     || had_mapped(node))
         };
+        // An `msync` of a job's own tile leaves a death for a later sync. The canvas's first page is
+        // such a tile, except while the canvas is cropped to it.
+        let may_be_a_tile = matches!(object, Object::Word(layout::CANVAS..));
         let was_told = || {
             let mut alike = record
                 .calls
                 .iter()
                 .filter(|it| it.client == sync.client && it.request == sync.request);
             alike.any(|it| {
-                !it.syncs_whole_mount && (fault.recovered..sync.span.from).contains(&it.span.from)
+                !it.syncs_whole_mount
+                    && (fault.recovered..sync.span.from).contains(&it.span.from)
+                    && (it.reply.is_failure() || !may_be_a_tile)
             })
         };
         record.fences.iter().any(has_lost) && !was_told()
@@ -364,6 +369,23 @@ mod tests {
         fails(fenced(changed(1)), 9.0).breaks(Promise::Containment);
         fails(fenced(changed(0).done(1, 0.7, SYNC)), 9.0).breaks(Promise::Containment);
         fails(changed(0).crash(1, 1.0), 9.0).breaks(Promise::Containment);
+    }
+
+    #[test]
+    fn only_a_sync_of_a_tile_may_leave_another_nodes_loss_for_the_next() {
+        let fails = |story: Story, at, word| {
+            story.call(0, at, Request::Sync(word), Reply::Error(libc::EIO))
+        };
+        let told_late = |first| {
+            let (own, theirs) = (Object::Word(first), Object::Word(first + 1));
+            let stored = Story::new().join(1, 0.1).done(1, 0.5, Request::Write(theirs, 1));
+            fails(stored.crash(1, 1.0).fence(1, 1.5).done(0, 8.0, Request::Sync(own)), 9.0, own)
+        };
+        told_late(layout::CANVAS).passes();
+
+        told_late(0).breaks(Promise::Containment);
+        let told_twice = fails(told_late(layout::CANVAS), 10.0, Object::Word(layout::CANVAS));
+        told_twice.breaks(Promise::Containment);
     }
 
     #[test]
