@@ -6,7 +6,7 @@ def main():
     subprocess.run(["mount", "-t", "tmpfs", "none", "/run"], check=True)
     os.mkdir(M[0] + "/d"); subprocess.run(["sync", "-f", M[0]], check=True)
     for n in range(20):
-        with open(f"{M[0]}/d/{n}", "w") as file: file.write("frame")
+        os.mknod(f"{M[0]}/d/{n}")
     os.kill(pid("node-0"), signal.SIGSTOP); kept = len(os.listdir(M[1] + "/d")); os.kill(pid("node-0"), signal.SIGCONT)
     until(lambda: len(logged("joined", "node-0")) > 1 and not isinstance(attempt(os.statvfs, M[0]), str))
     ends = [subprocess.run(["mount.glockworks", DIR, M[0], "-o", "remount,ro"], executable=BIN).returncode]

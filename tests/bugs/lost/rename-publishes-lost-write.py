@@ -1,5 +1,5 @@
 # needs: kind=waits cores=2 seconds=10
-"""A job writes a temporary file, closes it and renames it over the last good frame. Its node is fenced before the rename, which waits, and succeeds once the
+"""A job writes a temporary file and, before its close would commit that, renames it over the last good frame. Its node is fenced before the rename, which waits, and succeeds once the
 node has joined again. The write is lost, so the frame is now empty, and no call has failed. Right (P201): the rename fails, or the frame is whole.
 With CRASH=1 the daemon is killed and started again. With CONTROL=1 the node is only paused."""
 from tools import *
@@ -8,7 +8,7 @@ def main():
     save(M[1] + "/frame", OLD)
     file = os.open(M[0] + "/frame.tmp", os.O_CREAT | os.O_WRONLY)
     os.stat(M[1] + "/frame.tmp")   # Any commit would do, such as the one that comes within seconds.
-    assert os.write(file, NEW) == len(NEW); os.close(file)
+    assert os.write(file, NEW) == len(NEW)
     daemon = pid("node-0")
     if os.environ.get("CRASH"):
         os.kill(daemon, signal.SIGKILL), until(lambda: logged("fencing done", "node-1")), gw("up", DIR).check_returncode()

@@ -1,5 +1,5 @@
 # needs: kind=waits cores=2 seconds=25
-"""A node that mount(8) started crashes just after files were copied to it, and its parent starts another. The job then runs `syncfs` or `umount`,
+"""A node that mount(8) started crashes just after files were made on it, and its parent starts another. The job then runs `syncfs` or `umount`,
 which succeeds though the files are gone. Right: the first of them fails, even after a second crash. A crash with nothing to lose fails neither."""
 from tools import *
 FARM, LOG = "/dev/shm/farm", "/dev/shm/extra.log"
@@ -13,7 +13,7 @@ def crash():
 def lose_files(folder):
     os.mkdir(FARM + folder); assert sync()
     for n in range(20):
-        with open(f"{FARM}{folder}/{n}", "w") as file: file.write("frame")
+        os.mknod(f"{FARM}{folder}/{n}")
     crash()
     return len(os.listdir(M[0] + folder)) < 20
 def main():

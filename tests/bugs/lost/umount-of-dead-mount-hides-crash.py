@@ -1,5 +1,5 @@
 # needs: kind=waits cores=4 seconds=8
-"""A node crashes just after files were copied to it, and the job unmounts before another has taken its place. `umount` succeeds, though the files are gone
+"""A node crashes just after files were made on it, and the job unmounts before another has taken its place. `umount` succeeds, though the files are gone
 and no call has failed. That is so if mount(8) did not start the node, and if it did and the next daemon is still waiting to join. Right: `umount` fails."""
 from tools import *
 FARM, LOG = "/dev/shm/farm", "/dev/shm/extra.log"
@@ -9,7 +9,7 @@ def daemons():
 def copy(top, folder):
     os.mkdir(top + folder); subprocess.run(["sync", "-f", top], check=True)
     for n in range(20):
-        with open(f"{top}{folder}/{n}", "w") as file: file.write("frame")
+        os.mknod(f"{top}{folder}/{n}")
 unmount = lambda top: subprocess.run(["umount.glockworks", top], executable=BIN).returncode
 def hides(status, folder):
     kept = len(os.listdir(M[0] + folder)); print(f"{folder}: umount gave {status}, and {kept} of 20 files exist")

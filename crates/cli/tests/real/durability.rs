@@ -65,7 +65,7 @@ fn a_strangers_syncfs_does_not_use_up_the_error_of_a_program_whose_child_lost_a_
     let root = File::open(farm.on(0, "")).unwrap();
     assert!(run("echo old > frame && sync frame"));
     let cut = farm.cut_off("node-0");
-    assert!(run("echo new >> frame"));
+    assert!(run("truncate --size 1 frame"));
     assert_eq!(fs::read(farm.on(1, "frame")).unwrap(), b"old\n");
     drop(cut);
     eventually("the node is back", seconds(30), || fs::read(farm.on(0, "frame")).is_ok());
@@ -86,16 +86,19 @@ fn what_syncfs_confirmed_survives_the_nodes_death() {
     let mapping = memmap2::MmapRaw::map_raw(&frame).unwrap();
     let memory = File::options().write(true).open("/proc/self/mem").unwrap();
     memory.write_all_at(b"stored", mapping.as_ptr().addr() as u64).unwrap();
-    for number in 0..200 {
-        fs::write(farm.on(0, &number.to_string()), [number; 20_000]).unwrap();
-    }
+    // A close would commit them.
+    let still_open = Vec::from_iter((0..200).map(|number| {
+        let mut file = File::create(farm.on(0, &number.to_string())).unwrap();
+        file.write_all(&[number; 20_000]).unwrap();
+        file
+    }));
     syncfs(&frame).unwrap();
     farm.kill("node-0");
     for number in 0..200 {
         assert!(fs::read(farm.on(1, &number.to_string())).unwrap() == [number; 20_000]);
     }
     assert!(fs::read(farm.on(1, "frame")).unwrap().starts_with(b"stored"));
-    drop((mapping, frame));
+    drop((mapping, frame, still_open));
     farm.up("").succeeds();
     farm.stop_and_check();
 }

@@ -64,6 +64,8 @@ impl<F: Operations> FileData<F> {
         previous: Option<LongWrite>,
     ) -> Outcome<Admitted> {
         let extent = self.cache.callers.extent_behind(call, write.piece()).await?;
+        // Another thread may have moved or replaced the descriptor.
+        let extent = extent.filter(|whole| whole.start <= write.offset && piece.next <= whole.end);
         if extent.is_none() {
             piece.count = in_time(self.cache.callers.io_count(piece.thread, WRITTEN)).await?;
         }
