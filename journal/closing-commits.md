@@ -43,4 +43,14 @@ The main job ran on 8 nodes at 100 tasks a second. The cluster spent 16.9, 16.3 
 
 ## The cost
 
-`tar` pays a commit for each file. A `close` in an outage of the disk waits, and gives `EIO` after 25 s.
+`tar` pays a commit for each file. A `close` in an outage of the disk waits, and gives `EIO` after 25 s. Any close of a copy of the descriptor commits too, as when its process starts a program.
+
+## Tests that changed
+
+Several tests of losses wrote a file and closed it, and so no longer lost anything. Their verdicts are the same.
+
+| Tests | Now |
+|---|---|
+| `remount-hides-loss`, `umount-hides-crash`, `umount-of-dead-mount-hides-crash`, and the guests `losses`, `dead-handle`, `detached` and `detached-frozen` | Lose new names |
+| `rename-publishes-lost-write`, `sync-hides-other-nodes-loss`, `syncfs-confirms-nothing`, `what_syncfs_confirmed_survives_the_nodes_death` | Leave the files open |
+| `a_strangers_syncfs_does_not_use_up_the_error_of_a_program_whose_child_lost_a_change` | Loses a truncate |

@@ -22,6 +22,9 @@ A `stat` beside a program that writes 1 MiB every 30 ms takes 6 to 12 ms.
 
 The prototype trusted any keeper that it still had. One from before a fencing keeps nothing, so the lock's stay is now compared in every case. That was found by reading.
 
+If `/proc` shows neither the call's extent nor its thread's count of bytes, a new call that starts where the last ended is taken for a later piece, and gives `EAGAIN` if the lock has moved.
+The simulator met that, since its model of `/proc` gave no length for a direct write. It does now.
+
 ## The cost
 
 - A write that lasts over 2 s beside a rival is short, and so can be a raced call of over 255 short segments.

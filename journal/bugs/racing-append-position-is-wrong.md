@@ -54,7 +54,11 @@ This is 54ed603b, reverted. It is the cheap one, since only an append that has l
 | The same under a debugger | 194 | 198 |
 | Pauses of the daemon that left the appender stopped | 0 of 40 | 7 of 40 |
 | That appender, 35 s into a pause | | Still stopped |
-MAINJOB
+| Appends a second to one log from 8 nodes, two runs | 5,241, 5,987 | 3,836, 4,404 |
+| Processor time for each, in ms | 0.44, 0.36 | 0.83, 0.74 |
+| The same for a task of the main job, on 8 nodes at 100 a second | 20.7, 19.6 | 20.2, 19.9 |
+
+The build is not fit for timing, and 96 nodes were not run.
 So it does not stop the main job, but it breaks the promise that a call ends within 30 s. A tracer in a process of its own would mend that, and was not built, because it would still be no cure.
 A thread has only one tracer, a ring's worker cannot be stopped, and another thread can read the position before it is moved. And every job would be under `ptrace` at each line that it logs.
 

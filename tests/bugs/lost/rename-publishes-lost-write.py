@@ -6,9 +6,12 @@ from tools import *
 OLD, NEW = b"old" * 4000, b"new" * 4000
 def main():
     save(M[1] + "/frame", OLD)
-    file = os.open(M[0] + "/frame.tmp", os.O_CREAT | os.O_WRONLY)
-    os.stat(M[1] + "/frame.tmp")   # Any commit would do, such as the one that comes within seconds.
-    assert os.write(file, NEW) == len(NEW)
+    written, tell = os.pipe()
+    def write():   # In a child, since each program that this script starts would close the file.
+        file = os.open(M[0] + "/frame.tmp", os.O_CREAT | os.O_WRONLY)
+        os.stat(M[1] + "/frame.tmp")   # Any commit would do, such as the one that comes within seconds.
+        assert os.write(file, NEW) == len(NEW); os.write(tell, b"."), time.sleep(400)
+    fork(write), os.read(written, 1)
     daemon = pid("node-0")
     if os.environ.get("CRASH"):
         os.kill(daemon, signal.SIGKILL), until(lambda: logged("fencing done", "node-1")), gw("up", DIR).check_returncode()
