@@ -25,7 +25,7 @@ use super::{Proof, Starting, ends, last_purge, reap, start_as, waker};
 use crate::fuse::device::Device;
 use crate::fuse::request::Request;
 use crate::linux::bell::Bell;
-use crate::linux::tags;
+use crate::linux::{guards, tags};
 use crate::machine::Machine;
 
 /// The undertaker has no socket to the daemon.
@@ -82,6 +82,7 @@ impl Starter {
             self.sentry.1.as_fd(),
             self.proof.as_fd(),
             tags::set()?,
+            guards::vault()?,
         ];
         channel::send_descriptors(
             &socket,
@@ -250,6 +251,14 @@ impl Link {
 
     pub fn has_lease(&self) -> bool {
         !self.0.board.lease_left().is_zero()
+    }
+
+    pub fn list_open(&self, node: u64, handle: u64) -> Listing {
+        self.list(node, &Row::Open { handle })
+    }
+
+    pub fn has_open_files(&self) -> bool {
+        self.0.board.open_handles().next().is_some()
     }
 
     pub fn list_file(&self, node: u64) -> Listing {
