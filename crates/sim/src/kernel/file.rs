@@ -276,17 +276,15 @@ impl Thread {
 
     /// An append goes to the kernel's idea of the end, and the daemon is told that it is one.
     pub(crate) async fn write(&self, file: &File, offset: u64, data: &[u8]) -> Result<u64> {
+        self.activity.write_length.set(data.len());
         let (inode, appends) = (&file.inode, file.flags & libc::O_APPEND != 0);
         let _locked = inode.lock.take(self, Mode::Exclusive).await;
         let offset = if appends { inode.size() } else { offset };
         self.may_be_preempted().await;
         let pages = pages_under(&(offset..offset + data.len() as u64));
         if !file.is_direct() {
-            self.activity.write_length.set(data.len());
             let write = self.write_through_cache(file, offset, data);
-            let written = self.within("fuse_file_write_iter", write).await;
-            self.activity.write_length.set(0);
-            return written;
+            return self.within("fuse_file_write_iter", write).await;
         }
         let flushed = if self.kernel.maps_direct_handles() { pages.clone() } else { 0..0 };
         self.write_and_wait(inode, flushed.clone()).await;
