@@ -395,6 +395,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`snapshot adopt` took a volume from nodes that were waiting for their store](bugs/adopt-takes-live-volume.md)
 - [A long append was torn after one that had ended early](bugs/append-after-a-fault-is-torn.md)
 - [The file position was wrong after an append](bugs/append-position-is-wrong.md): the file position was wrong after an append that followed another node's
+- [The audit blamed an `msync` that reported a death late](bugs/audit-blames-late-report.md): the audit's own mistake
 - [Every second backup of the files to XFS has no access control lists](bugs/backup-drops-access-lists.md)
 - [A backup of the files misses renames among files of one size and time](bugs/backup-keeps-renamed-files-old-bytes.md)
 - [A bad sector in a free slot kept nodes from working](bugs/bad-free-slot-blocks-mounts.md)
