@@ -228,27 +228,12 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A loss that comes to light during a read-only remount is hidden from `syncfs`](bugs/loss-during-remount-is-hidden.md)
 - [A dead mount fails one `syncfs` for each handle](bugs/old-kernels-dead-handle.md)
 - [A page can be missed by its catch](bugs/old-kernels-miss-a-page.md)
-- [Another node's rename publishes a file whose write was lost](bugs/other-node-publishes-lost-write.md)
-- [A hole that was mapped in an outage of the masters has no room](bugs/outage-leaves-hole-without-room.md)
 - [A replica of the disk that lags by a moment is believed after a crash of everything](bugs/recent-replica-of-disk-believed.md)
 - [An `msync` of a job's own pages hides another node's loss in them](bugs/shared-page-hides-loss.md)
-- [Once mappings have used the reserve, a hole cannot be read](bugs/spent-reserve-fails-holes.md)
-- [With Debian 12's own Samba, a rename replaces a file that the farm has just made](bugs/old-samba-replaces-new-file.md)
-- [A replica of the disk that lags by a moment is believed after a crash of everything](bugs/recent-replica-of-disk-believed.md)
-- [An `msync` of a job's own pages hides another node's loss in them](bugs/shared-page-hides-loss.md)
-- [An SMB close deletes the farm's new frame, if that workstation has opened it too](bugs/smb-close-deletes-reopened-frame.md)
-- [An SMB close deletes a frame that the farm has rewritten](bugs/smb-close-deletes-rewritten-frame.md)
-- [After an SMB reconnection, a descriptor writes to another file](bugs/smb-reconnection-opens-other-file.md)
-- [A second open by SMB gets the file that the farm has replaced](bugs/smb-second-open-gets-old-file.md)
-- [The block store misses a sector that goes back with its checksum](bugs/store-misses-paired-rot.md)
-- [A workstation's append brings an old page back](bugs/workstations-append-brings-old-page-back.md)
 
 **Two holders of one lock**
 - [A lease (`F_SETLEASE`) can have a holder on each node](bugs/lease-two-holders.md)
 - [A `flock` through a listing's descriptor holds only within one node](bugs/listing-handle-lock-two-holders.md)
-- [A workstation's job goes on after it has lost its NFS lock](bugs/nfs-job-outlives-lock.md)
-- [An exclusive lock by SMB is only shared, if the file is open for reading](bugs/smb-exclusive-lock-is-shared.md)
-- [An SMB client takes its lock again after another holder has had it](bugs/smb-reconnection-takes-lock-again.md)
 
 **Stale or wrong data**
 - [A failed append reaches `sendfile` late](bugs/failed-append-reaches-sendfile-late.md)
@@ -266,9 +251,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A cached write shows early](bugs/old-kernels-write-shows-early.md)
 - [The file position is wrong after appends that race](bugs/racing-append-position-is-wrong.md)
 - [A write through an `io_uring` that races a growth is in doubt](bugs/racing-ring-write-is-in-doubt.md)
-- [`FIONREAD` is old on the dead mount of a machine that was spared](bugs/spared-machine-gives-old-fionread.md)
-- [A dead mount's locks move while a ring that `/proc` does not show holds a file](bugs/unlisted-ring-is-not-seen.md)
-- [SMB gives an open file's old time](bugs/smb-shows-old-time.md)
 - [A new inode that the disk wipes can look deleted](bugs/wiped-young-inode-looks-deleted.md)
 - [A cached read shows zeros past the end](bugs/zeros-past-the-end.md)
 
