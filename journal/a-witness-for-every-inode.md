@@ -38,3 +38,6 @@ An inode that goes back together with its witness is believed, unless [the whole
 [`inode-goes-back`](../tests/bugs/lost/inode-goes-back.py), `wiped-young-inode-looks-deleted` and `silent-damage-is-believed`. The simulator's crashes fail on any verdict of damage.
 
 `an_inode_that_only_lacks_its_last_changes_is_damaged_and_a_repair_keeps_it` replaces `a_file_that_went_back_to_being_empty_keeps_what_is_written_to_it_afterwards`, which expected the empty copy to be believed.
+
+Drawing the version at another moment shifted the simulator's dice. `a_punch_whose_caller_is_starved_for_seconds_spares_a_later_write` then failed, as a call took over 30 s.
+Its trace showed that the script had itself kept the caller from a processor seven times, for 31.1 s in all, and that the daemon answered within milliseconds each time. So the watchdog of races no longer counts a caller's own starvation, as it already did not count a pause of its process. No seed, workload or limit changed.

@@ -297,8 +297,20 @@ pub async fn eventually(what: &str, limit: Duration, mut condition: impl FnMut()
 /// Fails the run if `call` takes longer than promised. Time that its own process spends paused
 /// does not count.
 pub async fn in_time<T>(what: impl std::fmt::Debug, call: impl Future<Output = T>) -> T {
-    let world = world();
-    let running_time = || world.now() - world.time_paused(world.current_process());
+    in_time_but_for(Duration::default, what, call).await
+}
+
+/// The same, for a thread that is also `kept_from_running` for so long in all.
+pub async fn in_time_but_for<T>(
+    kept_from_running: impl Fn() -> Duration,
+    what: impl std::fmt::Debug,
+    call: impl Future<Output = T>,
+) -> T {
+    let (world, before) = (world(), kept_from_running());
+    let running_time = || {
+        let paused = world.time_paused(world.current_process());
+        (world.now() - paused).saturating_sub(kept_from_running() - before)
+    };
     let deadline = running_time() + LONGEST_CALL;
     let watchdog = async {
         while running_time() < deadline {

@@ -166,6 +166,10 @@ impl Program {
         self.0.thread.kernel.dentries.shown_name(&self.0.working_directory.borrow())
     }
 
+    pub fn time_starved(&self) -> std::time::Duration {
+        self.0.thread.activity.time_starved.get()
+    }
+
     pub fn node_of_open_file(&self) -> u64 {
         self.0.file.borrow().as_ref().expect("a file is open").inode.node
     }
