@@ -29,6 +29,7 @@ pub(crate) mod shortage;
 pub(crate) mod space;
 mod stretch;
 pub(crate) mod sums;
+pub(crate) mod tally;
 mod transaction;
 mod unmade;
 pub(crate) mod unwritten;
