@@ -33,4 +33,14 @@ A failed or lost write of the witness is left for the next open. A change that a
 
 ## The cost
 
-COUNTS
+The main job on 4 nodes at 49 tasks a second, for 10 s, counted by `scripts/count-events`. Each figure is one run on a busy machine, for each task.
+
+| | Disk reads | Disk writes | Places written | Lock requests | FUSE requests |
+|---|---|---|---|---|---|
+| Whole run, before this change | 12.5 | 9.3 | 29.0 | 15.2 | 91 |
+| Whole run, after it | 13.3 | 9.1 | 29.5 | 15.2 | 90 |
+| Nine of its seconds, release 0.6.0 | 9.3 | 8.2 | 23.4 | 14.2 | 77 |
+| The same, with this, witnesses and checksums | 11.1 | 8.7 | 28.3 | 13.6 | 77 |
+| The same, with every texture's time years old | 17.6 | 10.9 | 39.6 | 14.9 | 80 |
+
+The last row is a day's first seconds, in which most opens are a file's first. It was not run on 96 nodes.
