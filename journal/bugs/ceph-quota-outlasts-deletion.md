@@ -27,4 +27,4 @@ A group is out of use for the length of each sweep. A group's header is never gi
 
 ## The test
 
-[`ceph-quota-outlasts-deletion`](../../tests/bugs/stuck/ceph-quota-outlasts-deletion.py) showed it on release 0.5.0, and passes now.
+[`ceph-quota-outlasts-deletion`](../../tests/bugs/stuck/ceph-quota-outlasts-deletion.py) showed it on release 0.5.0, and passes now. Its rare failure on 0.6.0 was [another bug](ceph-old-figures-refuse-write.md).

@@ -362,11 +362,12 @@ impl Disk for CephDisk {
 
     fn headroom(&self, taken_bytes: u64) -> DiskFuture<Option<Headroom>> {
         let link = Arc::clone(&self.link);
-        let ask = move || {
+        let mut asked = None;
+        let mut ask = move || {
             link.require_life()?;
             let (mut state, now) = (link.state.lock(), Instant::now());
             let wants_sample = state.space.wants_sample(now, taken_bytes);
-            let mut answer = state.space.answer(now, taken_bytes);
+            let mut answer = state.space.answer(*asked.get_or_insert(now), now, taken_bytes);
             if let Answer::Known(Some(headroom)) = &mut answer {
                 headroom.charges_overwrites = link.has_snapshots.load(Ordering::Relaxed);
             }

@@ -19,6 +19,9 @@ use crate::pool::Pool;
 const REPORTING_LAG: Duration = Duration::from_secs(10);
 const LEAST_LIFE: Duration = Duration::from_secs(1);
 const LONGEST_LIFE: Duration = Duration::from_secs(30);
+/// For a new sample. It is longer when the old one would probably refuse a write.
+const PATIENCE: Duration = Duration::from_secs(1);
+const PATIENCE_WHEN_LOW: Duration = Duration::from_secs(5);
 /// A sample is kept for as long as this rate would take to fill the pool.
 const BYTES_PER_SECOND: u64 = 50 << 30;
 
@@ -123,16 +126,19 @@ impl Space {
         self.sample = sample.or(self.sample);
     }
 
-    pub fn answer(&self, now: Instant, taken_bytes: u64) -> Answer {
+    /// To a question that was first put at `asked`.
+    pub fn answer(&self, asked: Instant, now: Instant, taken_bytes: u64) -> Answer {
         let Some(sample) = self.sample else {
             return if self.marks.is_empty() { Answer::Wait } else { Answer::Known(None) };
         };
-        let waits = match sample.headroom().free_bytes {
-            // Nobody is refused on old figures, unless the monitors are away.
-            0 => self.sampling.is_some_and(|(since, _)| now - since < LEAST_LIFE),
-            _ => self.has_used_its_part(sample, taken_bytes),
-        };
-        if waits { Answer::Wait } else { Answer::Known(Some(sample.headroom())) }
+        let headroom = sample.headroom();
+        // Only the caller knows how much is too little. So nobody is given old figures, unless the
+        // monitors are away. A later sample is not waited for, or slow ones would never end the wait.
+        let patience = if headroom.is_low_for(u64::MAX) { PATIENCE_WHEN_LOW } else { PATIENCE };
+        let is_old = self.sampling.is_some_and(|(at, _)| at <= asked && now - at < patience);
+        let waits =
+            is_old || headroom.free_bytes > 0 && self.has_used_its_part(sample, taken_bytes);
+        if waits { Answer::Wait } else { Answer::Known(Some(headroom)) }
     }
 
     fn has_used_its_part(&self, sample: Sample, taken_bytes: u64) -> bool {
@@ -165,14 +171,54 @@ mod tests {
                         has_quota: false,
                     }));
                 }
-                if let Answer::Known(headroom) = space.answer(now, written) {
+                if let Answer::Known(headroom) = space.answer(now, now, written) {
                     written += (headroom.unwrap().free_bytes / (4 * writers)).min(64 << 20);
                 }
                 assert!(written * writers < total_bytes);
             }
             assert!(written * writers > total_bytes / 100 * 85);
-            let last = space.answer(now, written);
+            let last = space.answer(now, now, written);
             assert!(matches!(last, Answer::Known(Some(Headroom { free_bytes: 0, .. }))));
         }
+    }
+
+    /// The last sample was taken a minute ago, with `free_bytes` left, and a new one is on its way.
+    fn idle_with(free_bytes: u64) -> (Space, Instant) {
+        let (mut space, then) = (Space::default(), Instant::now());
+        assert!(space.wants_sample(then, 0));
+        space.handle_sample(Some(leaving(free_bytes)));
+        let asked = then + Duration::from_secs(60);
+        assert!(space.wants_sample(asked, 0));
+        (space, asked)
+    }
+
+    fn leaving(free_bytes: u64) -> Sample {
+        let room_bytes = free_bytes + (256 << 20);
+        Sample { stored_bytes: 500 << 20, room_bytes, writers: 2, has_quota: true }
+    }
+
+    fn free_bytes(answer: Answer) -> Option<u64> {
+        let Answer::Known(headroom) = answer else { return None };
+        Some(headroom.unwrap().free_bytes)
+    }
+
+    #[test]
+    fn old_figures_stand_only_once_the_monitors_are_away() {
+        for (old, patience) in
+            [(0, PATIENCE_WHEN_LOW), (3 << 20, PATIENCE_WHEN_LOW), (1 << 30, PATIENCE)]
+        {
+            let (space, asked) = idle_with(old);
+            assert_eq!(free_bytes(space.answer(asked, asked + patience / 2, 0)), None);
+            assert_eq!(free_bytes(space.answer(asked, asked + patience, 0)), Some(old));
+        }
+    }
+
+    #[test]
+    fn a_question_waits_for_one_slow_sample_and_not_for_the_next() {
+        let (mut space, asked) = idle_with(0);
+        let now = asked + 2 * LEAST_LIFE;
+        space.handle_sample(Some(leaving(9 << 20)));
+        assert!(space.wants_sample(now, 0));
+        assert_eq!(free_bytes(space.answer(asked, now, 0)), Some(9 << 20));
     }
 }
