@@ -6,6 +6,7 @@ mod certify;
 mod claim;
 mod config;
 mod demo;
+mod gateway;
 mod grow;
 mod helper;
 mod init;
@@ -20,6 +21,7 @@ mod progress;
 mod repair;
 mod revoke;
 mod roles;
+mod scrub;
 mod size;
 mod snapshot;
 mod system;
@@ -58,6 +60,9 @@ enum Command {
     Drain(orders::DrainArguments),
     /// Check the volume, or repair it; exit with 0 only if it is clean
     Fsck(volume::FsckArguments),
+    /// Check files' data against their checksums while the farm works, and add those that are missing
+    #[command(after_long_help = scrub::HELP)]
+    Scrub(scrub::Arguments),
     /// Write the configuration and certificates for a cluster of separate machines
     Init(init::Arguments),
     /// Issue a new machine's certificate, and write all that it needs to a folder
@@ -84,6 +89,10 @@ enum Command {
     Master(roles::master::Arguments),
     /// Join the cluster as a node, and serve the volume at a folder
     Mount(roles::node::Arguments),
+    /// Serve the volume to workstations by SMB or NFS
+    Gateway(gateway::Arguments),
+    /// Give a folder to a gateway, or back to the farm, while the volume is not mounted
+    HandOver(gateway::hand_over::Arguments),
     #[command(hide = true)]
     Supervise,
     #[command(hide = true)]
@@ -142,6 +151,7 @@ fn run(command: &Command) -> Result<()> {
         Command::Fence(arguments) => orders::fence(arguments),
         Command::Drain(arguments) => orders::drain(arguments),
         Command::Fsck(arguments) => volume::fsck(arguments),
+        Command::Scrub(arguments) => scrub::run(arguments),
         Command::Init(arguments) => init::run(arguments),
         Command::Certify(arguments) => certify::run(arguments),
         Command::Revoke(arguments) => revoke::run(arguments),
@@ -154,6 +164,8 @@ fn run(command: &Command) -> Result<()> {
         Command::Etcd(arguments) => roles::etcd::run(arguments),
         Command::Master(arguments) => roles::master::run(arguments),
         Command::Mount(arguments) => roles::node::run(arguments),
+        Command::Gateway(arguments) => gateway::run(arguments),
+        Command::HandOver(arguments) => gateway::hand_over::run(arguments),
         Command::Supervise => roles::node::supervise(),
         Command::Tend(arguments) => helper::tend::run(arguments),
         Command::AbortIfAbandoned(arguments) => roles::node::abort_if_abandoned(arguments),

@@ -21,6 +21,7 @@ mod items;
 pub mod journal;
 mod mkfs;
 mod repair;
+mod sides;
 mod superblock;
 mod tool_claim;
 mod tool_key;
@@ -41,11 +42,12 @@ pub use inode::{FileType, Inode, Time};
 pub use items::inode_lists::{InodeList, ORPHANS, PENDING_INODES};
 pub use items::{
     ItemKind, NAME_BYTES_MAX, access_lists, claimants, directory, extended_attributes, extents,
-    inline, intents, losses, offcuts, pending_frees, receipts, unsure_links,
+    inline, intents, losses, offcuts, pending_frees, receipts, sums, unsure_links,
 };
 pub use journal::{Replayed, replay};
 pub use mkfs::{MkfsError, MkfsOptions, check_blank, mkfs};
 pub use repair::{Action, Repair, RepairError, read_cluster_area};
+pub use sides::{HandOverError, Side, hand_over};
 pub use superblock::{
     FORMAT_VERSION, FORMAT_VERSION_WITH_FEATURES, PLACE_OF_VOLUME_ID, SUPERBLOCK_BYTES,
     SuperblockError,

@@ -10,7 +10,6 @@ pub(crate) mod long_appends;
 mod mappers;
 pub(crate) mod programs;
 mod reopening;
-mod server_locks;
 pub(crate) mod table;
 pub(crate) mod turns;
 
