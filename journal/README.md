@@ -406,6 +406,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [On a full Ceph pool, a snapshot that was never opened cannot be mounted](bugs/ceph-full-pool-refuses-snapshot-mount.md)
 - [Writes that Ceph holds back get their node fenced](bugs/ceph-held-writes-fence-node.md)
 - [A node that is cut off from one OSD keeps its locks, and is not fenced](bugs/ceph-node-cut-from-one-osd.md)
+- [An idle node's first write is refused on old figures of a Ceph pool](bugs/ceph-old-figures-refuse-write.md)
 - [On Ceph, fast overwrites make their node's new data wait and give `EIO`](bugs/ceph-overwriter-starves-new-data.md)
 - [Overwrites under snapshots can fill a Ceph until every OSD aborts](bugs/ceph-overwrites-kill-every-osd.md)
 - [Deleting small files makes no room under a Ceph pool's quota](bugs/ceph-quota-outlasts-deletion.md)
