@@ -2,9 +2,10 @@
 //!
 //! A *detained* thread stops as it leaves the kernel. It is woken as if by a signal, so an `epoll_wait`
 //! with a timeout gives `EINTR`, and a `sendfile` ends short. One that waits in a fault notices nothing.
+//! What it has begun in the kernel goes on, so a `read` into a mapping still stores. [`Stragglers`] counts that.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
@@ -23,7 +24,11 @@ use crate::machine::{Detention, Lane, Worker, is_a_wait_for_a_page};
 
 /// A program can block a tracer, or a look at its mappings, for as long as it likes.
 const LONGEST_LOOK: Duration = Duration::from_secs(1);
+/// The kernel adds each page that a thread makes dirty to this count of the thread's.
+const DIRTIED: &str = "write_bytes:";
 
+/// Some pages of a file, with its device.
+pub type Mapped<'a> = (u64, InodeId, &'a Range<u64>);
 type Attempt = Shared<LocalBoxFuture<'static, Option<Rc<Detention>>>>;
 
 #[derive(Default)]
@@ -36,21 +41,25 @@ pub(super) struct Detentions {
 
 /// Its threads go on when it is dropped, unless another has them too.
 #[derive(Default)]
-pub struct Detained(Vec<Rc<Attempt>>);
+pub struct Detained(BTreeMap<u32, Rc<Attempt>>);
+
+/// Threads that have been detained, each with how many bytes it had made dirty by then.
+#[derive(Default)]
+pub struct Stragglers(RefCell<BTreeMap<u32, u64>>);
 
 impl Callers {
     /// Returns whether all of the threads are detained now.
     pub async fn detain(&self, threads: &[u32], detained: &mut Detained) -> bool {
         let attempts = Vec::from_iter(threads.iter().map(|&thread| self.attempt(thread)));
         let outcomes = join_all(attempts.iter().map(|it| Attempt::clone(it)));
-        detained.0.extend(attempts);
+        detained.0.extend(threads.iter().copied().zip(attempts));
         timeout(LONGEST_LOOK, outcomes).await.is_ok_and(|all| all.iter().all(Option::is_some))
     }
 
     /// Detains each thread that can store to these pages, but for `spared`. Returns whether none is left.
     pub async fn detain_mappers(
         &self,
-        (device, inode, pages): (u64, InodeId, &Range<u64>),
+        range: Mapped<'_>,
         spared: u32,
         detained: &mut Detained,
     ) -> bool {
@@ -58,13 +67,7 @@ impl Callers {
             let mut known = BTreeSet::from([spared]);
             // One may have started another before it was stopped.
             loop {
-                let turn = Arc::clone(&self.detentions.turn_to_search).lock_owned().await;
-                let pages = pages.clone();
-                let search = self.machine.start_in(Lane::Memory, async move |worker| {
-                    let _turn = turn;
-                    worker.mappers(device, inode, pages).await
-                });
-                let mut threads = search.await?;
+                let mut threads = self.find_mappers(range).await?;
                 threads.retain(|&thread| known.insert(thread));
                 if threads.is_empty() {
                     return Some(());
@@ -73,6 +76,52 @@ impl Callers {
             }
         };
         matches!(timeout(LONGEST_LOOK, round_up).await, Ok(Some(())))
+    }
+
+    /// Starts counting for those of the threads that are new, but for `spared`.
+    pub async fn enrol(&self, detained: &Detained, spared: u32, stragglers: &Stragglers) {
+        let is_new = |it: &u32| *it != spared && !stragglers.0.borrow().contains_key(it);
+        let threads = Vec::from_iter(detained.0.keys().copied().filter(is_new));
+        for (thread, bytes) in self.bytes_dirtied(threads).await {
+            stragglers.0.borrow_mut().entry(thread).or_insert(bytes);
+        }
+    }
+
+    /// How many bytes the stragglers have made dirty since they were detained. `None` if a thread other
+    /// than they and `spared` may map the range, since it could have stored to the same pages.
+    pub async fn dirtied_only_by(
+        &self,
+        stragglers: &Stragglers,
+        range: Mapped<'_>,
+        spared: u32,
+    ) -> Option<u64> {
+        let mappers = timeout(LONGEST_LOOK, self.find_mappers(range)).await.ok()??;
+        let before = stragglers.0.borrow().clone();
+        mappers.iter().all(|it| *it == spared || before.contains_key(it)).then_some(())?;
+        let after = self.bytes_dirtied(before.keys().copied().collect()).await;
+        Some(after.iter().map(|(thread, bytes)| bytes.saturating_sub(before[thread])).sum())
+    }
+
+    /// Leaves out the threads that cannot be looked at.
+    async fn bytes_dirtied(&self, threads: Vec<u32>) -> Vec<(u32, u64)> {
+        let mut counts = Vec::new();
+        let count_all = async {
+            for thread in threads {
+                counts.extend(self.io_count(thread, DIRTIED).await.map(|bytes| (thread, bytes)));
+            }
+        };
+        let _or_one_is_blocked = timeout(LONGEST_LOOK, count_all).await;
+        counts
+    }
+
+    async fn find_mappers(&self, (device, inode, pages): Mapped<'_>) -> Option<Vec<u32>> {
+        let turn = Arc::clone(&self.detentions.turn_to_search).lock_owned().await;
+        let pages = pages.clone();
+        let search = self.machine.start_in(Lane::Memory, async move |worker| {
+            let _turn = turn;
+            worker.mappers(device, inode, pages).await
+        });
+        search.await
     }
 
     /// Whether the thread sleeps until a page comes, or until some request of its own is answered.

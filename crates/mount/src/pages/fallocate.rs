@@ -132,11 +132,14 @@ impl<F: Operations> FileData<F> {
         let session = Rc::downgrade(self);
         spawn(async move {
             cache.see_landed(inode, |it| it.number == wipe).await;
-            if punch.may_zero_stores()
-                || punch.may_drop_stores.get()
-                    && (dropped.is_none()
-                        || cache.callers.io_count(thread, DROPPED).await != dropped)
-            {
+            let has_dropped_stores = async || {
+                let count = cache.callers.io_count(thread, DROPPED).await;
+                match count.zip(dropped).and_then(|(after, before)| after.checked_sub(before)) {
+                    Some(bytes) => cache.may_have_wiped_later_stores(&punch, bytes).await,
+                    None => true,
+                }
+            };
+            if punch.may_zero_stores() || punch.may_drop_stores.get() && has_dropped_stores().await {
                 tracing::warn!(inode = inode.0, "a punch has wiped stores that raced with it");
                 handles.borrow_mut().note_loss(inode, Errno::EIO);
                 session.upgrade().inspect(|it| it.filesystem.record_loss(inode));
@@ -226,6 +229,7 @@ impl<F: Operations> FileData<F> {
         if needs_a_search {
             let range = (self.cache.device.get(), inode, &punch.pages);
             let has_all = callers.detain_mappers(range, punch.thread, &mut detained).await;
+            callers.enrol(&detained, punch.thread, &punch.stragglers).await;
             punch.has_all_mappers.update(|had| Some(has_all && had != Some(false)));
         }
         let cache = Rc::clone(&self.cache);

@@ -6,8 +6,10 @@
 //!
 //! So a punch is refused if a mapping is faulting on its pages. A fill that comes too late for that waits
 //! for the wipe. If the wipe waits for the fill, it gets zeros, but every thread that maps the range is
-//! first detained until the wipe is over. The file's next sync fails if the wipe drops a dirty page all
-//! the same, or if an edge was handed out while some mapper could not be detained.
+//! first detained until the wipe is over. A call that such a thread has begun may still store. It began
+//! before anybody could see the zeros, so its store comes before the punch, and is rightly wiped.
+//! The file's next sync fails if the wipe drops any other dirty page, or if an edge was handed out while
+//! some mapper could not be detained.
 
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
@@ -18,6 +20,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
 use super::cache::PageCache;
+use crate::callers::detentions::Stragglers;
 use crate::runs::overlap;
 
 pub type Punches = RefCell<FxHashMap<InodeId, Rc<Punch>>>;
@@ -50,6 +53,8 @@ pub struct Punch {
     pub has_shown_an_edge: Cell<bool>,
     /// Whether all of the range's mappers could be detained, once that has been tried.
     pub has_all_mappers: Cell<Option<bool>>,
+    /// Those that were, whose calls may store to pages before the wipe.
+    pub stragglers: Stragglers,
     /// How many fills have been let past the wipe.
     pub passes: Cell<u32>,
     /// The file may have changed, and the call has not been answered with success.
@@ -109,6 +114,7 @@ impl PageCache {
             may_drop_stores: Cell::new(false),
             has_shown_an_edge: Cell::new(false),
             has_all_mappers: Cell::new(None),
+            stragglers: Stragglers::default(),
             passes: Cell::new(0),
             owes_a_wipe: Cell::new(false),
             phase: Cell::new(Phase::Begun),
@@ -129,6 +135,19 @@ impl PageCache {
             self.names.attributes_changed(punch.inode);
         }
         punch.enter(Phase::Over);
+    }
+
+    /// Whether a wipe that has dropped so many dirty bytes may have taken a store that followed the punch.
+    pub async fn may_have_wiped_later_stores(&self, punch: &Punch, dropped: u64) -> bool {
+        // The threads of a released punch may have gone on to new calls.
+        let is_guarded =
+            || punch.has_all_mappers.get() == Some(true) && !punch.has_reached(Phase::Released);
+        if dropped == 0 || !is_guarded() {
+            return dropped > 0;
+        }
+        let range = (self.device.get(), punch.inode, &punch.pages);
+        let earlier = self.callers.dirtied_only_by(&punch.stragglers, range, punch.thread).await;
+        !is_guarded() || earlier.is_none_or(|earlier| dropped > earlier)
     }
 
     pub fn punch_of(&self, inode: InodeId) -> Option<Rc<Punch>> {
