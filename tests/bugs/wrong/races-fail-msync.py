@@ -1,6 +1,7 @@
 # needs: kind=busy cores=4 seconds=30
 """A process reads another file into its mapping of a page, at a random moment of a punch. The kernel makes that store, so detaining the process does not stop it.
 Right: the store is kept if it began after the punch had returned, and `msync` succeeds either way.
+The same goes for a zeroing that extends the file, but there the store must also be kept if it began after `fstat` had shown the new size.
 Then a third process also maps the page anew, waits for its zeros, and stores to it. Right: that store is kept, or `msync` fails."""
 from rig import *
 SOURCE = r'''
@@ -11,11 +12,13 @@ SOURCE = r'''
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <time.h>
 #include <unistd.h>
 enum { PAGE = 4096 };
 volatile struct { long turn, punched, read, was_late, stored; } *all;
-int file;
+int file, extends;
+int is_whole(void) { struct stat status; return !fstat(file, &status) && status.st_size == PAGE; }
 char *map_page(void) { return mmap(0, PAGE, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0); }
 void await_turn(long last) { while (all->turn == last) usleep(20); }
 void read_into_mapping(void) {
@@ -24,7 +27,7 @@ void read_into_mapping(void) {
     if (write(source, "r", 1) != 1) exit(2);
     for (;; all->read = all->turn) {
         await_turn(all->read), usleep(rand() % 4000);
-        all->was_late = all->punched == all->turn;
+        all->was_late = all->punched == all->turn || extends && is_whole();
         if (pread(source, map, 1, 0) != 1) kill(getppid(), SIGTERM);
     }
 }
@@ -38,17 +41,18 @@ void come_and_store(void) {
     }
 }
 int main(int count, char **words) {
-    int has_newcomer = count > 2, refused = 0, wiped = 0, wrong = 0, reader, newcomer = 0;
+    extends = !strcmp(words[2], "zeroing");
+    int has_newcomer = !strcmp(words[2], "newcomer"), refused = 0, wiped = 0, wrong = 0, reader, newcomer = 0;
     char bytes[PAGE]; memset(bytes, 'a', PAGE);
     file = open(words[1], O_RDWR | O_CREAT, 0644);
     all = mmap(0, PAGE, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     if (!(reader = fork())) read_into_mapping();
     if (has_newcomer && !(newcomer = fork())) come_and_store();
     char *map = map_page();
-    for (time_t end = time(0) + 5; time(0) < end || refused == all->turn;) {
-        if (pwrite(file, bytes, PAGE, 0) != PAGE) return 2;
+    for (time_t end = time(0) + 4; time(0) < end || refused == all->turn;) {
+        if (pwrite(file, bytes, PAGE, 0) != PAGE || extends && ftruncate(file, 100)) return 2;
         all->turn++;
-        int is_refused = fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, PAGE) != 0;
+        int is_refused = fallocate(file, extends ? FALLOC_FL_ZERO_RANGE : FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, PAGE) != 0;
         all->punched = all->turn;
         if (is_refused) refused++, map[1] = 0;
         while (all->read != all->turn || has_newcomer && all->stored != all->turn) usleep(20);
@@ -58,13 +62,13 @@ int main(int count, char **words) {
     }
     kill(reader, SIGKILL);
     if (has_newcomer) kill(newcomer, SIGKILL);
-    printf("%ld punches, %d refused, %d came after the read, %d wrong answers\n", all->turn, refused, wiped, wrong);
+    printf("%s: %ld calls, %d refused, %d came after the read, %d wrong answers\n", words[2], all->turn, refused, wiped, wrong);
     return wrong > 0;
 }
 '''
 def main() -> bool:
     subprocess.run(["cc", "-O1", "-xc", "-", "-o", f"{DIR}/program"], input=SOURCE, text=True, check=True)
-    codes = [subprocess.run([f"{DIR}/program", f"{M[0]}/{name}", *more], timeout=60).returncode for name, *more in (["alone"], ["shared", "newcomer"])]
+    codes = [subprocess.run([f"{DIR}/program", f"{M[0]}/{case}", case], timeout=60).returncode for case in ("punch", "zeroing", "newcomer")]
     assert set(codes) <= {0, 1}, codes
     return any(codes)
 del M[1:]

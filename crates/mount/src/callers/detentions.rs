@@ -47,6 +47,12 @@ pub struct Detained(BTreeMap<u32, Rc<Attempt>>);
 #[derive(Default)]
 pub struct Stragglers(RefCell<BTreeMap<u32, u64>>);
 
+impl Stragglers {
+    pub fn forget(&self) {
+        self.0.take();
+    }
+}
+
 impl Callers {
     /// Returns whether all of the threads are detained now.
     pub async fn detain(&self, threads: &[u32], detained: &mut Detained) -> bool {

@@ -18,6 +18,7 @@ use super::locked_files::LockedFiles;
 use super::lockers::{Locker, Lockers};
 use super::long_appends::{LongWrite, Refused, Unfinished};
 use super::programs::Claim;
+use crate::runs::overlap;
 use crate::durability::exposure::{Exposure, Legacy};
 use crate::durability::losses::Losses;
 use crate::durability::superblock::Superblock;
@@ -319,8 +320,13 @@ impl Handles {
 
     /// Whether a handle that can be mapped writable has ever asked for a page.
     pub fn has_faulted(&self, inode: InodeId) -> bool {
+        self.has_faulted_near(inode, &(0..u64::MAX))
+    }
+
+    /// Whether these pages lie among those that some handle which can be mapped has asked for.
+    pub fn has_faulted_near(&self, inode: InodeId, pages: &Range<u64>) -> bool {
         let mut handles = self.files.get(&inode).into_iter().flat_map(|file| &file.handles);
-        handles.any(|handle| self.handles[handle].faulted.is_some())
+        handles.any(|handle| self.handles[handle].faulted.as_ref().is_some_and(|it| overlap(it, pages)))
     }
 
     pub fn has_broken_reader(&self, inode: InodeId) -> bool {

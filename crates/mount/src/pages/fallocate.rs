@@ -75,7 +75,7 @@ impl<F: Operations> FileData<F> {
             self.check_last_page(inode, bytes.end, hold.attributes.size).await?;
         }
         let (cache, may_be_mapped) = (Rc::clone(&self.cache), self.fills_writable(inode));
-        let punch = cache.begin_punch(inode, &bytes, keep_size, thread);
+        let punch = cache.begin_punch(inode, &bytes, (hold.attributes.size, keep_size), thread);
         let punch = scopeguard::guard(punch, move |punch| cache.end_punch(&punch));
         in_time(self.cache.recall_pages(inode, punch.pages.clone(), false)).await?;
         let mut dropped = None;
@@ -83,6 +83,9 @@ impl<F: Operations> FileData<F> {
             dropped = in_time(self.cache.callers.io_count(thread, DROPPED)).await?;
             if self.handles.borrow().has_faulted(inode) {
                 sleep(USUAL_RETURN).await;
+            }
+            if punch.extends_from.is_some() && !punch.is_in_use.get() {
+                Box::pin(self.guard_extension(inode, Rc::clone(&punch))).await;
             }
             if punch.is_in_use.get() {
                 return Err(Errno::EBUSY.into());
@@ -207,6 +210,24 @@ impl<F: Operations> FileData<F> {
         Ok(Some(punch))
     }
 
+    /// For a zeroing whose new size will be seen before its wipe. A program that merely grows its file
+    /// into pages that it has never used is left alone.
+    async fn guard_extension(&self, inode: InodeId, punch: Rc<Punch>) {
+        if punch.whole.is_empty() || !self.handles.borrow().has_faulted_near(inode, &punch.whole) {
+            return;
+        }
+        let (callers, mut detained) = (&self.cache.callers, Detained::default());
+        let range = (self.cache.device.get(), inode, &punch.pages);
+        if callers.detain_mappers(range, punch.thread, &mut detained).await {
+            callers.enrol(&detained, punch.thread, &punch.stragglers).await;
+            spawn(async move {
+                let _or_it_is_late = timeout(LONGEST_HOLD, punch.reach(Phase::Over)).await;
+                punch.stragglers.forget();
+                drop(detained);
+            });
+        }
+    }
+
     /// For a fill that cannot wait for the wipe. Detains the threads that must not come before that.
     async fn guard_wipe(
         &self,
@@ -229,7 +250,9 @@ impl<F: Operations> FileData<F> {
         if needs_a_search {
             let range = (self.cache.device.get(), inode, &punch.pages);
             let has_all = callers.detain_mappers(range, punch.thread, &mut detained).await;
-            callers.enrol(&detained, punch.thread, &punch.stragglers).await;
+            if punch.extends_from.is_none() {
+                callers.enrol(&detained, punch.thread, &punch.stragglers).await;
+            }
             punch.has_all_mappers.update(|had| Some(has_all && had != Some(false)));
         }
         let cache = Rc::clone(&self.cache);
@@ -254,6 +277,10 @@ impl<F: Operations> FileData<F> {
         let passes = punch.has_reached(Phase::Held)
             && (!punch.has_reached(Phase::Released) || punch.may_be_late_for(pages));
         if passes && writable {
+            // A store to a page that the file did not have cannot have come before the zeroing.
+            if punch.extends_from.is_some_and(|size| pages.end > size.div_ceil(PAGE_BYTES)) {
+                punch.stragglers.forget();
+            }
             punch.may_drop_stores.update(|may| may || overlap(&punch.whole, pages));
             punch.has_shown_an_edge.update(|has| has || punch.has_an_edge_among(pages));
         }

@@ -6,8 +6,11 @@
 //!
 //! So a punch is refused if a mapping is faulting on its pages. A fill that comes too late for that waits
 //! for the wipe. If the wipe waits for the fill, it gets zeros, but every thread that maps the range is
-//! first detained until the wipe is over. A call that such a thread has begun may still store. It began
-//! before anybody could see the zeros, so its store comes before the punch, and is rightly wiped.
+//! first detained until the wipe is over.
+//!
+//! A call that such a thread has begun may still store. **If the thread was detained before anybody could
+//! see the punch, that store comes before the punch**, and is rightly wiped. Zeros are seen only through
+//! fills, but a new size is seen at once, so a zeroing that extends the file detains before it begins.
 //! The file's next sync fails if the wipe drops any other dirty page, or if an edge was handed out while
 //! some mapper could not be detained.
 
@@ -45,6 +48,8 @@ pub struct Punch {
     pub whole: Range<u64>,
     /// Otherwise the kernel takes no size from us until the wipe is over.
     pub keeps_size: bool,
+    /// The size that the file had, if this extends it.
+    pub extends_from: Option<u64>,
     /// A handle that can be mapped has asked for one of its pages.
     pub is_in_use: Cell<bool>,
     /// A whole page has been handed out writable before the wipe was known to be over.
@@ -53,7 +58,7 @@ pub struct Punch {
     pub has_shown_an_edge: Cell<bool>,
     /// Whether all of the range's mappers could be detained, once that has been tried.
     pub has_all_mappers: Cell<Option<bool>>,
-    /// Those that were, whose calls may store to pages before the wipe.
+    /// Those that were detained before the punch could be seen.
     pub stragglers: Stragglers,
     /// How many fills have been let past the wipe.
     pub passes: Cell<u32>,
@@ -101,7 +106,7 @@ impl PageCache {
         &self,
         inode: InodeId,
         bytes: &Range<u64>,
-        keeps_size: bool,
+        (size, keeps_size): (u64, bool),
         thread: u32,
     ) -> Rc<Punch> {
         let punch = Rc::new(Punch {
@@ -110,6 +115,7 @@ impl PageCache {
             pages: bytes.start / PAGE_BYTES..bytes.end.div_ceil(PAGE_BYTES),
             whole: bytes.start.div_ceil(PAGE_BYTES)..bytes.end / PAGE_BYTES,
             keeps_size,
+            extends_from: (!keeps_size && bytes.end > size).then_some(size),
             is_in_use: Cell::new(false),
             may_drop_stores: Cell::new(false),
             has_shown_an_edge: Cell::new(false),
