@@ -46,7 +46,7 @@ A debugger cannot attach meanwhile, and [some calls are interrupted](bugs/punch-
 
 A store can still be wiped, and the next sync then fails, if a debugger has a mapper, if over 1,024 threads are held, or if the search takes over a second.
 
-A system call that a mapper had begun goes on, and can store to an edge. That call overlaps the punch, so its store counts as the earlier of the two.
+A system call that a mapper had begun goes on, and can store to an edge. That call overlaps the punch, so its store counts as the earlier of the two. [Whole pages now follow a like rule](stores-before-a-punch.md).
 By reading, a mapping through an overlay is found only if its own thread asks for the page, and one that becomes writable after the search is not found. Their stores to whole pages are reported, and those to edges are not.
 
 ## A search for a cure that reaches into no program

@@ -49,6 +49,7 @@ int main(int count, char **words) {
     if (!(reader = fork())) read_into_mapping();
     if (has_newcomer && !(newcomer = fork())) come_and_store();
     char *map = map_page();
+    if (pwrite(file, bytes, PAGE, 0) != PAGE || *(volatile char *)map != 'a') return 2;
     for (time_t end = time(0) + 4; time(0) < end || refused == all->turn;) {
         if (pwrite(file, bytes, PAGE, 0) != PAGE || extends && ftruncate(file, 100)) return 2;
         all->turn++;
