@@ -18,13 +18,13 @@ use super::locked_files::LockedFiles;
 use super::lockers::{Locker, Lockers};
 use super::long_appends::{LongWrite, Refused, Unfinished};
 use super::programs::Claim;
-use crate::runs::overlap;
 use crate::durability::exposure::{Exposure, Legacy};
 use crate::durability::losses::Losses;
 use crate::durability::superblock::Superblock;
 use crate::linux::killer::{Barred, Tree};
 use crate::linux::stakes::{Kind, Stake};
 use crate::linux::tags::Tag;
+use crate::runs::overlap;
 
 /// For each user but root. An open file keeps about 2 KiB of the daemon's memory in use.
 const MOST_HANDLES: usize = 1 << 17;
@@ -326,7 +326,9 @@ impl Handles {
     /// Whether these pages lie among those that some handle which can be mapped has asked for.
     pub fn has_faulted_near(&self, inode: InodeId, pages: &Range<u64>) -> bool {
         let mut handles = self.files.get(&inode).into_iter().flat_map(|file| &file.handles);
-        handles.any(|handle| self.handles[handle].faulted.as_ref().is_some_and(|it| overlap(it, pages)))
+        handles.any(|handle| {
+            self.handles[handle].faulted.as_ref().is_some_and(|it| overlap(it, pages))
+        })
     }
 
     pub fn has_broken_reader(&self, inode: InodeId) -> bool {

@@ -142,7 +142,8 @@ impl<F: Operations> FileData<F> {
                     None => true,
                 }
             };
-            if punch.may_zero_stores() || punch.may_drop_stores.get() && has_dropped_stores().await {
+            if punch.may_zero_stores() || punch.may_drop_stores.get() && has_dropped_stores().await
+            {
                 tracing::warn!(inode = inode.0, "a punch has wiped stores that raced with it");
                 handles.borrow_mut().note_loss(inode, Errno::EIO);
                 session.upgrade().inspect(|it| it.filesystem.record_loss(inode));
