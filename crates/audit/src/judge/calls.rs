@@ -128,7 +128,7 @@ fn counted(record: &Record, call: &Call, wait: Span) -> Nanos {
 }
 
 fn judge_failure(record: &Record, call: &Call, verdict: &mut Verdict) {
-    // A full volume explains `ENOSPC` and `SIGBUS`, and no other error.
+    // A full volume explains `ENOSPC`, and `SIGBUS` at a hole, but no other error.
     let mut faults = record.faults_during(call.span).filter(|fault| !fault.fills_volume);
     let reached = faults.any(|it| it.reach == Reach::NobodyElseFenced || it.strikes(call.node));
     // A descriptor that lost data in a fence reports it when it is next used, however late.
@@ -141,9 +141,9 @@ fn judge_failure(record: &Record, call: &Call, verdict: &mut Verdict) {
         Reply::Error(libc::EIO) if !reached && !struck && reports_anothers_loss(record, call) => {
             true
         }
-        // A fault on a hole that finds no room.
         Reply::Signal(libc::SIGBUS)
-            if record.faults_during(call.span).any(|it| it.fills_volume) =>
+            if faults_on_a_hole(call.request)
+                && record.faults_during(call.span).any(|it| it.fills_volume) =>
         {
             true
         }
@@ -159,6 +159,14 @@ fn judge_failure(record: &Record, call: &Call, verdict: &mut Verdict) {
     if !expected {
         verdict.blame(Promise::Containment, "a call failed on a node that nothing struck", &[call]);
     }
+}
+
+/// These store to what a truncate has added. Every other mapped page was written before the load began.
+fn faults_on_a_hole(request: Request) -> bool {
+    matches!(
+        request,
+        Request::Write(Object::Tile(_) | Object::Margin(_), 1..) | Request::Chore(Chore::Scribble)
+    )
 }
 
 /// A loss waits for the next sync, however late that comes and whenever its descriptor was opened.
@@ -327,6 +335,20 @@ mod tests {
         let fails = |error| Story::new().fill(1.0, 5.0).call(0, 2.0, SYNC, Reply::Error(error));
         fails(libc::ENOSPC).passes();
         fails(libc::EIO).breaks(Promise::Containment);
+    }
+
+    #[test]
+    fn a_full_volume_explains_sigbus_only_at_a_hole() {
+        let dies = |at, request| {
+            Story::new().fill(1.0, 5.0).call(0, at, request, Reply::Signal(libc::SIGBUS))
+        };
+        let tile = Request::Write(Object::Tile(0), 1);
+        dies(2.0, tile).passes();
+        dies(2.0, Request::Chore(Chore::Scribble)).passes();
+
+        dies(60.0, tile).breaks(Promise::Containment);
+        dies(2.0, Request::Write(Object::Word(0), 1)).breaks(Promise::Containment);
+        dies(2.0, Request::Read(Object::Pages(0), Via::Mapping)).breaks(Promise::Containment);
     }
 
     #[test]

@@ -1,11 +1,16 @@
 //! Nodes that take turns in a directory must not have to wait out each other's cached names.
+//! Nor may a steady writer keep a load across a page's edge from ever having both pages.
 
+use std::cell::Cell;
 use std::time::Duration;
 
+use futures::future::join;
+use glockworks_fs::Filesystem;
+use glockworks_fs::interface::Operations;
 use glockworks_sim::files::call::{Call, Name};
 use glockworks_sim::world::world;
 
-use crate::stage::{Node, ROOMY, seconds, tell};
+use crate::stage::{Node, ROOMY, bytes, seconds, tell};
 
 async fn check_names_after_a_write(writer: &Node, reader: &Node, name: &str) {
     let directory = writer.make_directory(name).await;
@@ -50,5 +55,40 @@ fn the_maker_of_a_directory_keeps_names_only_briefly_once_others_come_to_it() {
         a.does(Call::Lookup(missing.clone())).await;
         world().sleep(Duration::from_millis(200)).await;
         assert!(!a.mount.has_cached(missing).await);
+    });
+}
+
+#[test]
+fn a_slow_thread_soon_has_two_neighbouring_pages_with_no_write_between_them() {
+    /// A starved thread takes this long to fault again, which is time enough for many writes.
+    const BETWEEN_FAULTS: Duration = Duration::from_millis(100);
+    const MOST_ROUNDS: usize = 5;
+    tell(ROOMY, async |_, [writer, reader, _]| {
+        let (file, is_over) = (writer.make_file("pair", bytes(0, 8192)).await, Cell::new(false));
+        reader.does(Call::Open(file)).await;
+        let rewrite = async {
+            for version in (1_u64..).take_while(|_| !is_over.get()) {
+                writer.write(file, 0, version.to_le_bytes().repeat(1024).into()).await;
+                world().sleep(Duration::from_millis(5)).await;
+            }
+        };
+        let fault = async |page: u64| {
+            world().sleep(BETWEEN_FAULTS).await;
+            let fill =
+                async move |files: &Filesystem| files.fill(file, page..page + 1, false).await;
+            reader.mount.beneath_kernel(fill).await.unwrap()
+        };
+        let load = async {
+            let mut has_both = Vec::new();
+            for _ in 0..MOST_ROUNDS {
+                has_both.push(fault(0).await == fault(1).await);
+            }
+            is_over.set(true);
+            has_both
+        };
+        let ((), has_both) = join(rewrite, load).await;
+        reader.does(Call::Close(file)).await;
+        assert!(!has_both[0], "the writer was no rival");
+        assert!(has_both.contains(&true), "each page was taken back before the other came");
     });
 }
