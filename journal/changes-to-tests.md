@@ -1237,7 +1237,7 @@ But those in the first table now allow an error, a kill or a wait, or avoid one.
 | Change | Verdict |
 |---|---|
 | The audit excuses a healthy node's failed sync | Wider than [the bug](bugs/dead-mapper-fails-others-sync.md). Any earlier mapped read or `sendfile` of the file by a fenced node counts, however old, and across its restarts. "Once" is counted only after the recovery. No unit test has the mapped case |
-| The audit excuses `SIGBUS` on a full volume | For any call, and not only a fault on a hole. It has no unit test |
+| The audit excuses `SIGBUS` on a full volume | For any call, and not only a fault on a hole. It had no unit test. Now it is only for stores to tiles, margins and scribbled files, which a truncate has added, and has one |
 | The simulator's `ventures` | A dead node's write or cached read excuses one failed sync on each other node, even if it was synced long before. So a node that never withdrew from the record would pass |
 | `a_read_into_a_mapping_is_kept` | Every ring may be refused in all six rounds, and then no byte is checked. The old demand is [a race](bugs/ring-read-into-mapping-is-refused.md), which fails no run |
 | `lost-lock-ends-its-holders` | Stricter for holders. But four children that had to live [must now die](bugs/lost-lock-kills-bystanders.md), and after a massacre [eight bystanders may](bugs/massacre-kills-readers.md). There `holders.py` also gives the operator's word, where the locks had to move alone |

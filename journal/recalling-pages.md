@@ -51,3 +51,5 @@ node still had the upper page when the lower one faulted, and a read-only page c
 That version waited up to a second for the second fault, on the evidence of one alternation. The simulator (`files` seed 1392 at 3745da8) showed threads that
 merely shared two pages keeping them that long in vain. Now it takes three alternations, each within 250 ms of the last answer, and the wait is twice what the
 second fault took last time. The most sleeps in one load were then 13, and next to that 4.
+With this switched off, the real test still passed 8 of 10 runs, since a quick thread seldom loses many races in a row. So a script of the simulator (`contention`) has a thread
+that waits 100 ms between its faults, and loses every race unless the pages are kept for it.

@@ -41,4 +41,5 @@ No other fix is known. For a locked last page none is possible by a size: the tr
 
 ## The test
 
-[`locked-page-keeps-old-end`](../../tests/bugs/lost/locked-page-keeps-old-end.py) is expected to fail without a fence agent.
+[`locked-page-keeps-old-end`](../../tests/bugs/lost/locked-page-keeps-old-end.py) passes because the supervisor gives no proof while a page is left, so the append waits. With proof given for a purge that is stuck, it showed the bug in 3 of 3 runs.
+It also passes when no end is hidden, which once made it look like a test that cannot fail. But this file's end is never hidden.

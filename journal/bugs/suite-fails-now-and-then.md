@@ -34,3 +34,21 @@ One had a stranger's page pinned throughout, since the count of pins is the one 
 | `a_streams_second_connection_is_replaced…` | 1 | The test's: an idle second connection had closed before it was held up, in 8 of 120 runs. The setup is now repeated if the relay held no data |
 | `ring-read-overwrites-mapped-file` | 1 | A neighbour's pin, and [an open bug](suspect-flood-fails-sync.md) |
 | `certify-signs-stand-in-address` | 1 | Not traced. One `status` had no answer from any process, as if it had been starved itself |
+
+## What repeats showed after 0.6.0
+
+These ran on four cores of a machine whose load was 70 to 180, with the `quick` profile unless 0.6.0 is named.
+
+| Test | Failed | Cause |
+|---|---|---|
+| `ceph-quota-outlasts-deletion`, on 0.6.0 | 0 of 8, and 1 of 13 in a review | [A bug, now fixed](ceph-old-figures-refuse-write.md) |
+| The same, with the fix | 0 of 7 | |
+| `ceph-old-figures-refuse-write`, on 0.6.0 | 3 of 3 | The same bug |
+| The same, with the fix | 1 of 10, in `up` | Too many Cephs, below |
+| The eleven older scripts on Ceph, with the shorter queue | 0 of 11 | |
+| The 28 guests, once each | 0 of 28 | |
+
+**A machine could run only ten small Cephs.** With ten of them starting or running, an OSD could not be made, and gave "Input/output error". Each cluster took 6,144 of the machine's 65,536 asynchronous requests (`fs.aio-max-nr`), which no namespace divides.
+That this was the cause is inferred from those figures. The suite has over twenty tests on Ceph, most of which share cores, so it could have met the same. A cluster now takes 1,536 (`bdev_aio_max_queue_depth`).
+
+**`tests/promise-check/selftest` stays out of `make test`.** Its one run passed, but took 96 s. It doctors five random places of a new record for each kind of lie, and two kinds were caught in only 2 and 3 of their 5, so it would fail by chance.
