@@ -47,6 +47,7 @@ impl From<Protocol> for glockworks_mount::Protocol {
 
 #[derive(clap::Args)]
 pub struct Arguments {
+    /// How workstations connect
     protocol: Protocol,
     #[command(flatten)]
     config: ConfigArgument,

@@ -44,7 +44,7 @@ const FS: &Layers = &[
     &["coherence"],
     &["node"],
     &["volume"],
-    &["interface", "access", "setback", "settings", "signal"],
+    &["interface", "access", "scrub", "setback", "settings", "signal"],
 ];
 
 #[test]

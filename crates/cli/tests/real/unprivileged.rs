@@ -146,6 +146,8 @@ fn the_commands_and_services_refuse(farm: &Farm) {
         let arguments = match command {
             // These touch no cluster.
             "init" | "completions" | "manual" | "help" => continue,
+            // It only reads through a mount, with its user's rights.
+            "scrub" => continue,
             "up" | "down" => ".",
             "format" => "--force",
             "mount" => "mnt/0",
@@ -154,6 +156,8 @@ fn the_commands_and_services_refuse(farm: &Farm) {
             "snapshot" => "create mine",
             "drain" => "master-0",
             "bench" => "locks",
+            "gateway" => "smb --name mine --clients 127.0.0.1",
+            "hand-over" => "mine --to-farm",
             _ => "",
         };
         assert_refused(farm, &format!("$GLOCKWORKS {command} {arguments}"), "run this as root");
