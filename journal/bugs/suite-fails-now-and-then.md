@@ -37,7 +37,7 @@ One had a stranger's page pinned throughout, since the count of pins is the one 
 
 ## What repeats showed after 0.6.0
 
-These ran on four cores of a machine whose load was 70 to 180, with the `quick` profile unless 0.6.0 is named.
+These ran on four cores of a machine whose load was 70 to 315, with the `quick` profile unless 0.6.0 is named.
 
 | Test | Failed | Cause |
 |---|---|---|
@@ -47,6 +47,11 @@ These ran on four cores of a machine whose load was 70 to 180, with the `quick` 
 | The same, with the fix | 1 of 10, in `up` | Too many Cephs, below |
 | The eleven older scripts on Ceph, with the shorter queue | 0 of 11 | |
 | The 28 guests, once each | 0 of 28 | |
+| The six runs of `audit short`, once each, with the lower load of four cores | 0 of 6 | |
+| `audit run exhaustion`, filling the volume twice, with the narrower excuse for `SIGBUS` | 0 of 1 | |
+| `big-cache-stale-mapping`, `large-file-recall-fences-node` and `loan-kept-for-good` | 0 of 3 | |
+
+One run each says little about a test that fails by chance. The other heavy scripts and the Rust tests of real clusters were not repeated.
 
 **A machine could run only ten small Cephs.** With ten of them starting or running, an OSD could not be made, and gave "Input/output error". Each cluster took 6,144 of the machine's 65,536 asynchronous requests (`fs.aio-max-nr`), which no namespace divides.
 That this was the cause is inferred from those figures. The suite has over twenty tests on Ceph, most of which share cores, so it could have met the same. A cluster now takes 1,536 (`bdev_aio_max_queue_depth`).
