@@ -109,6 +109,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Refusing file leases](refusing-file-leases.md)
 - [Inodes that are removed but still held](removed-but-still-held.md)
 - [Sizes that come late](sizes-that-come-late.md)
+- [Stores that come before a punch](stores-before-a-punch.md)
 - [Telling readers of growth](telling-readers-of-growth.md)
 - [The kernel's own truncate](the-kernels-own-truncate.md)
 - [The supervisor](the-supervisor.md)
@@ -347,7 +348,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A punch gives `EBUSY` or `EOPNOTSUPP`, and a slow punch or shrink fails a fault or the next sync](bugs/punch-beside-faults-gives-ebusy.md)
 - [A punch interrupts a mapper's timed wait](bugs/punch-interrupts-timed-wait.md)
 - [A punch is said to have wiped stores that nobody made](bugs/punch-raises-false-alarm.md)
-- [`msync` gives `EIO` in races with no fault](bugs/races-fail-msync.md)
 - [After a rack is lost, calls on the survivors can fail](bugs/rack-loss-fails-calls.md)
 - [An `exec` gives `ETXTBSY`](bugs/refused-writer-refuses-exec.md)
 - [A call in a removed directory can give another error than `ENOENT`](bugs/removed-directory-wrong-error.md)
@@ -719,6 +719,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A punch that failed after it had returned 0](bugs/punch-undone-by-outage.md)
 - [A punch wiped a store to a partly punched page, and `fsync` succeeded](bugs/punch-zeroes-edge-store.md)
 - [A punch zeroes a store that follows an `mprotect`](bugs/punch-zeroes-store-after-mprotect.md)
+- [`msync` gives `EIO` in races with no fault](bugs/races-fail-msync.md)
 - [Silent nodes kept dead masters in office](bugs/rack-loss-stops-farm.md)
 - [A read after a punch gave the old bytes](bugs/read-ahead-outlives-punch.md)
 - [A read gave `EIO` beside a `chown` that had waited out a lapse](bugs/read-behind-chown-gives-eio.md)
