@@ -41,3 +41,6 @@ An inode that goes back together with its witness is believed, unless [the whole
 
 Drawing the version at another moment shifted the simulator's dice. `a_punch_whose_caller_is_starved_for_seconds_spares_a_later_write` then failed, as a call took over 30 s.
 Its trace showed that the script had itself kept the caller from a processor seven times, for 31.1 s in all, and that the daemon answered within milliseconds each time. So the watchdog of races no longer counts a caller's own starvation, as it already did not count a pause of its process. No seed, workload or limit changed.
+
+Seed 48 of `old-sizes` then showed [a page missed by its catch](bugs/old-kernels-miss-a-page.md), by a cause of its own. A `fallocate` had grown the file, and a `stat` raised the kernel's size before the old last page was recalled.
+A store then went past the end of the frame that had been caught. A `stat` and an open now recall that page before they raise the size, on those kernels.

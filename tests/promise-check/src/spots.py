@@ -118,11 +118,16 @@ def the_longest_names(here: Path, there: Path) -> None:
 
 
 @promise(67)
-def no_access_times_or_devices(here: Path, there: Path) -> None:
+def daily_access_times_and_no_devices(here: Path, there: Path) -> None:
     (here / "file").write_text("data")
     os.utime(here / "file", (1, 2))
-    (there / "file").read_text()
+    os.close(os.open(there / "file", os.O_RDONLY | os.O_NOATIME))
     expect([(folder / "file").stat().st_atime for folder in (here, there)], [1, 1])
+    began = time.time()
+    (there / "file").read_text()
+    while (there / "file").stat().st_atime == 1 and time.time() < began + 30:
+        time.sleep(0.05)
+    assert (there / "file").stat().st_atime >= began - 1
     expect(~os.statvfs(there).f_flag & (os.ST_NOSUID | os.ST_NODEV), 0)
     assert error_of(os.setxattr, here / "file", "security.capability", struct.pack("5I", 2 << 24, 1, 0, 0, 0))
 

@@ -36,13 +36,24 @@ fn as_shown_now(line: &str) -> String {
     fields.join(" ")
 }
 
+/// A hot directory is stamped when it takes in a crashed node's names, which is at each recovery.
+fn with_times_of_recovery(expected: &str, found: &str) -> String {
+    let mut fields: Vec<_> = expected.split(' ').collect();
+    if fields[0] == "b'./hot'" {
+        for (old, new) in fields.iter_mut().zip(found.split(' ')).skip(8).take(2) {
+            *old = new.max(old);
+        }
+    }
+    fields.join(" ")
+}
+
 #[track_caller]
 fn assert_lists_as_it_did(farm: &Farm, mount: &Path) {
     let found = Job::start(Command::new(volumes("list")).arg(mount)).succeeds();
     let expected = fs::read_to_string(farm.path("contents")).unwrap();
     assert!(expected.lines().count() > 300);
     for (found, expected) in found.lines().zip(expected.lines()) {
-        assert_eq!(found, as_shown_now(expected));
+        assert_eq!(found, with_times_of_recovery(&as_shown_now(expected), found));
     }
     assert_eq!(found.lines().count(), expected.lines().count());
 }

@@ -103,7 +103,7 @@ impl<F: Operations> SizeGate<F> {
     /// file's creation, and a hold that was taken for read-only fills could not serve writable ones.
     /// A handle must find the kernel's size no less than the file's, which is `size`.
     pub(crate) async fn admit_open(&self, inode: InodeId, access: Access, size: u64) -> Outcome {
-        self.raise_size(inode, size).await?;
+        self.raise_for_a_caller(inode, size).await?;
         // The kernel would place an append at a hidden end.
         if access != Access::Read && self.cache.may_hide_end(inode, size) {
             let attributes = Box::pin(self.filesystem.attributes(inode)).await?.value;
@@ -116,6 +116,15 @@ impl<F: Operations> SizeGate<F> {
                     && !self.fills_writable(inode)
         };
         Ok(in_time(self.cache.see_landed(inode, is_in_the_way)).await?)
+    }
+
+    /// Such a caller may see a `fallocate`'s growth before that has recalled the old last page.
+    async fn raise_for_a_caller(&self, inode: InodeId, size: u64) -> Result<(), Errno> {
+        let floor = self.cache.size_bounds(inode).floor;
+        if floor < size {
+            in_time(Box::pin(self.cache.recall_short_catch(inode, floor))).await?;
+        }
+        self.raise_size(inode, size).await
     }
 
     /// For the reply to a create that has opened another node's file instead. The kernel installs
@@ -169,7 +178,7 @@ impl<F: Operations> SizeGate<F> {
             if is_hidden(size) {
                 in_time(self.cache.link.caught_up()).await?;
             } else if rounds >= ROUNDS_TO_FOLLOW || self.cache.size_bounds(inode).ceiling <= size {
-                self.raise_size(inode, size).await?;
+                self.raise_for_a_caller(inode, size).await?;
                 if !is_hidden(size) {
                     break;
                 }
