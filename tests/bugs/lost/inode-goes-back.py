@@ -24,7 +24,7 @@ def main() -> bool:
         poke(address, copy)
 
     start()
-    seen = [attempt(lambda: os.stat(f"{M[1]}/{name}").st_size) for name in ("private", "frame", final)]
+    seen = [attempt(lambda: os.stat(f"{M[0]}/{name}").st_size) for name in ("private", "frame", final)]
     print("their sizes are", seen)
     if seen != ["EIO"] * 3 or not all(logged(f"at byte {address}: has gone back") for address in copies):
         return True
@@ -33,9 +33,10 @@ def main() -> bool:
     repair = gw("fsck", "--repair", "--yes", "--config", DIR)
     assert repair.stdout.count("without its last changes") == 2, repair
     start()
-    assert os.listdir(M[1] + "/private") == [] and os.path.getsize(M[1] + "/frame") == 0 and final not in os.listdir(M[1])
+    assert os.listdir(M[0] + "/private") == [] and os.path.getsize(M[0] + "/frame") == 0 and final not in os.listdir(M[0])
     return False
 
 
-del M[2:]
+# A lone node has the same slot, and so the same group, at each mount.
+del M[1:]
 run(main, "--size", "1G")

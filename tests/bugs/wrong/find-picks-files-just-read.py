@@ -5,7 +5,7 @@ An open for writing, with O_NOATIME, or on a read-only or `noatime` mount record
 from tools import *
 
 LONG_AGO = int(time.time()) - 100 * 86400
-OTHER = "/run/other"
+OTHER = "/dev/shm/other"
 
 
 def make_old(name: str) -> None:
