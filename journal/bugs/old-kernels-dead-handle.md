@@ -1,8 +1,6 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**On a dead mount, only the first `syncfs` through each handle fails** before Linux 6.18, as on a local disk that has failed. Believe the first error, and give each process a handle of its own."
-guests = ["dead-handle/6.1", "dead-handle/6.12"]
+status = "fixed"
+about = "as on ext4"
 +++
 
 # A dead mount fails one `syncfs` for each handle
@@ -18,3 +16,15 @@ Those kernels ask the daemon nothing, and tell each handle once of a failed writ
 ## What was considered
 
 A process could stay behind to fail [the bell's](../a-bell-for-sync.md) rings for as long as the dead mount lasts. But overlapping calls share a ring's one error, and that process can be killed too.
+
+## The verdict
+
+A dead ext4 does worse on the same kernels. [`guest/dead-handle`](../../tests/guest/dead-handle.sh) makes a directory and writes a file, ends the mount, and calls `syncfs` three times through one handle.
+
+| Calls that fail before the first gives 0 | ext4, after its shutdown call | Glockworks, with its daemon killed |
+|---|---|---|
+| Linux 6.1 | 0 | 1 |
+| Linux 6.12 | 0 | 1 |
+
+The test fails if Glockworks fails none, or fewer than ext4. Its ext4 has no journal, since BusyBox formats it, but by reading, `ext4_sync_fs` returns 0 for a dead mount before it looks for one.
+A trial also failed a writeback under a living ext4 and XFS. Each then failed only a handle's first `syncfs`.

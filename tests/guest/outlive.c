@@ -19,11 +19,6 @@ static void be_told(int is_alone) {
 
 int main(int count, char **words) {
     CHECK(count == 3);
-    if (!strcmp(words[1], "twice")) {
-        int top = open_on(0, ".", O_RDONLY);
-        CHECK(system(words[2]) == 0 && syncfs(top) == -1);
-        return syncfs(top) == 0 && puts("BUG SHOWN");
-    }
     volatile long *turn = map(-1);
     if (!strcmp(words[1], "detached")) {
         CHECK(system(words[2]) == 0);

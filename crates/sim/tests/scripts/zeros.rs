@@ -1,11 +1,8 @@
 //! Readers that stand still between a page and the file's size.
-//!
-//! The second shows an open bug, which `journal/bugs/zeros-past-the-end.md` describes.
 
 use std::time::Duration;
 
 use futures::join;
-use glockworks_mount::abi::opcode;
 use glockworks_sim::files::races::{Actor, Stage};
 use glockworks_sim::kernel::{Answer, Call, Temper};
 use glockworks_sim::world::world;
@@ -41,37 +38,6 @@ fn a_reader_that_64_others_have_followed_sees_no_zeros_in_place_of_an_append() {
         assert!(!saw_zeros, "the reader saw zeros");
         for actor in readers.iter().chain([&writer]) {
             must(stage, actor, [Call::Close]).await;
-        }
-    });
-}
-
-/// The reader must take the page before the writer drops it, and read the size before it is put right.
-#[test]
-#[should_panic(expected = "the reader saw zeros")]
-fn a_reader_sees_no_zeros_past_the_end_when_a_truncate_overlaps_a_write() {
-    play(4, async |stage, _| {
-        let cutter = open(stage, 1, O_CREAT | O_WRONLY, Temper::PROMPT).await;
-        let reader = open(stage, 0, O_RDONLY, Temper::PROMPT).await;
-        let writer = open(stage, 0, O_WRONLY, Temper::PROMPT).await;
-        for _ in 0..500 {
-            must(stage, &writer, [Call::Write(0, ONES), Call::Write(8, ONES)]).await;
-            writer.starve_after(opcode::WRITE, 5 * MOMENT);
-            let cut = async {
-                world().sleep(MOMENT).await;
-                must(stage, &cutter, [Call::Truncate(8)]).await;
-            };
-            let read = async {
-                world().sleep(2 * MOMENT).await;
-                let delay = world().dice.duration(Duration::ZERO..MOMENT / 100);
-                sees_zeros(stage, &reader, delay).await
-            };
-            let (.., saw_zeros) = join!(must(stage, &writer, [Call::Write(16, ONES)]), cut, read);
-            // A write that comes after the truncate leaves a hole, whose zeros are right.
-            let is_cut = stage.call(&cutter, Call::SeekEnd).await == Ok(Answer::Number(8));
-            assert!(!(saw_zeros && is_cut), "the reader saw zeros");
-        }
-        for actor in [cutter, reader, writer] {
-            must(stage, &actor, [Call::Close]).await;
         }
     });
 }
