@@ -58,4 +58,4 @@ An append by `RWF_APPEND`, or after `F_SETFL`, is exact if the kernel can have h
 Its `mixed` check saw five, which ended when it stopped going round a page that another thread was reading. **We have not reproduced them.** A stale read needs a recall to go round a page that is valid, or becomes so, and by reading, `mincore` allows that in two ways.
 It calls a page invalid while another thread's read of it is unanswered, and also after the answer, until a reader that asked for one page has run. Now a recall goes round a page only if we have not handed it out, and none is handed out while a piece lands.
 
-[Some cases](bugs/old-kernels-write-shows-early.md) stay inexact on the writer's own node.
+[Some cases](bugs/old-kernels-write-shows-early.md) on the writer's own node end in an error.

@@ -1,14 +1,32 @@
 +++
-status = "limit"
-class = "wrong-data"
-issue = "**Before Linux 6.6, a write through `O_RDWR` can be seen on its own node before it ends**, even if it then fails. A store there to the very bytes of a write that is under way can be overwritten by it. Lock what several programs change."
-no_test_yet = "It needs a write that fails, or a store to its bytes, within microseconds of its copy. No seed of the simulator has shown it."
+status = "fixed"
+about = "now a clear error"
 +++
 
 # A cached write shows early
 
-The kernel [copies a write into its cache](../writing-through-the-cache.md) before it sends the request, and we cannot keep that node's programs from a valid page. By reading, three things follow.
+Before Linux 6.6 the kernel [copies a write into its cache](../writing-through-the-cache.md) before it sends the request, and we cannot keep that node's programs from a valid page. Three things followed.
 
-- They can see bytes whose write then fails, as on a full volume. If one has stored to that page meanwhile, the bytes may stay.
-- A page that is filled during a long write may lack the copy, so it is recalled before the write lands. A store to the written bytes is then overwritten, even if its program had seen the write.
-- A writer that gets no processor for 2.5 s loses the file's lock. If one of its pages has been filled, the write fails with `EIO`.
+| | Ending |
+|---|---|
+| A store to the written bytes was overwritten in silence, even if its program had seen the write | The store stays, and the write gives `EIO` |
+| Programs on that node can see bytes whose write then fails, as on a full volume. If one has stored to that page meanwhile, the bytes may stay | Unchanged. The write gives its error, and the manual says that its range may then have old or new bytes |
+| A writer that gets no processor for 2.5 s loses the file's lock | Unchanged. If one of its pages has been filled, the write gives `EIO` |
+
+## The lost store
+
+A page that is filled during a long write may lack the copy, so it is recalled before the piece lands. The piece then went over whatever the recall had written back.
+
+This was known only by reading. A first test stored once, between the copy and the request, and lost nothing: the request's bytes are taken from the page as the daemon reads it, so they had the store.
+The window is from that read to the recall. A program with a real-time priority that adds to a word every 20 µs lost 5 additions of 69 there, on 0.6.0.
+
+| Option | Result |
+|---|---|
+| Leave a page out of the piece if it was written back | Wrong if the page was dropped after the copy and filled again. Nothing shows that, and the write would be lost |
+| Merge by bytes, and keep those that differ from both the old and the written | Not built. It tears words, and keeps an addition that was made to the old value |
+| Fail the write if such a page was written back at all | Not built. It would fail for stores to other bytes of the first page |
+| **Fail it if such a page was written back, and the file then lacks the piece's bytes** | Chosen. A write that meets no store pays nothing |
+
+## The test
+
+[`guest/store-in-write`](../../tests/guest/store-in-write.sh) holds a write before each of its two pages, by taking them from files of stopped nodes. Every addition must stay, and the write must succeed if the additions are to other bytes.

@@ -8,6 +8,7 @@
 //!    invalid and locked until our answer, or was filled before the copy.
 //! 3. **A piece lands before later writebacks of its pages**, which may carry stores that followed the copy.
 //! 4. **An append is refused before its copy** if the kernel may have placed it at an old end.
+//! 5. **A piece fails rather than go over a store that may have followed its copy.**
 //!
 //! A writer that stands still loses the lock. Its write then fails if it could take effect twice.
 
@@ -72,6 +73,8 @@ struct Write {
     was_released: Cell<bool>,
     /// The pages that programs may have stored to.
     exposed: RefCell<RangeSet<u64>>,
+    /// Those that have been written back since the copy could begin.
+    stored: RefCell<RangeSet<u64>>,
 }
 
 impl Write {
@@ -123,6 +126,9 @@ impl SizeCache {
             let TransferIn { offset, length, .. } = request.peek().unwrap_or_default();
             let pages = pages_under(offset, length.max(1).into());
             self.cached_writes.expose(inode, &pages);
+            if write.stage.get() != Stage::Preparing {
+                write.stored.borrow_mut().insert(pages.clone());
+            }
             self.note_unfilled_pages(inode, pages, true);
         } else if request.holds_the_files_lock() && !request.is_cached_write() {
             self.cached_writes.end(inode, &write);
@@ -295,8 +301,11 @@ impl<F: Operations> FileData<F> {
         let earlier = cache.backlog.landed(inode, &pages);
         let listed = without(pages.clone(), &doubtful).into_iter();
         let listed = Vec::from_iter(listed.map(|run| cache.backlog.add(inode, run)));
-        let recalls = doubtful.into_iter().map(|run| cache.recall_pages(inode, run, false));
+        let recalls = doubtful.iter().map(|run| cache.recall_pages(inode, run.clone(), false));
         in_time(join(earlier, join_all(recalls))).await?;
+        for run in doubtful {
+            self.refuse_to_undo_stores(call, write, &bytes, run).await?;
+        }
         if write.exposed.borrow().overlaps(&pages) {
             self.retained().excuse(inode, &bytes);
         }
@@ -315,6 +324,31 @@ impl<F: Operations> FileData<F> {
         // A page that has stayed in the cache may be the last one now.
         if write.exposed.borrow().contains(&(write.size.get() / PAGE_BYTES)) {
             cache.readers.borrow_mut().note_last_page(inode, write.size.get());
+        }
+        Ok(())
+    }
+
+    /// For pages of a piece that have just been recalled. If one that was stored to lacks the piece's bytes,
+    /// either the store followed the copy and must stay, or the copy is missing. Nothing shows which.
+    async fn refuse_to_undo_stores(
+        &self,
+        call: &Call,
+        write: &Write,
+        bytes: &Range<u64>,
+        pages: Range<u64>,
+    ) -> Outcome {
+        let piece = &call.request.body[size_of::<TransferIn>()..];
+        let stored = Vec::from_iter(pages.filter(|page| write.stored.borrow().contains(page)));
+        for page in stored {
+            in_time(self.cache.backlog.landed(call.inode, &(page..page + 1))).await?;
+            let (start, end) = (bytes.start.max(page * PAGE_BYTES), (page + 1) * PAGE_BYTES);
+            let found = self.filesystem.read(call.inode, start, (end - start) as u32).await?;
+            if !piece[(start - bytes.start) as usize..].starts_with(&found) {
+                let why =
+                    "a mapping has stored to the same bytes; lock what several programs change";
+                tracing::warn!(inode = call.inode.0, why, "a write through the cache has failed");
+                return Err(Errno::EIO.into());
+            }
         }
         Ok(())
     }
