@@ -1,9 +1,6 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**A sync or a `close` of a mapped file can give `EIO` though nothing is lost**, before Linux 6.16, if a page is stored to, written back and dropped within microseconds of its fault. The main job meets it now and then, and other nodes' syncs of that file then fail too. If the page was pinned, the store is really lost. Check the file and sync again, or use Linux 6.18."
-races = ["sharing/6.12"]
-guests = ["missed-page-when-traced/6.12"]
+status = "fixed"
+about = "a clear error"
 +++
 
 # A page can be missed by its catch
@@ -23,8 +20,9 @@ It costs a look at each of the file's last 64 users, and a tracer for each that 
 
 A thread that is in a system call is left alone, since its `sendfile` would end short. So is one that comes to the page without having waited. `guest/missed-page-when-traced` shows what is left, with a debugger.
 
-## It still shows in plain use
+## The ending
 
-With the detention, `guest/sharing/6.12` failed in 2 of 9 runs of a release build, both at the main job's first tasks. The loss is now recorded in the inode, so every node's `msync` failed.
-A quick build that logged each miss met none in about 80 short runs of that job, so the cause is not traced. It did show that after a refused wide fill, the old catcher goes on looking for pages beside the new one.
-That test is listed as a race of this bug. It is excused only for an `EIO` with this line in the log, and it then skips its later cases.
+No interface gives the node a page before programs can have it, so before Linux 6.16 a miss cannot be ruled out. Each ends in an error: the file's next sync or `close` gives `EIO`, the loss is recorded in the inode, and the log names the cause.
+No code was changed for this verdict. The case `before-the-catch` of [`guest/pins`](../../tests/guest/pins.sh) pins such a page, and demands that its store is kept or the sync gives `EIO`. [Without the catch](old-kernels-drop-pinned-page.md) such stores were lost in silence.
+
+Nearly always the page was not pinned, and nothing is lost. That is [a false error, which is still open](old-kernels-miss-fails-sync.md).

@@ -64,10 +64,10 @@ static void try(const char *name, pid_t daemon, void (*meanwhile)(void)) {
     CHECK(!pthread_join(thread, NULL));
     MUST(kill(daemon, SIGCONT));
 
-    int synced = fsync(file);
+    int synced = fsync(file), error = errno;
     long found = read_word(open_on(1, name, O_RDONLY), 3 * WORDS);
     printf("%s: fsync gave %d, and the file has %ld\n", name, synced, found);
-    CHECK(synced == 0 ? found == VALUE : is_first);
+    CHECK(synced == 0 ? found == VALUE : is_first && error == EIO);
 }
 
 int main(int count, char **words) {
