@@ -25,7 +25,8 @@ The window is from that read to the recall. A program with a real-time priority 
 | Leave a page out of the piece if it was written back | Wrong if the page was dropped after the copy and filled again. Nothing shows that, and the write would be lost |
 | Merge by bytes, and keep those that differ from both the old and the written | Not built. It tears words, and keeps an addition that was made to the old value |
 | Fail the write if such a page was written back at all | Not built. It would fail for stores to other bytes of the first page |
-| **Fail it if such a page was written back, and the file then lacks the piece's bytes** | Chosen. A write that meets no store pays nothing |
+| Read the file after the recall, and fail the write if it lacks the piece's bytes | Built first. The write then waited for 25 s and failed. Why was not traced |
+| **Keep each page that is written back during the write, and fail it if that lacks the piece's bytes** | Chosen. A write that meets no store pays nothing |
 
 ## The test
 

@@ -17,6 +17,7 @@ use std::ops::Range;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::{join, join_all};
 use glockworks_fs::interface::{Attributes, Deadline, InodeId, Operations, PAGE_BYTES, SizeHold};
 use glockworks_runtime::{sleep, spawn, timeout};
@@ -73,8 +74,8 @@ struct Write {
     was_released: Cell<bool>,
     /// The pages that programs may have stored to.
     exposed: RefCell<RangeSet<u64>>,
-    /// Those that have been written back since the copy could begin.
-    stored: RefCell<RangeSet<u64>>,
+    /// The latest writeback of each page since the copy could begin.
+    stored: RefCell<FxHashMap<u64, Bytes>>,
 }
 
 impl Write {
@@ -85,6 +86,16 @@ impl Write {
     fn exposed_among(&self, pages: Range<u64>) -> Vec<Range<u64>> {
         let gaps = Vec::from_iter(self.exposed.borrow().gaps(&pages));
         without(pages, &gaps)
+    }
+
+    /// For a page of a piece that has just been recalled. If it was written back with other bytes than the
+    /// piece has, either a store followed the copy and must stay, or the copy is missing. Nothing shows which.
+    fn may_undo_a_store(&self, page: u64, offset: u64, piece: &[u8]) -> bool {
+        let start = offset.max(page * PAGE_BYTES);
+        self.stored.borrow().get(&page).is_some_and(|stored| {
+            let stored = stored.get((start % PAGE_BYTES) as usize..).unwrap_or_default();
+            !piece[(start - offset) as usize..].starts_with(stored)
+        })
     }
 }
 
@@ -127,7 +138,9 @@ impl SizeCache {
             let pages = pages_under(offset, length.max(1).into());
             self.cached_writes.expose(inode, &pages);
             if write.stage.get() != Stage::Preparing {
-                write.stored.borrow_mut().insert(pages.clone());
+                let data = request.body.get(size_of::<TransferIn>()..).unwrap_or_default();
+                let data = data.chunks(PAGE_BYTES as usize).map(Bytes::copy_from_slice);
+                write.stored.borrow_mut().extend(pages.clone().zip(data));
             }
             self.note_unfilled_pages(inode, pages, true);
         } else if request.holds_the_files_lock() && !request.is_cached_write() {
@@ -303,8 +316,15 @@ impl<F: Operations> FileData<F> {
         let listed = Vec::from_iter(listed.map(|run| cache.backlog.add(inode, run)));
         let recalls = doubtful.iter().map(|run| cache.recall_pages(inode, run.clone(), false));
         in_time(join(earlier, join_all(recalls))).await?;
-        for run in doubtful {
-            self.refuse_to_undo_stores(call, write, &bytes, run).await?;
+        let piece = &call.request.body[size_of::<TransferIn>()..];
+        if doubtful
+            .into_iter()
+            .flatten()
+            .any(|page| write.may_undo_a_store(page, bytes.start, piece))
+        {
+            let why = "a mapping has stored to the same bytes; lock what several programs change";
+            tracing::warn!(inode = inode.0, why, "a write through the cache has failed");
+            return Err(Errno::EIO.into());
         }
         if write.exposed.borrow().overlaps(&pages) {
             self.retained().excuse(inode, &bytes);
@@ -324,31 +344,6 @@ impl<F: Operations> FileData<F> {
         // A page that has stayed in the cache may be the last one now.
         if write.exposed.borrow().contains(&(write.size.get() / PAGE_BYTES)) {
             cache.readers.borrow_mut().note_last_page(inode, write.size.get());
-        }
-        Ok(())
-    }
-
-    /// For pages of a piece that have just been recalled. If one that was stored to lacks the piece's bytes,
-    /// either the store followed the copy and must stay, or the copy is missing. Nothing shows which.
-    async fn refuse_to_undo_stores(
-        &self,
-        call: &Call,
-        write: &Write,
-        bytes: &Range<u64>,
-        pages: Range<u64>,
-    ) -> Outcome {
-        let piece = &call.request.body[size_of::<TransferIn>()..];
-        let stored = Vec::from_iter(pages.filter(|page| write.stored.borrow().contains(page)));
-        for page in stored {
-            in_time(self.cache.backlog.landed(call.inode, &(page..page + 1))).await?;
-            let (start, end) = (bytes.start.max(page * PAGE_BYTES), (page + 1) * PAGE_BYTES);
-            let found = self.filesystem.read(call.inode, start, (end - start) as u32).await?;
-            if !piece[(start - bytes.start) as usize..].starts_with(&found) {
-                let why =
-                    "a mapping has stored to the same bytes; lock what several programs change";
-                tracing::warn!(inode = call.inode.0, why, "a write through the cache has failed");
-                return Err(Errno::EIO.into());
-            }
         }
         Ok(())
     }
