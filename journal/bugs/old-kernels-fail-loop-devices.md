@@ -20,4 +20,4 @@ By reading, the first such write after another node has changed the image's size
 
 ## The test
 
-[`guest/loop-device`](../../tests/guest/loop-device.sh) writes by AIO, and then into an ext4 image that the other node reads. It fails on 0.6.0 with Linux 6.1.
+[`guest/writes`](../../tests/guest/writes.sh) writes by AIO, and then into an ext4 image that the other node reads. It fails on 0.6.0 with Linux 6.1.

@@ -28,6 +28,8 @@ The window is from that read to the recall. A program with a real-time priority 
 | Read the file after the recall, and fail the write if it lacks the piece's bytes | Built first. The write then waited for 25 s and failed. Why was not traced |
 | **Keep each page that is written back during the write, and fail it if that lacks the piece's bytes** | Chosen. A write that meets no store pays nothing |
 
+The next sync can then give `EIO` too, though the store is in the file. By reading, the kernel marks a failed piece's pages as invalid, so the node can no longer read their frames to rule out a pinned store.
+
 ## The test
 
-[`guest/store-in-write`](../../tests/guest/store-in-write.sh) holds a write before each of its two pages, by taking them from files of stopped nodes. Every addition must stay, and the write must succeed if the additions are to other bytes.
+`store-in-write`, in [`guest/writes`](../../tests/guest/writes.sh), holds a write before each of its two pages, by taking them from files of stopped nodes. Every addition must stay, and the write must succeed if the additions are to other bytes.

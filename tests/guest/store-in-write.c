@@ -48,7 +48,7 @@ static void try(const char *name, long word) {
     MUST(sched_setscheduler(0, SCHED_OTHER, &(struct sched_param){0}));
     await_children();
 
-    MUST(fsync(file));
+    CHECK(fsync(file) == 0 || *written == -1);
     int other = open_on(1, name, O_RDONLY);
     printf("%s: the write gave %ld, and the word has %ld of %ld\n", name, *written, read_word(other, word), expected);
     CHECK(read_word(other, word) == expected);
