@@ -128,7 +128,7 @@ fn counted(record: &Record, call: &Call, wait: Span) -> Nanos {
 }
 
 fn judge_failure(record: &Record, call: &Call, verdict: &mut Verdict) {
-    // A full volume explains `ENOSPC` and `SIGBUS`, and no other error.
+    // A full volume explains `ENOSPC`, and `SIGBUS` at a hole, but no other error.
     let mut faults = record.faults_during(call.span).filter(|fault| !fault.fills_volume);
     let reached = faults.any(|it| it.reach == Reach::NobodyElseFenced || it.strikes(call.node));
     // A descriptor that lost data in a fence reports it when it is next used, however late.
@@ -141,9 +141,9 @@ fn judge_failure(record: &Record, call: &Call, verdict: &mut Verdict) {
         Reply::Error(libc::EIO) if !reached && !struck && reports_anothers_loss(record, call) => {
             true
         }
-        // A fault on a hole that finds no room.
         Reply::Signal(libc::SIGBUS)
-            if record.faults_during(call.span).any(|it| it.fills_volume) =>
+            if faults_on_a_hole(call.request)
+                && record.faults_during(call.span).any(|it| it.fills_volume) =>
         {
             true
         }
@@ -159,6 +159,14 @@ fn judge_failure(record: &Record, call: &Call, verdict: &mut Verdict) {
     if !expected {
         verdict.blame(Promise::Containment, "a call failed on a node that nothing struck", &[call]);
     }
+}
+
+/// These store to what a truncate has added. Every other mapped page was written before the load began.
+fn faults_on_a_hole(request: Request) -> bool {
+    matches!(
+        request,
+        Request::Write(Object::Tile(_) | Object::Margin(_), 1..) | Request::Chore(Chore::Scribble)
+    )
 }
 
 /// A loss waits for the next sync, however late that comes and whenever its descriptor was opened.
@@ -223,13 +231,18 @@ fn reports_anothers_loss(record: &Record, sync: &Call) -> bool {
                 && (node != sync.node && had_changes_to_lose(record, node, fault, is_in_file)
                     || had_mapped(node))
         };
+        // An `msync` of a job's own tile leaves a death for a later sync. The canvas's first page is
+        // such a tile, except while the canvas is cropped to it.
+        let may_be_a_tile = matches!(object, Object::Word(layout::CANVAS..));
         let was_told = || {
             let mut alike = record
                 .calls
                 .iter()
                 .filter(|it| it.client == sync.client && it.request == sync.request);
             alike.any(|it| {
-                !it.syncs_whole_mount && (fault.recovered..sync.span.from).contains(&it.span.from)
+                !it.syncs_whole_mount
+                    && (fault.recovered..sync.span.from).contains(&it.span.from)
+                    && (it.reply.is_failure() || !may_be_a_tile)
             })
         };
         record.fences.iter().any(has_lost) && !was_told()
@@ -325,6 +338,20 @@ mod tests {
     }
 
     #[test]
+    fn a_full_volume_explains_sigbus_only_at_a_hole() {
+        let dies = |at, request| {
+            Story::new().fill(1.0, 5.0).call(0, at, request, Reply::Signal(libc::SIGBUS))
+        };
+        let tile = Request::Write(Object::Tile(0), 1);
+        dies(2.0, tile).passes();
+        dies(2.0, Request::Chore(Chore::Scribble)).passes();
+
+        dies(60.0, tile).breaks(Promise::Containment);
+        dies(2.0, Request::Write(Object::Word(0), 1)).breaks(Promise::Containment);
+        dies(2.0, Request::Read(Object::Pages(0), Via::Mapping)).breaks(Promise::Containment);
+    }
+
+    #[test]
     fn a_stall_explains_a_wait_but_no_error() {
         let stall = || Story::new().stall(1.0, 15.0, 16.0);
         stall().slow(0, 1.0, 15.5, SYNC).passes();
@@ -364,6 +391,23 @@ mod tests {
         fails(fenced(changed(1)), 9.0).breaks(Promise::Containment);
         fails(fenced(changed(0).done(1, 0.7, SYNC)), 9.0).breaks(Promise::Containment);
         fails(changed(0).crash(1, 1.0), 9.0).breaks(Promise::Containment);
+    }
+
+    #[test]
+    fn only_a_sync_of_a_tile_may_leave_another_nodes_loss_for_the_next() {
+        let fails = |story: Story, at, word| {
+            story.call(0, at, Request::Sync(word), Reply::Error(libc::EIO))
+        };
+        let told_late = |first| {
+            let (own, theirs) = (Object::Word(first), Object::Word(first + 1));
+            let stored = Story::new().join(1, 0.1).done(1, 0.5, Request::Write(theirs, 1));
+            fails(stored.crash(1, 1.0).fence(1, 1.5).done(0, 8.0, Request::Sync(own)), 9.0, own)
+        };
+        told_late(layout::CANVAS).passes();
+
+        told_late(0).breaks(Promise::Containment);
+        let told_twice = fails(told_late(layout::CANVAS), 10.0, Object::Word(layout::CANVAS));
+        told_twice.breaks(Promise::Containment);
     }
 
     #[test]

@@ -13,6 +13,7 @@ const MOUNT: &Layers = &[
         "lib",
         "node",
         "mount",
+        "publishing",
         "requirements",
         "service",
         "session",
@@ -43,7 +44,7 @@ const FS: &Layers = &[
     &["coherence"],
     &["node"],
     &["volume"],
-    &["interface", "access", "setback", "settings", "signal"],
+    &["interface", "access", "scrub", "setback", "settings", "signal"],
 ];
 
 #[test]
