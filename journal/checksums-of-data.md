@@ -17,7 +17,7 @@ Only a sum that is written elsewhere catches both. ext4 and XFS believed a chang
 | A table for each group, by address | The group's lock is another node's, so each write and read would need it. Reasoned |
 | **Items in the file's own tree** | Chosen. The file's lock covers them, they commit with its extents, and a reader of a hot file gets them in the answer that it asks for anyway |
 
-An item has 64 sums, so a texture of 256 KiB keeps them in its inode and costs no read more. The first prototype had 32.
+An item has 64 sums, so that a file of 256 KiB with few extents keeps them in its inode. The first prototype had 32.
 A sum takes the bytes past the size for zeros. So an append leaves the old sum true, and is committed as before. The price is that a truncate within a block must read that block.
 
 ## Crashes
@@ -68,3 +68,23 @@ The prototype's report advised dropping the sums of each file that a repair mend
 
 A step runs where the file's writes are made, so it needs no locks on pages. It is asked for through an extended attribute, since that needs no open file and no new request.
 A sum is filled in only if the page still has the same block, length and lack of a sum, and the node has made no write without sums since the read.
+
+## The cost
+
+These are counts on the block store, with four nodes, from three alternated runs of release 0.6.0 and of this change. The main job ran for 8 s at 60 tasks a second, on a cold library of 512 textures.
+The second build also had the commit at each `close`. It was a `quick` build, so times cannot be compared. The prototype, in one release build with a switch, took about 4% more processor time, which was within its noise.
+
+| | 0.6.0 | With sums |
+|---|---|---|
+| Main job, for each task: requests that write | 9.8, 9.1, 9.1 | 9.4, 9.9, 9.5 |
+| The same: KiB written | 132, 124, 123 | 127, 138, 144 |
+| The same: reads | 7.3, 7.1, 7.1 | 8.7, 8.8, 8.6 |
+| The same: calls to hosts | 14.2, 13.3, 13.4 | 14.5, 14.8, 14.1 |
+| Writing a new file of 256 MiB: requests that write | 351, 369, 358 | 358, 362, 361 |
+| Writing it again in place | 386, 385, 385 | 438, 436, 438 |
+| Reading it on another node: reads | 343, 286, 557 | 496, 473, 403 |
+
+**A wrong guess:** the textures were meant to keep their sums in their inodes. One that `dd` writes does, up to 300 KiB. But 439 of the job's 512 have a leaf, which each node reads once, and that is probably most of the extra reads.
+They are written in four pieces beside other writers, and an inode has room for only three extents beside 64 sums. Whether that is the cause was not traced.
+
+With the holding back of overwrites, the dropping of sums and their share of the reserve all taken out, five of the six stories in `sim/tests/scripts/sums.rs` fail. The sixth is about rot.
