@@ -227,8 +227,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A SAN device that has gone back by a moment is believed](bugs/device-goes-back-unnoticed.md)
 - [A repair of one very large tree on a full volume is refused, or is unsafe to interrupt](bugs/huge-tree-repair-is-unsafe.md)
 - [A loss that comes to light during a read-only remount is hidden from `syncfs`](bugs/loss-during-remount-is-hidden.md)
-- [A dead mount fails one `syncfs` for each handle](bugs/old-kernels-dead-handle.md)
-- [A page can be missed by its catch](bugs/old-kernels-miss-a-page.md)
 - [A replica of the disk that lags by a moment is believed after a crash of everything](bugs/recent-replica-of-disk-believed.md)
 - [An `msync` of a job's own pages hides another node's loss in them](bugs/shared-page-hides-loss.md)
 
@@ -241,7 +239,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [With no fence agent, a fenced node's kernel goes by a false size](bugs/fenced-node-shows-false-size.md)
 - [`FIONREAD` on two nodes disagrees during a third's append](bugs/fionread-beside-growth.md)
 - [`FIONREAD` counts from an old size during another node's truncate](bugs/fionread-beside-truncate.md)
-- [Five stale reads were once seen on Linux 6.1](bugs/five-stale-reads-on-6-1.md)
 - [`getcwd` gives `ENOENT`, and mounts beneath a directory are detached](bugs/getcwd-fails-beside-moves.md)
 - [`getcwd` can give an old path just after another node's rename](bugs/getcwd-lags-behind-rename.md)
 - [`getcwd` keeps a removed or old path on a node that is fenced](bugs/getcwd-on-fenced-node.md)
@@ -249,11 +246,9 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A raise that no node has seen is forgotten with etcd](bugs/idle-raise-is-forgotten.md)
 - [A store to a pinned page reaches the file late](bugs/late-store-is-merged-late.md)
 - [After `msync`, inotify reports an open, a read and a close that no program made](bugs/mapping-gives-false-close-event.md)
-- [A cached write shows early](bugs/old-kernels-write-shows-early.md)
 - [The file position is wrong after appends that race](bugs/racing-append-position-is-wrong.md)
 - [A write through an `io_uring` that races a growth is in doubt](bugs/racing-ring-write-is-in-doubt.md)
 - [A new inode that the disk wipes can look deleted](bugs/wiped-young-inode-looks-deleted.md)
-- [A cached read shows zeros past the end](bugs/zeros-past-the-end.md)
 
 **What one user can do to others**
 - [Files that are moved onto a volume without lists can be read by users whom those barred](bugs/listless-volume-widens-access.md)
@@ -343,6 +338,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [NFS refuses everybody a file whose mask gives less than others have](bugs/nfs-refuses-narrow-mask.md)
 - [Before Linux 6.18, a detached mount with only read-only users is still ended](bugs/old-kernels-end-read-only-detached-mount.md)
 - [A long cached write is cut short](bugs/old-kernels-long-write-is-cut.md)
+- [A missed page fails syncs, though it was not pinned](bugs/old-kernels-miss-fails-sync.md)
 - [In the simulator, a `close` on an old kernel once gave `EIO`](bugs/old-mounts-close-gives-eio.md)
 - [A store to a pinned page is refused beside another node's write](bugs/overwritten-late-store-gives-eio.md)
 - [A punch gives `EBUSY` or `EOPNOTSUPP`, and a slow punch or shrink fails a fault or the next sync](bugs/punch-beside-faults-gives-ebusy.md)
@@ -498,6 +494,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A volume that was formatted again with fewer slots was refused as old](bugs/fewer-slots-make-disk-look-old.md)
 - [`FIONREAD` counted from an old size](bugs/fionread-gives-old-size.md): `FIONREAD` counted from an old size after another node's truncate
 - [`FIONREAD` gave nothing for a log that was left open](bugs/fionread-of-idle-reader.md)
+- [Five stale reads were once seen on Linux 6.1](bugs/five-stale-reads-on-6-1.md): in a trial's code, which no release had
 - [A lock that the close of an earlier file undid](bugs/flock-two-holders.md)
 - [A flood could silence a node's sentry](bugs/flood-silences-sentry.md)
 - [Without `fusectl`, a flood of reads ahead got a node fenced](bugs/flood-without-fusectl.md)
@@ -668,14 +665,18 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Debian 12's own NFS-Ganesha lets a barred user read](bugs/old-ganesha-ignores-lists.md)
 - [An old copy of an inode showed another file's data](bugs/old-inode-shows-other-file.md)
 - [On old kernels, a recall went on without waiting for writeback](bugs/old-kernel-recall-goes-on.md)
+- [A dead mount fails one `syncfs` for each handle](bugs/old-kernels-dead-handle.md): as on ext4
 - [Overlapping `syncfs` calls shared an error on a detached mount](bugs/old-kernels-detached-syncfs.md)
 - [A page could go before it was retained](bugs/old-kernels-drop-pinned-page.md)
 - [Before Linux 6.18, a detached mount was ended in order to fail overlapping calls of `syncfs`](bugs/old-kernels-end-detached-mount.md)
+- [Before Linux 6.6, every second write by a loop device or AIO failed](bugs/old-kernels-fail-loop-devices.md)
 - [A call waits until a frozen daemon wakes](bugs/old-kernels-frozen-call.md)
+- [A page can be missed by its catch](bugs/old-kernels-miss-a-page.md): a clear error
 - [Shared writable mappings were refused on older kernels](bugs/old-kernels-refuse-mappings.md)
 - [After a crash, `syncfs` failed only once for each handle](bugs/old-kernels-syncfs-fails-once.md)
 - [A write through the cache is not atomic](bugs/old-kernels-write-is-not-atomic.md)
 - [A write through the cache meets a truncate](bugs/old-kernels-write-meets-truncate.md)
+- [A cached write shows early](bugs/old-kernels-write-shows-early.md): now a clear error
 - [Before Linux 6.16, stores to mappings rested on a workaround that had never run there](bugs/old-kernels-writeback.md)
 - [The daemon reached its own mount by path](bugs/old-node-renames-for-real.md)
 - [Samba 4.17 could not rename over a file](bugs/old-samba-cannot-replace.md)
@@ -948,3 +949,4 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A workstation's `flock` does not exclude the farm's](bugs/workstations-flock-two-holders.md)
 - [A call waited for one writeback after another](bugs/writebacks-wait-in-turn.md)
 - [After a crash, a synced young file had times from before it was made](bugs/young-file-has-early-times.md)
+- [A cached read shows zeros past the end](bugs/zeros-past-the-end.md): as on ext4
