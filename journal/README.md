@@ -56,6 +56,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 
 **On disk**
 - [A witness for each group](a-witness-for-each-group.md)
+- [A witness for every inode](a-witness-for-every-inode.md)
 - [Journal byte ranges, and cancel them with Forget records](byte-range-journal.md)
 - [Checksums of data](checksums-of-data.md): where a block's sum lies, and why no crash or race looks like damage
 - [Cutting whole branches](cutting-whole-branches.md): with what `statfs` shows
@@ -64,6 +65,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Growing without telling anyone](growing-without-telling-anyone.md)
 - [One B+tree for each inode, for everything](one-tree-for-each-inode.md)
 - [Repairing a volume](repairing-a-volume.md)
+- [Room in the inode](room-in-the-inode.md)
 - [Snapshots](snapshots.md): who holds still for a snapshot, how one is mounted, and what a restore must forget
 - [Thirty million files](thirty-million-files.md)
 - [Upgrading an earlier release's volume](upgrading-volumes.md)
@@ -79,6 +81,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [A rename in doubt](renames-in-doubt.md)
 - [Scans in stretches](scans-in-stretches.md)
 - [Searching a full volume](searching-a-full-volume.md)
+- [Times of access](times-of-access.md)
 - [Transactions that never wait](transactions-that-never-wait.md)
 - [What a host's answer waits for](what-a-hosts-answer-waits-for.md): every answer waits for its commit, unless it opts out
 - [What the reaper cannot free](what-the-reaper-cannot-free.md)
@@ -127,6 +130,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [An NFS or SMB server's changes](an-nfs-servers-changes.md): why each is committed before its reply, and how the node knows the server
 - [Attacking as an ordinary user](attacking-as-an-ordinary-user.md): a second attack, by somebody who wrote none of the code
 - [Changes that land twice, late, or in the wrong place](changes-that-land-twice-or-late.md)
+- [A volume gains features while it is in use](gaining-features-in-use.md)
 - [Handing a mount over](handing-a-mount-over.md): built but not merged: how `glockworks restart` replaces a daemon while programs keep their files and locks
 - [Locks on directories](locks-on-directories.md)
 - [Locks that end with a close](locks-that-end-with-a-close.md): with `ETXTBSY`
@@ -221,7 +225,6 @@ An entry tells how things stood when it was written, and its figures are of the 
 They are in the order of the [known issues](../docs/known-issues.md).
 
 **Lost data**
-- [Damage that a SAN does not report is believed](bugs/silent-damage-is-believed.md)
 - [A store to a pinned page of a mapping is lost, though `msync` returns 0](bugs/unseen-pin-loses-store.md)
 - [A recent copy that is written over the store's folder is believed](bugs/copy-over-the-folder-believed.md)
 - [A SAN device that has gone back by a moment is believed](bugs/device-goes-back-unnoticed.md)
@@ -242,16 +245,13 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`getcwd` gives `ENOENT`, and mounts beneath a directory are detached](bugs/getcwd-fails-beside-moves.md)
 - [`getcwd` can give an old path just after another node's rename](bugs/getcwd-lags-behind-rename.md)
 - [`getcwd` keeps a removed or old path on a node that is fenced](bugs/getcwd-on-fenced-node.md)
-- [A deleted file's handle fits a new file once in 4 million uses of its sector](bugs/handle-names-another-file.md)
 - [A raise that no node has seen is forgotten with etcd](bugs/idle-raise-is-forgotten.md)
 - [A store to a pinned page reaches the file late](bugs/late-store-is-merged-late.md)
 - [After `msync`, inotify reports an open, a read and a close that no program made](bugs/mapping-gives-false-close-event.md)
 - [The file position is wrong after appends that race](bugs/racing-append-position-is-wrong.md)
 - [A write through an `io_uring` that races a growth is in doubt](bugs/racing-ring-write-is-in-doubt.md)
-- [A new inode that the disk wipes can look deleted](bugs/wiped-young-inode-looks-deleted.md)
 
 **What one user can do to others**
-- [Files that are moved onto a volume without lists can be read by users whom those barred](bugs/listless-volume-widens-access.md)
 - [A starved program keeps real-time priority](bugs/loan-outlives-undertaker.md)
 - [A starved program's `sched_setscheduler` gives `EPERM`, and its child can shed niceness](bugs/loan-refuses-scheduler-calls.md)
 - [A starved reader slows a log's appends on all nodes](bugs/starved-reader-holds-up-appends.md)
@@ -492,6 +492,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A fencing hid the ends of files under a running `stat`](bugs/fencing-hides-end-at-once.md)
 - [Calls on a node that is being fenced go by a size of 4 EiB](bugs/fencing-throws-position-to-far-end.md)
 - [A volume that was formatted again with fewer slots was refused as old](bugs/fewer-slots-make-disk-look-old.md)
+- [`find -atime` picked files that had just been read](bugs/find-picks-files-just-read.md)
 - [`FIONREAD` counted from an old size](bugs/fionread-gives-old-size.md): `FIONREAD` counted from an old size after another node's truncate
 - [`FIONREAD` gave nothing for a log that was left open](bugs/fionread-of-idle-reader.md)
 - [Five stale reads were once seen on Linux 6.1](bugs/five-stale-reads-on-6-1.md): in a trial's code, which no release had
@@ -537,6 +538,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`grow` wipes live files if both superblocks have gone back and the group map is damaged](bugs/grow-still-wipes-live-groups.md)
 - [`grow` wiped live groups if both superblocks had gone back](bugs/grow-wipes-live-groups.md)
 - [A device that returns after a growth is taken for another](bugs/grown-device-is-never-reopened.md)
+- [A deleted file's handle fitted a new file once in 4 million uses of its sector](bugs/handle-names-another-file.md)
 - [A shutdown's `SIGHUP` kills a node that was mounted by hand](bugs/hangup-kills-node.md)
 - [After `umount -l`, or once etcd has lost its data, sound machines can be switched off](bugs/healthy-machine-loses-power.md)
 - [Writeback waited behind reads that the daemon held](bugs/held-writeback-may-wait.md)
@@ -594,6 +596,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`link` gave `ENOENT` beside the removal of a name that the kernel had not counted](bugs/link-count-too-low.md)
 - [A check that overlaps a list's removal goes by the old mode](bugs/list-removal-lets-barred-user-in.md)
 - [A listing of a hot directory can be old just after its host changes](bugs/listing-misses-names-at-a-new-host.md)
+- [Files that were moved onto a volume without lists could be read by users whom those barred](bugs/listless-volume-widens-access.md)
 - [A copy of a mounted volume succeeded, and was damaged](bugs/live-image-is-damaged.md)
 - [LMDB lost synced commits if a node crashed while another had the database open](bugs/lmdb-loses-synced-commits.md)
 - [An LMDB user that had never faulted outlived a storer's death](bugs/lmdb-second-opener-keeps-stale-lock.md)
@@ -800,6 +803,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A node that must shed very many locks after a master's death is fenced](bugs/shedding-after-a-masters-death-fences-node.md)
 - [A call outlasted 30 s in a long queue of short waits](bugs/short-waits-make-long-queue.md)
 - [A signal at the end of a long wait for a lock gave `ENOLCK`](bugs/signal-at-grant-gives-enolck.md)
+- [Damage that a SAN did not report was believed](bugs/silent-damage-is-believed.md)
 - [A free lock gives `EINTR` while its master is silent](bugs/silent-master-gives-eintr.md)
 - [A slow data connection, a slow path and a slightly slow master were all kept](bugs/slow-data-connection-is-kept.md)
 - [On a slow disk, what a dead node deleted is not freed](bugs/slow-discards-keep-a-left-nodes-space.md)
@@ -944,6 +948,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [SQLite's WAL mode lets a second node in beside a reader who cannot write, and a crash then loses commits](bugs/wal-viewer-lets-second-node-in.md)
 - [A walk found a name that another node had renamed, beside a starved thread](bugs/walk-passes-late-guard.md)
 - [A fenced node's write could land, and a failed agent was ignored](bugs/weak-reservations-late-write.md)
+- [A new inode that the disk wiped could look deleted](bugs/wiped-young-inode-looks-deleted.md)
 - [A workstation's append brings an old page back](bugs/workstations-append-brings-old-page-back.md): as on ext4
 - [A workstation's append overwrites the farm's line](bugs/workstations-append-overwrites-line.md): as on ext4
 - [A workstation's `flock` does not exclude the farm's](bugs/workstations-flock-two-holders.md)
