@@ -8,6 +8,7 @@
 //!    invalid and locked until our answer, or was filled before the copy.
 //! 3. **A piece lands before later writebacks of its pages**, which may carry stores that followed the copy.
 //! 4. **An append is refused before its copy** if the kernel may have placed it at an old end.
+//! 5. **A piece fails rather than go over a store that may have followed its copy.**
 //!
 //! A writer that stands still loses the lock. Its write then fails if it could take effect twice.
 
@@ -16,6 +17,7 @@ use std::ops::Range;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::{join, join_all};
 use glockworks_fs::interface::{Attributes, Deadline, InodeId, Operations, PAGE_BYTES, SizeHold};
 use glockworks_runtime::{sleep, spawn, timeout};
@@ -72,6 +74,8 @@ struct Write {
     was_released: Cell<bool>,
     /// The pages that programs may have stored to.
     exposed: RefCell<RangeSet<u64>>,
+    /// The latest writeback of each page since the copy could begin.
+    stored: RefCell<FxHashMap<u64, Bytes>>,
 }
 
 impl Write {
@@ -82,6 +86,16 @@ impl Write {
     fn exposed_among(&self, pages: Range<u64>) -> Vec<Range<u64>> {
         let gaps = Vec::from_iter(self.exposed.borrow().gaps(&pages));
         without(pages, &gaps)
+    }
+
+    /// For a page of a piece that has just been recalled. If it was written back with other bytes than the
+    /// piece has, either a store followed the copy and must stay, or the copy is missing. Nothing shows which.
+    fn may_undo_a_store(&self, page: u64, offset: u64, piece: &[u8]) -> bool {
+        let start = offset.max(page * PAGE_BYTES);
+        self.stored.borrow().get(&page).is_some_and(|stored| {
+            let stored = stored.get((start % PAGE_BYTES) as usize..).unwrap_or_default();
+            !piece[(start - offset) as usize..].starts_with(stored)
+        })
     }
 }
 
@@ -123,6 +137,11 @@ impl SizeCache {
             let TransferIn { offset, length, .. } = request.peek().unwrap_or_default();
             let pages = pages_under(offset, length.max(1).into());
             self.cached_writes.expose(inode, &pages);
+            if write.stage.get() != Stage::Preparing {
+                let data = request.body.get(size_of::<TransferIn>()..).unwrap_or_default();
+                let data = data.chunks(PAGE_BYTES as usize).map(Bytes::copy_from_slice);
+                write.stored.borrow_mut().extend(pages.clone().zip(data));
+            }
             self.note_unfilled_pages(inode, pages, true);
         } else if request.holds_the_files_lock() && !request.is_cached_write() {
             self.cached_writes.end(inode, &write);
@@ -295,8 +314,18 @@ impl<F: Operations> FileData<F> {
         let earlier = cache.backlog.landed(inode, &pages);
         let listed = without(pages.clone(), &doubtful).into_iter();
         let listed = Vec::from_iter(listed.map(|run| cache.backlog.add(inode, run)));
-        let recalls = doubtful.into_iter().map(|run| cache.recall_pages(inode, run, false));
+        let recalls = doubtful.iter().map(|run| cache.recall_pages(inode, run.clone(), false));
         in_time(join(earlier, join_all(recalls))).await?;
+        let piece = &call.request.body[size_of::<TransferIn>()..];
+        if doubtful
+            .into_iter()
+            .flatten()
+            .any(|page| write.may_undo_a_store(page, bytes.start, piece))
+        {
+            let why = "a mapping has stored to the same bytes; lock what several programs change";
+            tracing::warn!(inode = inode.0, why, "a write through the cache has failed");
+            return Err(Errno::EIO.into());
+        }
         if write.exposed.borrow().overlaps(&pages) {
             self.retained().excuse(inode, &bytes);
         }
