@@ -1,4 +1,4 @@
-# needs: kind=busy cores=4 seconds=25 gigabytes=43
+# needs: kind=busy cores=4 seconds=25 gigabytes=8
 """The allowance of record locks was for each user number. Somebody who had a range of them, as `/etc/subuid` gives, used up the masters' memory,
 and another user's first lock was refused. Right: other users are not affected."""
 from tools import *

@@ -71,7 +71,12 @@ impl<F: Operations> FileData<F> {
         }
         let previous = previous.filter(|it| match &extent {
             Some(whole) => whole.start < write.offset,
-            None => it.count.zip(piece.count).is_none_or(|(one, other)| one == other),
+            None => match (it.count, piece.count) {
+                (Some(one), Some(other)) => one == other,
+                // Nobody looked at it, since it was short.
+                (None, Some(_)) => it.call_end.is_some(),
+                (_, None) => true,
+            },
         });
         piece.call_end = extent.map(|whole| whole.end);
         if previous.is_none() && !piece.may_go_on(write.data.len()) {

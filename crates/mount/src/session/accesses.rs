@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use glockworks_fs::interface::Operations;
+use glockworks_fs::interface::{DueOpen, Operations};
 use glockworks_runtime::{now, spawn};
 
 use crate::callers::call::Call;
@@ -15,7 +15,7 @@ const OPTIONS_LIFE: Duration = Duration::from_secs(1);
 
 impl<F: Operations> Session<F> {
     /// For an open that may be its file's first in a day.
-    pub(super) fn note_access(self: &Rc<Self>, call: &Call, flags: u32) {
+    pub(super) fn note_access(self: &Rc<Self>, call: &Call, flags: u32, open: DueOpen) {
         if Access::of(flags) == Access::Write
             || flags & libc::O_NOATIME as u32 != 0
             || call.machine.is_our_thread(call.thread())
@@ -24,7 +24,7 @@ impl<F: Operations> Session<F> {
         }
         let inode = call.inode;
         match self.records_opens.get().filter(|(_, asked)| asked.elapsed() < OPTIONS_LIFE) {
-            Some((true, _)) => self.filesystem.record_open(inode),
+            Some((true, _)) => self.filesystem.record_open(inode, open),
             Some((false, _)) => {}
             None => {
                 let answer = call.machine.start(async |worker| worker.records_opens().await);
@@ -35,7 +35,7 @@ impl<F: Operations> Session<F> {
                     };
                     session.records_opens.set(Some((records, now())));
                     if records {
-                        session.filesystem.record_open(inode);
+                        session.filesystem.record_open(inode, open);
                     }
                 });
             }

@@ -26,8 +26,8 @@ async fn make_old_file(node: &Node, name: impl ToString) -> InodeId {
 /// As a mount does it.
 async fn open(node: &Node, file: InodeId) {
     let open = async move |it: &Filesystem| {
-        if it.open(Credentials::ROOT, file, Rights::READ).await.unwrap().is_due {
-            it.record_open(file);
+        if let Some(open) = it.open(Credentials::ROOT, file, Rights::READ).await.unwrap().due {
+            it.record_open(file, open);
         }
         it.close(file);
     };

@@ -7,7 +7,7 @@ use glockworks_format::Inode;
 
 use super::Data;
 use crate::access::{Credentials, Rights};
-use crate::interface::{Error, InodeId, LossTally, Opened};
+use crate::interface::{DueOpen, Error, InodeId, LossTally, Opened};
 use crate::node::lock_of;
 use crate::setback::Attempt;
 use crate::volume::View;
@@ -22,7 +22,7 @@ impl Data {
         wanted: Rights,
     ) -> Attempt<Opened> {
         let held = self.lock(inode, Mode::Shared).await?;
-        let mut is_due = false;
+        let mut due = None;
         let size = match held.deferred() {
             Some(_) if self.upper.is_watching(inode) => self.start_watching(&held).await?,
             // An inode is freed only under an exclusive lock, so one answer holds for the deferral.
@@ -35,7 +35,8 @@ impl Data {
                 if stored.has_flag(Inode::DYING) {
                     return Err(Error::Stale.into());
                 }
-                is_due = self.has_checksums() && is_open_due(&stored);
+                due = (self.has_checksums() && is_open_due(&stored))
+                    .then(|| DueOpen { changed_nanoseconds: stored.changed.as_nanoseconds() });
                 stored.size.get()
             }
         };
@@ -47,17 +48,17 @@ impl Data {
             None => Box::pin(self.count_under_lock(&held)).await?,
         };
         held.opens.update(|opens| opens + 1);
-        Ok(Opened { contended: held.is_deferred(), size, losses, is_due })
+        Ok(Opened { contended: held.is_deferred(), size, losses, due })
     }
 
     /// In the background, since no open waits or fails for it.
-    pub(crate) fn record_open(self: &Rc<Self>, inode: InodeId) {
+    pub(crate) fn record_open(self: &Rc<Self>, inode: InodeId, open: DueOpen) {
         if !self.opens_being_recorded.borrow_mut().insert(inode) {
             return;
         }
         let node = Rc::clone(self);
         self.tasks.spawn(async move {
-            match node.store_time_of_open(inode).await {
+            match node.store_time_of_open(inode, open).await {
                 Ok(()) => node.upper.refresh_attributes(inode),
                 Err(_) => {
                     tracing::debug!(inode = inode.0, "an open is left for the next to record")
@@ -68,13 +69,16 @@ impl Data {
     }
 
     /// It has no deadline once it has the lock, which must not leave before the witness is written.
-    async fn store_time_of_open(self: &Rc<Self>, inode: InodeId) -> Attempt<()> {
+    async fn store_time_of_open(self: &Rc<Self>, inode: InodeId, open: DueOpen) -> Attempt<()> {
+        let is_still_due = |stored: &Inode| {
+            stored.changed.as_nanoseconds() == open.changed_nanoseconds && is_open_due(stored)
+        };
         let held = self.call_patiently(async || Ok(self.lock(inode, Mode::Shared).await?)).await?;
         match held.mode() {
             Mode::Exclusive => {
                 let store = self.transact(|change| {
                     change.is_a_loan = true;
-                    if is_open_due(&change.inode(inode)?) {
+                    if is_still_due(&change.inode(inode)?) {
                         change.inode_mut(inode)?.accessed = now();
                     }
                     Ok(())
@@ -85,7 +89,7 @@ impl Data {
                 // Most often another reader has been first.
                 self.storage.read_last_open(inode, false).await;
                 let stored = self.inspect(View::Current, |reading| reading.inode(inode)).await?;
-                if is_open_due(&stored) {
+                if is_still_due(&stored) {
                     self.storage.write_last_open(&stored).await?;
                 }
                 Ok(())
