@@ -195,6 +195,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Checking spans and zones](checking-spans-and-zones.md)
 - [Checking the lock machines](checking-the-lock-machines.md)
 - [Checking the SAN from outside](checking-the-san-from-outside.md)
+- [Checking the verdicts](checking-the-verdicts.md): which limits and comparisons with ext4 held, and the four that did not
 - [Fuzzing without coverage](fuzzing-without-coverage.md)
 - [Judging the promises from outside](judging-from-outside.md)
 - [xfstests and pjdfstest](outside-suites.md)
@@ -249,8 +250,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [After `msync`, inotify reports an open, a read and a close that no program made](bugs/mapping-gives-false-close-event.md)
 - [The file position is wrong after appends that race](bugs/racing-append-position-is-wrong.md)
 - [A write through an `io_uring` that races a growth is in doubt](bugs/racing-ring-write-is-in-doubt.md)
-- [A cached read shows zeros past the end](bugs/zeros-past-the-end.md)
-- [A new inode that the disk wipes can look deleted](bugs/wiped-young-inode-looks-deleted.md)
 
 **What one user can do to others**
 - [A starved program keeps real-time priority](bugs/loan-outlives-undertaker.md)

@@ -1331,3 +1331,69 @@ A model that had written none of these read them, and ran only what is said here
 | Any NBD tool can read the store (P108) | [Newly listed](bugs/killed-copy-refuses-next-reader.md) |
 
 Some lines now state a limit that the product had before: 1,280 slots with sectors of 4 KiB, no `grow` from a server that has a shared device mounted, and Ceph's library for `status`. They have no open bug.
+
+## From 0.6.0 on
+
+A model that had written none of these read them. Changes to the line of needs alone were skipped.
+
+### Tests that had not changed, and went idle
+
+[`close` now commits](closing-commits.md), so these lost nothing, and passed without meeting their case. The first four were run and showed that.
+
+| Test | What it no longer checked |
+|---|---|
+| `fenced-collector-misses-loss`, `neighbour-uses-up-crash-error`, `rename-after-crash-publishes-loss` | Anything |
+| `full-run-hides-loss` | The write. The lock was still checked |
+| `fsync-hides-crash` | The file, and the second crash. The folder was still checked |
+| `down_keeps_unsynced_files_even_with_a_paused_node_and_a_busy_mount` | The paused node's file, which is closed. By reading |
+| `synced_files_survive_a_power_cut_of_everything` | Its synced files now lie among committed ones, so no write is in the air at the cut. By reading |
+
+With the file left open, each of the five scripts passed 3 runs of 3, and the first four printed a loss and its `EIO`. So the product is right. None of them asserts that something was lost, which is how they went idle unseen.
+
+### Weaker
+
+| Change | Was the old test wrong? | Verdict |
+|---|---|---|
+| A run only reports the tests of bugs that are not fixed, unless it is strict | No | They guard no fix. But an assertion in one, such as that `umount` reports a loss, no longer fails `make test` |
+| `lone-writer-hides-loss`, `later-writer-misses-loss`, `detached-job-outlives-lock`, `dead-mount-makes-handle-stale`, `dead-mount-gives-old-fionread`, `spent-reserve-fails-holes` and `guest/dead-handle` accept what a local file system gives | They demanded more than that | They were expected to fail, and must now pass. [The comparisons are fair](checking-the-verdicts.md) |
+| The story of zeros past the end is deleted | No | It was the only test that showed ours |
+| `failed-write-lands-later` lets one failed append be in the file | Yes. No disk promises otherwise | It demands instead that the first `stat` show it. It does not check that the one is the host's |
+| `pause-makes-directorys-handle-stale` accepts `ENOMEM`, and `returning-name-gives-eexist` `EIO` | No | Each is a clear error in place of the right answer. The second has ten times the rounds |
+| The simulator, the audit and `a_removed_directory_has_the_parent_that_it_had_last` accept `ENOENT` in a directory that was moved and removed | No | Narrow, and POSIX allows it. The two models accept it even if the kernel had followed the move |
+| `stores_to_a_hole_outlast_a_group_lock_that_is_refused_at_once` now demands `SIGBUS` | No | A promise changed. No story is left of stores whose writeback meets that refusal |
+| `proof-spares-machine` has no file open, and the recorder no longer objects when a machine that could bring proof loses its power | Out of date | The script still guards an idle machine. The recorder no longer does |
+| `holders-child-overwrites-next-holder` has no agent | Out of date: the machine would lose its power | The same verdict |
+| The audit lets a painter be told of a death after a sync that succeeded | Yes | Still only once, and a new test pins that |
+| The simulator's races leave a caller's own starvation out of its 30 s | Yes | A stall is counted whole as it begins, so a call may have that much more |
+| `smb-lock-test-weakens-lock` is deleted | No | It guarded a fix, which is gone too |
+| `smb-second-holder-outlives-fencing` has one exclusive lock in place of two shared ones | Out of date: the farm cannot probe a shared one | A lock that Samba took through the closed handle is no longer its case |
+| `upgrade` must now refuse a crashed volume of the first release | By design | It needs `--fence-crashed` |
+
+### The others
+
+| Change | As strict? |
+|---|---|
+| Fourteen more scripts in which both sides wrote one file, or which ran an old server, are deleted | They cannot be set up now. Tests of the refusals, and the comparison with ext4, replace them |
+| `older-volume-takes-lists` and `upgrade-turns-refused-lists-on` are deleted | The option has gone. A stored volume without lists replaces them |
+| The other scripts of gateways work in published folders | Yes, for what a side may still do. `smb-change-is-undone`, `smb-removal-follows-link` and `fenced-gateway-fails-file-for-good` are stricter. `smb-shows-old-time` must now pass |
+| The tests that lose new names, a truncate, or a file that is left open | Yes. `direct-remount-hides-loss` and `read-only-syncfs-hides-loss` are stricter, and assert the loss |
+| `directory-lock-two-holders`, `spared-machine-gives-old-fionread`, `guest/pins`, and the audit's `SIGBUS` on a full volume | Stricter |
+| `guest/sharing` | Stricter: each excuse needs a new line in the log, and later steps still run |
+| Repairs: `repair-outgrows-reserve`, and those in `repairing.rs` | Stricter, since the largest tree must now survive an interruption. The case of a file that went back to being empty and was then written is gone, as that is now damage |
+| The simulator's decay and repair accept an error for damaged data | Yes. Only after damage, and decay demands that rot is never believed |
+| `an_append_that_fails_during_its_commit_is_seen_at_once_or_never` | It must now pass, and skips only the policy with no host |
+| `a_sector_that_goes_back_with_its_sum_is_noticed` is deleted | It showed an open bug of the store. The volume's own checksums now catch that |
+| `new-era-trusts-second-mount`, `mapper-from-before-raise-hides-loss`, `revoking.rs`, `upgrades.rs`, `reaping.rs`, the model of the kernel, the rig, and the rest | Yes. They follow the product, or only add |
+
+### Promises that became weaker
+
+| What was given up | Where it is told |
+|---|---|
+| Workstations and the farm write and lock the same files (P30, P163) | [One writing side](one-writing-side.md) |
+| An exclusive lock by SMB keeps the farm's readers out after `F_GETLK` (P30) | [Its bug](bugs/smb-lock-test-weakens-lock.md) |
+| A free `flock` on a directory is granted (P30) | [The turns](locks-on-directories.md) |
+| With an agent, a fenced machine keeps its power and its open files (P46, P264) | [A machine in use](a-machine-in-use-loses-power.md) |
+| `.` and `..` work in a directory that was moved and removed | [The tildes](bugs/getcwd-gives-tildes.md) |
+| A store to a hole outlasts an outage of the masters, and a hole can be sent from a full volume | [The outage](bugs/outage-leaves-hole-without-room.md), and [the reserve](bugs/spent-reserve-fails-holes.md) |
+| A long write is never short, and `close` does not wait for the disk | [Long writes](bugs/long-write-is-split.md), and [closing](closing-commits.md) |
+| Reading leaves the access time alone (P67), and a volume may refuse lists (P288) | By choice |
