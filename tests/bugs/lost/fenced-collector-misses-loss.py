@@ -5,7 +5,7 @@ from holders import *
 def main():
     save(M[1] + "/frame", b"old"); collector, is_paused = os.open(M[1] + "/frame", os.O_RDWR), not os.environ.get("CONTROL")
     if is_paused: os.kill(pid("node-1"), signal.SIGSTOP), until(lambda: logged("fencing done"))
-    file = os.open(M[0] + "/frame", os.O_WRONLY); assert os.write(file, b"new") == 3; os.close(file)
+    file = os.open(M[0] + "/frame", os.O_WRONLY); assert os.write(file, b"new") == 3   # a close would commit it
     os.kill(pid("node-0"), signal.SIGKILL), os.kill(pid("node-1"), signal.SIGCONT)
     until(lambda: len(logged("joined", "node-1")) > is_paused and isinstance(attempt(os.listdir, M[1]), list))
     error, found = attempt(os.fsync, collector), os.pread(collector, 3, 0)

@@ -1,5 +1,5 @@
 # needs: kind=busy cores=4 seconds=6
-"""A program appends to a file and closes it. Its node crashes and is started again, and the program opens the file and syncs it.
+"""A program appends to a file. Its node crashes and is started again, and the program opens the file and syncs it.
 Right: the append is there, or the sync fails, once, even after a second crash. A file that a sync had confirmed just before the crash raises no alarm."""
 from tools import *
 sync = lambda name, node=0: attempt(os.fsync, os.open(M[node] + name, os.O_RDONLY))
@@ -16,7 +16,7 @@ def main():
     for name in "/synced", "/mappable": os.fsync(append(name, os.O_RDWR if name == "/mappable" else os.O_WRONLY))
     append("/synchronous", os.O_WRONLY | os.O_DSYNC)
     append("/synced-elsewhere"); assert sync("/synced-elsewhere", 1) is None
-    for name in "/log", "/second-log": os.close(append(name))
+    for name in "/log", "/second-log": append(name)   # a close would commit it
     os.mkdir(M[0] + "/folder/new")
     crash()
     for name in confirmed + ["/"]: assert sync(name) is None, f"a false alarm for {name}"

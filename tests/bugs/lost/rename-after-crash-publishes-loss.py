@@ -1,5 +1,5 @@
 # needs: kind=waits cores=2 seconds=8
-"""Programs write files and end, and their node crashes and is started again. Right (P201): a rename or a link of one that has lost its write fails, and leaves the error for a sync too.
+"""A program writes files, and its node crashes and is started again. Right (P201): a rename or a link of one that has lost its write fails, and leaves the error for a sync too.
 One that was synced, or has been written anew, or whose sync has reported the loss, can be renamed."""
 from holders import *
 def main():
@@ -11,7 +11,7 @@ def main():
     unsynced = "renamed", "linked", "written anew", "reported"
     for name in unsynced: save(path(name), b"")
     save(path("synced"), b"new"), os.chmod(path("synced"), 0o600)
-    assert wait(fork(lambda: [write(name) for name in unsynced] and 0)) == 0
+    for name in unsynced: os.write(os.open(path(name), os.O_WRONLY), b"new")   # a close would commit it
     lose_locks("crash"), write("written anew"), sync("reported")
     for name in "synced", "written anew", "reported": os.rename(path(name), path(name + ".done"))
     lost = {name: publish for name, publish in (("renamed", os.rename), ("linked", os.link)) if open(path(name), "rb").read() != b"new"}
