@@ -1,25 +1,28 @@
 +++
-status = "open"
-class = "wrong-data"
-issue = "**After `msync`, inotify reports an open, a read and a close that no program made**. Watch only `IN_CLOSE_WRITE`."
-scripts = ["mapping-gives-false-close-event"]
+status = "fixed"
 +++
 
-# After `msync`, inotify reports an open, a read and a close that no program made
+# After `msync`, inotify reported an open, a read and a close that no program made
 
-## How it shows
+## How it showed
 
 An independent tester of a studio's programs found it, on release 0.5.0.
 
-A program makes a file in a watched folder, maps it, fills half of it and calls `msync`. inotify on that same node reports that the file was opened, read and closed, though no program did any of that.
-So `inotifywait -e close` takes the half-written file for finished. Right: no event until the program closes it, as on a local disk. It breaks P61 and P19, in plain use.
-After a writeback the daemon retains the pages through a handle of its own (`through_own_handle` in crates/mount/src/barriers/own_calls.rs), and the kernel reports that like anybody's.
-CONTROL=1 writes with `pwrite` and `fsync`.
+A program made a file in a watched folder, mapped it, filled half of it and called `msync`. inotify on that same node reported that the file was opened, read and closed.
+So `inotifywait -e close` took the half-written file for finished. It broke P61 and P19, in plain use.
 
-## What was tried
+## The cause
 
-Nothing yet.
+After a writeback the daemon retained the pages through a handle of its own, and the kernel reported that like anybody's.
+
+## The fix
+
+[A write-back brings its own pages](../splicing-write-backs.md), and the daemon opens nothing for them.
 
 ## The test
 
-[`mapping-gives-false-close-event`](../../tests/bugs/wrong/mapping-gives-false-close-event.py) is expected to fail.
+[`mapping-gives-false-close-event`](../../tests/bugs/wrong/mapping-gives-false-close-event.py).
+
+## What is left
+
+The daemon [still opens files](daemon-opens-mapped-file.md) on older kernels, and to merge a store.

@@ -15,5 +15,5 @@ def fill_store(tops=M):
     resize_host((host.f_blocks - host.f_bfree) * host.f_frsize + (4 << 20))
     for filler in fillers:
         for size in 1 << 20, 4096:
-            while (written := attempt(os.write, filler, b"f" * size)) != "ENOSPC": assert written == size, written
+            while (written := attempt(os.write, filler, b"f" * size)) != "ENOSPC": assert written in range(1, size + 1), written   # the last may be short
         os.fsync(filler), os.close(filler)

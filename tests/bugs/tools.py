@@ -73,25 +73,39 @@ def stall_flushes():
     return lambda: libc.ptrace(17, writer, None, None)
 
 
-def freeze_at_request(daemon, opcode):
-    """Steps the daemon from one system call to the next, until a `read` or `readv` has given it such a request (x86-64)."""
+def opcode_in(pipe: str) -> int | None:
+    """That of the request which is in the pipe at this path, and stays there."""
+    source, (shown, entrance) = os.open(pipe, os.O_RDONLY | os.O_NONBLOCK), os.pipe()
+    head = os.read(shown, 8) if libc.tee(source, entrance, 8, os.SPLICE_F_NONBLOCK) == 8 else None
+    os.close(source), os.close(shown), os.close(entrance)
+    return head and struct.unpack("II", head)[1]
+
+
+def freeze_at_request(daemon, opcode, in_the_pipe=False):
+    """Steps the daemon from one system call to the next, until a `read` or `readv` has given it such a request's head (x86-64).
+    With `in_the_pipe`, it stops sooner: when a `splice` has taken the request from the kernel."""
     memory, end = os.open(f"/proc/{daemon}/mem", os.O_RDONLY), time.time() + 10
+    sources = {"/dev/fuse"}
     while os.waitpid(daemon, 0x40000000):
         assert time.time() < end, "the request did not come"
         call = open(f"/proc/{daemon}/syscall").read().split()
-        if call[0] in ("0", "19") and attempt(os.readlink, f"/proc/{daemon}/fd/{int(call[1], 16)}") == "/dev/fuse":
+        source = attempt(os.readlink, f"/proc/{daemon}/fd/{int(call[1], 16)}") if call[0] in ("0", "19", "275") else ""
+        if call[0] == "275" and source == "/dev/fuse":
+            pipe = f"/proc/{daemon}/fd/{int(call[3], 16)}"; sources.add(os.readlink(pipe))
+            if in_the_pipe and opcode_in(pipe) == opcode: return os.kill(daemon, signal.SIGSTOP)
+        elif call[0] != "275" and source in sources and not in_the_pipe:
             buffer = int(call[2], 16) if call[0] == "0" else struct.unpack("Q", os.pread(memory, 8, int(call[2], 16)))[0]
             if struct.unpack("II", os.pread(memory, 8, buffer))[1] == opcode: return os.kill(daemon, signal.SIGSTOP)
         libc.ptrace(24, daemon, None, None)
 
 
-def store_and_freeze(node, name):
+def store_and_freeze(node, name, in_the_pipe=False):
     """Stores "old" to a new file's mapping, and leaves the node's daemon traced and frozen just as it has read the writeback."""
     save(M[1] + name, b"..." + bytes(4093)); daemon = pid(f"node-{node}")
     reader, view = os.open(M[node] + name, os.O_RDONLY), mmap.mmap(os.open(M[node] + name, os.O_RDWR), 4096); view[:3] = b"old"
     assert libc.ptrace(0x4206, daemon, None, None) == 0 and libc.ptrace(0x4207, daemon, None, None) == 0
     writer = threading.Thread(target=attempt, args=(libc.sync_file_range, reader, ctypes.c_long(0), ctypes.c_long(0), 6), daemon=True)
-    writer.start(), freeze_at_request(daemon, 16)   # FUSE_WRITE
+    writer.start(), freeze_at_request(daemon, 16, in_the_pipe)   # FUSE_WRITE
     return daemon, reader, view, writer
 
 

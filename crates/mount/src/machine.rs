@@ -28,7 +28,8 @@ use nix::errno::Errno;
 use rustc_hash::FxHashSet;
 use tokio::sync::oneshot;
 
-use crate::fuse::abi::Stat;
+use crate::fuse::abi::{MOST_PAGES, Stat};
+pub use crate::fuse::frames::{Frame, Frames, View};
 use crate::fuse::request::Request;
 pub use crate::linux::blocking::Lane;
 use crate::linux::killer::{Barred, Tree};
@@ -64,6 +65,15 @@ pub type Requests = LocalBoxStream<'static, Result<Request, Errno>>;
 pub trait Machine {
     /// Call only once the file system is mounted.
     fn requests(&self) -> Requests;
+
+    /// The same, but a write-back that is read while `are_wanted` brings its [`Frames`]. Every request
+    /// costs a system call more meanwhile.
+    fn requests_with_frames(&self, are_wanted: Box<dyn Fn() -> bool>) -> Requests;
+
+    /// How many pages one request may carry.
+    fn most_pages(&self) -> usize {
+        MOST_PAGES
+    }
 
     /// Fails if nobody waits for the reply any more.
     fn reply(&self, unique: u64, first: &[u8], second: &[u8]) -> Result<(), Errno>;
@@ -327,29 +337,4 @@ pub trait OwnFile {
     /// Our reads can make the kernel read ahead from this page, which we refuse. This drops what is left of
     /// that, since programs would ask for those pages one by one.
     fn drop_refused_pages(&self, first: u64) -> Blocking<'_, io::Result<()>>;
-}
-
-/// The memory of one of the kernel's pages. It outlives the page's stay in the cache.
-pub trait Frame: Send {
-    /// How much of it lay within the file when it was found. No more can be seen.
-    fn length(&self) -> usize;
-
-    /// What it has held at some moment since `view` was made. This never blocks.
-    fn contents<'a>(&self, view: &'a mut View) -> io::Result<&'a [u8]>;
-}
-
-/// A copy of some frames that lie together, which spares each a read. It must not outlive a poll.
-#[derive(Default)]
-pub struct View {
-    /// How many frames are likely to be asked for in a row.
-    pub run: usize,
-    /// Where `bytes` came from, in the machine's own terms.
-    pub origin: (usize, usize),
-    pub bytes: Vec<u8>,
-}
-
-impl View {
-    pub fn for_pages(pages: &Range<u64>) -> Self {
-        Self { run: pages.end.saturating_sub(pages.start).clamp(1, 16) as usize, ..Self::default() }
-    }
 }

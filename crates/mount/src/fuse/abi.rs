@@ -9,7 +9,9 @@ pub const ROOT_NODE: u64 = 1;
 pub const DECOY_NODE: u64 = 1 << 42;
 /// Set in the number of a request that the kernel has been told to send again.
 pub const RESENT: u64 = 1 << 63;
-pub const LARGEST_WRITE_BYTES: usize = 1 << 20;
+/// In one request. [`super::pipe`] may have room for one less.
+pub const MOST_PAGES: usize = 256;
+pub const LARGEST_WRITE_BYTES: usize = MOST_PAGES << 12;
 
 pub mod opcode {
     pub const LOOKUP: u32 = 1;

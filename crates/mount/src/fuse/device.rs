@@ -8,19 +8,14 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
-use std::task::{Context, Poll, ready};
 
-use bytes::{Bytes, BytesMut};
 use glockworks_fs::interface::PAGE_BYTES;
-use glockworks_runtime::Source;
 use nix::errno::Errno;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use smallvec::SmallVec;
 use zerocopy::IntoBytes;
 
 use super::abi::{self, InvalidateEntry, InvalidateInode, OutHeader, Store, notification};
-use super::doorstep::Doorstep;
-use super::request::Request;
 
 pub const BUFFER_BYTES: usize = abi::LARGEST_WRITE_BYTES + 4096;
 /// The kernel pins a page for each part of a message, which costs more than joining this much.
@@ -111,7 +106,7 @@ impl Device {
         }
     }
 
-    fn note(&self, error: Errno) -> Errno {
+    pub(super) fn note(&self, error: Errno) -> Errno {
         // That one is common, and says that the kernel has no such inode or request.
         if error != Errno::ENOENT {
             self.look_for_cut();
@@ -160,62 +155,4 @@ impl AsRawFd for Device {
     fn as_raw_fd(&self) -> RawFd {
         self.0.descriptor.as_raw_fd()
     }
-}
-
-/// Takes requests from a device that is mounted.
-pub struct Reader {
-    device: Source<Device>,
-    doorstep: Option<Doorstep>,
-    buffer: BytesMut,
-}
-
-impl Reader {
-    pub fn new(device: Device, doorstep: Option<Doorstep>) -> Self {
-        Self {
-            device: Source::new(device),
-            doorstep,
-            buffer: BytesMut::with_capacity(BUFFER_BYTES),
-        }
-    }
-
-    /// Fails with `ENODEV` once the file system is unmounted.
-    pub fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<Result<Request, Errno>> {
-        let mut read =
-            |device: &Device| Ok(read_into(device, self.doorstep.as_ref(), &mut self.buffer)?);
-        while let Err(error) = ready!(self.device.poll_read(context, &mut read)) {
-            match error.raw_os_error().map_or(Errno::EIO, Errno::from_raw) {
-                // The caller was killed while we read its request.
-                Errno::ENOENT => {}
-                error => return Poll::Ready(Err(self.device.get_ref().note(error))),
-            }
-        }
-        // A request that nearly fills the buffer takes it along, which saves copying it.
-        Poll::Ready(Request::parse(if self.buffer.len() > BUFFER_BYTES / 4 * 3 {
-            std::mem::replace(&mut self.buffer, BytesMut::with_capacity(BUFFER_BYTES)).freeze()
-        } else {
-            Bytes::copy_from_slice(&self.buffer)
-        }))
-    }
-}
-
-#[expect(unsafe_code, reason = "zeroing a megabyte for each large write would be wasted work")]
-fn read_into(
-    device: &Device,
-    doorstep: Option<&Doorstep>,
-    buffer: &mut BytesMut,
-) -> Result<(), Errno> {
-    buffer.clear();
-    let head = doorstep
-        .map_or(libc::iovec { iov_base: std::ptr::null_mut(), iov_len: 0 }, Doorstep::clear);
-    let room = &mut buffer.spare_capacity_mut()[head.iov_len..];
-    let parts = [head, libc::iovec { iov_base: room.as_mut_ptr().cast(), iov_len: room.len() }];
-    // SAFETY: the kernel writes only within the two parts, which are ours to change.
-    let length =
-        Errno::result(unsafe { libc::readv(device.as_raw_fd(), parts.as_ptr(), 2) })? as usize;
-    if let Some(doorstep) = doorstep {
-        buffer.extend_from_slice(doorstep.head().as_bytes());
-    }
-    // SAFETY: that many bytes have just been initialised.
-    unsafe { buffer.set_len(length) };
-    Ok(())
 }

@@ -2,9 +2,12 @@
 //!
 //! A page cannot be dropped until its write-back has been answered, and a daemon can freeze the
 //! moment that it has read one. This way, reading a request is what makes it known.
+//!
+//! A request that comes through the [pipe](super::pipe) has left the kernel before its head is read.
+//! Meanwhile the doorstep refers to the pipe, and the supervisor looks there.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, PipeReader, PipeWriter, Read};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -12,6 +15,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
 use memmap2::{MmapOptions, MmapRaw};
+use nix::fcntl::{SpliceFFlags, tee};
 use zerocopy::IntoBytes;
 
 use super::abi::{InHeader, TransferIn};
@@ -19,21 +23,56 @@ use super::request::Request;
 
 /// The first bytes of a file that both processes map.
 #[derive(Clone)]
-pub struct Doorstep(Arc<MmapRaw>);
+pub struct Doorstep {
+    memory: Arc<MmapRaw>,
+    /// Only the supervisor has one.
+    peephole: Option<Arc<Peephole>>,
+}
+
+/// The daemon's pipe, and one through which to read that without emptying it.
+struct Peephole {
+    pipe: PipeReader,
+    copy: (PipeReader, PipeWriter),
+}
+
+impl Peephole {
+    fn head(&self) -> Option<[u64; Doorstep::WORDS]> {
+        let (mut head, (exit, entrance)) = ([0; Doorstep::WORDS], &self.copy);
+        let length = tee(&self.pipe, entrance, Doorstep::BYTES, SpliceFFlags::SPLICE_F_NONBLOCK);
+        let length = length.ok().filter(|&length| length > 0)?;
+        (&*exit).read_exact(&mut head.as_mut_bytes()[..length]).ok().map(|()| head)
+    }
+}
 
 impl Doorstep {
     pub const WORDS: usize = (size_of::<InHeader>() + size_of::<TransferIn>()) / size_of::<u64>();
+    pub(super) const BYTES: usize = Self::WORDS * size_of::<u64>();
     /// It has the flag that marks a write-back, and the kernel fills it in after the header.
     const MARK: usize = (size_of::<InHeader>() + std::mem::offset_of!(TransferIn, length)) / 8;
 
     pub fn open(file: &File) -> io::Result<Self> {
-        Ok(Self(Arc::new(MmapOptions::new().len(Self::WORDS * size_of::<u64>()).map_raw(file)?)))
+        let memory = Arc::new(MmapOptions::new().len(Self::BYTES).map_raw(file)?);
+        Ok(Self { memory, peephole: None })
+    }
+
+    pub fn look_into(&mut self, pipe: PipeReader) -> io::Result<()> {
+        self.peephole = Some(Arc::new(Peephole { pipe, copy: io::pipe()? }));
+        Ok(())
+    }
+
+    /// Call while the pipe is empty. No header begins with a word of zero. The next word is new each time,
+    /// so that no reader can miss a whole request's passage, and take the bytes of its body for a header.
+    pub(super) fn refer_to_the_pipe(&self) {
+        static TURNS: AtomicU64 = AtomicU64::new(0);
+        self.clear();
+        self.words()[1].store(TURNS.fetch_add(1, SeqCst), SeqCst);
+        self.words()[0].store(0, SeqCst);
     }
 
     /// Call before each read. No mix of two requests can then look like a write-back.
     pub(super) fn clear(&self) -> libc::iovec {
         self.words()[Self::MARK].store(0, SeqCst);
-        libc::iovec { iov_base: self.0.as_mut_ptr().cast(), iov_len: self.0.len() }
+        libc::iovec { iov_base: self.memory.as_mut_ptr().cast(), iov_len: Self::BYTES }
     }
 
     pub(super) fn head(&self) -> [u64; Self::WORDS] {
@@ -42,7 +81,9 @@ impl Doorstep {
 
     /// The daemon's latest request, without its pages. It is whole only if it has a length.
     pub fn request(&self) -> Option<Request> {
-        let head = Some(self.head()).filter(|&head| head == self.head())?;
+        let seen = self.head();
+        let head = if seen[0] == 0 { self.peephole.as_ref()?.head()? } else { seen };
+        (seen == self.head()).then_some(())?;
         Request::parse(Bytes::copy_from_slice(head.as_bytes())).ok()
     }
 
@@ -65,6 +106,6 @@ impl Doorstep {
     fn words(&self) -> &[AtomicU64] {
         // SAFETY: the mapping is page-aligned, this long, and lives as long as `self`. Apart from
         // the kernel, everybody touches it only through these atomics.
-        unsafe { std::slice::from_raw_parts(self.0.as_ptr().cast(), Self::WORDS) }
+        unsafe { std::slice::from_raw_parts(self.memory.as_ptr().cast(), Self::WORDS) }
     }
 }

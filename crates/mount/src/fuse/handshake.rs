@@ -44,6 +44,7 @@ pub fn answer(
     mut request: Request,
     writes_from_copies: bool,
     heeds_lists: bool,
+    most_pages: usize,
 ) -> Result<Kernel, Errno> {
     let init: InitIn = request.take()?;
     if request.header.opcode != abi::opcode::INIT || init.major != abi::MAJOR_VERSION {
@@ -62,8 +63,8 @@ pub fn answer(
         more_capabilities: (agreed >> 32) as u32,
         background_limit: u16::MAX,
         congestion_threshold: u16::MAX,
-        largest_write: abi::LARGEST_WRITE_BYTES as u32,
-        most_pages: (abi::LARGEST_WRITE_BYTES as u64 / PAGE_BYTES) as u16,
+        largest_write: most_pages as u32 * PAGE_BYTES as u32,
+        most_pages: most_pages as u16,
         time_granularity: 1,
         ..InitOut::default()
     };

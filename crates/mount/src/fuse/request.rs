@@ -10,6 +10,7 @@ use nix::errno::Errno;
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::abi::{self, InHeader, LockIn, OpenIn, TransferIn, opcode};
+use super::frames::Frames;
 
 #[derive(Clone)]
 pub struct Request {
@@ -17,11 +18,14 @@ pub struct Request {
     pub body: Bytes,
     /// When it left the kernel. The supervisor may have held it since.
     pub came: Instant,
+    /// Only a write-back has any.
+    pub frames: Frames,
 }
 
 impl Request {
     pub fn parse(message: Bytes) -> Result<Self, Errno> {
-        let mut request = Self { header: InHeader::default(), body: message, came: now() };
+        let (header, frames) = Default::default();
+        let mut request = Self { header, body: message, came: now(), frames };
         request.header = request.take()?;
         // Newer kernels name the thread that happened to queue such a request. It may be in the
         // middle of another call by the time that the request comes, and it waits for no reply.

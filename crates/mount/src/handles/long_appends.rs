@@ -14,7 +14,8 @@ use glockworks_fs::interface::Stay;
 use rustc_hash::FxBuildHasher;
 
 /// A piece is the call's last unless it takes this many pages or segments, and so as many bytes.
-pub const SEGMENTS_IN_A_PIECE: u64 = 256;
+/// It takes one more where [`crate::fuse::pipe`] has room.
+pub const SEGMENTS_IN_A_PIECE: u64 = 255;
 pub const WRITTEN: &str = "write_bytes:";
 /// For each file. The kernel does not always try again, so some are never asked for.
 const MOST_REFUSED: usize = 256;
@@ -37,7 +38,6 @@ impl Refused {
 }
 
 /// A file's latest write, if it may be an append that goes on. The kernel lets no other come between.
-#[derive(Clone, Copy)]
 pub struct Unfinished {
     pub thread: u32,
     /// Where the kernel takes its bytes to end, and where they really do.
@@ -45,10 +45,19 @@ pub struct Unfinished {
     pub end: u64,
     /// The thread's count. It is not read for a plain write at the end, until one has raced.
     pub call: Option<u64>,
+    pub rest: Option<Rest>,
+}
+
+/// What is yet to come of an append that keeps the file's lock, so as not to end short.
+pub struct Rest {
+    pub bytes: u64,
+    pub _kept: Kept,
 }
 
 /// Keeps a file's lock from other nodes until it is dropped.
 pub type Keeper = Rc<dyn Any>;
+/// Keeps it between a call's pieces, and is emptied if the call takes too long.
+pub type Kept = Rc<RefCell<Option<Keeper>>>;
 
 /// A file's latest write, if it is no append and its call may go on. `pages::long_writes` has the rule.
 pub struct LongWrite {
@@ -60,8 +69,7 @@ pub struct LongWrite {
     /// Where the whole call ends, if that has been seen. If it could not be, the thread's count.
     pub call_end: Option<u64>,
     pub count: Option<u64>,
-    /// Keeps the lock here between the pieces. It is emptied if the call takes too long.
-    pub kept: Option<Rc<RefCell<Option<Keeper>>>>,
+    pub kept: Option<Kept>,
 }
 
 impl LongWrite {

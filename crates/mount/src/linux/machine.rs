@@ -32,8 +32,10 @@ use super::subordinates::Subordinates;
 use super::tags::{Lead, Tag};
 use super::{anchors, crowding, guards, shelves, starvation};
 use crate::fuse::abi::Stat;
-use crate::fuse::device::{Device, Reader};
+use crate::fuse::device::Device;
 use crate::fuse::doorstep::Doorstep;
+use crate::fuse::pipe::LongPipe;
+use crate::fuse::reader::{Intake, Reader};
 use crate::machine::{
     Anchor, BlockedThread, Blocking, Detention, Frame, Guard, Job, Machine, OwnFile, Requests,
     Worker,
@@ -43,7 +45,7 @@ use crate::machine::{
 pub struct Linux {
     device: Device,
     /// Only the daemon has one.
-    doorstep: Option<Doorstep>,
+    intake: Option<Intake>,
     own_mount: OwnMount,
     refusal_leaves_entry: bool,
     subordinates: Subordinates,
@@ -52,12 +54,18 @@ pub struct Linux {
 impl Linux {
     pub fn new(device: Device) -> Self {
         let (own_mount, subordinates) = Default::default();
-        Self { device, doorstep: None, own_mount, refusal_leaves_entry: false, subordinates }
+        Self { device, intake: None, own_mount, refusal_leaves_entry: false, subordinates }
     }
 
-    pub fn of_a_daemon(device: Device, doorstep: Doorstep, refusal_leaves_entry: bool) -> Self {
+    pub fn of_a_daemon(
+        device: Device,
+        doorstep: Doorstep,
+        pipe: LongPipe,
+        refusal_leaves_entry: bool,
+    ) -> Self {
+        let intake = Some(Intake { doorstep, pipe: pipe.into(), find_frames: shelves::frames_in });
         let subordinates = Subordinates::at_present();
-        Self { doorstep: Some(doorstep), refusal_leaves_entry, subordinates, ..Self::new(device) }
+        Self { intake, refusal_leaves_entry, subordinates, ..Self::new(device) }
     }
 
     /// No call can be made through the mount until this has been attached.
@@ -77,11 +85,19 @@ impl Linux {
 
 impl Machine for Linux {
     fn requests(&self) -> Requests {
+        self.requests_with_frames(Box::new(|| false))
+    }
+
+    fn most_pages(&self) -> usize {
+        self.intake.as_ref().map_or(crate::abi::MOST_PAGES, |it| it.pipe.most_pages())
+    }
+
+    fn requests_with_frames(&self, are_wanted: Box<dyn Fn() -> bool>) -> Requests {
         let device = self.device.clone();
-        let mut reader = Reader::new(self.device.clone(), self.doorstep.clone());
+        let mut reader = Reader::new(self.device.clone(), self.intake.clone());
         Box::pin(futures::stream::poll_fn(move |context| {
             loop {
-                let request = ready!(reader.poll_next(context))?;
+                let request = ready!(reader.poll_next(context, are_wanted()))?;
                 crowding::note_caller(request.header.thread);
                 if !super::alarm::takes(&device, &request) {
                     return Poll::Ready(Some(Ok(request)));

@@ -17,6 +17,7 @@ use nix::errno::Errno;
 use nix::fcntl::{PosixFadviseAdvice, SpliceFFlags, posix_fadvise, splice, tee};
 use rustix::buffer::spare_capacity;
 
+use crate::fuse::pipe::LongPipe;
 use crate::machine::{Frame, View};
 
 const AT_ONCE: SpliceFFlags = SpliceFFlags::SPLICE_F_NONBLOCK;
@@ -24,7 +25,7 @@ const PAGE: usize = PAGE_BYTES as usize;
 
 thread_local! {
     /// An empty pipe. After a failure it may not be empty, so it is not put back.
-    static ARRIVALS: Cell<Option<(PipeReader, PipeWriter)>> = const { Cell::new(None) };
+    static ARRIVALS: Cell<Option<LongPipe>> = const { Cell::new(None) };
 }
 
 /// Nothing that is done under this lock waits, so the node's thread may take it.
@@ -85,31 +86,49 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 pub fn frames_of(file: BorrowedFd, pages: Range<u64>) -> io::Result<Vec<Box<dyn Frame>>> {
     posix_fadvise(file, 0, 0, PosixFadviseAdvice::POSIX_FADV_RANDOM)?;
     // A splice from a file can block with its pipe locked, so it must not go straight to a shelf.
-    let (arrivals, entrance) = ARRIVALS.take().map_or_else(pipe, Ok)?;
+    let arrivals = ARRIVALS.take().map_or_else(LongPipe::new, Ok)?;
     let (mut frames, mut place, end) =
         (Vec::new(), (pages.start * PAGE_BYTES) as i64, pages.end * PAGE_BYTES);
     while (place as u64) < end {
         let wanted = (end - place as u64) as usize;
-        let mut left =
-            match splice(file, Some(&mut place), &entrance, None, wanted, SpliceFFlags::empty()) {
-                Ok(0) | Err(Errno::EIO) => break,
-                length => length?,
-            };
-        while left > 0 {
-            let (shelf, bytes) = lock(&SHELVES).shelve(&arrivals, left)?;
-            left -= bytes.len();
-            for start in bytes.clone().step_by(PAGE) {
-                let (shelf, bytes) = (Arc::clone(&shelf), start..bytes.end.min(start + PAGE));
-                frames.push(Box::new(ShelvedPage { shelf, bytes }) as Box<dyn Frame>);
-            }
-            // The file ended there. If it has grown since, what follows is not the start of a page.
-            if !bytes.len().is_multiple_of(PAGE) {
-                return Ok(frames);
-            }
+        let flags = SpliceFFlags::empty();
+        let length = match splice(file, Some(&mut place), &arrivals.entrance, None, wanted, flags) {
+            Ok(0) | Err(Errno::EIO) => break,
+            length => length?,
+        };
+        shelve_all(&arrivals.exit, length, &mut frames)?;
+        // The file ended there. If it has grown since, what follows is not the start of a page.
+        if let Some(short) = frames.iter().position(|it| it.length() < PAGE) {
+            frames.truncate(short + 1);
+            break;
         }
     }
-    ARRIVALS.set(Some((arrivals, entrance)));
+    ARRIVALS.set(Some(arrivals));
     Ok(frames)
+}
+
+/// A [`crate::fuse::reader::FrameFinder`].
+pub fn frames_in(request: &PipeReader, length: usize) -> io::Result<Vec<Box<dyn Frame>>> {
+    let (arrivals, mut frames) = (ARRIVALS.take().map_or_else(LongPipe::new, Ok)?, Vec::new());
+    shelve_all(&arrivals.exit, tee(request, &arrivals.entrance, length, AT_ONCE)?, &mut frames)?;
+    ARRIVALS.set(Some(arrivals));
+    Ok(frames)
+}
+
+fn shelve_all(
+    from: &PipeReader,
+    mut left: usize,
+    frames: &mut Vec<Box<dyn Frame>>,
+) -> io::Result<()> {
+    while left > 0 {
+        let (shelf, bytes) = lock(&SHELVES).shelve(from, left)?;
+        left -= bytes.len();
+        for start in bytes.clone().step_by(PAGE) {
+            let (shelf, bytes) = (Arc::clone(&shelf), start..bytes.end.min(start + PAGE));
+            frames.push(Box::new(ShelvedPage { shelf, bytes }));
+        }
+    }
+    Ok(())
 }
 
 impl Shelves {

@@ -15,20 +15,23 @@
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
-use glockworks_fs::interface::{Error, InodeId, Operations, PAGE_BYTES, WriteAt};
+use glockworks_fs::interface::{Error, InodeId, Operations, WriteAt};
 use nix::errno::Errno;
 
 use super::file_data::FileData;
+use super::long_writes::FULL_PIECE_BYTES;
 use crate::admission::deadlines::in_time;
 use crate::callers::call::{Call, Outcome};
 use crate::callers::glances::is_seen_in;
 use crate::callers::intents::{Direction, Intent, Piece, Proof};
-use crate::handles::long_appends::{SEGMENTS_IN_A_PIECE, Unfinished, WRITTEN};
+use crate::handles::long_appends::{Rest, SEGMENTS_IN_A_PIECE, Unfinished, WRITTEN};
 use crate::supervisor::HIDDEN_END;
 
 /// The kernel's function for `write`.
 const PLAIN_WRITE: &str = "ksys_write";
 const COPY: &str = "vfs_copy_file_range";
+/// An append of up to this much keeps the lock from piece to piece. A longer one gives way to others.
+const WHOLE_APPEND_BYTES: u64 = 1 << 20;
 
 pub struct Write {
     pub offset: u64,
@@ -57,7 +60,13 @@ fn is_certain(intents: &[Intent]) -> bool {
 }
 
 impl<F: Operations> FileData<F> {
-    pub(super) async fn place_write(&self, call: &Call, write: &Write) -> Outcome<Placed> {
+    /// A piece of a [long write](super::long_writes) is kept together with the others already.
+    pub(super) async fn place_write(
+        &self,
+        call: &Call,
+        write: &Write,
+        is_of_a_long_write: bool,
+    ) -> Outcome<Placed> {
         let (inode, thread, offset) = (call.inode, call.thread(), write.offset);
         let previous = self.handles.borrow_mut().replace_append(inode, None);
         if offset >= HIDDEN_END {
@@ -87,20 +96,21 @@ impl<F: Operations> FileData<F> {
             return Err(Errno::EBUSY.into());
         }
         let is_counted = write.handle_appends && may_go_on
-            || previous.is_some_and(|it| it.call.is_some() || it.end != offset);
+            || may_be_the_end && length >= FULL_PIECE_BYTES && !is_of_a_long_write
+            || previous.as_ref().is_some_and(|it| it.call.is_some() || it.end != offset);
         let at = match (may_be_the_end, write.handle_appends) {
             _ if is_counted => None,
             (true, _) => Some(WriteAt::ExpectedEnd(offset)),
             (false, false) => Some(WriteAt::Offset(offset)),
             (false, true) => None,
         };
-        let mut count = None;
+        let (mut count, mut rest) = (None, None);
         let placed = match OptionFuture::from(at.map(|at| self.write_at(inode, at, write))).await {
             // That call has no flags and one segment, so a short piece is the whole of it.
             None | Some(Err(Error::Misplaced))
                 if write.handle_appends
                     && previous.is_none()
-                    && length < (SEGMENTS_IN_A_PIECE - 1) * PAGE_BYTES
+                    && length < FULL_PIECE_BYTES
                     && is_seen_in(&*call.machine, thread, PLAIN_WRITE) =>
             {
                 return Ok(self.write_at(inode, WriteAt::End, write).await?);
@@ -117,7 +127,10 @@ impl<F: Operations> FileData<F> {
                     previous = previous
                         .filter(|it| it.call.zip(count).is_none_or(|(one, other)| one == other));
                 }
-                let end = previous.map_or(WriteAt::End, |it| WriteAt::ExactEnd(it.end));
+                if previous.is_none() {
+                    rest = Box::pin(self.keep_append_whole(inode, write, &intents)).await?;
+                }
+                let end = previous.as_ref().map_or(WriteAt::End, |it| WriteAt::ExactEnd(it.end));
                 let placed = self.place_by_intent(inode, write, &intents, may_be_the_end, end);
                 Box::pin(placed).await.inspect_err(|_| {
                     if let Some(refused) = self.handles.borrow_mut().refused(inode)
@@ -132,10 +145,29 @@ impl<F: Operations> FileData<F> {
         };
         let (next, end) = (offset + length, placed.offset + length);
         if may_go_on && placed.may_be_an_append {
-            let unfinished = Unfinished { thread, next, end, call: count };
+            let rest = rest.or(previous.and_then(|it| it.rest)).filter(|it| it.bytes > length);
+            let rest = rest.map(|it| Rest { bytes: it.bytes - length, ..it });
+            let unfinished = Unfinished { thread, next, end, call: count, rest };
             self.handles.borrow_mut().replace_append(inode, Some(unfinished));
         }
         Ok(placed)
+    }
+
+    /// For the first piece of a call. The result counts that piece too.
+    async fn keep_append_whole(
+        &self,
+        inode: InodeId,
+        write: &Write,
+        intents: &[Intent],
+    ) -> Outcome<Option<Rest>> {
+        let direction = write.piece().direction;
+        let lengths = intents.iter().map(|it| it.length.filter(|_| it.appends(direction)));
+        let goes_on = write.data.len() as u64 + 1..=WHOLE_APPEND_BYTES;
+        let Some(bytes) = lengths.min().flatten().filter(|it| goes_on.contains(it)) else {
+            return Ok(None);
+        };
+        let kept = self.keep_for_a_while(self.filesystem.keep_file(inode).await?);
+        Ok(Some(Rest { bytes, _kept: kept }))
     }
 
     /// `end` is where it goes if it appends.

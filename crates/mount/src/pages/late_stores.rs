@@ -82,9 +82,23 @@ impl<F: Operations> FileData<F> {
         self.cache.retained.borrow_mut()
     }
 
-    /// Call as pages come from the kernel. Returns those that need [`Self::retain`].
+    /// Call as pages come from the kernel. Returns those that need a frame, and [`Self::retain`].
     pub(super) fn note_written(&self, inode: InodeId, offset: u64, data: &[u8]) -> Vec<FrameId> {
         self.retained().note_written(inode, offset / PAGE_BYTES, data)
+    }
+
+    /// `frames` are those of the pages from `first` on.
+    pub(super) fn attach_frames(
+        &self,
+        wanted: &[FrameId],
+        first: u64,
+        frames: Vec<Box<dyn Frame>>,
+    ) {
+        let mut frames = (first..).zip(frames);
+        for &id in wanted {
+            let frame = frames.find(|(page, _)| *page == id.page).map(|(_, frame)| frame.into());
+            self.attach_frame(id, frame);
+        }
     }
 
     /// Call before their write-back is answered.
@@ -93,8 +107,6 @@ impl<F: Operations> FileData<F> {
         let pages = first.page..last.page + 1;
         if self.cache.kernel.get().writes_from_copies {
             Box::pin(self.attach_caught_frames(wanted)).await;
-        } else {
-            self.attach_cached_frames(&wanted).await;
         }
         let frames_of_page =
             self.retained().frames_among(first.inode, &(first.page..first.page + 1)).count();
@@ -135,7 +147,7 @@ impl<F: Operations> FileData<F> {
         }
     }
 
-    /// An unanswered write-back keeps its pages in the cache, unless the kernel writes from copies.
+    /// For pages that were not caught, but may still be in the cache.
     async fn attach_cached_frames(&self, wanted: &[FrameId]) {
         let Some((first, last)) = wanted.first().zip(wanted.last()) else { return };
         let found = self.find_frames(first.inode, first.page..last.page + 1).await;
@@ -143,11 +155,7 @@ impl<F: Operations> FileData<F> {
             self.lose_late_stores(first.inode, &format!("its pages cannot be retained: {error}"));
             Vec::new()
         });
-        let mut frames = (first.page..).zip(frames);
-        for &id in wanted {
-            let frame = frames.find(|(page, _)| *page == id.page).map(|(_, frame)| frame.into());
-            self.attach_frame(id, frame);
-        }
+        self.attach_frames(wanted, first.page, frames);
     }
 
     /// A recall has its pages written back one by one, and the node is fenced if that takes long. So

@@ -16,12 +16,12 @@ use super::appends::Write;
 use super::file_data::FileData;
 use crate::admission::deadlines::in_time;
 use crate::callers::call::{Call, Outcome};
-use crate::handles::long_appends::{Keeper, LongWrite, SEGMENTS_IN_A_PIECE, WRITTEN};
+use crate::handles::long_appends::{Keeper, Kept, LongWrite, SEGMENTS_IN_A_PIECE, WRITTEN};
 
 /// The program sets the pace between pieces. This is well short of what gets a node fenced.
 const LONGEST_KEEPING: Duration = Duration::from_secs(2);
 /// A shorter piece is its call's last, unless the call has many segments.
-const FULL_PIECE_BYTES: u64 = (SEGMENTS_IN_A_PIECE - 1) * PAGE_BYTES;
+pub(super) const FULL_PIECE_BYTES: u64 = (SEGMENTS_IN_A_PIECE - 1) * PAGE_BYTES;
 
 /// With what keeps the lock here while the piece is written.
 type Admitted = Option<(LongWrite, Option<Keeper>)>;
@@ -82,14 +82,18 @@ impl<F: Operations> FileData<F> {
         if previous.is_some_and(|it| it.stay != piece.stay) {
             return Err(Errno::EAGAIN.into());
         }
-        if piece.call_end.is_some() {
-            let lapsing = Rc::downgrade(piece.kept.insert(Rc::new(Some(keeper.clone()).into())));
-            self.parked.spawn(async move {
-                sleep(LONGEST_KEEPING).await;
-                lapsing.upgrade().inspect(|kept| drop(kept.take()));
-            });
-        }
+        piece.kept = piece.call_end.map(|_| self.keep_for_a_while(keeper.clone()));
         Ok(Some((piece, Some(keeper))))
+    }
+
+    pub(super) fn keep_for_a_while(&self, keeper: Keeper) -> Kept {
+        let kept = Kept::new(Some(keeper).into());
+        let lapsing = Rc::downgrade(&kept);
+        self.parked.spawn(async move {
+            sleep(LONGEST_KEEPING).await;
+            lapsing.upgrade().inspect(|kept| drop(kept.take()));
+        });
+        kept
     }
 
     pub(super) fn note_piece(&self, call: &Call, write: &Write, admitted: Admitted) {

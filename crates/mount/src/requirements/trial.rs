@@ -164,8 +164,13 @@ fn answer(
     let keep_seconds = u32::MAX.into();
     match opcode {
         opcode::INIT => {
-            seen.kernel =
-                handshake::answer(|it| device.reply(unique, it, &[]), request, false, false)?;
+            seen.kernel = handshake::answer(
+                |it| device.reply(unique, it, &[]),
+                request,
+                false,
+                false,
+                abi::MOST_PAGES,
+            )?;
         }
         opcode::GETATTR => {
             seen.walk = seen.walk.or_else(|| look_at(thread));

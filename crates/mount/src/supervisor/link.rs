@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::ffi::OsString;
 use std::fs::File;
-use std::io;
+use std::io::{self, PipeReader};
 use std::net::{IpAddr, UdpSocket};
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
@@ -65,6 +65,8 @@ pub(super) struct Starter {
     arguments: Vec<OsString>,
     device: Device,
     board: File,
+    /// The one that requests pass through.
+    pipe: PipeReader,
     sentry: (Sentry, UdpSocket),
     proof: OwnedFd,
     bell: Option<Arc<Bell>>,
@@ -83,6 +85,7 @@ impl Starter {
             self.proof.as_fd(),
             tags::set()?,
             guards::vault()?,
+            self.pipe.as_fd(),
         ];
         channel::send_descriptors(
             &socket,
@@ -99,15 +102,23 @@ impl Link {
         machine: Rc<dyn Machine>,
         arguments: Vec<OsString>,
         device: Device,
-        board: File,
+        (board, pipe): (File, PipeReader),
         proof: &Proof,
         ip: IpAddr,
         bell: Option<Arc<Bell>>,
     ) -> io::Result<Self> {
         let (opened, sentry) = (Board::open(&board, machine)?, Sentry::bind(ip)?);
         let proof = proof.as_fd().try_clone_to_owned()?;
-        let starter =
-            Starter { arguments, device, board, sentry, proof, bell, latest: RefCell::new(None) };
+        let starter = Starter {
+            arguments,
+            device,
+            board,
+            pipe,
+            sentry,
+            proof,
+            bell,
+            latest: RefCell::new(None),
+        };
         let channel = starter.start()?;
         Ok(Self::over(opened, Some(starter), channel))
     }

@@ -140,7 +140,7 @@ async fn supervise_over(
     mut orphaned: tokio::signal::unix::Signal,
     forced: LocalBoxFuture<'static, ()>,
 ) -> io::Result<()> {
-    let ([device, board, post, proof, tag_set, vault], bell) =
+    let ([device, board, post, proof, tag_set, vault, pipe], bell) =
         channel::receive_descriptors(&socket)?;
     let (reports, mut orders) = channel::open(socket)?;
     let Some(Order::Watch(mut charge)) = orders.recv().await else { return Ok(()) };
@@ -155,8 +155,10 @@ async fn supervise_over(
     };
     charge.processes[1] = std::process::id();
     let Charge { ref mount_point, connection, sentry, number, .. } = charge;
-    let (descriptors, file) =
-        ([&device, &board, &post, &proof, &tag_set, &vault].map(AsRawFd::as_raw_fd), board.into());
+    let (descriptors, file) = (
+        [&device, &board, &post, &proof, &tag_set, &vault, &pipe].map(AsRawFd::as_raw_fd),
+        board.into(),
+    );
     tags::share_set(tag_set);
     let device = Device::from(device);
     let bell = bell.map(|it| Bell::over(it, device.clone(), mount_point)).transpose()?;
@@ -164,7 +166,8 @@ async fn supervise_over(
     let resort = LastResort { may_overlap: |_, _| true, end_the_mount };
     bell.clone().map(|it| it.stand_by(resort)).transpose()?;
     let machine: Rc<dyn Machine> = Rc::new(Linux::new(device.clone()));
-    let board = Board::open(&file, Rc::clone(&machine))?;
+    let mut board = Board::open(&file, Rc::clone(&machine))?;
+    board.doorstep.look_into(pipe.into())?;
     // It stays open, and so locked, after the switch has been used.
     let proof = Rc::new(Proof::from(proof));
     let switch = AbortSwitch::of(&device, mount_point, connection, bell.clone());

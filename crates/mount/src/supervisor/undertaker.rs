@@ -49,7 +49,7 @@ pub enum Life {
 
 /// Starts an undertaker. The result ends when that one has died.
 pub async fn engage(
-    descriptors: [RawFd; 6],
+    descriptors: [RawFd; 7],
     bell: Option<&Bell>,
     charge: Charge,
 ) -> io::Result<impl Future<Output = ()> + use<>> {
@@ -74,7 +74,7 @@ pub fn run(socket: UnixStream) -> io::Result<()> {
     leave_the_control_group();
     let _needs_a_capability =
         procfs::open_to_write("self/oom_score_adj").and_then(|mut file| file.write_all(b"-1000"));
-    let ([device, board, post, proof, tag_set, _vault], bell) =
+    let ([device, board, post, proof, tag_set, _vault, _pipe], bell) =
         channel::receive_descriptors(&socket)?;
     tags::share_set(tag_set);
     block_on(async {

@@ -11,6 +11,10 @@ use glockworks_mount::abi::{self, InHeader, InitIn, InitOut, opcode};
 use nix::errno::Errno;
 use zerocopy::{FromBytes, IntoBytes};
 
+use glockworks_mount::machine::Frames;
+
+use super::frames::frame_of;
+use super::pages::Page;
 use super::scheduler::{Queue, Sleep};
 use super::{Kernel, Result, Thread};
 use crate::world::{detail, world};
@@ -25,6 +29,8 @@ type Ending = Box<dyn FnOnce(Result<Bytes>)>;
 pub struct Connection {
     unread: RefCell<VecDeque<(Request, Option<Ending>)>>,
     unanswered: RefCell<BTreeMap<u64, (Request, Ending)>>,
+    /// The page of each write-back that has not been answered, and how much of it is written.
+    pages: RefCell<BTreeMap<u64, (Rc<Page>, usize)>>,
     readers: RefCell<Vec<Waker>>,
     last_unique: Cell<u64>,
     capabilities: Cell<u64>,
@@ -52,6 +58,17 @@ impl Connection {
         parts: &[&[u8]],
         end: Option<Ending>,
     ) {
+        self.send_with_page(from, to, parts, None, end);
+    }
+
+    pub(super) fn send_with_page(
+        &self,
+        from: Option<&Thread>,
+        to: (u32, u64),
+        parts: &[&[u8]],
+        page: Option<(Rc<Page>, usize)>,
+        end: Option<Ending>,
+    ) {
         if self.is_aborted.get() {
             return end.into_iter().for_each(|end| end(Err(Errno::ENOTCONN)));
         }
@@ -66,6 +83,7 @@ impl Connection {
             Request::parse([header.as_bytes(), &body].concat().into()).expect("it has a header");
         detail(format_args!("thread {thread} asks #{unique}: {}", Summary(&request)));
         world().count("requests from the kernel", 1);
+        self.pages.borrow_mut().extend(page.map(|page| (unique, page)));
         self.unread.borrow_mut().push_back((request, end));
         self.wake_readers();
     }
@@ -85,8 +103,14 @@ impl Connection {
         Poll::Ready(Ok(request))
     }
 
+    pub fn frames_of(&self, request: &Request) -> Frames {
+        let page = self.pages.borrow().get(&(request.header.unique & !RESENT)).cloned();
+        Frames::new(Vec::from_iter(page.map(|(page, length)| frame_of(page, length))))
+    }
+
     pub fn answer(&self, unique: u64, reply: Result<Bytes>) -> Result {
         let (_, end) = self.unanswered.borrow_mut().remove(&unique).ok_or(Errno::ENOENT)?;
+        self.pages.borrow_mut().remove(&(unique & !RESENT));
         detail(format_args!("answers #{unique}: {:?}", reply.as_ref().map(Bytes::len)));
         end(reply);
         Ok(())

@@ -1,0 +1,49 @@
++++
+topic = "kernel"
++++
+
+# Splicing write-backs
+
+**Conclusion.** While a node's kernel has a writable page, the daemon reads `/dev/fuse` with `splice`. A write-back then brings the cached pages themselves, and the daemon opens nothing to retain them.
+
+## The problem
+
+Each page that is written back must be [retained](bugs/pinned-page-loses-store.md), in case it is pinned. A helper thread opened the file for that, and the kernel took it for any program's open.
+So it made [false events](bugs/mapping-gives-false-close-event.md), [broke leases](bugs/store-breaks-own-lease.md), and [waited for virus scanners](bugs/scanner-stalls-node.md) in the middle of a recall.
+Under a lease, or beside a `syncfs` of a detached mount, it could not open the file at all.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Keep one descriptor from a file's first mapping to its last close | Not built. It still makes events, the kernel then refuses leases, and it keeps the mount busy |
+| Splice every request | The first prototype. Every request takes two calls, and a daemon that froze between them hid a write-back from its supervisor |
+| Read plainly, then fetch the pages with a `RETRIEVE` notification and splice only its answer | Not built. The answer waits in the same queue as all requests, and nothing tells which is next |
+| **Splice while a write-back can come** | Chosen. The node already lists the files that have writable pages, for the sake of crashes, so that list decides |
+
+The simulator asserts that no write-back comes while that list is empty. If one did, its pages would count as not retained.
+
+## The gap between the two calls
+
+A page cannot be dropped until its write-back is answered, so the supervisor must be able to find the request that a frozen daemon has just taken. It finds its head on the doorstep, into which the daemon reads.
+Before a `splice`, the daemon now marks the doorstep, and a supervisor that sees the mark copies the head out of the pipe with `tee`. The read of the head replaces the mark, in the kernel.
+
+Once the head has been read, the pipe holds a program's own bytes, which must never be taken for a head. So each mark has a new number, and the supervisor believes its copy only if the mark is the same afterwards.
+
+## One page less
+
+The kernel fails a request that does not fit into the pipe, where the header takes a page of its own. Without `CAP_SYS_RESOURCE` a pipe has at most `fs.pipe-max-size`, which is 256 pages by default.
+So a request has 256 pages where the daemon can have a longer pipe, and 255 elsewhere. The machine on which this was built allows only the short one, so **splicing through the long one has not been run**.
+
+An append of up to 1 MiB is promised to be whole. It now keeps the file's lock from piece to piece, as [a long write](bugs/long-write-is-split.md) does, and ends short only if its writer stands still for 2 s in between.
+With the short pipe, one more case can end short in a race: an `RWF_APPEND` of exactly 256 short segments, through a handle without `O_APPEND`.
+
+We had taken it that such an append was always one request. But a buffer of 1 MiB that is not aligned lies on 257 pages: release 0.6.0 cut 16 of 16 short beside another node's appends.
+
+## What it costs
+
+@COST@
+
+## What is left
+
+A kernel that writes back from copies brings only the copy, so there the daemon still [opens the file](waiting-for-copies.md#pins). On any kernel it does so to merge a store that it has found in a retained page.
