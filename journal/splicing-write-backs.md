@@ -30,6 +30,23 @@ Before a `splice`, the daemon now marks the doorstep, and a supervisor that sees
 
 Once the head has been read, the pipe holds a program's own bytes, which must never be taken for a head. So each mark has a new number, and the supervisor believes its copy only if the mark is the same afterwards.
 
+## The second open
+
+We took it that the events would end with that. They did not for a program that stored to a page again after its `msync`. Its retained page then differed, as after a late store, and the daemon opened the file to cause a fill.
+
+| Option | Result |
+|---|---|
+| Ask by `RETRIEVE` whether the page is still cached | Not built. By reading, older kernels also answer for a page whose read has not been sent yet, which would hide a late store from a sync |
+| Have each page that differs written back, once a second | Not built. It would drop pages under live pins, and make busy mappings fault again and again |
+| **Once a second, look only at pages that are known to have left the cache. For a call, have a page that differs written back first** | Chosen. The kernel writes pages back before a sync, a close, a read or a write, so only a store that races with the call costs a recall |
+
+So a late store to a page that the kernel dropped by itself waits for that page's next use, on any node, or for its frame to be let go.
+
+## The supervisor's write-backs
+
+The supervisor splices too. It retains up to 4,096 of the pages that it acknowledges, and when it hands the mount back, each that has changed becomes one more write-back.
+That is safe because no page is filled, and nothing changes the file, during a cover. It [keeps a store](bugs/ended-read-loses-pinned-store.md) that was lost in silence.
+
 ## One page less
 
 The kernel fails a request that does not fit into the pipe, where the header takes a page of its own. Without `CAP_SYS_RESOURCE` a pipe has at most `fs.pipe-max-size`, which is 256 pages by default.
@@ -46,4 +63,4 @@ We had taken it that such an append was always one request. But a buffer of 1 Mi
 
 ## What is left
 
-A kernel that writes back from copies brings only the copy, so there the daemon still [opens the file](waiting-for-copies.md#pins). On any kernel it does so to merge a store that it has found in a retained page.
+A kernel that writes back from copies brings only the copy. There, and to merge a real late store, the daemon [still opens the file](bugs/daemon-opens-mapped-file.md).

@@ -1,5 +1,5 @@
 +++
-status = "open"
+status = "limit"
 class = "wrong-data"
 issue = "**What a direct read puts into a shared mapping can be seen late**, if the page left the cache during that read. Other nodes read the old bytes for about a second, or for as long as the reading node is paused. So does its own mapping, if the page was used again during the read. Call `msync` first, or read into a private buffer."
 races = ["late-store-is-merged-late"]
@@ -32,10 +32,15 @@ waited up to 0.5 s for a direct read into it, and merged the store. If the read 
 
 It did nothing for AIO or `io_uring`. It made every mapped file slow beside busy threads, and let a user stall a node, which is worse than this bug.
 
+## Why it is a limit
+
 **No exact cure exists for a long pin.** A program can let its read end only once another node has loaded from the page. That load needs the lock, a later one runs no code of ours,
 and the end of the read sends no request: `unpin_user_pages` and `bio_release_pages` call no file system for a page that has left its file. So the first load must fail, or the second can be stale.
 
-No fix is left to try. A short pin can only be found by watching threads, and a recall must not wait for that.
+Failing the first load is no way out either: [nothing says which pages are pinned](unseen-pin-loses-store.md#why-it-is-a-limit), so every load of a page that another node had stored to would have to fail.
+[Taking the page from the write-back itself](../splicing-write-backs.md) changes none of this, since the store is still announced by nothing.
+
+A short pin can only be found by watching threads, and a recall must not wait for that.
 
 **[Never merging](../when-a-late-store-may-be-merged.md)** was built too. The other node then reads the same old bytes, for good, and the store is lost with an error.
 

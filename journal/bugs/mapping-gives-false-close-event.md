@@ -21,7 +21,7 @@ After a writeback the daemon retained the pages through a handle of its own, and
 
 ## The test
 
-[`mapping-gives-false-close-event`](../../tests/bugs/wrong/mapping-gives-false-close-event.py).
+[`mapping-gives-false-close-event`](../../tests/bugs/wrong/mapping-gives-false-close-event.py), and [`later-store-gives-false-close-event`](../../tests/bugs/wrong/later-store-gives-false-close-event.py) for [a second open](../splicing-write-backs.md#the-second-open).
 
 ## What is left
 

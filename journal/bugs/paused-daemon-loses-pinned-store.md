@@ -27,7 +27,7 @@ By reading, such a program gets one `EIO` after a lapse even if it had nothing p
 
 ## What is left
 
-[A read whose descriptor has been closed by then](unseen-pin-loses-store.md). So is one whose process is not among those of the last 64 threads to open the file or fault on it, or takes over half a second to look through.
+A read that has ended by then [is now kept](ended-read-loses-pinned-store.md). [One that outlasts the pause unseen](unseen-pin-loses-store.md) is left, if its descriptor has been closed, or its process is not among those of the last 64 threads to open the file or fault on it, or takes over half a second to look through.
 
 ## Attempts to break it
 

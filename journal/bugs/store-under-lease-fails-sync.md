@@ -26,7 +26,7 @@ Under a lease, the search misses [a pin that ends first](unseen-pin-loses-store.
 
 ## What is left
 
-The daemon's attempt still [breaks the lease](store-breaks-own-lease.md).
+The daemon's attempt [broke the lease](store-breaks-own-lease.md). It no longer needs one, except before Linux 6.16.
 
 ## Attempts to break it
 

@@ -1,8 +1,8 @@
 +++
-status = "open"
+status = "limit"
 class = "lost-data"
 grave = true
-issue = "**A store to a pinned page of a mapping can be lost, though `msync` returns 0**, if a driver keeps the pin after its `ioctl` has returned, and there is a flood of stores or a lapse of the lease. So can a slow asynchronous read from NFS. Read into a private buffer."
+issue = "**A store to a pinned page of a mapping can be lost, though `msync` returns 0**, if a driver keeps the pin after its `ioctl` has returned, and the pin outlasts a flood of stores or a lapse of the lease. So can a slow asynchronous read from NFS. Read into a private buffer."
 no_test_yet = "It needs a device whose driver keeps a pin between calls, or the kernel's NFS client."
 +++
 
@@ -19,8 +19,9 @@ The daemon retains written-back pages until a search finds no call that may have
 - The search misses some calls. While the kernel counts any pin, their pages are kept all the same, but only until half of the room is taken, or one page has been dropped 128 times.
   The kernel does not count an asynchronous read from NFS, whose page goes after five seconds, or after it has been dropped six times.
 - A search that users have blocked [counts against the files of those whom it passed over](users-in-league-lose-pinned-store.md#what-is-left), but not against a file that another user opened for them.
-- Some pages cannot be retained: those that the supervisor acknowledges, those under a program's write lease, and those that a `syncfs` writes once the mount point has gone. A pin on one is reported only if it lasts until the next search,
-  or, after a lapse, [if its descriptor is still open](paused-daemon-loses-pinned-store.md).
+- The supervisor retains [4,096 of the pages that it acknowledges](ended-read-loses-pinned-store.md), and only until it hands the mount back. A pin on any other, or one that lasts longer, is reported if the next search sees it,
+  or [if its descriptor is still open](paused-daemon-loses-pinned-store.md).
+- Before Linux 6.16, the supervisor retains none, nor can the daemon under a program's write lease, or beside a `syncfs` once the mount point has gone.
 - Nothing is kept of a file that has been unmapped and closed, or of a page's part past the file's end.
 
 The background is in [A store to a pinned page was lost](pinned-page-loses-store.md).
@@ -46,7 +47,18 @@ Retaining pages, [heeding the kernel's total of pins](counted-pin-loses-store.md
   So the test works only if the daemon unmaps pages in other processes, which would be a new way of reaching into them. Even then it is not exact. The daemon must let go of its frame first,
   and a pinned page that the kernel drops in that moment, with no request, looks like one that was evicted.
 
-The supervisor could retain pages by that `splice`. That was not built, for two reasons from reading. It helps only with a lapse, and not with this script. And frames that it held would be let go by the same searches, so the loss would stay.
+[Write-backs are now read that way](../splicing-write-backs.md), by the supervisor too. That ended the cases of a lease, of a `syncfs`, and of a pin that ends during a lapse.
+
+## Why it is a limit
+
+1. A program can write back more pages than the node has memory, so retained pages must be let go while their file is still mapped.
+2. Linux does not say whether a given page is pinned. It has only the machine's total, and the tests by eviction above. A page that has come from `/dev/fuse` cannot be stolen from its pipe, which rules out that test too.
+3. A store to a page that has been dropped and let go runs no code of ours, and changes nothing that we can read.
+
+So when such pages go, the node must either fail the sync or say nothing. Failing it whenever the total is not zero was built, and is the only exact rule. It failed three of three plain floods beside one unrelated pin,
+and the total was not zero in 30 of 30 samples of a busy machine. That breaks the promise of shared writable mappings for every program, to protect those few. Linux itself refuses a driver that declares its pin on such a page to be long.
+
+The supervisor could pass its frames to the daemon, which would keep an unseen pin through a lapse for as long as there is room. That was not built.
 
 ## What was cured
 

@@ -55,6 +55,12 @@ impl Doorstep {
         Ok(Self { memory, peephole: None })
     }
 
+    /// For a reader whose requests nobody else needs to find.
+    pub fn private() -> io::Result<Self> {
+        let memory = Arc::new(MmapOptions::new().len(Self::BYTES).map_anon()?.into());
+        Ok(Self { memory, peephole: None })
+    }
+
     pub fn look_into(&mut self, pipe: PipeReader) -> io::Result<()> {
         self.peephole = Some(Arc::new(Peephole { pipe, copy: io::pipe()? }));
         Ok(())

@@ -4,12 +4,14 @@
 //! which request is next, and the kernel fails one that does not fit, so the pipe must hold any.
 
 use std::io::{self, PipeReader, PipeWriter};
+use std::os::fd::AsFd;
 
 use glockworks_fs::interface::PAGE_BYTES;
-use nix::errno::Errno;
 use nix::fcntl::{FcntlArg, fcntl};
 
 use super::abi::MOST_PAGES;
+
+const PAGE: usize = PAGE_BYTES as usize;
 
 pub struct LongPipe {
     pub exit: PipeReader,
@@ -20,14 +22,17 @@ pub struct LongPipe {
 impl LongPipe {
     /// Without `CAP_SYS_RESOURCE` Linux allows only `fs.pipe-max-size`, which is 256 pages by default.
     pub fn new() -> io::Result<Self> {
+        Self::of(MOST_PAGES + 1).or_else(|_| Self::of(MOST_PAGES))
+    }
+
+    pub fn as_long_as(other: impl AsFd) -> io::Result<Self> {
+        Self::of(fcntl(other, FcntlArg::F_GETPIPE_SZ)? as usize / PAGE)
+    }
+
+    fn of(pages: usize) -> io::Result<Self> {
         let (exit, entrance) = io::pipe()?;
-        let resize =
-            |pages| fcntl(&entrance, FcntlArg::F_SETPIPE_SZ(pages as i32 * PAGE_BYTES as i32));
-        let bytes = match resize(MOST_PAGES + 1) {
-            Err(Errno::EPERM) => resize(MOST_PAGES),
-            resized => resized,
-        };
-        Ok(Self { exit, entrance, pages: bytes? as usize / PAGE_BYTES as usize })
+        let bytes = fcntl(&entrance, FcntlArg::F_SETPIPE_SZ((pages * PAGE) as i32))?;
+        Ok(Self { exit, entrance, pages: bytes as usize / PAGE })
     }
 
     /// How many pages a request may carry. Its header takes one more.

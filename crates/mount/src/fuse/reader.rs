@@ -20,7 +20,7 @@ use super::request::Request;
 /// Finds the frames of the pages that a pipe has so many bytes of, and leaves those there.
 pub type FrameFinder = fn(&PipeReader, usize) -> io::Result<Vec<Box<dyn Frame>>>;
 
-/// How the daemon takes requests in, so that its supervisor can always find the latest.
+/// What it takes to read write-backs with their frames, and to let a supervisor find the latest request.
 #[derive(Clone)]
 pub struct Intake {
     pub doorstep: Doorstep,

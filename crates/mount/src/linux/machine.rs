@@ -44,11 +44,15 @@ use crate::machine::{
 #[derive(Clone)]
 pub struct Linux {
     device: Device,
-    /// Only the daemon has one.
+    /// Only the daemon and its supervisor have one.
     intake: Option<Intake>,
     own_mount: OwnMount,
     refusal_leaves_entry: bool,
     subordinates: Subordinates,
+}
+
+fn intake(doorstep: Doorstep, pipe: LongPipe) -> Intake {
+    Intake { doorstep, pipe: pipe.into(), find_frames: shelves::frames_in }
 }
 
 impl Linux {
@@ -63,9 +67,13 @@ impl Linux {
         pipe: LongPipe,
         refusal_leaves_entry: bool,
     ) -> Self {
-        let intake = Some(Intake { doorstep, pipe: pipe.into(), find_frames: shelves::frames_in });
+        let intake = Some(intake(doorstep, pipe));
         let subordinates = Subordinates::at_present();
         Self { intake, refusal_leaves_entry, subordinates, ..Self::new(device) }
+    }
+
+    pub fn of_a_supervisor(device: Device, pipe: LongPipe) -> io::Result<Self> {
+        Ok(Self { intake: Some(intake(Doorstep::private()?, pipe)), ..Self::new(device) })
     }
 
     /// No call can be made through the mount until this has been attached.

@@ -20,6 +20,7 @@ use futures::future::join_all;
 use glockworks_fs::interface::{InodeId, Operations, PAGE_BYTES};
 use glockworks_runtime::{next_beat, now, timeout, timeout_at, yield_now};
 use nix::errno::Errno;
+use rangemap::RangeSet;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Mutex, Notify};
 
@@ -286,8 +287,7 @@ impl<F: Operations> FileData<F> {
         Ok(())
     }
 
-    async fn find_differences(&self, inode: InodeId, pages: &Range<u64>) -> Vec<Difference> {
-        let frames = Vec::from_iter(self.retained().frames_among(inode, pages));
+    async fn find_differences(&self, frames: &[FrameId]) -> Vec<Difference> {
         let mut differences = Vec::new();
         for (index, some) in frames.chunks(COMPARED_AT_ONCE).enumerate() {
             if index > 0 {
@@ -300,7 +300,16 @@ impl<F: Operations> FileData<F> {
     }
 
     async fn merge_pages(&self, inode: InodeId, pages: Range<u64>) -> Outcome {
-        let mut differences = self.find_differences(inode, &pages).await;
+        let frames = Vec::from_iter(self.retained().frames_among(inode, &pages));
+        self.merge_frames(inode, &frames).await
+    }
+
+    async fn merge_frames(&self, inode: InodeId, frames: &[FrameId]) -> Outcome {
+        let mut differences = self.find_differences(frames).await;
+        // Programs see the open that a merge takes. But where pages are caught, each fill takes one too.
+        if !self.cache.kernel.get().writes_from_copies {
+            differences = self.rule_out_ordinary_stores(inode, differences).await?;
+        }
         for _ in 0..MERGE_TRIES {
             if differences.is_empty() {
                 break;
@@ -325,7 +334,9 @@ impl<F: Operations> FileData<F> {
             let touched =
                 in_time(self.cache.through_own_handle(inode, (Purpose::Merge, Lane::Call), touch));
             if touched.await?.is_err() {
-                return self.rule_out_late_stores(&differences).await;
+                // We cannot open it, as under a program's lease.
+                differences = self.rule_out_ordinary_stores(inode, differences).await?;
+                break;
             }
             // No fill comes for a page that has been cut off.
             let cut_off = self.cache.size_bounds(inode).ceiling.div_ceil(PAGE_BYTES)..u64::MAX;
@@ -337,17 +348,20 @@ impl<F: Operations> FileData<F> {
         if differences.is_empty() { Ok(()) } else { Err(Errno::EIO.into()) }
     }
 
-    /// For a file that we cannot open, as under a program's lease. A write-back ends the differences
-    /// that ordinary stores have made.
-    async fn rule_out_late_stores(&self, differences: &[Difference]) -> Outcome {
-        let recall = |id: FrameId| self.cache.recall_pages(id.inode, id.page..id.page + 1, false);
-        for it in differences {
-            in_time(recall(it.id)).await?;
-            if self.retained().difference(it.id, &mut View::for_pages(&(0..1))).is_some() {
-                return Err(Errno::EIO.into());
-            }
+    /// A write-back ends the differences that ordinary stores have made. Returns the others.
+    async fn rule_out_ordinary_stores(
+        &self,
+        inode: InodeId,
+        differences: Vec<Difference>,
+    ) -> Outcome<Vec<Difference>> {
+        if differences.is_empty() {
+            return Ok(differences);
         }
-        Ok(())
+        let frames = Vec::from_iter(differences.iter().map(|it| it.id));
+        let runs = RangeSet::from_iter(frames.iter().map(|id| id.page..id.page + 1));
+        let recalls = runs.into_iter().map(|run| self.cache.recall_pages(inode, run, false));
+        in_time(join_all(Vec::from_iter(recalls))).await?;
+        Ok(self.find_differences(&frames).await)
     }
 
     /// For frames that are about to be let go.
@@ -441,7 +455,8 @@ impl<F: Operations> FileData<F> {
         let session = Rc::clone(self);
         self.start(None, async move {
             if unpinned.is_empty() {
-                let _tried_again_later = session.merge_late_stores(inode, WHOLE_FILE).await;
+                let frames = Vec::from_iter(session.retained().frames_left_behind(inode));
+                let _tried_again_later = session.merge_frames(inode, &frames).await;
             } else {
                 session.merge_for_the_last_time(inode).await;
                 session.retained().let_go(&unpinned);

@@ -62,6 +62,8 @@ struct Entry {
     excused: RangeSet<usize>,
     /// No fill of the page has come since. The kernel may have dropped it all the same.
     may_be_cached: bool,
+    /// The page's lock has left since, so nothing but a pin can change the frame.
+    has_left: bool,
     /// The bytes that may have changed in the file since, or whose stores a fencing may have lost.
     overtaken: RangeSet<usize>,
     /// Set from when the page's lock leaves until the writer's turn has been checked.
@@ -178,6 +180,7 @@ impl Retained {
                 written: written.to_vec(),
                 excused: RangeSet::new(),
                 may_be_cached: true,
+                has_left: false,
                 overtaken,
                 absence: None,
                 merges,
@@ -233,6 +236,7 @@ impl Retained {
         size: u64,
     ) {
         let since = self.number();
+        self.among(inode, pages).for_each(|(_, entry)| entry.has_left = true);
         for (page, entry) in self.among(inode, pages).filter(|(_, it)| !it.is_overtaken()) {
             match (&mut entry.absence, turn) {
                 (Some(absence), _) => absence.since = since,
@@ -265,7 +269,10 @@ impl Retained {
     }
 
     pub fn note_fencing(&mut self) {
-        self.frames.values_mut().for_each(Entry::overtake_all);
+        for entry in self.frames.values_mut() {
+            entry.overtake_all();
+            entry.has_left = true;
+        }
     }
 
     pub fn note_user(&mut self, inode: InodeId, thread: u32) {
@@ -331,6 +338,13 @@ impl Retained {
         pages: &Range<u64>,
     ) -> impl Iterator<Item = FrameId> {
         self.frames.range(ids(inode, pages)).map(|(&id, _)| id)
+    }
+
+    /// Those that are known to be out of the cache. A late store to any other is found by its page's
+    /// next fill or demote, so nobody can see the file without it.
+    pub fn frames_left_behind(&self, inode: InodeId) -> impl Iterator<Item = FrameId> {
+        let frames = self.frames.range(ids(inode, &WHOLE_FILE));
+        frames.filter(|(_, entry)| entry.has_left || !entry.may_be_cached).map(|(&id, _)| id)
     }
 
     /// That is a late store, or an ordinary one to a frame that is still cached.

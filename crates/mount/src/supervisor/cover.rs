@@ -13,6 +13,7 @@ use super::board::Board;
 use super::channel::{Passed, Report};
 use super::ends;
 use super::kept::Kept;
+use super::pinned::MaybePinned;
 use super::purge::Purge;
 use crate::fuse::abi::{self, TransferIn, opcode};
 use crate::fuse::request::Request;
@@ -33,6 +34,7 @@ pub struct Cover {
     held: Vec<Request>,
     fills_by_user: FxHashMap<u32, usize>,
     kept: Kept,
+    maybe_pinned: MaybePinned,
     /// What the failed requests among `held` say, so that retries do not pile up.
     unlocks: FxHashSet<(u64, Bytes)>,
     /// Once set, calls fail at once, so that those queued behind them in the kernel end too.
@@ -52,6 +54,7 @@ impl Cover {
             held: Vec::new(),
             fills_by_user: FxHashMap::default(),
             kept: board.kept.clone(),
+            maybe_pinned: MaybePinned::default(),
             unlocks: FxHashSet::default(),
             refusal: None,
             barred: Barred::default(),
@@ -70,10 +73,10 @@ impl Cover {
     pub fn take(&mut self, mut request: Request) {
         let abi::InHeader { opcode, unique, node, .. } = request.header;
         if request.is_write_back() {
-            if self.keep(&request, &request.to_message()).is_err() {
-                self.machine.fail(unique, Errno::ENOMEM);
-            }
-            return;
+            return match self.keep(&request, &request.to_message()) {
+                Ok(()) => self.maybe_pinned.retain(request),
+                Err(_) => self.machine.fail(unique, Errno::ENOMEM),
+            };
         }
         // Whether a lock had other holders shows only once the killed ones have closed their files.
         let is_of_the_killed = opcode == opcode::FLUSH
@@ -170,6 +173,9 @@ impl Cover {
     }
 
     pub fn into_reports(self) -> impl Iterator<Item = Report> {
+        for write_back in self.maybe_pinned.late_write_backs() {
+            self.kept.add(&write_back).expect("no sync may succeed without its pages");
+        }
         let held = self.held.into_iter().map(|request| Report::Held(Passed::new(&request)));
         [Report::Kept(self.kept.end())].into_iter().chain(held)
     }

@@ -17,6 +17,7 @@ mod kept;
 mod last_purge;
 mod last_sentry;
 mod link;
+mod pinned;
 mod proof;
 mod purge;
 mod sentry;
@@ -58,6 +59,7 @@ pub use self::proof::{Proof, Tenancy, Word};
 use self::undertaker::{Life, certain_life_of, life_of};
 use crate::MountError;
 use crate::fuse::device::Device;
+use crate::fuse::pipe::LongPipe;
 use crate::fuse::request::Request;
 use crate::linux::abort_switch::AbortSwitch;
 use crate::linux::background::BackgroundLimit;
@@ -165,7 +167,8 @@ async fn supervise_over(
     let end_the_mount = Box::new(|| _ = nix::sys::signal::raise(forcing::ORDER));
     let resort = LastResort { may_overlap: |_, _| true, end_the_mount };
     bell.clone().map(|it| it.stand_by(resort)).transpose()?;
-    let machine: Rc<dyn Machine> = Rc::new(Linux::new(device.clone()));
+    let linux = Linux::of_a_supervisor(device.clone(), LongPipe::as_long_as(&pipe)?)?;
+    let machine: Rc<dyn Machine> = Rc::new(linux);
     let mut board = Board::open(&file, Rc::clone(&machine))?;
     board.doorstep.look_into(pipe.into())?;
     // It stays open, and so locked, after the switch has been used.
@@ -303,7 +306,7 @@ impl Supervisor {
         tracing::warn!("the node has no lease; emptying the kernel's cache and holding calls");
         let mut cover = Cover::begin(self.machine.clone(), &self.board);
         self.background.widen();
-        let mut reader = Some(self.machine.requests());
+        let mut reader = Some(self.machine.requests_with_frames(Box::new(|| true)));
         // One deadline serves for all the calls, since they all wait for the same lease.
         let time_left = Deadline::LIMIT.saturating_sub(self.board.age_of_oldest_call());
         let mut refuse_at = now() + time_left.max(SHORTEST_HOLD);
