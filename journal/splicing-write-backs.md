@@ -37,9 +37,10 @@ We took it that the events would end with that. They did not for a program that 
 | Option | Result |
 |---|---|
 | Ask by `RETRIEVE` whether the page is still cached | Not built. By reading, older kernels also answer for a page whose read has not been sent yet, which would hide a late store from a sync |
-| Have each page that differs written back, once a second | Not built. It would drop pages under live pins, and make busy mappings fault again and again |
-| **Once a second, look only at pages that are known to have left the cache. For a call, have a page that differs written back first** | Chosen. The kernel writes pages back before a sync, a close, a read or a write, so only a store that races with the call costs a recall |
+| Recall the page, and open the file only if it still differs (cf92bc27) | It ended the events. But it drops pages under live pins: `ring-read-into-mapping-is-refused` came back |
+| **Write the page's present contents, if nothing else has touched it** | Chosen. That is right for both kinds of store, so they need not be told apart. The write goes into the backlog at once, where fills and later write-backs wait for it |
 
+The look that comes once a second now passes over the pages that may still be cached.
 So a late store to a page that the kernel dropped by itself waits for that page's next use, on any node, or for its frame to be let go.
 
 ## The supervisor's write-backs

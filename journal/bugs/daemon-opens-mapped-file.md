@@ -13,7 +13,7 @@ This is what is left of [the false close](mapping-gives-false-close-event.md), [
 
 ## The cause
 
-- A store to a pinned page that has left the cache is merged by a fill of that page, and only an open file can cause a fill.
+- A store to a pinned page that has left the cache is merged by a fill of that page, and only an open file can cause a fill. An ordinary store is taken for one if it races with a recall or a write of its page.
 - A kernel that writes back from copies gives no other way to [catch a page](../waiting-for-copies.md#pins).
 
 ## What was considered

@@ -9,7 +9,7 @@ def main():
     lease = port_of_lease(node, store)
     subprocess.run(["nft", "add table ip t; add chain ip t c { type filter hook input priority 0; }; "
                     f"add rule ip t c ip saddr {node} tcp dport 7400 tcp sport != {lease} drop"], check=True)
-    with open(M[0] + "/scene", "r+b", 0) as scene: scene.write(b"new")
+    os.write(os.open(M[0] + "/scene", os.O_RDWR), b"new")   # it stays open, since a close would wait for the disk
     began = time.time(); error = attempt(save, M[1] + "/scene", b"newer"); waited = time.time() - began
     print(f"node-1 waited {waited:.1f} s, and got {error}; fenced:", *logged("member marked dead") or ["nobody"])
     subprocess.run(["nft", "delete table ip t"], check=True)

@@ -2,7 +2,7 @@
 //!
 //! A store is merged by a fill of its page, because a fill has the page's lock and its present
 //! contents, and holds up any recall until it is answered. Every other call that must see the store
-//! first has a thread of ours cause such a fill.
+//! first has a thread of ours cause such a fill, unless nothing else has touched the page.
 //!
 //! Frames are kept until no call can be found that may still pin them, or the file can no longer be
 //! mapped. If there is no room for those that are suspect, their file's next sync fails.
@@ -268,7 +268,11 @@ impl<F: Operations> FileData<F> {
     }
 
     /// Ends when each late store that these bytes have had so far is in the file, or noted as lost.
-    pub(crate) async fn merge_late_stores(&self, inode: InodeId, bytes: Range<u64>) -> Outcome {
+    pub(crate) async fn merge_late_stores(
+        self: &Rc<Self>,
+        inode: InodeId,
+        bytes: Range<u64>,
+    ) -> Outcome {
         let pages = bytes.start / PAGE_BYTES..bytes.end.div_ceil(PAGE_BYTES);
         let frames = self.retained().frames_among(inode, &pages).take(COMPARED_AT_ONCE + 1).count();
         match frames {
@@ -299,16 +303,15 @@ impl<F: Operations> FileData<F> {
         differences
     }
 
-    async fn merge_pages(&self, inode: InodeId, pages: Range<u64>) -> Outcome {
+    async fn merge_pages(self: &Rc<Self>, inode: InodeId, pages: Range<u64>) -> Outcome {
         let frames = Vec::from_iter(self.retained().frames_among(inode, &pages));
         self.merge_frames(inode, &frames).await
     }
 
-    async fn merge_frames(&self, inode: InodeId, frames: &[FrameId]) -> Outcome {
+    async fn merge_frames(self: &Rc<Self>, inode: InodeId, frames: &[FrameId]) -> Outcome {
         let mut differences = self.find_differences(frames).await;
-        // Programs see the open that a merge takes. But where pages are caught, each fill takes one too.
-        if !self.cache.kernel.get().writes_from_copies {
-            differences = self.rule_out_ordinary_stores(inode, differences).await?;
+        if !differences.is_empty() && !self.cache.kernel.get().writes_from_copies {
+            self.write_undisturbed_pages(inode, &mut differences).await?;
         }
         for _ in 0..MERGE_TRIES {
             if differences.is_empty() {
@@ -334,9 +337,7 @@ impl<F: Operations> FileData<F> {
             let touched =
                 in_time(self.cache.through_own_handle(inode, (Purpose::Merge, Lane::Call), touch));
             if touched.await?.is_err() {
-                // We cannot open it, as under a program's lease.
-                differences = self.rule_out_ordinary_stores(inode, differences).await?;
-                break;
+                return self.rule_out_late_stores(&differences).await;
             }
             // No fill comes for a page that has been cut off.
             let cut_off = self.cache.size_bounds(inode).ceiling.div_ceil(PAGE_BYTES)..u64::MAX;
@@ -348,24 +349,50 @@ impl<F: Operations> FileData<F> {
         if differences.is_empty() { Ok(()) } else { Err(Errno::EIO.into()) }
     }
 
-    /// A write-back ends the differences that ordinary stores have made. Returns the others.
-    async fn rule_out_ordinary_stores(
-        &self,
+    /// Writes back those that nothing else has touched, and takes them out of `differences`. That is right for an
+    /// ordinary store and for a late one. So it needs no fill to tell them apart, and no open that programs would see.
+    async fn write_undisturbed_pages(
+        self: &Rc<Self>,
         inode: InodeId,
-        differences: Vec<Difference>,
-    ) -> Outcome<Vec<Difference>> {
-        if differences.is_empty() {
-            return Ok(differences);
+        differences: &mut Vec<Difference>,
+    ) -> Outcome {
+        let mut written = RangeSet::new();
+        for (index, it) in std::mem::take(differences).into_iter().enumerate() {
+            if (index + 1).is_multiple_of(COMPARED_AT_ONCE) {
+                yield_now().await;
+            }
+            let page = it.id.page;
+            // A write-back that is on its way in could land after ours, with older bytes.
+            let is_the_last = self.write_backs.get() == 0;
+            let take = || self.retained().take_undisturbed(it.id, is_the_last);
+            match self.cache.is_writable(inode, page).then(take).flatten() {
+                Some(data) => {
+                    self.store_page_later(inode, page, data).await?;
+                    written.insert(page..page + 1);
+                }
+                None => differences.push(it),
+            }
         }
-        let frames = Vec::from_iter(differences.iter().map(|it| it.id));
-        let runs = RangeSet::from_iter(frames.iter().map(|id| id.page..id.page + 1));
-        let recalls = runs.into_iter().map(|run| self.cache.recall_pages(inode, run, false));
-        in_time(join_all(Vec::from_iter(recalls))).await?;
-        Ok(self.find_differences(&frames).await)
+        Ok(in_time(join_all(written.iter().map(|run| self.cache.backlog.landed(inode, run))))
+            .await
+            .map(drop)?)
+    }
+
+    /// For a file that we cannot open, as under a program's lease. A write-back ends the differences
+    /// that ordinary stores have made.
+    async fn rule_out_late_stores(&self, differences: &[Difference]) -> Outcome {
+        let recall = |id: FrameId| self.cache.recall_pages(id.inode, id.page..id.page + 1, false);
+        for it in differences {
+            in_time(recall(it.id)).await?;
+            if self.retained().difference(it.id, &mut View::for_pages(&(0..1))).is_some() {
+                return Err(Errno::EIO.into());
+            }
+        }
+        Ok(())
     }
 
     /// For frames that are about to be let go.
-    pub(super) async fn merge_for_the_last_time(&self, inode: InodeId) {
+    pub(super) async fn merge_for_the_last_time(self: &Rc<Self>, inode: InodeId) {
         if self.merge_late_stores(inode, WHOLE_FILE).await.is_err() {
             self.lose_late_stores(inode, "its page cannot be read");
         }

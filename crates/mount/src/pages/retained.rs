@@ -325,6 +325,20 @@ impl Retained {
         writes
     }
 
+    /// The frame's present contents, if nothing has happened to its page since it was written back, as far
+    /// as we are told. They count as written if the caller's write `is_the_last` to land.
+    pub fn take_undisturbed(&mut self, id: FrameId, is_the_last: bool) -> Option<Bytes> {
+        let is_undisturbed =
+            |it: &&mut Entry| it.may_be_cached && !it.has_left && it.overtaken.is_empty();
+        let entry = self.frames.get_mut(&id).filter(is_undisturbed)?;
+        let contents = entry.difference(&mut View::for_pages(&(0..1)));
+        let contents = contents.unwrap_or_else(|| Some(entry.written.clone()))?;
+        if is_the_last {
+            entry.written.clone_from(&contents);
+        }
+        Some(contents.into())
+    }
+
     /// Whether nothing has happened to any page of the file since it was written back, as far as we are told.
     pub fn is_undisturbed(&self, inode: InodeId) -> bool {
         self.frames.range(ids(inode, &WHOLE_FILE)).all(|(_, entry)| {

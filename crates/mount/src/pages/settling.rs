@@ -1,6 +1,8 @@
 //! What closes and syncs must do about stores to mappings, which may be in the kernel, in a retained
 //! page or in the backlog.
 
+use std::rc::Rc;
+
 use glockworks_fs::interface::{InodeId, Operations};
 
 use super::WHOLE_FILE;
@@ -10,13 +12,13 @@ use crate::callers::call::Outcome;
 
 impl<F: Operations> FileData<F> {
     /// For a close, before which the kernel has written its dirty pages back.
-    pub(crate) async fn settle_stores(&self, inode: InodeId) -> Outcome {
+    pub(crate) async fn settle_stores(self: &Rc<Self>, inode: InodeId) -> Outcome {
         self.await_punches(Some(inode)).await?;
         self.merge_late_stores(inode, WHOLE_FILE).await?;
         Ok(in_time(self.cache.backlog.landed(inode, &WHOLE_FILE)).await?)
     }
 
-    pub(crate) async fn settle_all_stores(&self) -> Outcome {
+    pub(crate) async fn settle_all_stores(self: &Rc<Self>) -> Outcome {
         // Newer kernels only start their own writeback of a FUSE mount, and may skip pages.
         in_time(self.cache.write_dirty_pages()).await?;
         let files = self.retained().files();
@@ -28,7 +30,7 @@ impl<F: Operations> FileData<F> {
     }
 
     /// The file must not be freed under its backlog. No program waits for a release.
-    pub(crate) async fn settle_for_release(&self, inode: InodeId, handle: u64) {
+    pub(crate) async fn settle_for_release(self: &Rc<Self>, inode: InodeId, handle: u64) {
         if self.handles.borrow().can_map(handle) {
             self.cache.backlog.landed(inode, &WHOLE_FILE).await;
         }

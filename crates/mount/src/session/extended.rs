@@ -4,6 +4,8 @@
 //! asks for the inode's attributes or checks its name. A change of lists is a change of the inode's
 //! protection, so [`super::installs`] rids every kernel of the old ones.
 
+use std::rc::Rc;
+
 use bytes::Bytes;
 use glockworks_fs::access::{AccessList, Credentials, ListKind, Tag};
 use glockworks_fs::interface::{Error, ExtendedAttributeMode, Operations};
@@ -135,7 +137,7 @@ impl<F: Operations> Session<F> {
         call.reply(&())
     }
 
-    pub(crate) async fn remove_extended(&self, call: &mut Call) -> Outcome {
+    pub(crate) async fn remove_extended(self: &Rc<Self>, call: &mut Call) -> Outcome {
         if is_about_capabilities(call) {
             self.merge_late_stores(call.inode, WHOLE_FILE).await?;
             in_time(self.cache.give_notice(call.inode, call.thread())).await?;

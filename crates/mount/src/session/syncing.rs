@@ -113,7 +113,7 @@ impl<F: Operations> Session<F> {
         call.reply(&())
     }
 
-    pub(crate) async fn commit_everything(&self) -> Outcome<Result<(), Error>> {
+    pub(crate) async fn commit_everything(self: &Rc<Self>) -> Outcome<Result<(), Error>> {
         self.try_to_acquit_predecessor().await;
         self.settle_all_stores().await?;
         let synced = self.filesystem.sync_all().await;
