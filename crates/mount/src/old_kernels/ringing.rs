@@ -4,6 +4,7 @@
 //! after a loss the callers are [searched for](syncers), and the alarm sounds again for each that is owed it.
 
 use std::convert::Infallible;
+use std::rc::Rc;
 
 use glockworks_fs::interface::{Deadline, Operations};
 use nix::errno::Errno;
@@ -14,7 +15,7 @@ use crate::linux::bell::{Ring, Rings};
 use crate::machine::Worker;
 use crate::session::Session;
 
-pub async fn answer<F: Operations>(session: &Session<F>, rings: Option<&Rings>) -> Infallible {
+pub async fn answer<F: Operations>(session: &Rc<Session<F>>, rings: Option<&Rings>) -> Infallible {
     while let Some(rings) = rings
         && let Some(ring) = rings.next().await
     {
@@ -25,7 +26,7 @@ pub async fn answer<F: Operations>(session: &Session<F>, rings: Option<&Rings>) 
     std::future::pending().await
 }
 
-async fn judge<F: Operations>(session: &Session<F>, ring: &Ring) -> Result<u64, Errno> {
+async fn judge<F: Operations>(session: &Rc<Session<F>>, ring: &Ring) -> Result<u64, Errno> {
     let Ok(Ok(())) = session.commit_everything().await else { return Err(Errno::EIO) };
     let alarms = || session.handles.borrow().losses.alarms();
     // Whoever unmounts has had the error, so the next mount need not inherit it.

@@ -106,7 +106,7 @@ impl<F: Operations> Session<F> {
         let _or_they_are_told_too = Box::pin(self.filesystem.note_losses_told(inode, told)).await;
     }
 
-    pub(crate) async fn sync_all(&self, call: &mut Call) -> Outcome {
+    pub(crate) async fn sync_all(self: &Rc<Self>, call: &mut Call) -> Outcome {
         let synced = self.make_all_durable(call).await;
         self.review_exposure();
         synced?;
@@ -158,7 +158,7 @@ impl<F: Operations> Session<F> {
         }
     }
 
-    async fn make_all_durable(&self, call: &mut Call) -> Outcome {
+    async fn make_all_durable(self: &Rc<Self>, call: &mut Call) -> Outcome {
         let synced = self.commit_everything().await?;
         // A record that came after this call's report would fail the next `syncfs` too.
         self.await_superblock().await?;
