@@ -1,7 +1,7 @@
 //! The queue of requests, and the replies that end them.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
@@ -31,6 +31,8 @@ pub struct Connection {
     unanswered: RefCell<BTreeMap<u64, (Request, Ending)>>,
     /// The page of each write-back that has not been answered, and how much of it is written.
     pages: RefCell<BTreeMap<u64, (Rc<Page>, usize)>>,
+    /// The handles whose releases have been sent.
+    released: RefCell<BTreeSet<u64>>,
     readers: RefCell<Vec<Waker>>,
     last_unique: Cell<u64>,
     capabilities: Cell<u64>,
@@ -83,6 +85,9 @@ impl Connection {
             Request::parse([header.as_bytes(), &body].concat().into()).expect("it has a header");
         detail(format_args!("thread {thread} asks #{unique}: {}", Summary(&request)));
         world().count("requests from the kernel", 1);
+        if opcode == opcode::RELEASE {
+            self.released.borrow_mut().extend(request.peek::<u64>());
+        }
         self.pages.borrow_mut().extend(page.map(|page| (unique, page)));
         self.unread.borrow_mut().push_back((request, end));
         self.wake_readers();
@@ -101,6 +106,12 @@ impl Connection {
             self.unanswered.borrow_mut().insert(request.header.unique, (request.clone(), end));
         }
         Poll::Ready(Ok(request))
+    }
+
+    /// Linux writes a mapping's pages back before its release. Here a program that is given up can end
+    /// without unmapping them.
+    pub fn is_after_its_release(&self, write_back: &Request) -> bool {
+        write_back.peek().is_ok_and(|handle: u64| self.released.borrow().contains(&handle))
     }
 
     pub fn frames_of(&self, request: &Request) -> Frames {
