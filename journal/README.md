@@ -56,6 +56,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 
 **On disk**
 - [A witness for each group](a-witness-for-each-group.md)
+- [A witness for every inode](a-witness-for-every-inode.md)
 - [Journal byte ranges, and cancel them with Forget records](byte-range-journal.md)
 - [Checksums of data](checksums-of-data.md): where a block's sum lies, and why no crash or race looks like damage
 - [Cutting whole branches](cutting-whole-branches.md): with what `statfs` shows
@@ -64,6 +65,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Growing without telling anyone](growing-without-telling-anyone.md)
 - [One B+tree for each inode, for everything](one-tree-for-each-inode.md)
 - [Repairing a volume](repairing-a-volume.md)
+- [Room in the inode](room-in-the-inode.md)
 - [Snapshots](snapshots.md): who holds still for a snapshot, how one is mounted, and what a restore must forget
 - [Thirty million files](thirty-million-files.md)
 - [Upgrading an earlier release's volume](upgrading-volumes.md)
@@ -79,6 +81,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [A rename in doubt](renames-in-doubt.md)
 - [Scans in stretches](scans-in-stretches.md)
 - [Searching a full volume](searching-a-full-volume.md)
+- [Times of access](times-of-access.md)
 - [Transactions that never wait](transactions-that-never-wait.md)
 - [What a host's answer waits for](what-a-hosts-answer-waits-for.md): every answer waits for its commit, unless it opts out
 - [What the reaper cannot free](what-the-reaper-cannot-free.md)
@@ -109,6 +112,8 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Refusing file leases](refusing-file-leases.md)
 - [Inodes that are removed but still held](removed-but-still-held.md)
 - [Sizes that come late](sizes-that-come-late.md)
+- [Splicing write-backs](splicing-write-backs.md)
+- [Stores that come before a punch](stores-before-a-punch.md)
 - [Telling readers of growth](telling-readers-of-growth.md)
 - [The kernel's own truncate](the-kernels-own-truncate.md)
 - [The supervisor](the-supervisor.md)
@@ -126,6 +131,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [An NFS or SMB server's changes](an-nfs-servers-changes.md): why each is committed before its reply, and how the node knows the server
 - [Attacking as an ordinary user](attacking-as-an-ordinary-user.md): a second attack, by somebody who wrote none of the code
 - [Changes that land twice, late, or in the wrong place](changes-that-land-twice-or-late.md)
+- [A volume gains features while it is in use](gaining-features-in-use.md)
 - [Handing a mount over](handing-a-mount-over.md): built but not merged: how `glockworks restart` replaces a daemon while programs keep their files and locks
 - [Locks on directories](locks-on-directories.md)
 - [Locks that end with a close](locks-that-end-with-a-close.md): with `ETXTBSY`
@@ -220,14 +226,11 @@ An entry tells how things stood when it was written, and its figures are of the 
 They are in the order of the [known issues](../docs/known-issues.md).
 
 **Lost data**
-- [Damage that a SAN does not report is believed](bugs/silent-damage-is-believed.md)
 - [A store to a pinned page of a mapping is lost, though `msync` returns 0](bugs/unseen-pin-loses-store.md)
 - [A recent copy that is written over the store's folder is believed](bugs/copy-over-the-folder-believed.md)
 - [A SAN device that has gone back by a moment is believed](bugs/device-goes-back-unnoticed.md)
 - [A repair of one very large tree on a full volume is refused, or is unsafe to interrupt](bugs/huge-tree-repair-is-unsafe.md)
 - [A loss that comes to light during a read-only remount is hidden from `syncfs`](bugs/loss-during-remount-is-hidden.md)
-- [A dead mount fails one `syncfs` for each handle](bugs/old-kernels-dead-handle.md)
-- [A page can be missed by its catch](bugs/old-kernels-miss-a-page.md)
 - [A replica of the disk that lags by a moment is believed after a crash of everything](bugs/recent-replica-of-disk-believed.md)
 - [An `msync` of a job's own pages hides another node's loss in them](bugs/shared-page-hides-loss.md)
 
@@ -236,26 +239,20 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A `flock` through a listing's descriptor holds only within one node](bugs/listing-handle-lock-two-holders.md)
 
 **Stale or wrong data**
+- [The daemon still opens a mapped file in two cases](bugs/daemon-opens-mapped-file.md)
 - [A failed append reaches `sendfile` late](bugs/failed-append-reaches-sendfile-late.md)
 - [With no fence agent, a fenced node's kernel goes by a false size](bugs/fenced-node-shows-false-size.md)
 - [`FIONREAD` on two nodes disagrees during a third's append](bugs/fionread-beside-growth.md)
 - [`FIONREAD` counts from an old size during another node's truncate](bugs/fionread-beside-truncate.md)
-- [Five stale reads were once seen on Linux 6.1](bugs/five-stale-reads-on-6-1.md)
 - [`getcwd` gives `ENOENT`, and mounts beneath a directory are detached](bugs/getcwd-fails-beside-moves.md)
 - [`getcwd` can give an old path just after another node's rename](bugs/getcwd-lags-behind-rename.md)
 - [`getcwd` keeps a removed or old path on a node that is fenced](bugs/getcwd-on-fenced-node.md)
-- [A deleted file's handle fits a new file once in 4 million uses of its sector](bugs/handle-names-another-file.md)
 - [A raise that no node has seen is forgotten with etcd](bugs/idle-raise-is-forgotten.md)
 - [A store to a pinned page reaches the file late](bugs/late-store-is-merged-late.md)
-- [After `msync`, inotify reports an open, a read and a close that no program made](bugs/mapping-gives-false-close-event.md)
-- [A cached write shows early](bugs/old-kernels-write-shows-early.md)
 - [The file position is wrong after appends that race](bugs/racing-append-position-is-wrong.md)
 - [A write through an `io_uring` that races a growth is in doubt](bugs/racing-ring-write-is-in-doubt.md)
-- [A new inode that the disk wipes can look deleted](bugs/wiped-young-inode-looks-deleted.md)
-- [A cached read shows zeros past the end](bugs/zeros-past-the-end.md)
 
 **What one user can do to others**
-- [Files that are moved onto a volume without lists can be read by users whom those barred](bugs/listless-volume-widens-access.md)
 - [A starved program keeps real-time priority](bugs/loan-outlives-undertaker.md)
 - [A starved program's `sched_setscheduler` gives `EPERM`, and its child can shed niceness](bugs/loan-refuses-scheduler-calls.md)
 - [A starved reader slows a log's appends on all nodes](bugs/starved-reader-holds-up-appends.md)
@@ -342,12 +339,12 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [NFS refuses everybody a file whose mask gives less than others have](bugs/nfs-refuses-narrow-mask.md)
 - [Before Linux 6.18, a detached mount with only read-only users is still ended](bugs/old-kernels-end-read-only-detached-mount.md)
 - [A long cached write is cut short](bugs/old-kernels-long-write-is-cut.md)
+- [A missed page fails syncs, though it was not pinned](bugs/old-kernels-miss-fails-sync.md)
 - [In the simulator, a `close` on an old kernel once gave `EIO`](bugs/old-mounts-close-gives-eio.md)
 - [A store to a pinned page is refused beside another node's write](bugs/overwritten-late-store-gives-eio.md)
 - [A punch gives `EBUSY` or `EOPNOTSUPP`, and a slow punch or shrink fails a fault or the next sync](bugs/punch-beside-faults-gives-ebusy.md)
 - [A punch interrupts a mapper's timed wait](bugs/punch-interrupts-timed-wait.md)
 - [A punch is said to have wiped stores that nobody made](bugs/punch-raises-false-alarm.md)
-- [`msync` gives `EIO` in races with no fault](bugs/races-fail-msync.md)
 - [After a rack is lost, calls on the survivors can fail](bugs/rack-loss-fails-calls.md)
 - [An `exec` gives `ETXTBSY`](bugs/refused-writer-refuses-exec.md)
 - [A call in a removed directory can give another error than `ENOENT`](bugs/removed-directory-wrong-error.md)
@@ -361,7 +358,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A slot that rots while its node has it](bugs/slot-rots-under-its-node.md)
 - [Small loans still take room from writers](bugs/small-loans-refuse-write.md)
 - [SQLite's WAL mode is refused to a second node](bugs/sqlite-wal-is-refused.md)
-- [A program's store to a mapping breaks its own write lease](bugs/store-breaks-own-lease.md)
 - [A mapper was killed though its last store survived](bugs/surviving-stores-kill-mapper.md)
 - [`msync` gives `EIO` though nothing is lost](bugs/suspect-flood-fails-sync.md)
 - [The handle of a file that a crash undid can give `EIO` for `ESTALE`](bugs/undone-files-handle-gives-eio.md)
@@ -460,6 +456,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A create in a hot directory can give `EEXIST` for a name that its host's failure undoes](bugs/eexist-for-a-name-that-is-undone.md)
 - [`FIONREAD` missed all growth after a node had been without its lease](bugs/end-stays-hidden-after-lapse.md)
 - [A holder whose first thread had ended still stored over the new holder's data](bugs/ended-first-thread-keeps-mapping.md)
+- [A direct read that ended and closed its file during a pause lost its store in silence](bugs/ended-read-loses-pinned-store.md)
 - [A waiter for a `flock` let the holder's background job outlive the lock](bugs/ended-waiter-spares-holder.md)
 - [The write of a holder that was already ending overwrote its successor's data](bugs/ending-holders-write-lands.md)
 - [Running nodes never found a master again after the masters and etcd were rebuilt from a backup of an earlier era](bugs/era-backup-with-new-masters.md)
@@ -496,8 +493,10 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A fencing hid the ends of files under a running `stat`](bugs/fencing-hides-end-at-once.md)
 - [Calls on a node that is being fenced go by a size of 4 EiB](bugs/fencing-throws-position-to-far-end.md)
 - [A volume that was formatted again with fewer slots was refused as old](bugs/fewer-slots-make-disk-look-old.md)
+- [`find -atime` picked files that had just been read](bugs/find-picks-files-just-read.md)
 - [`FIONREAD` counted from an old size](bugs/fionread-gives-old-size.md): `FIONREAD` counted from an old size after another node's truncate
 - [`FIONREAD` gave nothing for a log that was left open](bugs/fionread-of-idle-reader.md)
+- [Five stale reads were once seen on Linux 6.1](bugs/five-stale-reads-on-6-1.md): in a trial's code, which no release had
 - [A lock that the close of an earlier file undid](bugs/flock-two-holders.md)
 - [A flood could silence a node's sentry](bugs/flood-silences-sentry.md)
 - [Without `fusectl`, a flood of reads ahead got a node fenced](bugs/flood-without-fusectl.md)
@@ -540,6 +539,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`grow` wipes live files if both superblocks have gone back and the group map is damaged](bugs/grow-still-wipes-live-groups.md)
 - [`grow` wiped live groups if both superblocks had gone back](bugs/grow-wipes-live-groups.md)
 - [A device that returns after a growth is taken for another](bugs/grown-device-is-never-reopened.md)
+- [A deleted file's handle fitted a new file once in 4 million uses of its sector](bugs/handle-names-another-file.md)
 - [A shutdown's `SIGHUP` kills a node that was mounted by hand](bugs/hangup-kills-node.md)
 - [After `umount -l`, or once etcd has lost its data, sound machines can be switched off](bugs/healthy-machine-loses-power.md)
 - [Writeback waited behind reads that the daemon held](bugs/held-writeback-may-wait.md)
@@ -597,6 +597,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`link` gave `ENOENT` beside the removal of a name that the kernel had not counted](bugs/link-count-too-low.md)
 - [A check that overlaps a list's removal goes by the old mode](bugs/list-removal-lets-barred-user-in.md)
 - [A listing of a hot directory can be old just after its host changes](bugs/listing-misses-names-at-a-new-host.md)
+- [Files that were moved onto a volume without lists could be read by users whom those barred](bugs/listless-volume-widens-access.md)
 - [A copy of a mounted volume succeeded, and was damaged](bugs/live-image-is-damaged.md)
 - [LMDB lost synced commits if a node crashed while another had the database open](bugs/lmdb-loses-synced-commits.md)
 - [An LMDB user that had never faulted outlived a storer's death](bugs/lmdb-second-opener-keeps-stale-lock.md)
@@ -634,6 +635,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A mapper whose stores were durable got `SIGBUS` for a lost `touch`](bugs/mapper-broken-by-lost-touch.md)
 - [Writable pages from before `raise-level` were in no record](bugs/mapper-from-before-raise-hides-loss.md)
 - [Writable mappings used up the room that is kept for deletions](bugs/mappers-use-up-reserve.md)
+- [After `msync`, inotify reported an open, a read and a close that no program made](bugs/mapping-gives-false-close-event.md)
 - [A reader is killed with a lock's holders, after all of its node's processes were](bugs/massacre-kills-readers.md)
 - [A master that cannot reach etcd can keep a dead node from being fenced](bugs/master-without-etcd-vetoes-fencing.md)
 - [Another member's message could abort a node](bugs/members-message-aborts-node.md)
@@ -668,14 +670,18 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Debian 12's own NFS-Ganesha lets a barred user read](bugs/old-ganesha-ignores-lists.md)
 - [An old copy of an inode showed another file's data](bugs/old-inode-shows-other-file.md)
 - [On old kernels, a recall went on without waiting for writeback](bugs/old-kernel-recall-goes-on.md)
+- [A dead mount fails one `syncfs` for each handle](bugs/old-kernels-dead-handle.md): as on ext4
 - [Overlapping `syncfs` calls shared an error on a detached mount](bugs/old-kernels-detached-syncfs.md)
 - [A page could go before it was retained](bugs/old-kernels-drop-pinned-page.md)
 - [Before Linux 6.18, a detached mount was ended in order to fail overlapping calls of `syncfs`](bugs/old-kernels-end-detached-mount.md)
+- [Before Linux 6.6, every second write by a loop device or AIO failed](bugs/old-kernels-fail-loop-devices.md)
 - [A call waits until a frozen daemon wakes](bugs/old-kernels-frozen-call.md)
+- [A page can be missed by its catch](bugs/old-kernels-miss-a-page.md): a clear error
 - [Shared writable mappings were refused on older kernels](bugs/old-kernels-refuse-mappings.md)
 - [After a crash, `syncfs` failed only once for each handle](bugs/old-kernels-syncfs-fails-once.md)
 - [A write through the cache is not atomic](bugs/old-kernels-write-is-not-atomic.md)
 - [A write through the cache meets a truncate](bugs/old-kernels-write-meets-truncate.md)
+- [A cached write shows early](bugs/old-kernels-write-shows-early.md): now a clear error
 - [Before Linux 6.16, stores to mappings rested on a workaround that had never run there](bugs/old-kernels-writeback.md)
 - [The daemon reached its own mount by path](bugs/old-node-renames-for-real.md)
 - [Samba 4.17 could not rename over a file](bugs/old-samba-cannot-replace.md)
@@ -719,6 +725,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A punch that failed after it had returned 0](bugs/punch-undone-by-outage.md)
 - [A punch wiped a store to a partly punched page, and `fsync` succeeded](bugs/punch-zeroes-edge-store.md)
 - [A punch zeroes a store that follows an `mprotect`](bugs/punch-zeroes-store-after-mprotect.md)
+- [`msync` gives `EIO` in races with no fault](bugs/races-fail-msync.md)
 - [Silent nodes kept dead masters in office](bugs/rack-loss-stops-farm.md)
 - [A read after a punch gave the old bytes](bugs/read-ahead-outlives-punch.md)
 - [A read gave `EIO` beside a `chown` that had waited out a lapse](bugs/read-behind-chown-gives-eio.md)
@@ -789,6 +796,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A running program could be written to after a fencing, or by a user with very many open files](bugs/running-program-can-be-written.md)
 - [A running program could be written to once its mode had changed](bugs/running-program-opened-for-writing.md)
 - [A device went back under running nodes, and nobody noticed](bugs/san-reverts-under-nodes.md)
+- [An on-access virus scanner got healthy nodes fenced](bugs/scanner-stalls-node.md)
 - [An allocation on a full volume gave `EIO` in place of `ENOSPC`](bugs/scraps-give-eio.md)
 - [Searches of the machine's threads waited for the table of mounts](bugs/searches-wait-for-mount-table.md)
 - [A second mount spared a machine the fence agent](bugs/second-mount-spares-fence-agent.md)
@@ -798,6 +806,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A node that must shed very many locks after a master's death is fenced](bugs/shedding-after-a-masters-death-fences-node.md)
 - [A call outlasted 30 s in a long queue of short waits](bugs/short-waits-make-long-queue.md)
 - [A signal at the end of a long wait for a lock gave `ENOLCK`](bugs/signal-at-grant-gives-enolck.md)
+- [Damage that a SAN did not report was believed](bugs/silent-damage-is-believed.md)
 - [A free lock gives `EINTR` while its master is silent](bugs/silent-master-gives-eintr.md)
 - [A slow data connection, a slow path and a slightly slow master were all kept](bugs/slow-data-connection-is-kept.md)
 - [On a slow disk, what a dead node deleted is not freed](bugs/slow-discards-keep-a-left-nodes-space.md)
@@ -858,6 +867,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A machine is switched off if its mount is stopped while it waits to begin](bugs/stopped-mount-loses-power.md)
 - [The ends of open files were hidden late, or never](bugs/stopped-node-gives-old-end.md)
 - [An upgrade that stops the farm leaves it at the old level](bugs/stopped-upgrade-keeps-old-level.md)
+- [A program's store to a mapping broke its own write lease](bugs/store-breaks-own-lease.md)
 - [The block store misses a sector that goes back with its checksum](bugs/store-misses-paired-rot.md)
 - [Every node emptied its cache when the store was away](bugs/store-restart-empties-caches.md)
 - [The block store served rot](bugs/store-serves-rot.md)
@@ -942,8 +952,10 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [SQLite's WAL mode lets a second node in beside a reader who cannot write, and a crash then loses commits](bugs/wal-viewer-lets-second-node-in.md)
 - [A walk found a name that another node had renamed, beside a starved thread](bugs/walk-passes-late-guard.md)
 - [A fenced node's write could land, and a failed agent was ignored](bugs/weak-reservations-late-write.md)
+- [A new inode that the disk wiped could look deleted](bugs/wiped-young-inode-looks-deleted.md)
 - [A workstation's append brings an old page back](bugs/workstations-append-brings-old-page-back.md): as on ext4
 - [A workstation's append overwrites the farm's line](bugs/workstations-append-overwrites-line.md): as on ext4
 - [A workstation's `flock` does not exclude the farm's](bugs/workstations-flock-two-holders.md)
 - [A call waited for one writeback after another](bugs/writebacks-wait-in-turn.md)
 - [After a crash, a synced young file had times from before it was made](bugs/young-file-has-early-times.md)
+- [A cached read shows zeros past the end](bugs/zeros-past-the-end.md): as on ext4

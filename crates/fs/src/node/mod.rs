@@ -2,6 +2,7 @@
 
 pub(crate) mod backing;
 mod damage;
+pub(crate) mod features;
 pub(crate) mod groups;
 mod inode_pool;
 mod survey;
@@ -44,6 +45,7 @@ pub(crate) struct Node {
     others_usage: RefCell<OthersUsage>,
     /// Those whose damage has just been logged.
     reported_files: RefCell<BTreeSet<InodeId>>,
+    pub(crate) opens_being_recorded: RefCell<BTreeSet<InodeId>>,
     lifetime: Lifetime,
     remedies: Weak<dyn Remedies>,
 }
@@ -84,6 +86,7 @@ impl Node {
             pool: InodePool::new(),
             others_usage: RefCell::default(),
             reported_files: RefCell::default(),
+            opens_being_recorded: RefCell::default(),
             lifetime: Lifetime::default(),
             remedies,
         })
@@ -107,7 +110,7 @@ impl Node {
 
     /// Whether this node knows that the volume has the feature, and so that no earlier release uses it.
     pub(crate) fn has_checksums(&self) -> bool {
-        self.geometry.features().has_checksums()
+        self.storage.features.get().has_checksums()
     }
 
     /// See [`Settings::far_round_trip`]. The disk's distance stands for that of the other machines.
@@ -219,6 +222,7 @@ impl Node {
                 change.zeroed_pages = zeroed_pages.clone();
                 change.has_new_version = has_new_version;
                 change.starts_sums = has_room_for_sums && self.has_checksums();
+                change.has_checksums = self.has_checksums();
                 change.author = Some(self.member.slot());
                 body(change)
             };
@@ -234,6 +238,9 @@ impl Node {
                 }
                 Want::Edge { inode, block, needed } => {
                     self.storage.load_edge(inode, block, needed).await?;
+                }
+                Want::LastOpen { inode, is_to_change } => {
+                    Box::pin(self.storage.read_last_open(inode, is_to_change)).await;
                 }
                 Want::Commit(inode) => self.storage.commit(Owner::Inode(inode)).await?,
                 Want::NewVersion(inode) => {

@@ -34,6 +34,7 @@ use super::{anchors, crowding, guards, shelves, starvation};
 use crate::fuse::abi::Stat;
 use crate::fuse::device::Device;
 use crate::fuse::doorstep::Doorstep;
+use crate::fuse::generations::Generations;
 use crate::fuse::pipe::LongPipe;
 use crate::fuse::reader::{Intake, Reader};
 use crate::machine::{
@@ -92,6 +93,10 @@ impl Linux {
 }
 
 impl Machine for Linux {
+    fn generations(&self) -> Generations {
+        self.own_mount.generations.clone()
+    }
+
     fn requests(&self) -> Requests {
         self.requests_with_frames(Box::new(|| false))
     }
@@ -320,6 +325,12 @@ impl Worker for Linux {
                 }
                 Ok(parent.stx_ino)
             })
+        })
+    }
+
+    fn records_opens(&self) -> Blocking<'_, bool> {
+        Box::pin(async {
+            self.own_mount.restrictions().is_none_or(|it| !it.read_only && !it.no_atime)
         })
     }
 
