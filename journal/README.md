@@ -196,6 +196,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Checking spans and zones](checking-spans-and-zones.md)
 - [Checking the lock machines](checking-the-lock-machines.md)
 - [Checking the SAN from outside](checking-the-san-from-outside.md)
+- [Checking the verdicts](checking-the-verdicts.md): which limits and comparisons with ext4 held, and the four that did not
 - [Fuzzing without coverage](fuzzing-without-coverage.md)
 - [Judging the promises from outside](judging-from-outside.md)
 - [xfstests and pjdfstest](outside-suites.md)
@@ -229,10 +230,10 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A store to a pinned page of a mapping is lost, though `msync` returns 0](bugs/unseen-pin-loses-store.md)
 - [A recent copy that is written over the store's folder is believed](bugs/copy-over-the-folder-believed.md)
 - [A SAN device that has gone back by a moment is believed](bugs/device-goes-back-unnoticed.md)
-- [A repair of one very large tree on a full volume is refused, or is unsafe to interrupt](bugs/huge-tree-repair-is-unsafe.md)
 - [A loss that comes to light during a read-only remount is hidden from `syncfs`](bugs/loss-during-remount-is-hidden.md)
 - [A replica of the disk that lags by a moment is believed after a crash of everything](bugs/recent-replica-of-disk-believed.md)
 - [An `msync` of a job's own pages hides another node's loss in them](bugs/shared-page-hides-loss.md)
+- [A punch can wipe the store of a mapper that it does not find](bugs/unseen-mapper-loses-store-to-punch.md)
 
 **Two holders of one lock**
 - [A lease (`F_SETLEASE`) can have a holder on each node](bugs/lease-two-holders.md)
@@ -555,6 +556,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Moves between hot directories still gave `EIO` on a busy machine](bugs/hot-hosts-swap-for-ever.md)
 - [A rename between hot directories gave `EIO` with no fault](bugs/hot-moves-give-eio.md)
 - [A hot file could be opened while it was being freed](bugs/hot-open-of-dying-inode.md)
+- [A repair of one very large tree on a full volume is refused, or is unsafe to interrupt](bugs/huge-tree-repair-is-unsafe.md)
 - [A hung node made a `chown` give `EIO` after it had taken effect](bugs/hung-node-holds-up-chown.md)
 - [A hung node was excused by waits that had nothing to do with it](bugs/hung-node-is-excused-too-long.md)
 - [Loans were too short for a program that frees a large inode](bugs/idle-lookup-fences-node.md)
