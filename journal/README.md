@@ -112,6 +112,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Refusing file leases](refusing-file-leases.md)
 - [Inodes that are removed but still held](removed-but-still-held.md)
 - [Sizes that come late](sizes-that-come-late.md)
+- [Splicing write-backs](splicing-write-backs.md)
 - [Stores that come before a punch](stores-before-a-punch.md)
 - [Telling readers of growth](telling-readers-of-growth.md)
 - [The kernel's own truncate](the-kernels-own-truncate.md)
@@ -239,6 +240,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A `flock` through a listing's descriptor holds only within one node](bugs/listing-handle-lock-two-holders.md)
 
 **Stale or wrong data**
+- [The daemon still opens a mapped file in two cases](bugs/daemon-opens-mapped-file.md)
 - [A failed append reaches `sendfile` late](bugs/failed-append-reaches-sendfile-late.md)
 - [With no fence agent, a fenced node's kernel goes by a false size](bugs/fenced-node-shows-false-size.md)
 - [`FIONREAD` on two nodes disagrees during a third's append](bugs/fionread-beside-growth.md)
@@ -248,7 +250,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`getcwd` keeps a removed or old path on a node that is fenced](bugs/getcwd-on-fenced-node.md)
 - [A raise that no node has seen is forgotten with etcd](bugs/idle-raise-is-forgotten.md)
 - [A store to a pinned page reaches the file late](bugs/late-store-is-merged-late.md)
-- [After `msync`, inotify reports an open, a read and a close that no program made](bugs/mapping-gives-false-close-event.md)
 - [The file position is wrong after appends that race](bugs/racing-append-position-is-wrong.md)
 - [A write through an `io_uring` that races a growth is in doubt](bugs/racing-ring-write-is-in-doubt.md)
 
@@ -358,7 +359,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A slot that rots while its node has it](bugs/slot-rots-under-its-node.md)
 - [Small loans still take room from writers](bugs/small-loans-refuse-write.md)
 - [SQLite's WAL mode is refused to a second node](bugs/sqlite-wal-is-refused.md)
-- [A program's store to a mapping breaks its own write lease](bugs/store-breaks-own-lease.md)
 - [A mapper was killed though its last store survived](bugs/surviving-stores-kill-mapper.md)
 - [`msync` gives `EIO` though nothing is lost](bugs/suspect-flood-fails-sync.md)
 - [The handle of a file that a crash undid can give `EIO` for `ESTALE`](bugs/undone-files-handle-gives-eio.md)
@@ -457,6 +457,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A create in a hot directory can give `EEXIST` for a name that its host's failure undoes](bugs/eexist-for-a-name-that-is-undone.md)
 - [`FIONREAD` missed all growth after a node had been without its lease](bugs/end-stays-hidden-after-lapse.md)
 - [A holder whose first thread had ended still stored over the new holder's data](bugs/ended-first-thread-keeps-mapping.md)
+- [A direct read that ended and closed its file during a pause lost its store in silence](bugs/ended-read-loses-pinned-store.md)
 - [A waiter for a `flock` let the holder's background job outlive the lock](bugs/ended-waiter-spares-holder.md)
 - [The write of a holder that was already ending overwrote its successor's data](bugs/ending-holders-write-lands.md)
 - [Running nodes never found a master again after the masters and etcd were rebuilt from a backup of an earlier era](bugs/era-backup-with-new-masters.md)
@@ -636,6 +637,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A mapper whose stores were durable got `SIGBUS` for a lost `touch`](bugs/mapper-broken-by-lost-touch.md)
 - [Writable pages from before `raise-level` were in no record](bugs/mapper-from-before-raise-hides-loss.md)
 - [Writable mappings used up the room that is kept for deletions](bugs/mappers-use-up-reserve.md)
+- [After `msync`, inotify reported an open, a read and a close that no program made](bugs/mapping-gives-false-close-event.md)
 - [A reader is killed with a lock's holders, after all of its node's processes were](bugs/massacre-kills-readers.md)
 - [A master that cannot reach etcd can keep a dead node from being fenced](bugs/master-without-etcd-vetoes-fencing.md)
 - [Another member's message could abort a node](bugs/members-message-aborts-node.md)
@@ -796,6 +798,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A running program could be written to after a fencing, or by a user with very many open files](bugs/running-program-can-be-written.md)
 - [A running program could be written to once its mode had changed](bugs/running-program-opened-for-writing.md)
 - [A device went back under running nodes, and nobody noticed](bugs/san-reverts-under-nodes.md)
+- [An on-access virus scanner got healthy nodes fenced](bugs/scanner-stalls-node.md)
 - [An allocation on a full volume gave `EIO` in place of `ENOSPC`](bugs/scraps-give-eio.md)
 - [Searches of the machine's threads waited for the table of mounts](bugs/searches-wait-for-mount-table.md)
 - [A second mount spared a machine the fence agent](bugs/second-mount-spares-fence-agent.md)
@@ -866,6 +869,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A machine is switched off if its mount is stopped while it waits to begin](bugs/stopped-mount-loses-power.md)
 - [The ends of open files were hidden late, or never](bugs/stopped-node-gives-old-end.md)
 - [An upgrade that stops the farm leaves it at the old level](bugs/stopped-upgrade-keeps-old-level.md)
+- [A program's store to a mapping broke its own write lease](bugs/store-breaks-own-lease.md)
 - [The block store misses a sector that goes back with its checksum](bugs/store-misses-paired-rot.md)
 - [Every node emptied its cache when the store was away](bugs/store-restart-empties-caches.md)
 - [The block store served rot](bugs/store-serves-rot.md)
