@@ -7,7 +7,7 @@ def main():
     rules = [f"ip saddr {address} tcp dport 7400 drop", f"ip daddr {address} tcp sport 7400 drop"]
     save(M[0] + "/scene", b"old"); file = os.open(M[0] + "/scene", os.O_WRONLY)
     subprocess.run(["nft", "table ip cut { chain in { type filter hook input priority 0; " + "; ".join(rules) + "; }; }"], check=True)
-    threading.Timer(15, subprocess.run, [["nft", "delete table ip cut"]]).start()
+    subprocess.Popen("sleep 15; nft delete table ip cut", shell=True)   # Now, since a later child would close the file, and wait for its commit.
     os.pwrite(file, b"new", 0); began = time.time()
     found = attempt(lambda: open(M[1] + "/scene", "rb").read()); waited = time.time() - began; time.sleep(6)
     print(f"{found} after {waited:.1f} s", *(complaints := logged("emptying the kernel's cache") + logged("marked dead")), sep="\n")

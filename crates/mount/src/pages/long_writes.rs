@@ -63,7 +63,8 @@ impl<F: Operations> FileData<F> {
         mut piece: LongWrite,
         previous: Option<LongWrite>,
     ) -> Outcome<Admitted> {
-        let extent = self.cache.callers.extent_behind(call, write.piece()).await?;
+        // Without a look the call is still whole, though it is more often short.
+        let extent = self.cache.callers.extent_behind(call, write.piece()).await.unwrap_or(None);
         // Another thread may have moved or replaced the descriptor.
         let extent = extent.filter(|whole| whole.start <= write.offset && piece.next <= whole.end);
         if extent.is_none() {
