@@ -14,7 +14,8 @@ A bug that loses data or gives a wrong answer may end unfixed in two ways.
 - **A run shows that ext4 or XFS does the same**, and that run is its test.
 - **It is a limit:** no fix is possible, or a fix that was built breaks one of the brief's promises or stops the main job. Its file has the proof, and the manual states it.
 
-A cost is not enough, and nor is a promise that only we have made. A proof had to cover the symptom in the bug's title. What it leaves uncovered is named below.
+A cost is not enough, and nor is a promise that only we have made. An error counted as a fix, unless it would fail the brief's own work: appends to shared logs, or stores to mappings.
+A proof had to cover the symptom in the bug's title. What it leaves uncovered is named below.
 
 ## Open again
 
@@ -40,6 +41,10 @@ Each file now has the next step.
 | [`getcwd-on-fenced-node`](bugs/getcwd-on-fenced-node.md) | A node that hears nothing can neither correct nor fail the call | Killing each program that works there was not considered |
 | [`fionread-beside-growth`](bugs/fionread-beside-growth.md) | The call reads the kernel's size, and two kernels cannot change at once | The lag of a node that only appends is a choice |
 | [`fionread-beside-truncate`](bugs/fionread-beside-truncate.md) | The same | The moment after the call or a recovery. Its fix gave readers errors, which the brief does not forbid |
+| [`unseen-pin-loses-store`](bugs/unseen-pin-loses-store.md) | **Narrowly.** Linux names no pinned page of a shared mapping. The one exact error was built, and failed plain floods of stores | It has no test, and `msync` still confirms what is lost. The main job was not run with that error. The case of a lapse has a cure that was not built |
+| [`late-store-is-merged-late`](bugs/late-store-is-merged-late.md) | Neither the store nor the end of its pin sends a request | |
+| [`recent-replica-of-disk-believed`](bugs/recent-replica-of-disk-believed.md), [`device-goes-back-unnoticed`](bugs/device-goes-back-unnoticed.md) | The disk is that of an earlier power cut, bit for bit. Syncs that wait for the masters were built, cost 18% and failed without them | A rollback under a living writer can be caught, for a third more processor time |
+| [`copy-over-the-folder-believed`](bugs/copy-over-the-folder-believed.md) | The same, for all that the files contain | Their change times could give a `cp` away. That was rejected by reasoning, since it would refuse right disks too |
 
 ## As on ext4 or XFS
 
@@ -51,7 +56,7 @@ All hold. Each script makes the same calls on both, and would fail for an answer
 | `detached-job-outlives-lock` | The same on all three | Yes. A kill stands for the fencing |
 | `dead-mount-gives-old-fionread` | The same on all three | Yes. The disk is mounted twice, as in a failover |
 | `dead-mount-makes-handle-stale` | `ESTALE` as on XFS. ext4 gives `EIO` | Yes, and `do_handle_to_path` allows nothing else. No control opens the handle on a living XFS |
-| `smb-exclusive-lock-is-shared`, `smb-reconnection-takes-lock-again`, `smb-second-open-gets-old-file`, and the two of workstations' appends | The same on all three, under the same servers | Yes. The script sends what Linux's client would, so it compares the servers' side only |
+| `smb-exclusive-lock-is-shared`, `smb-reconnection-takes-lock-again`, `smb-second-open-gets-old-file`, `workstations-append-overwrites-line`, `workstations-append-brings-old-page-back` | The same on all three, under the same servers | Yes. The script sends what Linux's client would, so it compares the servers' side only |
 | `smb-lock-test-weakens-lock` | The same on all three | Yes, but **it is a step back**: 0.6.0 kept the farm's readers out, and they now get in beside a writer that believes its lock exclusive |
 | `old-kernels-dead-handle` | By its file, ext4 fails no call and we fail one | Yes. That ext4 has no journal, but `ext4_sync_fs` returns first. XFS was not run |
 | `zeros-past-the-end` | It passed | **By the letter only.** ext4 gives that answer to those calls, for another cause. Glockworks has never shown its zeros in this script, and the one story that did show them is deleted. So nothing would notice if our window grew |
