@@ -26,8 +26,8 @@ text = open(CONFIG[1]).read().replace('fencing = "reservations"', 'fencing = "ag
 text = text.replace("# machines =", "machines = { node-0 = {}, node-1 = {} } #")
 open(CONFIG[1], "w").write(text), os.makedirs(DIR + "/log")
 made = gw("format", *CONFIG); assert made.returncode == 0, made.stderr
-daemon("etcd", "etcd", *CONFIG, "--data", DIR + "/etcd"), daemon("master", "master", *CONFIG)
-nodes = []
+def start_servers(): return [daemon("etcd", "etcd", *CONFIG, "--data", DIR + "/etcd"), daemon("master", "master", *CONFIG)]
+servers, nodes = start_servers(), []
 for n, m in enumerate(M):
     os.makedirs(m); open(f"{DIR}/{n}.toml", "w").write(text.replace(f'"{paths[0]}"', f'"{paths[n]}"'))
     nodes.append(daemon(f"node-{n}", "mount", m, f"--name=node-{n}", "--config", f"{DIR}/{n}.toml")); until(lambda: os.path.ismount(m))

@@ -76,7 +76,7 @@ pub fn renew_lease(disk: &dyn Disk, slot: u32, renewal: Renewal) -> DiskFuture<(
 
 /// `None` if the sector is blank or damaged.
 pub async fn read_renewal(disk: &dyn Disk, slot: u32) -> Result<Option<Renewal>, DiskError> {
-    Ok(unseal(&disk.read_sealed(lease_offset(disk, slot), disk.sector_bytes()).await?))
+    Ok(unseal(&read_as_damaged(disk, lease_offset(disk, slot), disk.sector_bytes()).await?))
 }
 
 /// Tells every member of `era` that this disk is an old copy.
@@ -88,14 +88,14 @@ pub async fn is_condemned(disk: &dyn Disk, era: Era) -> Result<bool, DiskError> 
     Ok(unseal(&disk.read_sealed(VERDICT_OFFSET, disk.sector_bytes()).await?) == Some(era))
 }
 
-fn seal(contents: &impl Serialize, sector_bytes: usize) -> Bytes {
+pub fn seal(contents: &impl Serialize, sector_bytes: usize) -> Bytes {
     let mut sector = postcard::to_stdvec(&(MAGIC, contents)).expect("a sector can be encoded");
     sector.resize(sector_bytes - size_of::<u32>(), 0);
     sector.extend(crc32c::crc32c(&sector).to_le_bytes());
     sector.into()
 }
 
-fn unseal<T: DeserializeOwned>(sector: &[u8]) -> Option<T> {
+pub fn unseal<T: DeserializeOwned>(sector: &[u8]) -> Option<T> {
     let (body, checksum) = sector.split_at(sector.len() - size_of::<u32>());
     let (magic, contents): ([u8; 8], T) = postcard::from_bytes(body).ok()?;
     (magic == MAGIC && crc32c::crc32c(body).to_le_bytes() == checksum).then_some(contents)

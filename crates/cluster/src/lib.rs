@@ -45,7 +45,9 @@ pub use glockworks_lock::{
 };
 pub use hold::{Hold, HoldError, LONGEST_HOLD};
 pub use ledger::{slots_recorded, slots_taken};
-pub use master::{MasterSettings, run_master, run_master_until};
+pub use master::{
+    FileNotebook, MasterSettings, MemoryNotebook, Notebook, Notes, run_master, run_master_until,
+};
 pub use member::{
     CallError, CallHandler, DemoteFailed, Demoter, Environment, Former, Hindsight, Holder,
     JoinError, Keeper, LateHost, LongJob, Member, MemberSettings, Neighbours, OpenDisk, RecordCall,

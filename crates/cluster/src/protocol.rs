@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::gauge::Grade;
 use crate::lease::Revocation;
+use crate::ledger::Renewal;
 use crate::observer::Question;
 use crate::view::{Candidate, HandBack, Mark, Update};
 use crate::{Order, View};
@@ -70,6 +71,8 @@ pub enum ToMaster {
     Reached(u64),
     /// From level 15. If it has changed, it comes before each pulse and each message about a lock.
     Saw(Sighting),
+    /// From level 16. It has read its renewal of this number back from a device.
+    ReadBack(u64),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -105,8 +108,11 @@ pub enum ToMember {
     /// From level 15. Another member cannot reach this address of the disk.
     TryToReach(u64),
     /// What another member saw of the store. It comes before each echo and each message about a
-    /// lock, but only to a member that has sent [`ToMaster::Saw`].
+    /// lock, but before level 16 only to a member that has sent [`ToMaster::Saw`].
     StoreReached(Milestone),
+    /// From level 16. The device has had these renewals, each in its slot. It comes before the first
+    /// echo to a member that is yet to be admitted.
+    DeviceHad(Vec<(u32, Renewal)>),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -27,6 +27,8 @@ pub(crate) fn renewal_interval(lease: Duration) -> Duration {
 pub const PULSE: Duration = glockworks_runtime::BEAT;
 /// How often a master weighs its evidence when nothing urgent has come.
 pub const JUDGEMENT: Duration = milliseconds(250);
+/// Between two writes of a master's notes.
+pub const NOTING: Duration = milliseconds(250);
 /// Silence that is worth mentioning, though nothing is done about it yet.
 pub const LATE: Duration = milliseconds(1_500);
 

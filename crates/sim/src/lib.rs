@@ -13,7 +13,7 @@ pub mod farm;
 pub mod files;
 pub mod kernel;
 pub mod locks;
-mod power;
+pub mod power;
 mod report;
 pub mod world;
 

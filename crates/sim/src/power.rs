@@ -10,7 +10,7 @@ use crate::farm::{Farm, Life, Plan};
 use crate::locks::SlowReplay;
 use crate::world::world;
 
-async fn idle(member: Rc<Member>, life: Rc<Life>) {
+pub async fn idle(member: Rc<Member>, life: Rc<Life>) {
     tokio::select! {
         biased;
         () = member.fenced() => {}
@@ -22,7 +22,7 @@ async fn idle(member: Rc<Member>, life: Rc<Life>) {
     }
 }
 
-pub async fn simulate() {
+pub fn idle_farm() -> Rc<Farm> {
     let plan = Plan {
         nodes: world().dice.pick(&[2, 3, 5]),
         masters: 3,
@@ -33,7 +33,11 @@ pub async fn simulate() {
         recovery: Rc::new(SlowReplay),
         trace: None,
     };
-    let farm = Farm::new(plan, Rc::default());
+    Farm::new(plan, Rc::default())
+}
+
+pub async fn simulate() {
+    let farm = idle_farm();
     farm.install_power_switch();
     farm.boot(Rc::new(|member, life| Box::pin(idle(member, life)))).await;
     farm.torment(4).await;

@@ -1,7 +1,10 @@
-//! `master`. It keeps nothing, so any signal is a safe way to stop it, and `SIGTERM` the smoothest.
+//! `master`. Any signal is a safe way to stop it, and `SIGTERM` the smoothest.
 
-use anyhow::Result;
-use glockworks_cluster::{MasterSettings, run_master_until};
+use std::path::PathBuf;
+use std::rc::Rc;
+
+use anyhow::{Context, Result};
+use glockworks_cluster::{FileNotebook, MasterSettings, run_master_until};
 use glockworks_runtime::{block_on, spawn};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -19,6 +22,9 @@ pub struct Arguments {
     /// Which of the configured masters this is, counting from 0 [default: this machine's]
     #[arg(long)]
     index: Option<usize>,
+    /// Where it notes how new the disk and etcd must be [default: the configuration's folder]
+    #[arg(long, value_name = "FOLDER", env = "STATE_DIRECTORY")]
+    data: Option<PathBuf>,
 }
 
 pub fn run(arguments: &Arguments) -> Result<()> {
@@ -37,6 +43,15 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let name = format!("master-{index}");
     let wiring = Wiring::new(&config, Some(address.ip()))?;
     super::check_free(address)?;
+    let folder = arguments.data.as_ref().unwrap_or(&config.folder);
+    let notes = folder.join(format!("{name}.notes"));
+    let notebook = FileNotebook::open(&notes, config.cluster_id).with_context(|| {
+        format!(
+            "cannot keep notes in {}; pass --data with a folder that this master can write in, or \
+             give its systemd unit `StateDirectory=glockworks-master`",
+            folder.display()
+        )
+    })?;
     super::become_daemon(&name);
     block_on(async {
         let store = wiring.view_store()?;
@@ -52,7 +67,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         }
         let settings = MasterSettings { name, address, locks, timing: config.timing()? };
         let mut stop = signal(SignalKind::terminate())?;
-        run_master_until(network, store, settings, stop.recv()).await?;
+        run_master_until(network, store, Rc::new(notebook), settings, stop.recv()).await?;
         Ok(())
     })
 }

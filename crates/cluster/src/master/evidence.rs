@@ -8,6 +8,7 @@ use glockworks_disk::hearsay::{Hearsay, Sighting};
 use glockworks_lock::{Incarnation, MasterId};
 use glockworks_runtime::Instant;
 
+use super::notes::LatestRenewals;
 use crate::gauge::{Gauge, Grade};
 use crate::protocol::{MOST_COMPARED_PLACES, Pulse, Wish};
 use crate::timing::{
@@ -197,6 +198,8 @@ pub struct Evidence {
     pub wants_relief: bool,
     /// What members have seen of the block store.
     pub hearsay: Hearsay,
+    /// And of a device.
+    pub renewals: LatestRenewals,
 }
 
 impl Evidence {
@@ -215,6 +218,7 @@ impl Evidence {
             compared_places: Vec::new(),
             wants_relief: false,
             hearsay: Hearsay::default(),
+            renewals: LatestRenewals::default(),
         };
         evidence.follow(view, now);
         evidence

@@ -25,6 +25,8 @@ pub struct Judge {
     pub build: Build,
     pub intent: Cell<Intent>,
     pub ordered_level: Cell<u16>,
+    /// The cluster has had it, whatever the view store says now.
+    pub noted_level: u16,
 }
 
 /// What this master's operator wants of it.
@@ -49,7 +51,7 @@ struct Hearing<'a> {
 impl Judge {
     pub fn new(id: MasterId, name: String, address: SocketAddr) -> Self {
         let (intent, ordered_level) = Default::default();
-        Self { id, name, address, build: Build::this(), intent, ordered_level }
+        Self { id, name, address, build: Build::this(), intent, ordered_level, noted_level: 0 }
     }
 
     pub fn decide(&self, view: &View, evidence: &Evidence, now: Instant) -> Option<Draft> {
@@ -83,7 +85,8 @@ impl Judge {
 
     /// An order that waited would take effect by surprise, when some old node next left.
     fn raise_level(&self, draft: &mut Draft) {
-        let level = self.ordered_level.get();
+        let noted = self.noted_level.min(self.build.levels.newest);
+        let level = self.ordered_level.get().max(noted);
         if level > draft.view().level && draft.view().unable_to_speak(level).next().is_none() {
             draft.push(Change::RaiseLevel(level));
         } else {

@@ -6,12 +6,12 @@ use std::mem::{Discriminant, discriminant};
 use std::rc::Rc;
 
 use glockworks_net::WrongLevel;
-use glockworks_runtime::{Instant, now, random, sleep_until, timeout_at};
+use glockworks_runtime::{Instant, now, random, sleep_until, timeout, timeout_at};
 
 use super::{Server, State};
 use crate::protocol::ToMember;
 use crate::store::{dawn, swap_view};
-use crate::timing::{Backoff, GATHERING, SPACING_PER_MEMBER, STORE_POLL};
+use crate::timing::{ATTEMPT, Backoff, GATHERING, SPACING_PER_MEMBER, STORE_POLL};
 use crate::view::{Change, HandBack, Kinship};
 use crate::{StoreError, View, ViewStore, read_view};
 
@@ -100,6 +100,11 @@ async fn propose(server: &Server) -> Result<Proposal, StoreError> {
         } else {
             return Ok(Proposal::Nothing);
         }
+    };
+    // First, so that no raise is known only to the store. A stalled disk must not stop the keeper.
+    let _noted = match next.level > view.level {
+        true => timeout(ATTEMPT, server.write_notes(next.level)).await.ok(),
+        false => None,
     };
     if !swap_view(&*server.store, Some(&view), &next).await? {
         return Ok(Proposal::Lost);

@@ -6,11 +6,14 @@ use std::rc::Rc;
 use bytes::Bytes;
 use glockworks_disk::hearsay::Hearsay;
 use glockworks_lock::Incarnation;
-use glockworks_net::{Connection, LEVEL_OF_0_6, Revoked, Sender, Serial, full_size_padding};
+use glockworks_net::{
+    Connection, LEVEL_OF_0_6, LEVEL_OF_0_7, Revoked, Sender, Serial, full_size_padding,
+};
 use glockworks_runtime::{now, random, sleep, timeout, yield_now};
 
 use super::{Evidence, Server, State};
 use crate::gauge::{Gauge, SlightDelay};
+use crate::ledger::Renewal;
 use crate::protocol::{Echo, Opening, ToMaster, ToMember, Wish};
 use crate::store::bounded;
 use crate::timing::{ABANDONED, PROBING, PULSE};
@@ -34,7 +37,7 @@ pub struct Link {
     /// Those that it has exchanged calls with through this master.
     relay_peers: BTreeSet<Incarnation>,
     revocations_sent: usize,
-    /// What the member knows of the store. `None` until it has spoken of one.
+    /// What the member knows of the store. Before level 16, `None` until it has spoken of one.
     hearsay: Option<Hearsay>,
 }
 
@@ -117,6 +120,14 @@ pub async fn serve(server: Rc<Server>, connection: Connection) {
         }
         // Ahead of the first echo, by which a member knows that it has the whole list.
         link.tell_of(&server.network.revoked().map(Revoked::all).unwrap_or_default());
+        // Likewise, so that it has checked the disk against this master's marks before it joins.
+        if state.view.level >= LEVEL_OF_0_7 {
+            link.hearsay = Some(Hearsay::default());
+            let renewals = &state.evidence.renewals.0;
+            if !renewals.is_empty() && !state.view.members.contains_key(&member) {
+                link.send(&ToMember::DeviceHad(renewals.clone()));
+            }
+        }
         unlink(state, member);
         state.links.insert(member, link);
         state.evidence.linked(member, candidate);
@@ -207,6 +218,11 @@ fn handle(server: &Server, state: &mut State, member: Incarnation, message: ToMa
             state.evidence.saw(member, sighting);
             if let Some(link) = state.links.get_mut(&member) {
                 link.hearsay.get_or_insert_default().add(sighting.latest);
+            }
+        }
+        ToMaster::ReadBack(number) => {
+            if let Some(slot) = state.view.members.get(&member).and_then(|entry| entry.slot) {
+                state.evidence.renewals.add(slot, Renewal { by: member, number });
             }
         }
         ToMaster::Confirm(number) => {

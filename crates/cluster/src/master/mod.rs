@@ -3,12 +3,14 @@
 //! `links` serves the members' connections and drives the lock machine. What they say about
 //! failures goes to `evidence`. `judge` turns that into changes, and `keeper` writes them to the
 //! view store. Masters have no leader and no connections to each other: any of them may swap the
-//! view, and whoever loses the race looks again.
+//! view, and whoever loses the race looks again. `notes` has the little that a master keeps on disk.
 
 mod evidence;
 mod judge;
 mod keeper;
 mod links;
+mod notebook;
+mod notes;
 #[cfg(test)]
 mod tests;
 
@@ -28,6 +30,9 @@ use tokio::sync::Notify;
 use self::evidence::Evidence;
 use self::judge::{Intent, Judge};
 use self::links::Link;
+pub use self::notebook::{FileNotebook, MemoryNotebook, Notebook};
+pub use self::notes::Notes;
+use self::notes::Scribe;
 use crate::clock::{Alarm, AttentiveClock};
 use crate::lease::Pledges;
 use crate::protocol::{ToMember, is_refusal};
@@ -47,13 +52,13 @@ pub struct MasterSettings {
     pub timing: Timing,
 }
 
-/// Runs one life of a master. Dropping the future ends it, as a crash would.
+/// Runs one life of a master that keeps no notes. Dropping the future ends it, as a crash would.
 pub async fn run_master(
     network: Rc<dyn Network>,
     store: Rc<dyn ViewStore>,
     settings: MasterSettings,
 ) -> Result<Infallible, NetError> {
-    run_master_until(network, store, settings, pending()).await
+    run_master_until(network, store, Rc::new(MemoryNotebook::default()), settings, pending()).await
 }
 
 /// As [`run_master`], but at `stop` it hands its shards over and leaves the view, if it can do so
@@ -61,6 +66,7 @@ pub async fn run_master(
 pub async fn run_master_until<T>(
     network: Rc<dyn Network>,
     store: Rc<dyn ViewStore>,
+    notebook: Rc<dyn Notebook>,
     settings: MasterSettings,
     stop: impl Future<Output = T>,
 ) -> Result<T, NetError> {
@@ -68,7 +74,8 @@ pub async fn run_master_until<T>(
     let mut listener = network.listen(settings.address, Service::Locks)?;
     let pledges = Pledges::new(now());
     let (id, address) = (MasterId(random() >> 1), listener.address());
-    let judge = Judge::new(id, settings.name, address);
+    let (mut judge, scribe) = (Judge::new(id, settings.name, address), Scribe::new(notebook));
+    judge.noted_level = scribe.level();
     tracing::info!(name = judge.name, id = %judge.id, address = %judge.address, "master starting");
     let learn = async {
         let view = keeper::first_view(&*store).await?;
@@ -84,8 +91,10 @@ pub async fn run_master_until<T>(
         view = learn => view?,
     };
     let clock = AttentiveClock::new(JUDGEMENT);
+    let mut evidence = Evidence::new(judge.id, settings.timing, &view, clock.now());
+    scribe.remind(&mut evidence, view.era);
     let state = State {
-        evidence: Evidence::new(judge.id, settings.timing, &view, clock.now()),
+        evidence,
         pledges,
         locks: lock::Master::new(settings.locks),
         links: FxHashMap::default(),
@@ -95,6 +104,7 @@ pub async fn run_master_until<T>(
     };
     let server = Rc::new(Server {
         judge,
+        scribe,
         network,
         store,
         lock_settings: settings.locks,
@@ -109,6 +119,7 @@ pub async fn run_master_until<T>(
     server.tasks.spawn(keeper::keep_view(Rc::clone(&server)));
     server.tasks.spawn(Rc::clone(&server).weigh_evidence());
     server.tasks.spawn(Rc::clone(&server).ring_lock_alarms());
+    server.tasks.spawn(Rc::clone(&server).keep_notes());
     server.tasks.spawn(links::watch(Rc::clone(&server)));
     let accepting = Rc::clone(&server);
     server.tasks.spawn(async move {
@@ -124,6 +135,7 @@ pub async fn run_master_until<T>(
 
 struct Server {
     judge: Judge,
+    scribe: Scribe,
     network: Rc<dyn Network>,
     store: Rc<dyn ViewStore>,
     lock_settings: lock::MasterSettings,

@@ -4,17 +4,22 @@
 //! show it only after seconds, and only if the replica were seconds behind. So before each renewal
 //! a process reads back its last one. Every write to a device is durable, so it must still be there.
 //!
+//! It then tells the masters, who note it for those that join later, even after a crash of everything.
+//!
 //! Whoever finds an older one condemns the disk, for the sake of those who cannot tell: processes
 //! that start later, and those whose renewal has just covered the evidence. The verdict lasts for
 //! the era, so it ends when an operator empties the view store to go back on purpose.
 
 use std::cell::Cell;
 
-use futures::future::try_join;
+use futures::future::{try_join, try_join_all};
 use glockworks_disk::{Disk, DiskError};
+use glockworks_net::LEVEL_OF_0_7;
 
-use crate::Era;
+use super::Life;
 use crate::ledger::{self, Ledger, Renewal};
+use crate::protocol::ToMaster;
+use crate::{Era, JoinError};
 
 /// What a process remembers of its device, through all its incarnations.
 #[derive(Default)]
@@ -56,13 +61,50 @@ impl Hindsight {
         match ledger::read_renewal(disk, slot).await? {
             Some(found) if found.by == renewal.by => {
                 let is_behind = found.number < renewal.number;
-                if is_behind && let Err(error) = ledger::condemn(disk, era).await {
-                    tracing::warn!(%error, "cannot mark the disk as an old copy");
+                if is_behind {
+                    condemn(disk, era).await;
                 }
                 Ok(is_behind)
             }
             // The slot has a later member, or the sector is damaged, or it is from before the join.
             _ => Ok(Ledger::read(disk, slots).await?.serial_or_copy(disk, serial).await? < serial),
         }
+    }
+}
+
+async fn condemn(disk: &dyn Disk, era: Era) {
+    if let Err(error) = ledger::condemn(disk, era).await {
+        tracing::warn!(%error, "cannot mark the disk as an old copy");
+    }
+}
+
+impl Life {
+    /// Call once the last renewal has been read back. One that was only written may have landed on an
+    /// old copy that nobody has had time to condemn, and would make the right disk look old.
+    pub(super) fn tell_of_renewal(&self, hindsight: &Hindsight) {
+        if let Some(Footprint { renewal, .. }) = hindsight.last.get()
+            && renewal.by == self.incarnation
+            && self.view.borrow().level >= LEVEL_OF_0_7
+        {
+            self.masters.broadcast(&ToMaster::ReadBack(renewal.number));
+        }
+    }
+
+    /// Ends the member if the device lacks one of the renewals that it `had`. Only an earlier one of
+    /// the same member proves that: a damaged sector proves nothing, and the ledger dates each join.
+    pub(super) async fn check_device(&self, had: &[(u32, Renewal)]) -> Result<(), DiskError> {
+        let Some(hindsight) = &self.environment.hindsight else { return Ok(()) };
+        let (disk, era) = (&*self.lease.disk, self.view.borrow().era);
+        let lacks = async |&(slot, had): &(u32, Renewal)| {
+            let found = ledger::read_renewal(disk, slot).await?;
+            Ok::<_, DiskError>(found.is_some_and(|it| it.by == had.by && it.number < had.number))
+        };
+        let had = had.iter().filter(|&&(slot, _)| slot < ledger::capacity(disk));
+        if try_join_all(had.map(lacks)).await?.contains(&true) {
+            hindsight.has_seen_it_go_back.set(true);
+            condemn(disk, era).await;
+            self.give_up(&JoinError::DiskWentBack.to_string());
+        }
+        Ok(())
     }
 }

@@ -131,11 +131,12 @@ impl Standing {
         let (lease, disk) = (&self.lease, &*self.lease.disk);
         let (era, slots) = (self.view.borrow().era, self.candidate.volume_slots);
         let hindsight = self.environment.hindsight.as_deref();
-        if let Some(hindsight) = hindsight
-            && hindsight.has_gone_back(disk, era, slots).await?
-        {
-            self.give_up(&JoinError::DiskWentBack.to_string());
-            return Ok(false);
+        if let Some(hindsight) = hindsight {
+            if hindsight.has_gone_back(disk, era, slots).await? {
+                self.give_up(&JoinError::DiskWentBack.to_string());
+                return Ok(false);
+            }
+            self.tell_of_renewal(hindsight);
         }
         let renewal = Renewal { by: self.incarnation, number: lease.renewals() };
         if let Some(written) = taking_down.as_mut().and_then(FutureExt::now_or_never) {

@@ -335,6 +335,12 @@ impl Core {
                 ToMember::Echo(echo) => self.note_echo(master, echo),
                 ToMember::Probe(_) => {}
                 ToMember::StoreReached(milestone) => self.disk.hear_of(milestone),
+                // The echo waits behind this, and joining waits for the echo.
+                ToMember::DeviceHad(renewals) => {
+                    if self.check_device(&renewals).await.is_err() {
+                        return;
+                    }
+                }
                 ToMember::TryToReach(place) => self.probe_for_comparison(place),
                 ToMember::RevokedCertificates(serials) => {
                     if let Some(revoked) = self.environment.network.revoked() {

@@ -16,8 +16,8 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use futures::future::{LocalBoxFuture, ready};
 use glockworks_cluster::{
-    Environment, Incarnation, MasterSettings, Member, MemberSettings, ModeTrace, Recovery, Timing,
-    TraceEvent, run_master,
+    Environment, Incarnation, JoinError, MasterSettings, Member, MemberSettings, MemoryNotebook,
+    ModeTrace, Recovery, Timing, TraceEvent, run_master_until,
 };
 use glockworks_disk::{Disk, DiskFuture, MemoryMedium};
 
@@ -64,6 +64,12 @@ pub struct Farm {
     pub may_fill_store: Cell<bool>,
     /// For the processes that start from now on.
     pub timing: Cell<Timing>,
+    /// Nodes that start from now on check the disk as they would a device. It must keep its power.
+    pub is_device: Cell<bool>,
+    /// How many nodes have ended because that device had gone back.
+    pub refusals: Cell<u16>,
+    /// Each master's own disk. Removing one gives its next life an empty folder.
+    pub notebooks: RefCell<BTreeMap<Host, Rc<MemoryNotebook>>>,
     power: OnceCell<Rc<power::Power>>,
     processes: RefCell<BTreeMap<Host, ProcessId>>,
     program: RefCell<Option<Rc<Program>>>,
@@ -90,6 +96,9 @@ impl Farm {
             plan,
             may_fill_store: Cell::new(false),
             timing: Cell::default(),
+            is_device: Cell::new(false),
+            refusals: Cell::new(0),
+            notebooks: RefCell::default(),
             power: OnceCell::new(),
             processes: RefCell::default(),
             program: RefCell::default(),
@@ -170,7 +179,9 @@ impl Farm {
         };
         let (network, store) =
             (self.switch.plug_in(host, process), self.view_store.connect(host, process));
-        let Err(error) = run_master(network, store, settings).await;
+        let notebook = Rc::clone(self.notebooks.borrow_mut().entry(host).or_default());
+        let never = std::future::pending::<std::convert::Infallible>();
+        let Err(error) = run_master_until(network, store, notebook, settings, never).await;
         panic!("the master stopped: {error}");
     }
 
@@ -183,7 +194,10 @@ impl Farm {
                 MemberSettings::new(host.to_string(), host.address(), self.plan.slots);
             (settings.locks, settings.origin) = (self.plan.client_locks, origin);
             settings.timing = self.timing.get();
-            let member = Member::join(&environment, settings).await.expect("the node must join");
+            let member = match Member::join(&environment, settings).await {
+                Err(JoinError::DiskWentBack) => return self.refusals.update(|it| it + 1),
+                joined => joined.expect("the node must join"),
+            };
             let life = self.lives.begin(&member, host, &self.disk);
             note(format_args!("is incarnation {} in slot {}", life.incarnation, life.slot));
             if let Some(power) = power {
@@ -215,6 +229,7 @@ impl Farm {
             Rc::new(WatchedRecovery { farm: Rc::clone(self), host }),
         );
         environment.fence_agent = self.power.get().map(|it| Rc::new(power::Agent(it.clone())) as _);
+        environment.hindsight = self.is_device.get().then(Rc::default);
         environment.trace = Some(Rc::new(WatchedTrace(Rc::clone(self))));
         environment
     }

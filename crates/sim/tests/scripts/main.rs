@@ -14,6 +14,7 @@ mod economy;
 mod followers;
 mod full;
 mod full_store;
+mod going_back;
 mod growing;
 mod guesses;
 mod hostile_peers;
