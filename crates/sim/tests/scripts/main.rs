@@ -39,6 +39,7 @@ mod spares;
 mod stage;
 mod stalls;
 mod stores;
+mod sums;
 mod tails;
 mod working_directories;
 mod young_files;
