@@ -16,7 +16,7 @@ use futures::future::{try_join, try_join_all};
 use glockworks_disk::{Disk, DiskError};
 use glockworks_net::LEVEL_OF_0_7;
 
-use super::Life;
+use super::Standing;
 use crate::ledger::{self, Ledger, Renewal};
 use crate::protocol::ToMaster;
 use crate::{Era, JoinError};
@@ -78,7 +78,7 @@ async fn condemn(disk: &dyn Disk, era: Era) {
     }
 }
 
-impl Life {
+impl Standing {
     /// Call once the last renewal has been read back. One that was only written may have landed on an
     /// old copy that nobody has had time to condemn, and would make the right disk look old.
     pub(super) fn tell_of_renewal(&self, hindsight: &Hindsight) {
