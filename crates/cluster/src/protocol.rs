@@ -111,7 +111,7 @@ pub enum ToMember {
     /// lock, but before level 16 only to a member that has sent [`ToMaster::Saw`].
     StoreReached(Milestone),
     /// From level 16. The device has had these renewals, each in its slot. It comes before the first
-    /// echo to a member that is yet to be admitted.
+    /// echo.
     DeviceHad(Vec<(u32, Renewal)>),
 }
 

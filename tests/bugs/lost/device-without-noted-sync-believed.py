@@ -20,7 +20,7 @@ old = frozen(nodes, snapshot)
 save(M[0] + "/tuesday", b"frame"), time.sleep(1.5)
 # The window is a promise about a machine with time to spare. The simulator holds it exactly.
 for _ in range(3): before = notes(); within(5, lambda: notes() != before)
-crash(servers + nodes); right = snapshot(); revert(old), start_servers()
+crash(servers + nodes); right = snapshot(); revert(old), write_agent("true"), start_servers()
 if names := mount("on-the-copy"): print("the volume has", names); assert "tuesday" not in names; verdict(True)
 
 revert(right), os.pwrite(os.open(DISK, os.O_WRONLY), b"rot" * 9, RENEWALS)

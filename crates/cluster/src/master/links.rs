@@ -124,7 +124,7 @@ pub async fn serve(server: Rc<Server>, connection: Connection) {
         if state.view.level >= LEVEL_OF_0_7 {
             link.hearsay = Some(Hearsay::default());
             let renewals = &state.evidence.renewals.0;
-            if !renewals.is_empty() && !state.view.members.contains_key(&member) {
+            if !renewals.is_empty() {
                 link.send(&ToMember::DeviceHad(renewals.clone()));
             }
         }

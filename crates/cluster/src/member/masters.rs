@@ -101,6 +101,11 @@ impl Masters {
         view.serving().filter(|id| links.get(id).is_some_and(|it| it.is_in_touch(now))).collect()
     }
 
+    /// Whether some master in the view, serving or not, has yet to answer.
+    pub fn lacks_an_echo(&self) -> bool {
+        self.links.borrow().values().any(|link| link.epoch.is_none())
+    }
+
     pub fn has_lost_most(&self, view: &View) -> bool {
         self.in_touch(view).len() * 2 < view.serving().count()
     }
@@ -310,7 +315,7 @@ impl Core {
         let is_on_trial = self.health.is_on_trial && self.slot().is_none();
         sender.send(&Opening::Member { to: master, member, candidate, view, is_on_trial });
         self.masters.edit(master, |link| (link.sender, link.sighting) = (Some(sender), None));
-        // These wait for the anchor, and only as long as this connection lasts.
+        // These wait for the anchor or the disk, and only as long as this connection lasts.
         let held_back = glockworks_runtime::Tasks::default();
 
         loop {
@@ -335,6 +340,11 @@ impl Core {
                 ToMember::Echo(echo) => self.note_echo(master, echo),
                 ToMember::Probe(_) => {}
                 ToMember::StoreReached(milestone) => self.disk.hear_of(milestone),
+                // A member that has locks must go on hearing its master, whatever the disk does.
+                ToMember::DeviceHad(renewals) if self.slot().is_some() => {
+                    let core = Rc::clone(self);
+                    held_back.spawn(async move { _ = core.check_device(&renewals).await });
+                }
                 // The echo waits behind this, and joining waits for the echo.
                 ToMember::DeviceHad(renewals) => {
                     if self.check_device(&renewals).await.is_err() {

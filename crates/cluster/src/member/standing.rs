@@ -94,6 +94,9 @@ impl Standing {
         }
         let (reached, serving) = (self.masters.in_touch(view).len(), view.serving().count());
         let waited = self.masters.age() >= self.timing.master_silence;
-        reached * 2 > serving && (reached == serving || waited)
+        // After a crash of everything the first master takes every shard, and may have lost its notes.
+        let is_cold_start = view.live().next().is_none() && view.dead().next().is_some();
+        let has_all = reached == serving && !(is_cold_start && self.masters.lacks_an_echo());
+        reached * 2 > serving && (has_all || waited)
     }
 }

@@ -33,6 +33,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 type Tripwire = Box<dyn FnOnce(ProcessId)>;
 
 pub struct SharedDisk {
+    /// Every write is durable, and nodes that start from now on check it as they would a device.
+    pub is_device: Cell<bool>,
     medium: MemoryMedium,
     links: Rc<Links>,
     longest_service: Duration,
@@ -60,6 +62,7 @@ impl SharedDisk {
     pub fn new(medium: MemoryMedium, links: Rc<Links>, longest_service: Duration) -> Rc<Self> {
         let (stalls, flush_stalls, reads, tripwire, fenced) = Default::default();
         Rc::new(Self {
+            is_device: Cell::new(false),
             medium,
             links,
             longest_service,
@@ -375,7 +378,7 @@ impl Disk for Handle {
     }
 
     fn write(&self, offset: u64, data: Bytes) -> DiskFuture<()> {
-        self.0.write(offset, data, false)
+        self.0.write(offset, data, self.0.disk.is_device.get())
     }
 
     fn write_forced(&self, offset: u64, data: Bytes) -> DiskFuture<()> {

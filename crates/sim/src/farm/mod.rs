@@ -64,9 +64,7 @@ pub struct Farm {
     pub may_fill_store: Cell<bool>,
     /// For the processes that start from now on.
     pub timing: Cell<Timing>,
-    /// Nodes that start from now on check the disk as they would a device. It must keep its power.
-    pub is_device: Cell<bool>,
-    /// How many nodes have ended because that device had gone back.
+    /// How many nodes have ended because a device had gone back.
     pub refusals: Cell<u16>,
     /// Each master's own disk. Removing one gives its next life an empty folder.
     pub notebooks: RefCell<BTreeMap<Host, Rc<MemoryNotebook>>>,
@@ -96,7 +94,6 @@ impl Farm {
             plan,
             may_fill_store: Cell::new(false),
             timing: Cell::default(),
-            is_device: Cell::new(false),
             refusals: Cell::new(0),
             notebooks: RefCell::default(),
             power: OnceCell::new(),
@@ -229,7 +226,7 @@ impl Farm {
             Rc::new(WatchedRecovery { farm: Rc::clone(self), host }),
         );
         environment.fence_agent = self.power.get().map(|it| Rc::new(power::Agent(it.clone())) as _);
-        environment.hindsight = self.is_device.get().then(Rc::default);
+        environment.hindsight = self.disk.is_device.get().then(Rc::default);
         environment.trace = Some(Rc::new(WatchedTrace(Rc::clone(self))));
         environment
     }

@@ -21,7 +21,7 @@ fn after_a_crash(story: impl AsyncFn(&Rc<Farm>, MemoryMedium) + Copy + 'static) 
     for seed in 0..40 {
         world::run(seed, format!("it failed with seed {seed}"), Detail::OnFailure, async move {
             let (farm, dice) = (idle_farm(), &world().dice);
-            farm.is_device.set(true);
+            farm.disk.is_device.set(true);
             farm.boot(Rc::new(|member, life| Box::pin(idle(member, life)))).await;
             world().sleep(dice.duration(Duration::from_secs(5)..Duration::from_secs(10))).await;
             farm.view_store.lose_quorum();
@@ -75,6 +75,18 @@ fn it_is_refused_though_one_master_has_lost_its_notes() {
     after_a_crash(async |farm, copy| {
         go_back(farm, &copy).await;
         empty_a_folder(farm);
+        must_be_refused(farm).await;
+    });
+}
+
+#[test]
+fn nodes_that_have_joined_end_as_soon_as_a_master_with_notes_is_back() {
+    after_a_crash(async |farm, copy| {
+        go_back(farm, &copy).await;
+        farm.notebooks.borrow_mut().remove(&Host::Master(0));
+        farm.nodes().chain([Host::Master(0)]).for_each(|host| farm.start(host));
+        farm.until_whole().await;
+        farm.nodes().for_each(|host| farm.alibis.suspect(host));
         must_be_refused(farm).await;
     });
 }
