@@ -15,6 +15,8 @@ def mount(log):
     if node.poll() is None: return os.listdir(point)
     assert logged("old or empty disk", log), logged("", log)
 
+# After a power cut the farm would wait for that machine to boot.
+nodes[1].terminate(), nodes.pop().wait()
 save(M[0] + "/monday", b"frame"), time.sleep(1), servers[0].send_signal(signal.SIGSTOP)
 old = frozen(nodes, snapshot)
 save(M[0] + "/tuesday", b"frame"), time.sleep(1.5)
