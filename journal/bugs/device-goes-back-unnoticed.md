@@ -1,5 +1,5 @@
 +++
-status = "open"
+status = "limit"
 class = "lost-data"
 issue = "**A SAN device that has gone back by less than half a second is believed** until a node misses its last renewal, and for good if none does. So can a rollback of Ceph's image that falls inside a renewal. Replicate synchronously, and roll back no image that is mounted."
 races = ["device-goes-back-unnoticed", "device-goes-back-under-writer"]
@@ -42,8 +42,10 @@ unless each `fsync` also waited for a master, and [then a crash of everything](r
 
 Let a node's `fsync` return, the device drop that one commit, and the node crash. Compare that with a crash just before the commit. The device is the same in both, and in the second the others must replay the journal and go on.
 So they can be told apart only if each `fsync` waits until another machine knows of it. If that is a master, the same holds for a crash of both. It ends only with [a durable write elsewhere for each sync](recent-replica-of-disk-believed.md#why-no-fix-is-possible).
+That [was built](../noting-the-disks-marks.md#the-two-forms), and lost: a sync then fails while the masters are away.
 
-While the writer lives, no mark helps either. A device can go back to just after any mark, and lose only what follows, so only reading each block again can show it. That takes [a checksum for each block of data](silent-damage-is-believed.md), kept off the device.
+While the writer lives, a mark helps only if each commit is read back after it, since a device can go back to just after any mark. [Checksums](silent-damage-is-believed.md) do not help, as they go back with the data.
+A prototype with marks that were read back did pass both scripts, with 61 reads for each task in place of 21, and a third more processor time.
 
 The block store has marks that cost no write, since it numbers its runs, and [they do go with each lock](old-copy-displaces-right-disk.md).
 Ceph is checked as a SAN is, so [a rollback](ceph-rollback-gives-old-data.md) that falls between a renewal's check and its write is covered by that write. The ledger's serial exposes it within 5 s, if it goes back further than that.
@@ -53,7 +55,9 @@ Ceph is checked as a SAN is, so [a rollback](ceph-rollback-gives-old-data.md) th
 [`device-goes-back-unnoticed`](../../tests/bugs/lost/device-goes-back-unnoticed.py) is expected to fail, though it may pass by chance. It puts the device back within one renewal, and another node reads old data.
 So is [`device-goes-back-under-writer`](../../tests/bugs/lost/device-goes-back-under-writer.py), for the second case.
 
-What was kept is tested by `a_read_from_a_device_that_has_lost_a_renewal_fails_without_waiting_for_the_next`, in `crates/cluster/tests/processes/the_past.rs`.
+A device that goes back further while no node runs is refused by the masters' notes: see [`device-without-noted-sync-believed`](../../tests/bugs/lost/device-without-noted-sync-believed.py).
+
+The check after each read is tested by `a_read_from_a_device_that_has_lost_a_renewal_fails_without_waiting_for_the_next`, in `crates/cluster/tests/processes/the_past.rs`.
 
 ## Attempts to break it
 

@@ -17,7 +17,7 @@ A move to another file system makes new files, as an old copy does. No process i
 
 ## What is left to try
 
-Nothing was tried. A cure needs a record of the last confirmed write that is kept outside the folder, as [a lagging replica](recent-replica-of-disk-believed.md) does.
+The masters' [notes](../noting-the-disks-marks.md#what-could-not-be-deleted) are up to 1.5 s behind, so they cannot vouch for a moved folder. A cure needs a record of the last confirmed write that is kept outside the folder, as [a lagging replica](recent-replica-of-disk-believed.md) does.
 
 ## The test
 
