@@ -73,8 +73,6 @@ pub enum ToMaster {
     Saw(Sighting),
     /// From level 16. It has read its renewal of this number back from a device.
     ReadBack(u64),
-    /// From level 16. Asks for a durable note of this batch of commits. Numbers rise.
-    Note(u64),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -115,8 +113,6 @@ pub enum ToMember {
     /// From level 16. The device has had these renewals, each in its slot. It comes before the first
     /// echo.
     DeviceHad(Vec<(u32, Renewal)>),
-    /// Answers [`ToMaster::Note`].
-    Noted(u64),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -225,13 +225,6 @@ fn handle(server: &Server, state: &mut State, member: Incarnation, message: ToMa
                 state.evidence.renewals.add(slot, Renewal { by: member, number });
             }
         }
-        ToMaster::Note(number) => {
-            if let Some(slot) = state.view.members.get(&member).and_then(|entry| entry.slot) {
-                server.scribe.commits.borrow_mut().add(slot, Renewal { by: member, number });
-            }
-            server.scribe.askers.borrow_mut().push((member, number));
-            server.scribe.asked.notify_one();
-        }
         ToMaster::Confirm(number) => {
             state.links.entry(member).and_modify(|link| link.confirm = Some(number));
             server.news.notify_one();

@@ -46,7 +46,6 @@ type Page = (u128, u64, Notes);
 
 pub struct FileNotebook {
     file: Arc<File>,
-    worker: std::sync::mpsc::Sender<Box<dyn FnOnce() + Send>>,
     cluster: u128,
     found: Notes,
     /// Counts only those that succeeded, so that a failing disk is kept off the last good page.
@@ -67,9 +66,7 @@ impl FileNotebook {
         };
         let latest = (0..2).filter_map(read).max_by_key(|page| page.1);
         let (_, writes, found) = latest.unwrap_or_default();
-        let (worker, jobs) = std::sync::mpsc::channel::<Box<dyn FnOnce() + Send>>();
-        std::thread::spawn(move || jobs.into_iter().for_each(|job| job()));
-        Ok(Self { worker, file: Arc::new(file), cluster, found, writes: writes.into() })
+        Ok(Self { file: Arc::new(file), cluster, found, writes: writes.into() })
     }
 }
 
@@ -88,10 +85,10 @@ impl Notebook for FileNotebook {
             let page = seal(&(self.cluster, number, notes), PAGE_BYTES);
             let (done, outcome) = oneshot::channel();
             // No grant may wait for the master's own disk.
-            _ = self.worker.send(Box::new(move || {
+            std::thread::Builder::new().name("notebook".into()).spawn(move || {
                 let written = file.write_all_at(&page, place_of(number));
                 _ = done.send(written.and_then(|()| file.sync_data()));
-            }));
+            })?;
             outcome.await.map_err(io::Error::other)??;
             self.writes.set(number);
             Ok(())

@@ -4,19 +4,17 @@
 //! A note says only what was already durable, so an old or blank one refuses nothing. Marks are
 //! noted in the background, and no commit waits for them: see journal/noting-the-disks-marks.md.
 
-use std::cell::RefCell;
 use std::rc::Rc;
 
 use glockworks_disk::hearsay::Milestone;
-use glockworks_runtime::timeout;
+use glockworks_runtime::sleep;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Mutex, MutexGuard, Notify};
+use tokio::sync::{Mutex, MutexGuard};
 
 use super::{Evidence, Notebook, Server};
+use crate::Era;
 use crate::ledger::Renewal;
-use crate::protocol::ToMember;
 use crate::timing::NOTING;
-use crate::{Era, Incarnation};
 
 /// One would date a device. The others stand in if its sector is damaged.
 const RENEWALS_KEPT: usize = 8;
@@ -29,8 +27,6 @@ pub struct Notes {
     pub(super) era: Option<Era>,
     pub(super) milestones: Vec<Milestone>,
     pub(super) renewals: LatestRenewals,
-    /// The record is the mark, so a device gets no further write. The trial checks none of these.
-    pub(super) commits: LatestRenewals,
 }
 
 /// The last renewals that members have read back from a device, each with its slot.
@@ -48,9 +44,6 @@ impl LatestRenewals {
 pub struct Scribe {
     notebook: Rc<dyn Notebook>,
     found: Notes,
-    pub commits: RefCell<LatestRenewals>,
-    pub askers: RefCell<Vec<(Incarnation, u64)>>,
-    pub asked: Notify,
     /// `None` after a write has failed. Held during each write.
     written: Mutex<Option<Notes>>,
 }
@@ -58,8 +51,7 @@ pub struct Scribe {
 impl Scribe {
     pub fn new(notebook: Rc<dyn Notebook>) -> Self {
         let found = notebook.found();
-        let (commits, askers, asked) = Default::default();
-        Self { commits, askers, asked, notebook, written: Mutex::new(Some(found.clone())), found }
+        Self { notebook, written: Mutex::new(Some(found.clone())), found }
     }
 
     pub fn level(&self) -> u16 {
@@ -77,18 +69,8 @@ impl Scribe {
 impl Server {
     pub(super) async fn keep_notes(self: Rc<Self>) {
         loop {
-            // One write covers all that was asked for while the last was under way.
-            let askers = self.scribe.askers.take();
-            if self.write_notes(0).await.is_some() {
-                for (member, number) in askers {
-                    self.state
-                        .borrow()
-                        .links
-                        .get(&member)
-                        .inspect(|it| it.send(&ToMember::Noted(number)));
-                }
-            }
-            _ = timeout(NOTING, self.scribe.asked.notified()).await;
+            drop(self.write_notes(0).await);
+            sleep(NOTING).await;
         }
     }
 
@@ -102,7 +84,6 @@ impl Server {
                 era: Some(state.view.era),
                 milestones: state.evidence.hearsay.milestones().collect(),
                 renewals: state.evidence.renewals.clone(),
-                commits: self.scribe.commits.borrow().clone(),
             }
         };
         if written.as_ref() != Some(&notes) {

@@ -29,8 +29,6 @@ pub struct Masters {
     links: RefCell<BTreeMap<MasterId, Link>>,
     pub clock: AttentiveClock,
     born_at: Instant,
-    notes: Cell<u64>,
-    was_noted: tokio::sync::Notify,
     /// Since when the view has had no serving master.
     unserved_since: Cell<Option<Instant>>,
 }
@@ -50,7 +48,6 @@ struct Link {
     said_farewell: bool,
     /// The last that was sent on this connection.
     sighting: Option<Sighting>,
-    noted: u64,
     task: AbortHandle,
 }
 
@@ -74,8 +71,7 @@ impl Masters {
     pub fn new() -> Self {
         let clock = AttentiveClock::new(PULSE);
         let (wish, links, unserved_since) = Default::default();
-        let (notes, was_noted) = Default::default();
-        Self { notes, was_noted, wish, links, born_at: clock.now(), clock, unserved_since }
+        Self { wish, links, born_at: clock.now(), clock, unserved_since }
     }
 
     pub fn age(&self) -> Duration {
@@ -233,7 +229,6 @@ impl Core {
                     wants_relief: false,
                     said_farewell: false,
                     sighting: None,
-                    noted: 0,
                     task,
                 }
             });
@@ -356,10 +351,6 @@ impl Core {
                         return;
                     }
                 }
-                ToMember::Noted(number) => {
-                    self.masters.edit(master, |link| link.noted = link.noted.max(number));
-                    self.masters.was_noted.notify_waiters();
-                }
                 ToMember::TryToReach(place) => self.probe_for_comparison(place),
                 ToMember::RevokedCertificates(serials) => {
                     if let Some(revoked) = self.environment.network.revoked() {
@@ -453,35 +444,6 @@ impl Core {
 }
 
 impl Life {
-    /// Waits until a majority of the serving masters have noted the last batch of commits.
-    pub(super) async fn await_note(&self) -> Result<(), glockworks_disk::DiskError> {
-        let masters = &self.masters;
-        if self.view().level < glockworks_net::LEVEL_OF_0_7 {
-            return Ok(());
-        }
-        masters.notes.update(|it| it + 1);
-        let (number, majority) = (masters.notes.get(), || self.view().serving().count() / 2 + 1);
-        let noted = || masters.links.borrow().values().filter(|it| it.noted >= number).count();
-        // No more are asked than must answer, unless one is late.
-        let mut asked = majority();
-        while !self.is_over() {
-            for master in masters.in_touch(&self.view()).into_iter().take(asked) {
-                self.tell_of_store(Some(master));
-                masters.send(master, &ToMaster::Note(number));
-            }
-            let answers = async {
-                while noted() < majority() {
-                    masters.was_noted.notified().await;
-                }
-            };
-            if timeout(PULSE, answers).await.is_ok() {
-                return Ok(());
-            }
-            asked = usize::MAX;
-        }
-        Err(glockworks_disk::DiskError::Fenced)
-    }
-
     /// So that whoever has a lock next, or fences this member, refuses a store that lacks what this
     /// one has written. `None` is for every master.
     pub(super) fn tell_of_store(&self, to: Option<MasterId>) {

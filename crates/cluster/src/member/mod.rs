@@ -155,11 +155,6 @@ impl Member {
         Rc::new(DoubtedDisk { disk, hindsight, era, slots })
     }
 
-    /// A commit counts only once this has returned.
-    pub async fn await_note(&self) -> Result<(), glockworks_disk::DiskError> {
-        self.core.await_note().await
-    }
-
     /// For how long it may still answer from its caches. Zero is a pause, not an end.
     pub fn lease_left(&self) -> Duration {
         self.core.lease.left()

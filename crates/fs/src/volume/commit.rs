@@ -182,13 +182,9 @@ impl<'a> Committer<'a> {
             first.append(&mut second);
             second.append(&mut third);
         }
-        let has_written = !(first.is_empty() && second.is_empty());
         self.disk.write_in_steps(Steps { first, second, is_stream }).await?;
         if !third.is_empty() {
             self.disk.write_in_steps(Steps { first: third, is_stream, ..Steps::default() }).await?;
-        }
-        if has_written {
-            self.disk.await_note().await?;
         }
 
         storage.buffer.borrow_mut().note_written();

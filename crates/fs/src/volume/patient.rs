@@ -30,10 +30,6 @@ impl PatientDisk {
         Self { disk: member.disk(), member }
     }
 
-    pub(super) async fn await_note(&self) -> Outcome {
-        self.member.await_note().await
-    }
-
     pub(super) fn writes_in_steps(&self) -> bool {
         self.disk.writes_in_steps()
     }
