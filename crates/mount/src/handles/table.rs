@@ -24,6 +24,7 @@ use crate::durability::superblock::Superblock;
 use crate::linux::killer::{Barred, Tree};
 use crate::linux::stakes::{Kind, Stake};
 use crate::linux::tags::Tag;
+use crate::runs::overlap;
 
 /// For each user but root. An open file keeps about 2 KiB of the daemon's memory in use.
 const MOST_HANDLES: usize = 1 << 17;
@@ -319,8 +320,15 @@ impl Handles {
 
     /// Whether a handle that can be mapped writable has ever asked for a page.
     pub fn has_faulted(&self, inode: InodeId) -> bool {
+        self.has_faulted_near(inode, &(0..u64::MAX))
+    }
+
+    /// Whether these pages lie among those that some handle which can be mapped has asked for.
+    pub fn has_faulted_near(&self, inode: InodeId, pages: &Range<u64>) -> bool {
         let mut handles = self.files.get(&inode).into_iter().flat_map(|file| &file.handles);
-        handles.any(|handle| self.handles[handle].faulted.is_some())
+        handles.any(|handle| {
+            self.handles[handle].faulted.as_ref().is_some_and(|it| overlap(it, pages))
+        })
     }
 
     pub fn has_broken_reader(&self, inode: InodeId) -> bool {
