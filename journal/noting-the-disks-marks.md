@@ -32,7 +32,28 @@ On a device only an earlier renewal of the same member is proof, so a rotten sec
 
 ## The two forms
 
-A form in which each commit waits for the note is still to be measured against this one.
+The other form has each commit wait until most masters have noted it. It was to win if it cost the main job under 5%, and no sync failed for lack of a master.
+
+**A prototype was exact, and dear.** On a device it wrote a counter into two sectors in turn, read back the commit and the mark before, and checked every known mark after each read. It waited for every master.
+A model of every interleaving of four commits, two rollbacks and a crash found that rule right in all 12,949 states, and wrong without any one of its parts. In a release build, a task's processor time rose from 6.8 to 9.0 ms on the store and from 7.2 to 9.6 ms on a device, where reads rose from 21 to 61.
+
+**So the cheapest form was built** (2d4345a9, reverted by 45ef3d8b). It sends one note for each batch of commits, to only two masters of three. One write of a master covers all who asked meanwhile. The record is the mark, so the disk gets nothing more.
+Nothing checks those marks on a device, and nothing is read back, so its cost is a lower bound.
+
+These are for one task of `yardstick render`, at 100 a second from four nodes on four cores, in the quick build. The disk and the notes were in memory, so a real master's sync comes on top. The two ran in turn, three times, for 10 s.
+
+| On the store | In the background | Waiting | Medians |
+|---|---|---|---|
+| The daemons' processor time, ms | 13.7, 15.0, 14.7 | 16.1, 17.4, 18.6 | +18% |
+| Their switches | 170, 180, 174 | 256, 258, 258 | +48% |
+| Packets | 87, 91, 88 | 121, 123, 123 | +39% |
+| p50, ms | 27, 36, 28 | 40, 52, 55 | +86% |
+
+The machine was heavily loaded, so the counts say more than the times. On a device, with one master, that load swamped the comparison: four runs of the six fell behind the rate.
+Processor time was 25.0, 22.1 and 19.5 ms in the background, and 18.9, 28.6 and 15.1 ms waiting, which shows nothing. Packets were 69, 57 and 58, against 66, 85 and 65.
+
+**With every master killed, the waiting form's `fsync` gave `EIO` after 25 s.** The other's returned at once ([`sync-needs-a-master`](../tests/bugs/stuck/sync-needs-a-master.py)). No form that waits can avoid that: a sync that gave up waiting and succeeded would be the background form again.
+So it lost on both counts, and the window is a limit.
 
 ## Wrong guesses
 
