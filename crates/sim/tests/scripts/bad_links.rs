@@ -23,6 +23,8 @@ const SLIGHT_DELAY: Flaw = Flaw::Delay(80);
 #[derive(Clone, Copy, PartialEq)]
 enum Packets {
     MayStraggle,
+    /// Until the fault's cost must have been paid.
+    StraggleAtFirst,
     Punctual,
 }
 
@@ -46,6 +48,10 @@ fn costs_once_with(packets: Packets, fault: Fault) {
             a.does(Call::Sync(files[name])).await;
         }
         let (start, longest) = (world().now(), Cell::new(Duration::ZERO));
+        if packets == Packets::StraggleAtFirst {
+            let links = std::rc::Rc::clone(&farm.links);
+            world().after(ONE_FAILURE, move || links.stop_straggling());
+        }
         let later_calls = RefCell::new(Vec::new());
         let turns = || (0..).take_while(|_| world().now() - start < LENGTH);
         let work = async |node: &Node, reader: &Node| {
@@ -101,7 +107,8 @@ fn costs_once_with(packets: Packets, fault: Fault) {
         if let Some(Flaw::Delay(..100)) = fault.flaw() {
             let calls = later_calls.take();
             let slow = calls.iter().filter(|took| took.as_millis() >= 80).count();
-            let one_in = if packets == Packets::Punctual { 20 } else { 6 };
+            // Stragglers alone slow up to 22% of the calls.
+            let one_in = if packets == Packets::MayStraggle { 3 } else { 20 };
             assert!(slow * one_in < calls.len(), "{fault:?}: {slow} of {} were slow", calls.len());
         }
         println!("{fault:?}: the longest wait was {:.1?}", longest.get());
@@ -135,6 +142,11 @@ const SLIGHT_DELAYS: [Fault; 4] = [
 #[test]
 fn a_slight_delay_is_a_flaw_like_any_other() {
     SLIGHT_DELAYS.into_iter().for_each(costs_once);
+}
+
+#[test]
+fn a_slight_delay_is_found_in_time_among_stragglers() {
+    SLIGHT_DELAYS.into_iter().for_each(|it| costs_once_with(Packets::StraggleAtFirst, it));
 }
 
 #[test]
