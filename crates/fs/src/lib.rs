@@ -37,3 +37,4 @@ pub use node::backing::usable_headroom;
 pub use node::features::SUPERBLOCK_LOCK;
 pub use node::usage::read_usage;
 pub use settings::Settings;
+pub use volume::tally::commits;

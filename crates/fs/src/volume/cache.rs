@@ -330,6 +330,7 @@ impl Cache {
 
     pub(super) fn note_durable(&mut self, commit: u64, changes: Vec<Sealed>) {
         self.durable = commit;
+        super::tally::note_commit();
         for Sealed(address, image) in changes {
             let block = self.blocks.get_mut(&address).expect("changed blocks stay cached");
             let holdings = self.owners.get_mut(&block.owner).expect("a cached block has an owner");

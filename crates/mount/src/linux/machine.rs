@@ -32,9 +32,11 @@ use super::subordinates::Subordinates;
 use super::tags::{Lead, Tag};
 use super::{anchors, crowding, guards, shelves, starvation};
 use crate::fuse::abi::Stat;
-use crate::fuse::device::{Device, Reader};
+use crate::fuse::device::Device;
 use crate::fuse::doorstep::Doorstep;
 use crate::fuse::generations::Generations;
+use crate::fuse::pipe::LongPipe;
+use crate::fuse::reader::{Intake, Reader};
 use crate::machine::{
     Anchor, BlockedThread, Blocking, Detention, Frame, Guard, Job, Machine, OwnFile, Requests,
     Worker,
@@ -43,22 +45,36 @@ use crate::machine::{
 #[derive(Clone)]
 pub struct Linux {
     device: Device,
-    /// Only the daemon has one.
-    doorstep: Option<Doorstep>,
+    /// Only the daemon and its supervisor have one.
+    intake: Option<Intake>,
     own_mount: OwnMount,
     refusal_leaves_entry: bool,
     subordinates: Subordinates,
 }
 
+fn intake(doorstep: Doorstep, pipe: LongPipe) -> Intake {
+    Intake { doorstep, pipe: pipe.into(), find_frames: shelves::frames_in }
+}
+
 impl Linux {
     pub fn new(device: Device) -> Self {
         let (own_mount, subordinates) = Default::default();
-        Self { device, doorstep: None, own_mount, refusal_leaves_entry: false, subordinates }
+        Self { device, intake: None, own_mount, refusal_leaves_entry: false, subordinates }
     }
 
-    pub fn of_a_daemon(device: Device, doorstep: Doorstep, refusal_leaves_entry: bool) -> Self {
+    pub fn of_a_daemon(
+        device: Device,
+        doorstep: Doorstep,
+        pipe: LongPipe,
+        refusal_leaves_entry: bool,
+    ) -> Self {
+        let intake = Some(intake(doorstep, pipe));
         let subordinates = Subordinates::at_present();
-        Self { doorstep: Some(doorstep), refusal_leaves_entry, subordinates, ..Self::new(device) }
+        Self { intake, refusal_leaves_entry, subordinates, ..Self::new(device) }
+    }
+
+    pub fn of_a_supervisor(device: Device, pipe: LongPipe) -> io::Result<Self> {
+        Ok(Self { intake: Some(intake(Doorstep::private()?, pipe)), ..Self::new(device) })
     }
 
     /// No call can be made through the mount until this has been attached.
@@ -82,11 +98,19 @@ impl Machine for Linux {
     }
 
     fn requests(&self) -> Requests {
+        self.requests_with_frames(Box::new(|| false))
+    }
+
+    fn most_pages(&self) -> usize {
+        self.intake.as_ref().map_or(crate::abi::MOST_PAGES, |it| it.pipe.most_pages())
+    }
+
+    fn requests_with_frames(&self, are_wanted: Box<dyn Fn() -> bool>) -> Requests {
         let device = self.device.clone();
-        let mut reader = Reader::new(self.device.clone(), self.doorstep.clone());
+        let mut reader = Reader::new(self.device.clone(), self.intake.clone());
         Box::pin(futures::stream::poll_fn(move |context| {
             loop {
-                let request = ready!(reader.poll_next(context))?;
+                let request = ready!(reader.poll_next(context, are_wanted()))?;
                 crowding::note_caller(request.header.thread);
                 if !super::alarm::takes(&device, &request) {
                     return Poll::Ready(Some(Ok(request)));

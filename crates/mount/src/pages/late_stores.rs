@@ -2,7 +2,7 @@
 //!
 //! A store is merged by a fill of its page, because a fill has the page's lock and its present
 //! contents, and holds up any recall until it is answered. Every other call that must see the store
-//! first has a thread of ours cause such a fill.
+//! first has a thread of ours cause such a fill, unless nothing else has touched the page.
 //!
 //! Frames are kept until no call can be found that may still pin them, or the file can no longer be
 //! mapped. If there is no room for those that are suspect, their file's next sync fails.
@@ -20,6 +20,7 @@ use futures::future::join_all;
 use glockworks_fs::interface::{InodeId, Operations, PAGE_BYTES};
 use glockworks_runtime::{next_beat, now, timeout, timeout_at, yield_now};
 use nix::errno::Errno;
+use rangemap::RangeSet;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Mutex, Notify};
 
@@ -82,9 +83,23 @@ impl<F: Operations> FileData<F> {
         self.cache.retained.borrow_mut()
     }
 
-    /// Call as pages come from the kernel. Returns those that need [`Self::retain`].
+    /// Call as pages come from the kernel. Returns those that need a frame, and [`Self::retain`].
     pub(super) fn note_written(&self, inode: InodeId, offset: u64, data: &[u8]) -> Vec<FrameId> {
         self.retained().note_written(inode, offset / PAGE_BYTES, data)
+    }
+
+    /// `frames` are those of the pages from `first` on.
+    pub(super) fn attach_frames(
+        &self,
+        wanted: &[FrameId],
+        first: u64,
+        frames: Vec<Box<dyn Frame>>,
+    ) {
+        let mut frames = (first..).zip(frames);
+        for &id in wanted {
+            let frame = frames.find(|(page, _)| *page == id.page).map(|(_, frame)| frame.into());
+            self.attach_frame(id, frame);
+        }
     }
 
     /// Call before their write-back is answered.
@@ -93,8 +108,6 @@ impl<F: Operations> FileData<F> {
         let pages = first.page..last.page + 1;
         if self.cache.kernel.get().writes_from_copies {
             Box::pin(self.attach_caught_frames(wanted)).await;
-        } else {
-            self.attach_cached_frames(&wanted).await;
         }
         let frames_of_page =
             self.retained().frames_among(first.inode, &(first.page..first.page + 1)).count();
@@ -135,7 +148,7 @@ impl<F: Operations> FileData<F> {
         }
     }
 
-    /// An unanswered write-back keeps its pages in the cache, unless the kernel writes from copies.
+    /// For pages that were not caught, but may still be in the cache.
     async fn attach_cached_frames(&self, wanted: &[FrameId]) {
         let Some((first, last)) = wanted.first().zip(wanted.last()) else { return };
         let found = self.find_frames(first.inode, first.page..last.page + 1).await;
@@ -143,11 +156,7 @@ impl<F: Operations> FileData<F> {
             self.lose_late_stores(first.inode, &format!("its pages cannot be retained: {error}"));
             Vec::new()
         });
-        let mut frames = (first.page..).zip(frames);
-        for &id in wanted {
-            let frame = frames.find(|(page, _)| *page == id.page).map(|(_, frame)| frame.into());
-            self.attach_frame(id, frame);
-        }
+        self.attach_frames(wanted, first.page, frames);
     }
 
     /// A recall has its pages written back one by one, and the node is fenced if that takes long. So
@@ -259,7 +268,11 @@ impl<F: Operations> FileData<F> {
     }
 
     /// Ends when each late store that these bytes have had so far is in the file, or noted as lost.
-    pub(crate) async fn merge_late_stores(&self, inode: InodeId, bytes: Range<u64>) -> Outcome {
+    pub(crate) async fn merge_late_stores(
+        self: &Rc<Self>,
+        inode: InodeId,
+        bytes: Range<u64>,
+    ) -> Outcome {
         let pages = bytes.start / PAGE_BYTES..bytes.end.div_ceil(PAGE_BYTES);
         let frames = self.retained().frames_among(inode, &pages).take(COMPARED_AT_ONCE + 1).count();
         match frames {
@@ -278,8 +291,7 @@ impl<F: Operations> FileData<F> {
         Ok(())
     }
 
-    async fn find_differences(&self, inode: InodeId, pages: &Range<u64>) -> Vec<Difference> {
-        let frames = Vec::from_iter(self.retained().frames_among(inode, pages));
+    async fn find_differences(&self, frames: &[FrameId]) -> Vec<Difference> {
         let mut differences = Vec::new();
         for (index, some) in frames.chunks(COMPARED_AT_ONCE).enumerate() {
             if index > 0 {
@@ -291,8 +303,16 @@ impl<F: Operations> FileData<F> {
         differences
     }
 
-    async fn merge_pages(&self, inode: InodeId, pages: Range<u64>) -> Outcome {
-        let mut differences = self.find_differences(inode, &pages).await;
+    async fn merge_pages(self: &Rc<Self>, inode: InodeId, pages: Range<u64>) -> Outcome {
+        let frames = Vec::from_iter(self.retained().frames_among(inode, &pages));
+        self.merge_frames(inode, &frames).await
+    }
+
+    async fn merge_frames(self: &Rc<Self>, inode: InodeId, frames: &[FrameId]) -> Outcome {
+        let mut differences = self.find_differences(frames).await;
+        if !differences.is_empty() && !self.cache.kernel.get().writes_from_copies {
+            self.write_undisturbed_pages(inode, &mut differences).await?;
+        }
         for _ in 0..MERGE_TRIES {
             if differences.is_empty() {
                 break;
@@ -329,6 +349,35 @@ impl<F: Operations> FileData<F> {
         if differences.is_empty() { Ok(()) } else { Err(Errno::EIO.into()) }
     }
 
+    /// Writes back those that nothing else has touched, and takes them out of `differences`. That is right for an
+    /// ordinary store and for a late one. So it needs no fill to tell them apart, and no open that programs would see.
+    async fn write_undisturbed_pages(
+        self: &Rc<Self>,
+        inode: InodeId,
+        differences: &mut Vec<Difference>,
+    ) -> Outcome {
+        let mut written = RangeSet::new();
+        for (index, it) in std::mem::take(differences).into_iter().enumerate() {
+            if (index + 1).is_multiple_of(COMPARED_AT_ONCE) {
+                yield_now().await;
+            }
+            let page = it.id.page;
+            // A write-back that is on its way in could land after ours, with older bytes.
+            let is_the_last = self.write_backs.get() == 0;
+            let take = || self.retained().take_undisturbed(it.id, is_the_last);
+            match self.cache.is_writable(inode, page).then(take).flatten() {
+                Some(data) => {
+                    self.store_page_later(inode, page, data).await?;
+                    written.insert(page..page + 1);
+                }
+                None => differences.push(it),
+            }
+        }
+        Ok(in_time(join_all(written.iter().map(|run| self.cache.backlog.landed(inode, run))))
+            .await
+            .map(drop)?)
+    }
+
     /// For a file that we cannot open, as under a program's lease. A write-back ends the differences
     /// that ordinary stores have made.
     async fn rule_out_late_stores(&self, differences: &[Difference]) -> Outcome {
@@ -343,7 +392,7 @@ impl<F: Operations> FileData<F> {
     }
 
     /// For frames that are about to be let go.
-    pub(super) async fn merge_for_the_last_time(&self, inode: InodeId) {
+    pub(super) async fn merge_for_the_last_time(self: &Rc<Self>, inode: InodeId) {
         if self.merge_late_stores(inode, WHOLE_FILE).await.is_err() {
             self.lose_late_stores(inode, "its page cannot be read");
         }
@@ -433,7 +482,8 @@ impl<F: Operations> FileData<F> {
         let session = Rc::clone(self);
         self.start(None, async move {
             if unpinned.is_empty() {
-                let _tried_again_later = session.merge_late_stores(inode, WHOLE_FILE).await;
+                let frames = Vec::from_iter(session.retained().frames_left_behind(inode));
+                let _tried_again_later = session.merge_frames(inode, &frames).await;
             } else {
                 session.merge_for_the_last_time(inode).await;
                 session.retained().let_go(&unpinned);
