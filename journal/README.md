@@ -35,6 +35,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Leases from the disk](leases-from-the-disk.md)
 - [No lock leaves a machine that has power](no-lock-leaves-a-machine-with-power.md)
 - [No lock moves without proof](no-lock-moves-without-proof.md): what a farm with no fence agent waits for, and why a lapse hides no ends
+- [Noting the disk's marks](noting-the-disks-marks.md): what masters keep on their own disks, and why no sync waits for it
 - [Running a cluster on one machine](running-a-cluster-on-one-machine.md)
 - [Shortening the stall](shortening-the-stall.md)
 - [What a backlog costs](what-a-backlog-costs.md): kills at the peak; a late task costs no more; one new host for all of a stalled one's callers
@@ -248,7 +249,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`getcwd` gives `ENOENT`, and mounts beneath a directory are detached](bugs/getcwd-fails-beside-moves.md)
 - [`getcwd` can give an old path just after another node's rename](bugs/getcwd-lags-behind-rename.md)
 - [`getcwd` keeps a removed or old path on a node that is fenced](bugs/getcwd-on-fenced-node.md)
-- [A raise that no node has seen is forgotten with etcd](bugs/idle-raise-is-forgotten.md)
 - [A store to a pinned page reaches the file late](bugs/late-store-is-merged-late.md)
 - [The file position is wrong after appends that race](bugs/racing-append-position-is-wrong.md)
 - [A write through an `io_uring` that races a growth is in doubt](bugs/racing-ring-write-is-in-doubt.md)
@@ -560,6 +560,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A hung node made a `chown` give `EIO` after it had taken effect](bugs/hung-node-holds-up-chown.md)
 - [A hung node was excused by waits that had nothing to do with it](bugs/hung-node-is-excused-too-long.md)
 - [Loans were too short for a program that frees a large inode](bugs/idle-lookup-fences-node.md)
+- [A raise that no node has seen is forgotten with etcd](bugs/idle-raise-is-forgotten.md)
 - [An interrupted repair leaves rescued files open to everybody](bugs/interrupted-repair-exposes-files.md)
 - [A wait that had been interrupted gave another process `EDEADLK`](bugs/interrupted-wait-gives-edeadlk.md)
 - [A lock's holder in a `chroot` escaped by using a descriptor again during the look](bugs/jailed-holder-escapes-lost-lock.md)
