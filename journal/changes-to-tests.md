@@ -1336,7 +1336,8 @@ Some lines now state a limit that the product had before: 1,280 slots with secto
 
 `a_slight_delay_is_a_flaw_like_any_other` failed when masters got one more timer, for [their notes](noting-the-disks-marks.md): 52 of 285 calls were slow, against a limit of 1 in 6. The victim had been fenced at 5.5 s and stayed out, so none of those met the fault.
 That limit was already known to lie within the stragglers' noise, which reaches 22%. It is now 1 in 3. What it was for, that the flaw is dealt with within 10 s though packets straggle, passes to `a_slight_delay_is_found_in_time_among_stragglers`.
-There the straggling ends at 10 s, and the same calls are held to 1 in 20. The old limit could also have caught a victim that is let in again for a few seconds because of later stragglers, which the new ones may miss. Nobody else has checked this change yet.
+There the straggling ends at 10 s, and the same calls are held to 1 in 20. The old limit could also have caught a victim that is let in again for a few seconds because of later stragglers, which the new ones may miss. A second reader's verdict is [below](#from-060-on).
+
 ## From 0.6.0 on
 
 A model that had written none of these read them. Changes to the line of needs alone were skipped.
