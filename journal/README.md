@@ -213,6 +213,8 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [A tester of the fixes for mappings](testers-pages.md): the record of losses and the loans to holes: what broke, what held, and the leads
 - [A tester of the core's promises](testers-promises.md): what was covered in 0.6.0, and the leads that are left
 - [Independent testers](testers.md): what they found, and the leads that are left
+- [Testing the rules at the kernel's edge and the gateways](testing-the-edges-rules.md)
+- [Testing the new format](testing-the-new-format.md): what was tried against checksums, witnesses and the upgrade to them
 - [Two gaps in the audit: syncs of names, and slow runs](two-gaps-in-the-audit.md)
 
 **Working on it**
@@ -252,6 +254,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A store to a pinned page reaches the file late](bugs/late-store-is-merged-late.md)
 - [The file position is wrong after appends that race](bugs/racing-append-position-is-wrong.md)
 - [A write through an `io_uring` that races a growth is in doubt](bugs/racing-ring-write-is-in-doubt.md)
+- [A ring's `writev` of many short segments can be split](bugs/ring-writev-is-split.md)
 
 **What one user can do to others**
 - [A starved program keeps real-time priority](bugs/loan-outlives-undertaker.md)
@@ -287,6 +290,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A node with many open files grows past its memory budget](bugs/open-files-outgrow-memory-budget.md)
 - [A healthy node may be fenced](bugs/overlapping-faults-fence-nodes.md)
 - [A healthy node is fenced](bugs/paused-node-is-fenced.md)
+- [A poll for a directory's free `flock` never succeeds](bugs/polled-directory-lock-never-comes.md)
 - [A poor link slows the farm, and nobody is fenced](bugs/poor-links-are-not-graded.md)
 - [A mutex that inherits priority wakes no waiter on another node](bugs/priority-mutex-stays-on-its-node.md)
 - [A queued call that is woken over 32 times can outlast 30 s](bugs/queued-call-looks-young.md)
@@ -695,6 +699,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [One slow write at the store got half of the nodes fenced](bugs/one-slow-write-fences-nodes.md)
 - [One name in `cluster.toml` that does not resolve stops every command and mount](bugs/one-unknown-name-stops-every-command.md)
 - [An open for writing gave `EIO` while the masters were away](bugs/open-for-writing-needs-master.md)
+- [An open undoes the time of access that was set after it](bugs/open-undoes-restored-access-time.md)
 - [A node failed its calls for a thread that was waiting on another node's mount](bugs/other-mounts-caller-fails-calls.md)
 - [Another node's rename published a file whose write was lost](bugs/other-node-publishes-lost-write.md)
 - [A locked file's mapper died in an outage of the masters](bugs/outage-kills-locked-mapper.md)
@@ -718,6 +723,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A ring's read into private memory is refused](bugs/private-ring-read-is-refused.md)
 - [A user could lock a folder of `/proc`, and the daemon waited for it](bugs/proc-read-stops-daemon.md)
 - [The proof on one machine can miss a reader](bugs/proof-misses-a-reader.md)
+- [On a published file, a `flock` and a description's lock are one lock](bugs/published-flock-drops-description-lock.md)
 - [A short page that lowered the kernel's size unseen](bugs/punch-beside-shrink.md)
 - [A punch that starts or ends within a page can wipe a store that another thread makes during the call](bugs/punch-edge-is-not-atomic.md)
 - [A punch made plain reads give `EIO`](bugs/punch-fails-plain-readers.md)
@@ -821,6 +827,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A fenced node's locks moved while its kernel was still dropping pages](bugs/slow-purge-stale-mapping.md)
 - [A node that was slow to open its files again gave their handles up for good](bugs/slow-reopen-breaks-handles.md)
 - [A small punch that wiped a later store](bugs/small-punch-wipes-later-store.md)
+- [A small write through an `io_uring` is taken for a piece of the one before](bugs/small-ring-write-is-refused.md)
 - [A gateway's crash undoes a rename that SMB had answered](bugs/smb-change-is-undone.md)
 - [An SMB close deletes the farm's new frame](bugs/smb-close-deletes-new-frame.md)
 - [An SMB close deletes the farm's new frame, if that workstation has opened it too](bugs/smb-close-deletes-reopened-frame.md)

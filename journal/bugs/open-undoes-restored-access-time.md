@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "wrong-data"
-issue = "**A time of access that is set just after an open can be replaced by the present time,** if both it and the one before it are over a day old. So a backup that puts such times back makes some files look just read. Have it open with `O_NOATIME`, as `tar --atime-preserve=system` does."
-races = ["open-undoes-restored-access-time"]
+status = "fixed"
 +++
 
 # An open undoes the time of access that was set after it
@@ -17,7 +14,10 @@ The script showed it in 9 of 10 further runs. It happens on the node that has th
 The open only starts [the work](../times-of-access.md). `store_time_of_open` (`crates/fs/src/calls/data/open.rs`) runs later, and asks afresh whether the file's time is a day old. A time that has been set meanwhile is, so it is replaced.
 `note_access` (`crates/mount/src/session/accesses.rs`) widens the gap when it must first have a worker read the mount table.
 
-## A fix
+## The fix
 
-Not built. Have `Opened` carry the inode's `changed` as the open saw it, and pass that to `record_open`. Store the time only if `changed` is still the same, and otherwise leave it for the next open.
-Comparing `accessed` would not do, since a backup sets the very time that was there.
+The open carries the file's ctime (`DueOpen`), and its time is stored only if that still stands. An open that a change follows at once is left for the next one to record.
+
+## The test
+
+[`open-undoes-restored-access-time`](../../tests/bugs/wrong/open-undoes-restored-access-time.py) showed it in 9 of 10 runs before, and in none of 13 after.

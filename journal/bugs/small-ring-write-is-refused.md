@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**A small write through an `io_uring` gives `EAGAIN`** if it starts where the thread's last one ended, and another node has changed the file since. Nothing is written. Try it again, or use `pwrite`."
-scripts = ["small-ring-write-is-refused"]
+status = "fixed"
 +++
 
 # A small write through an `io_uring` is taken for a piece of the one before
@@ -19,11 +16,11 @@ Nothing races and the size does not change, so it is not [the limit on growth](r
 This is from reading `pages/long_writes.rs`. While the lock is here, `admit_piece` notes a short piece without a look, so its `count` is `None`. Once the lock has been away, `admit_after_a_look` finds no extent for a ring's worker, and compares counts.
 It takes a missing count for an equal one (`is_none_or`). So the new call is held to be a later piece, and is refused.
 
-## The fix that I would make
+## The fix
 
-Take the quick path only where a later look can give the extent. For a ring's worker, read the count at every piece that may go on, so that there are always two to compare. That costs a read in `/proc` for each such write.
+A short piece at which nobody looked is taken for its call's last, if the next write's extent cannot be seen.
 
-It is simpler to take a short piece that has no count as finished. But a ring's `writev` of over 255 short segments could then be split in silence. Neither was built.
+That leaves [a ring's `writev` of over 255 short segments](ring-writev-is-split.md) as it was in 0.6.0. Reading the count at every piece of a ring's worker would cover that too, but the quick path cannot tell such a worker without a look in `/proc`, which every small write would pay.
 
 ## The test
 

@@ -13,7 +13,7 @@ def main() -> bool:
     fcntl.fcntl(reader, fcntl.F_OFD_SETLK, struct.pack("hhqqi4x", fcntl.F_RDLCK, 0, 0, 6, 0)); assert try_to_exclude() == "EAGAIN"
     fcntl.flock(reader, fcntl.LOCK_SH), fcntl.flock(reader, fcntl.LOCK_UN)
     refusal = try_to_exclude(); assert refusal in (None, "EAGAIN")
-    os.close(reader), os.close(writer)
+    fcntl.flock(reader, fcntl.LOCK_SH), os.close(reader), until(lambda: try_to_exclude() is None), os.close(writer)
     return refusal is None
 
 

@@ -95,8 +95,14 @@ fn errno(error: RecordError) -> Errno {
 }
 
 impl<F: Operations> OpenFiles<F> {
-    fn wanted(&self, call: &Call, request: LockIn) -> Wanted {
-        Wanted::new(call.inode, self.cache.protections.borrow().side(call.inode), request)
+    fn wanted(&self, call: &Call, mut request: LockIn) -> Wanted {
+        // The kernel gives a `flock` and its description's record locks one owner. On a published
+        // file both are record locks, and the farm's are all shared, so two owners cannot conflict.
+        let side = self.cache.protections.borrow().side(call.inode);
+        if request.flags & abi::LOCK_IS_FLOCK != 0 && side != self.cache.callers.side() {
+            request.owner = !request.owner;
+        }
+        Wanted::new(call.inode, side, request)
     }
 
     pub(crate) async fn test_lock(&self, call: &mut Call) -> Outcome {
