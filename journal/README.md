@@ -220,6 +220,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 **Working on it**
 - [A type for each layer of the file system](a-type-for-each-layer.md): how `fs` was divided
 - [Three builds: to ship, to test and to try](build-profiles.md): thin against fat link-time optimisation, and the quick build
+- [Counting a task's events, and a suite that passes every time](counting-a-tasks-events.md): a test that fails when the main job gets dearer, and why the suite failed by chance
 - [Folders by topic, in one-way layers](folders-by-topic.md): the layers of `mount` and `fs`, and the list of what breaks them
 - [Lists that nobody edits](lists-that-nobody-edits.md)
 - [One queue for all tests](one-queue-for-all-tests.md)

@@ -33,3 +33,6 @@ The next sync can then give `EIO` too, though the store is in the file. By readi
 ## The test
 
 `store-in-write`, in [`guest/writes`](../../tests/guest/writes.sh), holds a write before each of its two pages, by taking them from files of stopped nodes. Every addition must stay, and the write must succeed if the additions are to other bytes.
+
+The simulator's races meet this `EIO` too, as in seed 14 of `old-writes`, and their judge did not know it. It now accepts it only on such a kernel, for a write of several pages that overlaps its own node's store to its bytes.
+Such a write's range may have old or new bytes, so that scene is judged only up to the last moment before it at which no call was under way.

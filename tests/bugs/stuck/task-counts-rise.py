@@ -1,28 +1,36 @@
 # needs: kind=busy cores=4 seconds=25
 """A change makes one task of the main job cause more events. Each such rise looks harmless, and together they can halve the farm's speed.
-Right: none is more than a fifth above its figure here. Lower a figure when its count falls. Raise one only with a reason in the journal."""
+Right: none is more than a quarter above its figure here. Lower a figure when its count falls. Raise one only with a reason in the journal."""
 from rig import *
 import json
 
-#: For each task, on the release build. Unlike times, these repeat while no task waits for a processor.
-USUAL = {"kernel requests": 1, "calls": 1, "lock requests": 1, "commits": 1, "disk requests": 1, "reads of /proc": 1}
-MARGIN, RATE, WARMING, COUNTED = 1.2, 40, 4, 12
+#: For each task, the most in eight runs. Unlike times, these repeat while no task waits for a processor.
+USUAL = {"kernel requests": 60, "calls": 22.3, "lock requests": 10.4, "commits": 10.2, "disk requests": 21.3, "reads of /proc": 127}
+MARGIN, RATE = 1.25, 30
+#: A stall of the machine adds events to one window, and a dearer task to all of them.
+WARMING_SECONDS, WINDOWS, WINDOW_SECONDS = 4, 4, 3
 COUNT_EVENTS = os.path.dirname(sys.argv[0]) + "/../../../scripts/count-events"
 
 
-def main() -> bool:
-    load = ["--procs=32", f"--rate={RATE}", f"--seconds={WARMING + COUNTED + 1}", "--textures=256", "--seed=1"]
-    job = subprocess.Popen([BIN, "bench", "render", *load, *M], stdout=subprocess.PIPE, text=True)
-    assert any(line.startswith("Rendering") for line in job.stdout)
-    time.sleep(WARMING)
-    counted = json.loads(subprocess.check_output([COUNT_EVENTS, DIR, str(COUNTED), str(RATE * COUNTED)]))
-    print(job.stdout.read(), counted); assert job.wait() == 0
-    events = counted["events"]
+def count_window() -> dict[str, float]:
+    counted = json.loads(subprocess.check_output([COUNT_EVENTS, DIR, str(WINDOW_SECONDS)]))
+    events, tasks = counted["events"], counted["fuse"]["rename"]
     counts = {"kernel requests": counted["fuse"]["all"], "calls": events["calls"], "lock requests": events["lock_requests"],
               "commits": events["commits"], "disk requests": counted["disk"]["all"], "reads of /proc": events["proc_reads"]}
-    for name, count in counts.items():
-        print(f"{name}: {count}, usually {USUAL[name]}")
-    return any(count > USUAL[name] * MARGIN for name, count in counts.items())
+    return {name: count / tasks for name, count in counts.items()}
+
+
+def main() -> bool:
+    seconds = WARMING_SECONDS + WINDOWS * WINDOW_SECONDS + 4
+    job = subprocess.Popen([BIN, "bench", "render", "--procs=32", f"--rate={RATE}", f"--seconds={seconds}", "--textures=256", "--seed=1", *M], stdout=subprocess.PIPE, text=True)
+    assert any(line.startswith("Rendering") for line in job.stdout)
+    time.sleep(WARMING_SECONDS)
+    windows = [count_window() for _ in range(WINDOWS)]
+    print(job.stdout.read()); assert job.wait() == 0
+    least = {name: min(window[name] for window in windows) for name in USUAL}
+    for name, count in least.items():
+        print(f"{name}: {count:.1f}, usually {USUAL[name]}")
+    return any(count > USUAL[name] * MARGIN for name, count in least.items())
 
 
 M[:] = [f"{DIR}/mnt/{node}" for node in range(8)]

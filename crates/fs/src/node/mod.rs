@@ -11,7 +11,7 @@ mod values;
 mod zeros;
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
@@ -25,7 +25,7 @@ use glockworks_runtime::{Tasks, sleep, yield_now};
 use self::inode_pool::InodePool;
 use self::usage::OthersUsage;
 use crate::Settings;
-use crate::interface::{Error, InodeId, Result};
+use crate::interface::{DueOpen, Error, InodeId, Result};
 use crate::setback::{Attempt, Setback};
 use crate::signal::Signal;
 use crate::volume::space::Space;
@@ -45,7 +45,7 @@ pub(crate) struct Node {
     others_usage: RefCell<OthersUsage>,
     /// Those whose damage has just been logged.
     reported_files: RefCell<BTreeSet<InodeId>>,
-    pub(crate) opens_being_recorded: RefCell<BTreeSet<InodeId>>,
+    pub(crate) opens_being_recorded: RefCell<BTreeMap<InodeId, DueOpen>>,
     lifetime: Lifetime,
     remedies: Weak<dyn Remedies>,
 }

@@ -53,12 +53,12 @@ impl Data {
 
     /// In the background, since no open waits or fails for it.
     pub(crate) fn record_open(self: &Rc<Self>, inode: InodeId, open: DueOpen) {
-        if !self.opens_being_recorded.borrow_mut().insert(inode) {
+        if self.opens_being_recorded.borrow_mut().insert(inode, open).is_some() {
             return;
         }
         let node = Rc::clone(self);
         self.tasks.spawn(async move {
-            match node.store_time_of_open(inode, open).await {
+            match node.store_time_of_open(inode).await {
                 Ok(()) => node.upper.refresh_attributes(inode),
                 Err(_) => {
                     tracing::debug!(inode = inode.0, "an open is left for the next to record")
@@ -69,8 +69,10 @@ impl Data {
     }
 
     /// It has no deadline once it has the lock, which must not leave before the witness is written.
-    async fn store_time_of_open(self: &Rc<Self>, inode: InodeId, open: DueOpen) -> Attempt<()> {
+    async fn store_time_of_open(self: &Rc<Self>, inode: InodeId) -> Attempt<()> {
         let is_still_due = |stored: &Inode| {
+            // The latest, since others may have come while this waited.
+            let open = self.opens_being_recorded.borrow()[&inode];
             stored.changed.as_nanoseconds() == open.changed_nanoseconds && is_open_due(stored)
         };
         let held = self.call_patiently(async || Ok(self.lock(inode, Mode::Shared).await?)).await?;

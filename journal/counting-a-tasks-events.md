@@ -1,0 +1,32 @@
++++
+topic = "working"
+about = "a test that fails when the main job gets dearer, and why the suite failed by chance"
++++
+
+# Counting a task's events, and a suite that passes every time
+
+## The problem
+
+Release 0.6.0 carried half of what 0.5.0 did, and no test noticed. Each of the four large causes had moved one count of events by a third or more. Times cannot be tested, but counts repeat.
+
+## The test
+
+[`task-counts-rise`](../tests/bugs/stuck/task-counts-rise.py) runs the main job slowly on eight nodes, and reads the metrics. Nodes now count their commits and their looks at `/proc`, in two counters of the process, so no message changed.
+
+| Form | Kernel requests | Calls | Lock requests | Commits | Disk requests | Reads of `/proc` |
+|---|---|---|---|---|---|---|
+| One window of 12 s, divided by the offered rate. Four runs | 65 to 66 | 24 | 17 to 19 | 10.5 to 10.9 | 21 | 110 to 159 |
+| The same on a machine with a load of 300, and an earlier build | 89 | 32 | 61 | 16 | 28 | 138 |
+| **The least of four windows of 3 s, each divided by its renames.** Eight runs | 59 to 60 | 22 | 9.3 to 10.4 | 9.9 to 10.2 | 20 to 21 | 103 to 105, and once 127 |
+
+The wrong guess was that counts do not depend on the machine. They do once tasks wait for each other, so the test has its own cores, and a low rate. The one high count of `/proc` was not traced. It is that count's figure, so the test is blunt there.
+
+## The queue
+
+| Change | Why |
+|---|---|
+| The builds are entries of the queue, with a half, three eighths and an eighth of the cores | Scripts start as soon as the release build ends. Building at idle priority beside all tests would use the machine better, but a `busy` test would no longer have its cores to itself |
+| 209 tests that use under a core share theirs, five to a core | They had passed at six to a core, and still showed their bugs on 0.5.0. A replay of the scheduler gave 851 s in place of 1,172 |
+| Three tests have their true needs of memory | Shared pages had been counted once for each mapping, up to 790 GB. Two tests ran alone, and with the builds in the queue they held up everything for eight minutes |
+| Each test has its own `/run/glockworks` | The shared one had grown to 131,000 files |
+| A test of an open bug only reports | It guards no fix. A guest that such a bug lists checks promises too, so it stays strict |
