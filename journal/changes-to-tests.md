@@ -1406,3 +1406,19 @@ With the file left open, each of the five scripts passed 3 runs of 3, and the fi
 | A long write is never short, and `close` does not wait for the disk | [Long writes](bugs/long-write-is-split.md), and [closing](closing-commits.md) |
 | An append of up to 1 MiB is never cut short | [The semantics](../docs/semantics.md#where-it-differs-from-a-local-file-system) |
 | Reading leaves the access time alone (P67), and a volume may refuse lists (P288) | By choice |
+
+## From d1008e16 to af7a1229
+
+This is a model's reading. It had written none of these, and ran nothing.
+
+| Change | Was the old test wrong? | As strict? |
+|---|---|---|
+| `fenced-collector-misses-loss`, `fsync-hides-crash`, `full-run-hides-loss` and `neighbour-uses-up-crash-error` leave their files open | They had gone idle | Yes, with the same verdicts. None yet asserts that something was lost, so they can go idle again |
+| `rename-after-crash-publishes-loss` writes in its main process, and leaves the files open | The same | Nearly. The writer was a child that had ended, and is now the renamer itself. So a refusal that held only for the writer's own process would pass. A child that stays alive would restore that |
+| `path-failover-fences-node` starts the process that ends the cut before its write | Out of date: a later child would close the file, and wait for the commit | Yes. The cut is still 15 s, and the reader must still wait over 14 |
+| `hidden-end-stalls-truncate` cuts into a hole, and no longer into data | Out of date: a cut into data now reads the disk, which the script stops | For the stall, yes: it still asserts both waits, and allows 8 s. The cut page has only zeros around the store, so the loss of that page's old bytes would pass. Its bug's file records no run of this form on a build with the bug |
+| `task-counts-rise` gets its figures, a margin of a quarter in place of a fifth, a rate of 30 in place of 40, and the least of four windows | Yes. Its figures were placeholders of 1, so it could not pass | Looser than its draft, but it eases no test that had passed. It misses a rise that spares one window of 3 s. Reads of `/proc` may rise by half, from their usual 104 to 158 |
+| The simulator's races accept `EIO` from a cached write of several pages that overlaps its own node's store to its bytes | Out of date: [that error is the fix](bugs/old-kernels-write-shows-early.md) | **No.** The excuse is narrow, and only for kernels before 6.6. But the rest of that scene is not judged, on any node or file, and it still counts as judged. Nothing limits how often that happens, so a write that always failed there would pass. Only `guest/writes` checks that the store stays |
+| The races' watchdog leaves out the time for which the caller itself is starved | Yes. No file system can end the call of a thread that does not run | Looser by just that time, and as strict about the product. A wait behind another starved thread still counts, and so do a script's own stalls. A thread that waits for a reply gains nothing, so a hang is caught as before |
+
+The reading above says that a starved call may have a stall's length more. It cannot: the stall is credited as it begins, but the call goes on only once all of it has passed.
