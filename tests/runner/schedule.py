@@ -2,7 +2,7 @@
 import collections
 
 #: How many tests that wait may have one core.
-SHARERS = 5
+SHARERS = 3
 
 
 class Schedule:

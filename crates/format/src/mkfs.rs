@@ -88,7 +88,11 @@ pub async fn mkfs(disk: &dyn Disk, options: MkfsOptions) -> Result<Geometry, Mkf
         write_durably(disk, parts.map(|part| block_before(part.end))).await?;
     }
     empty_journals(disk, &geometry).await?;
-    let others = [slot_table(&geometry, 0, 1), first_group(&geometry), root(&geometry)];
+    let root = root(&geometry);
+    // No data need ever follow it in its object, which a full pool of Ceph would not let grow.
+    let witness = geometry.witness_for(root.0, &root.1);
+    let others =
+        [slot_table(&geometry, 0, 1), first_group(&geometry), root].into_iter().chain(witness);
     let map = map_sectors(&geometry, 0..geometry.map_sectors());
     write_durably(disk, map.chain(others)).await?;
     superblock::write(disk, geometry.to_superblock()).await?;

@@ -53,7 +53,7 @@ fn check(restored: Farm, show: &str, (before, after): (Vec<u64>, Vec<u64>)) {
 }
 
 #[test]
-// needs: kind=waits cores=3 seconds=40
+// needs: kind=busy cores=3 seconds=40
 fn backups_taken_under_load_restore_every_file() {
     let farm = Farm::start("--nodes 3 --size 4G");
     configure(&farm, "hold_seconds", 10);

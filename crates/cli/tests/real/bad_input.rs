@@ -221,31 +221,26 @@ fn check(table: Table, cluster: Option<&Path>) {
 }
 
 #[test]
-// needs: kind=waits
 fn in_a_flag() {
     check(FLAGS, None);
 }
 
 #[test]
-// needs: kind=waits
 fn in_a_mount_option() {
     check(MOUNT_OPTIONS, None);
 }
 
 #[test]
-// needs: kind=waits
 fn in_the_configuration() {
     check(CONFIGURATIONS, None);
 }
 
 #[test]
-// needs: kind=waits
 fn in_a_certificate() {
     check(CERTIFICATES, None);
 }
 
 #[test]
-// needs: kind=waits
 fn in_how_a_machine_fits_its_cluster() {
     let farm = Farm::start("--nodes 0 --size 4G");
     check(WITH_A_CLUSTER, Some(&farm.path("")));

@@ -39,7 +39,6 @@ fn write_asynchronously(file: &File, address: usize, length: usize) -> Result<us
 }
 
 #[test]
-// needs: kind=waits
 fn a_failed_asynchronous_write_does_not_cut_off_other_nodes_appends() {
     let farm = Farm::start("--nodes 2 --size 4G");
     let open = |node| File::options().append(true).create(true).open(farm.on(node, "log"));
@@ -69,7 +68,6 @@ fn a_failed_asynchronous_write_does_not_cut_off_other_nodes_appends() {
 }
 
 #[test]
-// needs: kind=waits
 fn syncfs_does_not_spoil_a_read_into_a_mapping() {
     const BYTES: usize = 256 << 10;
     let farm = Farm::start("--nodes 1 --size 4G");

@@ -56,7 +56,6 @@ fn close_unheard(farm: &Farm, file: File, delay: Duration, meanwhile: impl FnOnc
 }
 
 #[test]
-// needs: kind=waits
 fn a_lock_is_free_once_its_file_has_been_closed() {
     with_descriptors_of_its_own("--nodes 2 --size 4G", close_locked_files);
 }
@@ -86,7 +85,6 @@ fn close_locked_files(farm: &Farm) {
 }
 
 #[test]
-// needs: kind=waits
 fn a_lock_is_free_after_its_close_however_long_its_node_takes_to_say_so() {
     with_descriptors_of_its_own("--nodes 2 --size 4G", |farm| {
         let [holder, rival] = [0, 1].map(|node| open(&farm.on(node, "lock")).unwrap());
@@ -96,7 +94,6 @@ fn a_lock_is_free_after_its_close_however_long_its_node_takes_to_say_so() {
 }
 
 #[test]
-// needs: kind=waits
 fn no_program_is_run_on_one_node_and_written_on_another() {
     with_descriptors_of_its_own("--nodes 3 --size 4G", run_and_write);
 }

@@ -15,7 +15,6 @@ fn assert_one_line(output: &str, expected: &str) {
 }
 
 #[test]
-// needs: kind=waits
 fn up_starts_only_what_is_not_running() {
     let farm = Farm::start("--nodes 0");
     let pids = SERVERS.map(|name| farm.pid(name));
@@ -38,7 +37,6 @@ fn up_starts_only_what_is_not_running() {
 }
 
 #[test]
-// needs: kind=waits
 fn down_ends_paused_processes_and_spares_a_stranger_with_a_recorded_pid() {
     let farm = Farm::start("--nodes 0");
     let pids = SERVERS.map(|name| farm.pid(name));
@@ -61,7 +59,6 @@ fn down_ends_paused_processes_and_spares_a_stranger_with_a_recorded_pid() {
 }
 
 #[test]
-// needs: kind=waits
 fn two_clusters_share_a_machine() {
     let first = Farm::start("--nodes 0");
     let second = first.start_another("--nodes 0 --no-tls --masters 1 --size 40T");
@@ -75,7 +72,6 @@ fn two_clusters_share_a_machine() {
 }
 
 #[test]
-// needs: kind=waits
 fn an_emptied_store_is_reported_and_not_formatted_again() {
     let farm = Farm::start("--nodes 0");
     farm.down();
@@ -85,7 +81,6 @@ fn an_emptied_store_is_reported_and_not_formatted_again() {
 }
 
 #[test]
-// needs: kind=waits
 fn mistakes_get_one_clear_line() {
     let farm = Farm::start("--nodes 0 --size 4G");
     assert_one_line(&farm.up("--size 8G").fails(), "size is 4G");

@@ -8,7 +8,6 @@ use nix::sys::signal::Signal;
 use crate::farm::{Job, eventually, glockworks, seconds};
 
 #[test]
-// needs: kind=waits
 fn a_cluster_put_together_by_hand_works() {
     let folder = tempfile::tempdir().unwrap();
     let network = format!("127.255.{}", rand::random_range(240..255));
@@ -73,7 +72,6 @@ fn a_cluster_put_together_by_hand_works() {
 }
 
 #[test]
-// needs: kind=waits
 fn a_node_that_starts_before_its_network_waits_for_it() {
     let folder = tempfile::tempdir().unwrap();
     let script = r#"

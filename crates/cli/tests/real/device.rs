@@ -26,7 +26,6 @@ impl Drop for LoopDevice {
 }
 
 #[test]
-// needs: kind=waits
 fn a_device_that_cannot_fence_works_only_with_an_agent() {
     let folder = tempfile::tempdir().unwrap();
     Job::start(shell("mkdir mnt; truncate -s 1G disk").current_dir(&folder)).succeeds();

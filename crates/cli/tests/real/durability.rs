@@ -78,7 +78,6 @@ fn a_strangers_syncfs_does_not_use_up_the_error_of_a_program_whose_child_lost_a_
 }
 
 #[test]
-// needs: kind=waits
 fn what_syncfs_confirmed_survives_the_nodes_death() {
     let farm = Farm::start("--nodes 2 --size 4G");
     let frame = File::create_new(farm.on(0, "frame")).unwrap();
@@ -105,7 +104,6 @@ fn what_syncfs_confirmed_survives_the_nodes_death() {
 
 /// The price of `syncfs` is that the last to let go of the mount waits for our answer.
 #[test]
-// needs: kind=waits
 fn a_node_that_is_killed_as_the_last_in_its_mount_namespace_ends() {
     let farm = Farm::start("--nodes 1 --size 4G");
     fs::create_dir(farm.path("apart")).unwrap();

@@ -13,7 +13,6 @@ use crate::farm::{Farm, eventually, seconds};
 
 /// Counts requests and not time, so a busy machine makes it no stricter.
 #[test]
-// needs: kind=waits
 fn reads_ahead_cannot_make_the_kernels_queue_long_but_the_supervisor_has_all_its_room() {
     const SHORT: u64 = 2500;
     let (farm, controls) = (Farm::start("--nodes 1"), TempDir::new().unwrap());

@@ -28,7 +28,6 @@ fn run(farm: &Farm, script: &str) {
 }
 
 #[test]
-// needs: kind=waits
 fn a_line_in_fstab_mounts_remounts_outlives_a_crash_and_unmounts() {
     let farm = Farm::start("--nodes 1 --size 4G");
     let script = r#"
@@ -82,7 +81,6 @@ fn a_line_in_fstab_mounts_remounts_outlives_a_crash_and_unmounts() {
 }
 
 #[test]
-// needs: kind=waits
 fn umount_waits_for_a_node_that_was_mounted_with_no_options() {
     let farm = Farm::start("--nodes 1 --size 4G");
     let script = r#"

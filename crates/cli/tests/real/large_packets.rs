@@ -6,7 +6,6 @@ use std::time::Instant;
 use crate::farm::{Farm, Job, eventually, seconds, shell};
 
 #[test]
-// needs: kind=waits
 fn a_master_that_one_node_cannot_send_long_messages_to_stands_by() {
     let farm = Farm::start("--nodes 2");
     let names = || (0..40).flat_map(|folder| (0..100).map(move |file| format!("{folder}/{file}")));

@@ -112,7 +112,7 @@ fn clients_work_on_while_others_are_killed_paused_and_cut_off() {
 }
 
 #[test]
-// needs: kind=waits cores=8 seconds=31
+// needs: cores=8 seconds=31
 fn clients_work_on_while_etcd_has_no_quorum_and_members_return_empty_or_old() {
     let farm = Farm::start("--nodes 0 --etcd-members 3");
     farm.kill("etcd-2");
@@ -171,13 +171,13 @@ fn nobody_holds_a_lock_twice_after(damage: impl Fn(&Farm)) {
 }
 
 #[test]
-// needs: kind=waits cores=8 seconds=22
+// needs: cores=8 seconds=22
 fn nobody_holds_a_lock_twice_after_etcd_comes_back_empty() {
     nobody_holds_a_lock_twice_after(|_| {});
 }
 
 #[test]
-// needs: kind=waits cores=8 seconds=22
+// needs: cores=8 seconds=22
 fn nobody_holds_a_lock_twice_after_etcd_comes_back_old() {
     nobody_holds_a_lock_twice_after(|farm| copy_folder(&farm.path("backup"), &farm.path("etcd-0")));
 }

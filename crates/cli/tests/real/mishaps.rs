@@ -89,7 +89,6 @@ impl Drop for SmallHost {
 }
 
 #[test]
-// needs: kind=waits
 fn a_full_volume_loses_nothing_and_still_lets_files_be_deleted() {
     let farm = Farm::start("--nodes 2 --size 1G");
     let free = free_bytes(&farm, 0);
@@ -114,7 +113,6 @@ fn a_full_volume_loses_nothing_and_still_lets_files_be_deleted() {
 }
 
 #[test]
-// needs: kind=waits
 fn a_store_that_a_hot_file_has_no_room_for_fails_the_sync_of_every_handle() {
     let host = SmallHost::start();
     let farm = &host.farm;
@@ -145,7 +143,6 @@ fn a_store_that_a_hot_file_has_no_room_for_fails_the_sync_of_every_handle() {
 }
 
 #[test]
-// needs: kind=waits
 fn a_store_that_a_full_volume_refused_is_gone_on_its_own_node_too() {
     let host = SmallHost::start();
     let farm = &host.farm;
@@ -172,7 +169,6 @@ fn a_store_that_a_full_volume_refused_is_gone_on_its_own_node_too() {
 
 /// A lookup is answered from what the node last saw, which the kernel takes for the size and owner.
 #[test]
-// needs: kind=waits
 fn looking_up_a_hot_file_loses_no_stores_and_shows_nothing_old() {
     let farm = Farm::start("--nodes 2");
     let files = [0, 1].map(|node| open_frame(&farm, node));
@@ -206,7 +202,6 @@ fn looking_up_a_hot_file_loses_no_stores_and_shows_nothing_old() {
 }
 
 #[test]
-// needs: kind=waits
 fn two_nodes_can_shorten_a_hot_file_while_both_are_storing_to_it() {
     let farm = Farm::start("--nodes 2");
     let files = [0, 1].map(|node| open_frame(&farm, node));
@@ -247,7 +242,6 @@ fn two_nodes_can_shorten_a_hot_file_while_both_are_storing_to_it() {
 }
 
 #[test]
-// needs: kind=waits
 fn a_hot_file_can_be_shortened_while_a_fault_on_it_waits_for_a_frozen_node() {
     let farm = Farm::start("--nodes 3");
     let files = [0, 1, 2].map(|node| open_frame(&farm, node));
@@ -278,7 +272,6 @@ fn a_hot_file_can_be_shortened_while_a_fault_on_it_waits_for_a_frozen_node() {
 
 /// The kernel used to give no notice of a truncate that followed an `fallocate`.
 #[test]
-// needs: kind=waits
 fn a_hot_file_can_be_shortened_after_an_allocation_and_a_store() {
     let farm = Farm::start("--nodes 2");
     let files = [0, 1].map(|node| open_frame(&farm, node));
@@ -315,7 +308,6 @@ fn a_file_that_was_freed_while_its_reader_was_fenced_gives_an_io_error() {
 }
 
 #[test]
-// needs: kind=waits
 fn a_bad_checksum_fails_only_its_own_file() {
     let farm = Farm::start("--nodes 1");
     for name in ["damaged", "sound"] {
@@ -384,7 +376,6 @@ fn a_deleted_file_lives_until_its_last_user_closes_it_or_crashes() {
 }
 
 #[test]
-// needs: kind=waits
 fn synced_files_survive_a_power_cut_of_everything() {
     let farm = Farm::start("--nodes 2 --lose-unflushed");
     let content = |number: u64| pattern(number, 8 << (number % 18));
@@ -405,7 +396,6 @@ fn synced_files_survive_a_power_cut_of_everything() {
 }
 
 #[test]
-// needs: kind=waits
 fn down_keeps_unsynced_files_even_with_a_paused_node_and_a_busy_mount() {
     let farm = Farm::start("--nodes 2");
     let mut open = File::create(farm.on(0, "open")).unwrap();

@@ -54,7 +54,6 @@ fn scrape(target: &str) -> String {
 }
 
 #[test]
-// needs: kind=waits
 fn every_alert_fires_when_it_should_and_has_a_section_in_the_runbook() {
     for words in [["check", "config", "prometheus.yml"], ["test", "rules", "alerts.test.yml"]] {
         Job::start(Command::new("promtool").args(words).current_dir(MONITORING)).succeeds();
@@ -69,7 +68,6 @@ fn every_alert_fires_when_it_should_and_has_a_section_in_the_runbook() {
 }
 
 #[test]
-// needs: kind=waits
 fn prometheus_scrapes_every_role_fills_every_panel_and_notices_a_frozen_node() {
     let farm = Farm::start("--nodes 3 --masters 2 --metrics");
     let ports = farm.config().metrics;
@@ -124,7 +122,6 @@ fn prometheus_scrapes_every_role_fills_every_panel_and_notices_a_frozen_node() {
 }
 
 #[test]
-// needs: kind=waits
 fn no_port_is_opened_for_metrics_unless_they_are_asked_for() {
     let farm = Farm::start("--nodes 1 --masters 1");
     let ports = farm.config().metrics;
@@ -137,7 +134,7 @@ fn no_port_is_opened_for_metrics_unless_they_are_asked_for() {
 }
 
 #[test]
-// needs: kind=waits cores=2 seconds=10
+// needs: kind=busy cores=2 seconds=10
 fn top_and_the_metrics_name_the_user_and_the_program_behind_the_bytes() {
     let farm = Farm::start("--nodes 0 --size 2G --metrics");
     let config = fs::read_to_string(farm.path("cluster.toml")).unwrap();

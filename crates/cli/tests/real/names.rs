@@ -69,7 +69,6 @@ fn side_by_side(cases: &[fn(&[PathBuf])]) {
 }
 
 #[test]
-// needs: kind=waits
 fn a_call_acts_on_what_its_names_stand_for_when_it_takes_effect() {
     side_by_side(&[
         one_of_two_renames_wins,
@@ -81,7 +80,6 @@ fn a_call_acts_on_what_its_names_stand_for_when_it_takes_effect() {
 }
 
 #[test]
-// needs: kind=waits
 fn a_rename_that_keeps_meeting_others_gets_the_right_answer() {
     side_by_side(&[
         a_forbidden_exchange_never_succeeds,
@@ -91,7 +89,6 @@ fn a_rename_that_keeps_meeting_others_gets_the_right_answer() {
 }
 
 #[test]
-// needs: kind=waits
 fn the_kernel_follows_what_other_nodes_do_to_directories() {
     side_by_side(&[
         a_directory_in_use_has_its_new_parent,

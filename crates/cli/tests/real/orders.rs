@@ -14,7 +14,7 @@ pub fn stop(farm: &Farm, name: &str) {
 }
 
 #[test]
-// needs: kind=waits cores=8 seconds=16
+// needs: cores=8 seconds=16
 fn draining_restarting_and_unmounting_under_load_give_no_error_and_fence_nobody() {
     let farm = Farm::start("--nodes 4");
     let mut job = render(&farm, 3, "--seconds 12 --textures 128 --rate 50");
@@ -42,7 +42,6 @@ fn draining_restarting_and_unmounting_under_load_give_no_error_and_fence_nobody(
 }
 
 #[test]
-// needs: kind=waits
 fn an_operator_fences_a_node_and_the_log_says_who_why_and_how_long() {
     let farm = Farm::start("--nodes 2");
     assert!(farm.run("fence node-9").fails().contains("no node is called node-9"));

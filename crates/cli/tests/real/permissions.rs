@@ -26,7 +26,6 @@ const STRANGERS: u32 = 54323;
 const MOMENT: Duration = Duration::from_millis(1);
 
 #[test]
-// needs: kind=waits
 fn a_node_judges_by_the_owners_and_modes_that_another_node_has_set() {
     let farm = Farm::start("--nodes 3");
     set_mode(&farm.path(""), 0o755);
@@ -43,7 +42,6 @@ fn a_node_judges_by_the_owners_and_modes_that_another_node_has_set() {
 }
 
 #[test]
-// needs: kind=waits
 fn a_node_that_was_out_during_a_chown_learns_the_owners_of_what_is_open() {
     let farm = Farm::start("--nodes 2");
     make_file(&farm.on(0, "file"), (0, 0), 0o644);

@@ -52,6 +52,8 @@ impl Publishers {
         let start = |(publisher, mount): (usize, PathBuf)| {
             let (counts, is_stopped) = (Arc::clone(&counts), Arc::clone(&is_stopped));
             thread::spawn(move || {
+                // Or each child of the test would close this thread's file, and wait for its commit.
+                nix::sched::unshare(nix::sched::CloneFlags::CLONE_FILES).unwrap();
                 for number in (0..).take_while(|_| !is_stopped.load(SeqCst)) {
                     publish(&mount, publisher, number).unwrap();
                     counts[publisher].store(number + 1, SeqCst);

@@ -24,7 +24,6 @@ fn hang_recalls(daemon: i32) {
 }
 
 #[test]
-// needs: kind=waits
 fn a_node_that_was_fenced_for_hanging_is_back_soon_after_the_hang() {
     let farm = Farm::start("--nodes 2 --hot-policy bounce");
     fs::write(farm.on(1, "texture"), vec![1; 1 << 20]).unwrap();
@@ -63,7 +62,6 @@ fn a_node_that_was_fenced_for_hanging_is_back_soon_after_the_hang() {
 }
 
 #[test]
-// needs: kind=waits
 fn a_node_that_is_stopped_while_it_waits_to_join_leaves_no_key() {
     let farm = Farm::start("--nodes 1 --trace");
     farm.stop_and_check();

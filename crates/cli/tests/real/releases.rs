@@ -40,7 +40,7 @@ fn releases(status: &Value) -> Vec<&str> {
 
 /// `NEXT_RELEASE` may name a real build, which speaks this one's level and the next.
 #[test]
-// needs: kind=waits cores=4 seconds=30
+// needs: cores=4 seconds=30
 fn every_process_is_replaced_under_load_and_then_the_level_rises() {
     let farm = Farm::start("--nodes 4");
     let level = Build::this().levels.newest;

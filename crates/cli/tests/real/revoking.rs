@@ -34,7 +34,7 @@ fn mount(machine: &Config, name: &str) -> Job {
 }
 
 #[test]
-// needs: kind=waits cores=2 seconds=10
+// needs: kind=busy cores=2 seconds=10
 fn a_nodes_certificate_may_look_but_not_serve_or_give_orders() {
     let farm = Farm::start("--nodes 1 --size 1G");
     let machine = certify(&farm, "render-07", "seven");
@@ -77,7 +77,7 @@ fn a_nodes_certificate_may_look_but_not_serve_or_give_orders() {
 }
 
 #[test]
-// needs: kind=waits cores=2 seconds=40
+// needs: kind=busy cores=2 seconds=40
 fn a_revoked_machine_is_shut_out_for_good_while_the_others_work_on() {
     let farm = Farm::start("--nodes 2 --size 2G");
     let load = Publishers::start(&mounts(&farm, 2));

@@ -158,7 +158,6 @@ fn lock_bytes(file: &File, first: i64, length: i64) {
 }
 
 #[test]
-// needs: kind=waits
 fn applications_locks_are_shown_with_their_processes_and_only_a_deadlock_is_stuck() {
     let farm = Farm::start("--nodes 2");
     let name = "odd\x1b[2Jname";
@@ -229,7 +228,6 @@ impl Drop for Tmux {
 }
 
 #[test]
-// needs: kind=waits
 fn top_draws_the_hottest_paths_on_a_terminal_and_gives_the_terminal_back() {
     let farm = Farm::start("--nodes 2 --hot-policy bounce");
     shell(&farm, 0, "mkdir shot && touch shot/fought shot/used").succeeds();

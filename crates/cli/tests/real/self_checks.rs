@@ -31,20 +31,17 @@ fn assert_noticed(complaint: &str, meddle: impl Fn(&Path)) {
 }
 
 #[test]
-// needs: kind=waits
 fn a_local_file_system_passes() {
     render_while(|_| {}).succeeds();
 }
 
 #[test]
-// needs: kind=waits
 fn damaged_data_is_noticed() {
     assert_noticed("tile 0 differs", |run| overwrite(&run.join("frames/0.raw"), 50_000));
     assert_noticed("of texture 1 differs", |run| overwrite(&run.join("textures/1/1.tx"), 9));
 }
 
 #[test]
-// needs: kind=waits
 fn torn_lost_and_doubled_lines_are_noticed() {
     assert_noticed("torn", |run| overwrite(&run.join("frames/0.log"), 100));
     assert_noticed("lacks", |run| fs::remove_file(run.join("frames/0.log")).unwrap());
@@ -55,7 +52,6 @@ fn torn_lost_and_doubled_lines_are_noticed() {
 }
 
 #[test]
-// needs: kind=waits
 fn a_name_that_should_be_gone_is_noticed() {
     assert_noticed("should be gone", |run| fs::write(run.join("outputs/0-x.part"), "").unwrap());
 }

@@ -114,7 +114,7 @@ fn times_of_files(folder: &Path) -> Vec<(PathBuf, std::time::SystemTime)> {
 }
 
 #[test]
-// needs: kind=waits cores=2 seconds=70
+// needs: kind=busy cores=2 seconds=70
 fn snapshots_of_the_store_have_all_that_was_synced() {
     let farm = Farm::start("--nodes 3 --size 4G");
     configure(&farm, "hold_seconds", 8);
@@ -138,7 +138,7 @@ fn snapshots_of_the_store_have_all_that_was_synced() {
 }
 
 #[test]
-// needs: kind=waits cores=2 seconds=50
+// needs: kind=busy cores=2 seconds=50
 fn snapshots_of_a_device_have_all_that_was_synced() {
     let farm = Farm::empty();
     Job::start(shell("mkdir -p mnt/{0,1,2}; truncate -s 1G disk").current_dir(farm.path("")))

@@ -75,19 +75,16 @@ fn assault(flags: &str) {
 }
 
 #[test]
-// needs: kind=waits
 fn strangers_and_garbage_harm_nothing() {
     assault("--nodes 0");
 }
 
 #[test]
-// needs: kind=waits
 fn strangers_and_garbage_harm_nothing_without_tls() {
     assault("--nodes 0 --no-tls");
 }
 
 #[test]
-// needs: kind=waits
 fn the_store_and_etcd_serve_only_those_with_the_clusters_certificate() {
     let farm = Farm::start("--nodes 0");
     let config = farm.config();

@@ -32,7 +32,6 @@ fn as_root(farm: &Farm, script: &str) {
 }
 
 #[test]
-// needs: kind=waits
 fn a_user_gets_what_permissions_allow_and_nothing_else() {
     let farm = Farm::start("--nodes 2 --size 4G --trace");
     fs::set_permissions(farm.path(""), fs::Permissions::from_mode(0o755)).unwrap();

@@ -74,7 +74,6 @@ fn runs_again_whole(farm: &Farm) {
 }
 
 #[test]
-// needs: kind=waits
 fn a_full_volume_of_an_earlier_format_says_what_to_run_and_then_runs_again() {
     for (name, format) in [("49bafaa-full", 1), ("5eb8357-full", 3)] {
         let farm = unpack(name);
@@ -99,7 +98,6 @@ fn a_full_volume_of_an_earlier_format_says_what_to_run_and_then_runs_again() {
 }
 
 #[test]
-// needs: kind=waits
 fn a_crashed_volume_of_an_earlier_format_keeps_all_that_was_synced() {
     for name in ["49bafaa-crashed", "5eb8357-crashed"] {
         let farm = unpack(name);
@@ -110,7 +108,6 @@ fn a_crashed_volume_of_an_earlier_format_keeps_all_that_was_synced() {
 }
 
 #[test]
-// needs: kind=waits
 fn a_folder_of_the_first_release_needs_only_up() {
     for name in ["77438c8-full", "77438c8-crashed"] {
         runs_again_whole(&unpack(name));
@@ -118,7 +115,6 @@ fn a_folder_of_the_first_release_needs_only_up() {
 }
 
 #[test]
-// needs: kind=waits
 fn a_folder_of_release_0_5_needs_only_up() {
     for name in ["1b0ceb9c-full", "1b0ceb9c-crashed"] {
         runs_again_whole(&unpack(name));
@@ -126,7 +122,6 @@ fn a_folder_of_release_0_5_needs_only_up() {
 }
 
 #[test]
-// needs: kind=waits
 fn a_volume_of_the_first_release_gains_features_in_place() {
     let farm = unpack("77438c8-full");
     assert!(farm.run("upgrade").succeeds().contains("now has this release's features"));
@@ -190,7 +185,6 @@ fn a_volume_without_lists_is_not_mounted_beside_older_nodes_and_an_upgrade_gives
 }
 
 #[test]
-// needs: kind=waits
 fn up_replaces_no_view_while_a_process_that_may_be_the_earlier_releases_runs() {
     let farm = unpack("77438c8-full");
     farm.up("--only store,etcd-0").succeeds();
@@ -199,7 +193,6 @@ fn up_replaces_no_view_while_a_process_that_may_be_the_earlier_releases_runs() {
 }
 
 #[test]
-// needs: kind=waits
 fn a_copy_in_another_folder_is_made_again_only_until_it_has_been_used() {
     let farm = unpack("5eb8357-crashed");
     let (earlier, mut later) = (farm.config(), farm.config());
@@ -235,7 +228,6 @@ fn take_image(farm: &Farm, image: &Path) {
 
 /// As on separate machines, so `upgrade` must also see to etcd.
 #[test]
-// needs: kind=waits
 fn a_crashed_volume_on_a_device_is_copied_to_another() {
     let farm = unpack("49bafaa-crashed");
     take_image(&farm, &farm.path("old"));

@@ -11,6 +11,9 @@ use crate::farm::{Farm, eventually, seconds};
 
 /// Overwrites a sector at each address. The store must be running, and no node.
 fn wipe(farm: &Farm, addresses: impl Fn(&Geometry) -> Vec<u64>) {
+    // `up --only` does not wait for it.
+    let answers = async || Wiring::new(&farm.config(), None).unwrap().reach_disk().await.is_ok();
+    eventually("the store answers", seconds(60), || block_on(answers()));
     block_on(async {
         let disk = Wiring::new(&farm.config(), None).unwrap().reach_disk().await.unwrap();
         for address in addresses(&read_geometry(&*disk).await.unwrap()) {
@@ -20,7 +23,6 @@ fn wipe(farm: &Farm, addresses: impl Fn(&Geometry) -> Vec<u64>) {
 }
 
 #[test]
-// needs: kind=waits
 fn a_damaged_volume_is_repaired_only_unmounted_and_when_told_and_then_works() {
     let farm = Farm::start("--nodes 2 --size 4G");
     let frame = vec![7; 3 << 20];
@@ -49,7 +51,6 @@ fn a_damaged_volume_is_repaired_only_unmounted_and_when_told_and_then_works() {
 }
 
 #[test]
-// needs: kind=waits
 fn a_journal_that_no_node_can_replay_is_repaired_once_its_node_is_fenced() {
     let farm = Farm::start("--nodes 1 --size 4G");
     fs::write(farm.on(0, "old"), "kept").unwrap();
@@ -78,7 +79,6 @@ fn a_journal_that_no_node_can_replay_is_repaired_once_its_node_is_fenced() {
 }
 
 #[test]
-// needs: kind=waits
 fn a_full_volume_grows_while_mounted_and_takes_more_nodes() {
     let farm = Farm::start("--nodes 2 --size 1G");
     let total_bytes = |node| {

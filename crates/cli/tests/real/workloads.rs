@@ -29,7 +29,7 @@ fn the_main_job_gives_right_answers_under_both_policies() {
 }
 
 #[test]
-// needs: kind=waits cores=8 seconds=19
+// needs: cores=8 seconds=19
 fn the_main_job_goes_on_when_a_node_is_killed() {
     let farm = Farm::start("--nodes 4");
     let mut job = render(&farm, 4, "--seconds 12 --textures 128 --rate 50");
@@ -72,7 +72,6 @@ fn fsx_with_mappings_while_another_node_keeps_taking_the_file_away() {
 }
 
 #[test]
-// needs: kind=waits
 fn fio_verifies_from_another_node() {
     let farm = Farm::start("--nodes 2");
     for (name, pattern) in [
@@ -102,7 +101,6 @@ fn dbench_on_two_nodes() {
 
 /// Each process adds one to the bytes that it locks, so each should see them rise by one a node.
 #[test]
-// needs: kind=waits
 fn ping_pong_sees_every_nodes_increments() {
     const NODES: usize = 3;
     let farm = Farm::start(&format!("--nodes {NODES}"));
@@ -125,7 +123,7 @@ fn ping_pong_sees_every_nodes_increments() {
 }
 
 #[test]
-// needs: kind=waits seconds=17
+// needs: seconds=17
 fn sqlite_written_from_four_nodes() {
     const ROUNDS: usize = 50;
     let farm = Farm::start("--nodes 5");
@@ -152,7 +150,7 @@ fn sqlite_written_from_four_nodes() {
 }
 
 #[test]
-// needs: kind=waits seconds=19
+// needs: seconds=19
 fn git_clone_on_one_node_passes_git_fsck_on_another() {
     let farm = Farm::start("--nodes 3");
     let crates = concat!(env!("CARGO_MANIFEST_DIR"), "/..");
@@ -168,7 +166,7 @@ fn git_clone_on_one_node_passes_git_fsck_on_another() {
 }
 
 #[test]
-// needs: kind=waits seconds=31
+// needs: seconds=31
 fn populate_makes_exactly_the_files_asked_for() {
     let farm = Farm::start("--nodes 2 --node-memory 16M");
     let mut populate = glockworks("bench populate --files 30500 --file-size 0");
@@ -178,7 +176,6 @@ fn populate_makes_exactly_the_files_asked_for() {
 }
 
 #[test]
-// needs: kind=waits
 fn populate_makes_one_large_directory_and_few_files_that_need_a_block() {
     let farm = Farm::start("--nodes 1");
     let mut populate = glockworks("bench populate --files 5000 --largest-directory 2000");
@@ -189,7 +186,7 @@ fn populate_makes_one_large_directory_and_few_files_that_need_a_block() {
 }
 
 #[test]
-// needs: kind=waits cores=2 seconds=10
+// needs: cores=2 seconds=10
 fn a_crowd_leaves_every_name_in_a_directory_and_every_line_in_a_log() {
     let farm = Farm::start("--nodes 3");
     for work in ["hotdir", "append"] {

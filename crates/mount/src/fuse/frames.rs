@@ -40,6 +40,11 @@ impl Frames {
         Self(Some(Arc::new(frames.into())))
     }
 
+    /// Whether they were looked for, and none could be had, as for lack of descriptors.
+    pub fn were_refused(&self) -> bool {
+        self.0.as_ref().is_some_and(|it| it.lock().is_ok_and(|frames| frames.is_empty()))
+    }
+
     pub fn take(&self) -> Vec<Box<dyn Frame>> {
         let frames = self.0.as_ref().and_then(|it| it.lock().ok());
         frames.map(|mut it| std::mem::take(&mut *it)).unwrap_or_default()

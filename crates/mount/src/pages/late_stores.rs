@@ -398,7 +398,7 @@ impl<F: Operations> FileData<F> {
         }
     }
 
-    fn lose_late_stores(&self, inode: InodeId, why: &str) {
+    pub(super) fn lose_late_stores(&self, inode: InodeId, why: &str) {
         tracing::warn!(inode = inode.0, why, "a store to a pinned page of a mapping may be lost");
         self.handles.borrow_mut().note_loss(inode, Errno::EIO);
         self.filesystem.record_loss(inode);

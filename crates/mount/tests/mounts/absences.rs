@@ -26,7 +26,6 @@ fn searched_farm() -> Farm {
     farm
 }
 
-// needs: kind=waits
 pub fn a_search_path_is_remembered_until_another_node_adds_to_it() {
     let farm = searched_farm();
     let misses = || statvfs(&farm.root(1)).unwrap().files();
@@ -39,7 +38,6 @@ pub fn a_search_path_is_remembered_until_another_node_adds_to_it() {
     }
 }
 
-// needs: kind=waits
 pub fn a_search_path_is_forgotten_by_a_node_that_was_fenced() {
     let farm = searched_farm();
     farm.set_frozen(1, true);
@@ -53,7 +51,6 @@ pub fn a_search_path_is_forgotten_by_a_node_that_was_fenced() {
 }
 
 /// The expiry of the names queues for the directory's kernel lock, behind a slow call.
-// needs: kind=waits
 pub fn a_name_that_cannot_be_expired_yet_is_not_missed() {
     let farm = searched_farm();
     scope(|scope| {
@@ -65,7 +62,6 @@ pub fn a_name_that_cannot_be_expired_yet_is_not_missed() {
 }
 
 /// Each of them asks for the directory's attributes while it keeps the expiry from the kernel lock.
-// needs: kind=waits
 pub fn calls_that_queue_in_a_searched_directory_do_not_wait_for_its_names_to_run_out() {
     let farm = searched_farm();
     let start = Instant::now();

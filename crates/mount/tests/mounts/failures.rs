@@ -19,7 +19,6 @@ use crate::tools::{Mapping, PAGE, eventually, is_mounted, open_both, rounds, tog
 
 const PAST_THE_LEASE: Duration = Duration::from_millis(2500);
 
-// needs: kind=waits
 pub fn stores_survive_a_freeze_that_is_not_fenced() {
     let farm = Farm::start(2);
     fs::write(farm.path(0, "file"), vec![0; 64 * PAGE]).unwrap();
@@ -40,7 +39,6 @@ pub fn stores_survive_a_freeze_that_is_not_fenced() {
     assert!(seen.chunks(PAGE).all(|page| page[..8] == 7u64.to_ne_bytes()));
 }
 
-// needs: kind=waits
 pub fn purging_many_dirty_pages_takes_few_threads() {
     const PAGES: usize = 16_384;
     let farm = Farm::start(1);
@@ -56,7 +54,6 @@ pub fn purging_many_dirty_pages_takes_few_threads() {
     assert!((0..PAGES).all(|page| mapping.word(page * PAGE).load(SeqCst) == 7));
 }
 
-// needs: kind=waits
 pub fn a_fenced_node_shows_nothing_old_and_writes_nothing_late() {
     let farm = Farm::start(2);
     for name in ["clean", "dirty"] {
@@ -143,7 +140,6 @@ pub fn a_call_that_is_old_already_when_its_daemon_freezes_ends_in_time() {
     assert!(waited < Duration::from_secs(30), "it took {waited:?}");
 }
 
-// needs: kind=waits
 pub fn a_dead_daemon_leaves_only_errors_and_no_cached_page() {
     let farm = Farm::start(1);
     fs::write(farm.path(0, "file"), [1; PAGE]).unwrap();
@@ -164,7 +160,6 @@ pub fn a_dead_daemon_leaves_only_errors_and_no_cached_page() {
 }
 
 /// The test plays a supervisor that has the calls sent again, and reads none before it hands back.
-// needs: kind=waits
 pub fn an_append_that_is_sent_again_as_the_mount_is_handed_back_is_done_once() {
     let farm = Farm::start(1);
     let mut log = File::options().append(true).create(true).open(farm.path(0, "log")).unwrap();
@@ -179,7 +174,6 @@ pub fn an_append_that_is_sent_again_as_the_mount_is_handed_back_is_done_once() {
     assert_eq!(fs::read(farm.path(0, "log")).unwrap(), b"slower");
 }
 
-// needs: kind=waits
 pub fn killing_a_daemon_with_its_supervisor_during_a_recall_leaves_no_call_stuck() {
     let farm = Farm::start(1);
     fs::write(farm.path(0, "cached"), [1; PAGE]).unwrap();

@@ -17,7 +17,6 @@ fn bytes(kind: i32, start: i64, length: i64) -> libc::flock {
     libc::flock { l_type: kind as i16, l_whence: 0, l_start: start, l_len: length, l_pid: 0 }
 }
 
-// needs: kind=waits
 pub fn a_total_kept_under_flock_is_exact() {
     let farm = Farm::start(3);
     fs::write(farm.path(0, "total"), [0; 8]).unwrap();
@@ -33,7 +32,6 @@ pub fn a_total_kept_under_flock_is_exact() {
     assert_eq!(fs::read(farm.path(0, "total")).unwrap(), counts.iter().sum::<u64>().to_ne_bytes());
 }
 
-// needs: kind=waits
 pub fn closing_any_descriptor_drops_a_process_lock_at_once() {
     let farm = Farm::start(2);
     let [first, second] = [0, 1].map(|node| open_both(farm.path(node, "file")));
@@ -49,7 +47,6 @@ pub fn closing_any_descriptor_drops_a_process_lock_at_once() {
 }
 
 /// A mapping keeps a description alive after its descriptor has been closed.
-// needs: kind=waits
 pub fn a_process_lock_ends_with_a_close_and_not_with_a_later_release() {
     let farm = Farm::start(2);
     let try_lock = |file: &File, kind| fcntl(file, FcntlArg::F_SETLK(&bytes(kind, 0, 0)));
@@ -75,7 +72,6 @@ pub fn a_process_lock_ends_with_a_close_and_not_with_a_later_release() {
     assert_eq!((was_freed_by_its_close, was_lost, is_free(&rival)), (true, false, true));
 }
 
-// needs: kind=waits
 pub fn a_wait_on_a_node_that_stops_gets_an_error_that_programs_know() {
     let mut farm = Farm::start(1);
     let [holder, waiter] = [0, 0].map(|node| open_both(farm.path(node, "file")));
@@ -88,7 +84,6 @@ pub fn a_wait_on_a_node_that_stops_gets_an_error_that_programs_know() {
     });
 }
 
-// needs: kind=waits
 pub fn a_description_lock_lasts_until_its_last_descriptor_is_closed() {
     let farm = Farm::start(2);
     let [first, second] = [0, 1].map(|node| open_both(farm.path(node, "file")));
@@ -100,7 +95,6 @@ pub fn a_description_lock_lasts_until_its_last_descriptor_is_closed() {
     eventually("the lock is free", || try_lock(&second).is_ok());
 }
 
-// needs: kind=waits
 pub fn a_signal_ends_a_wait_and_leaves_no_lock() {
     let farm = Farm::start(2);
     let holder = open_both(farm.path(0, "file"));
@@ -137,7 +131,6 @@ pub fn calls_that_failed_in_an_outage_leave_no_lock_behind() {
     });
 }
 
-// needs: kind=waits
 pub fn a_fencing_ends_a_locks_holder_and_breaks_its_handle() {
     let farm = Farm::start(2);
     drop(open_both(farm.path(0, "file")));

@@ -24,7 +24,6 @@ fn make_familiar(path: &Path) -> bool {
     path.exists()
 }
 
-// needs: kind=waits
 pub fn cached_names_and_their_absence_are_recalled() {
     let farm = Farm::start(2);
     assert!(!make_familiar(&farm.path(1, "name")));
@@ -56,7 +55,6 @@ pub fn a_file_that_is_being_replaced_is_never_missing_or_old() {
     assert!(published.into_inner() > 3);
 }
 
-// needs: kind=waits
 pub fn racing_creates_all_open_the_file_and_exclusive_ones_have_one_winner() {
     let farm = Farm::start(4);
     let start = Barrier::new(4);
@@ -77,7 +75,6 @@ pub fn racing_creates_all_open_the_file_and_exclusive_ones_have_one_winner() {
     }
 }
 
-// needs: kind=waits
 pub fn a_renamed_entry_is_recalled_with_its_new_directory() {
     let farm = Farm::start(2);
     fs::create_dir(farm.path(0, "from")).unwrap();
@@ -89,7 +86,6 @@ pub fn a_renamed_entry_is_recalled_with_its_new_directory() {
     assert!(!farm.path(0, "to/file").exists());
 }
 
-// needs: kind=waits
 pub fn a_recall_leaves_a_directory_in_use_attached() {
     let farm = Farm::start(2);
     fs::create_dir(farm.path(0, "home")).unwrap();
@@ -101,7 +97,6 @@ pub fn a_recall_leaves_a_directory_in_use_attached() {
 }
 
 /// The expiry of the new name queues for the directory's kernel lock, behind a slow call.
-// needs: kind=waits
 pub fn a_name_that_is_renamed_into_a_hot_directory_is_not_left_cached() {
     let farm = Farm::start(2);
     fs::create_dir(farm.path(0, "cold")).unwrap();
@@ -121,7 +116,6 @@ pub fn a_name_that_is_renamed_into_a_hot_directory_is_not_left_cached() {
 }
 
 /// The expiry queues for the directory's kernel lock, behind a slow call.
-// needs: kind=waits
 pub fn a_name_that_outlives_its_directorys_lock_is_not_found() {
     let farm = Farm::start(2);
     File::create(farm.path(0, "file")).unwrap();
@@ -134,7 +128,6 @@ pub fn a_name_that_outlives_its_directorys_lock_is_not_found() {
     });
 }
 
-// needs: kind=waits
 pub fn a_user_who_has_lost_a_file_on_another_node_cannot_change_its_permissions() {
     let farm = Farm::start(2);
     let give_to = |user| chown(farm.path(0, "file"), Some(user), None).unwrap();
@@ -153,7 +146,6 @@ pub fn a_user_who_has_lost_a_file_on_another_node_cannot_change_its_permissions(
     assert_eq!(as_user(100), Err(ErrorKind::PermissionDenied));
 }
 
-// needs: kind=waits
 pub fn a_change_that_takes_effect_and_fails_leaves_no_old_name() {
     let farm = Farm::start(1);
     let (path, other) = (farm.path(0, "doubtful"), farm.path(0, "other"));
@@ -172,7 +164,6 @@ pub fn a_change_that_takes_effect_and_fails_leaves_no_old_name() {
     assert!(!path.exists());
 }
 
-// needs: kind=waits
 pub fn a_name_is_gone_here_once_it_shows_in_a_hot_directory_elsewhere() {
     let farm = Farm::start(2);
     fs::create_dir(farm.path(0, "cold")).unwrap();
@@ -225,7 +216,6 @@ pub fn a_lookup_that_is_starved_past_a_recall_leaves_no_old_name() {
     });
 }
 
-// needs: kind=waits
 pub fn a_create_that_meets_a_rival_empties_it_only_once() {
     together(2, |case| a_rival_is_emptied_once(case == 0));
 }

@@ -40,7 +40,6 @@ pub fn a_mapped_counter_is_exact() {
 }
 
 /// Each worker owns one word of every page. Some store, some `pwrite`, and all read the others'.
-// needs: kind=waits
 pub fn mappings_writes_and_cached_reads_agree() {
     const WORKERS: usize = 9;
     const PAGES: usize = 80;
@@ -80,7 +79,6 @@ pub fn mappings_writes_and_cached_reads_agree() {
     }
 }
 
-// needs: kind=waits
 pub fn a_page_filled_for_a_reader_can_be_changed_through_a_later_mapping() {
     let farm = Farm::start(2);
     fs::write(farm.path(0, "file"), [0; PAGE]).unwrap();
@@ -92,7 +90,6 @@ pub fn a_page_filled_for_a_reader_can_be_changed_through_a_later_mapping() {
     assert_eq!(word_at(&readers[1], 0), 7);
 }
 
-// needs: kind=waits
 pub fn data_read_ahead_is_dropped_by_any_change() {
     const MIB: usize = 1 << 20;
     let farm = Farm::start(2);
@@ -116,7 +113,6 @@ pub fn data_read_ahead_is_dropped_by_any_change() {
     }
 }
 
-// needs: kind=waits
 pub fn a_truncate_that_fails_part_way_leaves_nothing_old_cached() {
     let farm = Farm::start(2);
     let length = 2 * PAGE as u64;
@@ -139,7 +135,6 @@ pub fn a_truncate_that_fails_part_way_leaves_nothing_old_cached() {
     assert_eq!(file.metadata().unwrap().len(), SIZE_IN_DOUBT);
 }
 
-// needs: kind=waits
 pub fn a_truncate_that_fails_part_way_leaves_no_dirty_page_behind() {
     const PAGES: usize = 512;
     let farm = Farm::start(1);
@@ -192,7 +187,6 @@ fn truncate_behind_an_allocation(
 }
 
 /// Its notice comes only once it has the kernel's lock, so the store neither waits nor is in its way.
-// needs: kind=waits
 pub fn a_truncate_that_queues_in_the_kernel_still_finds_no_dirty_page() {
     let farm = Farm::start(1);
     fs::write(farm.path(0, "file"), [1; 2 * PAGE]).unwrap();
@@ -203,7 +197,6 @@ pub fn a_truncate_that_queues_in_the_kernel_still_finds_no_dirty_page() {
     assert_eq!(word_at(&file, 0), 7);
 }
 
-// needs: kind=waits
 pub fn a_truncate_that_began_before_the_file_was_mapped_finds_no_dirty_page() {
     let farm = Farm::start(1);
     fs::write(farm.path(0, "file"), [1; 2 * PAGE]).unwrap();
@@ -218,7 +211,6 @@ pub fn a_truncate_that_began_before_the_file_was_mapped_finds_no_dirty_page() {
 }
 
 /// The kernel is told that every file has some, so that it gives notice of a truncate.
-// needs: kind=waits
 pub fn a_program_sees_no_capabilities_and_holds_up_no_fault_by_removing_them() {
     let farm = Farm::start(1);
     fs::write(farm.path(0, "file"), [1; PAGE]).unwrap();
@@ -233,7 +225,6 @@ pub fn a_program_sees_no_capabilities_and_holds_up_no_fault_by_removing_them() {
     assert!(began.elapsed() < Duration::from_secs(5));
 }
 
-// needs: kind=waits
 pub fn a_truncate_that_queues_and_fails_leaves_no_dirty_page_behind() {
     const PAGES: usize = 512;
     let farm = Farm::start(1);
@@ -250,7 +241,6 @@ pub fn a_truncate_that_queues_and_fails_leaves_no_dirty_page_behind() {
     assert!((1..PAGES).rev().all(|page| mapping.word(page * PAGE).load(SeqCst) == 0));
 }
 
-// needs: kind=waits
 pub fn no_page_is_dirtied_while_a_truncate_waits_for_a_processor() {
     const PAGES: usize = 512;
     let _turn = turn_to_starve();
@@ -270,7 +260,6 @@ pub fn no_page_is_dirtied_while_a_truncate_waits_for_a_processor() {
 }
 
 /// Each of these calls makes the kernel go back to the size in its reply.
-// needs: kind=waits
 pub fn a_store_survives_a_reply_that_is_taken_in_after_the_file_has_grown() {
     let _turn = turn_to_starve();
     let farm = Farm::start(2);
@@ -312,7 +301,6 @@ pub fn a_store_survives_a_reply_that_is_taken_in_after_the_file_has_grown() {
 }
 
 /// Writing a page back clears whatever lies in it beyond the size that the kernel knows.
-// needs: kind=waits
 pub fn a_mapped_last_page_keeps_what_another_node_has_added_to_it() {
     let farm = Farm::start(2);
     for (name, added) in [("within", PAGE / 4), ("beyond", 2 * PAGE)] {
@@ -332,7 +320,6 @@ pub fn a_mapped_last_page_keeps_what_another_node_has_added_to_it() {
     }
 }
 
-// needs: kind=waits
 pub fn appends_are_whole_and_in_order() {
     let farm = Farm::start(4);
     let counts = together(8, |worker| {
@@ -376,7 +363,6 @@ pub fn a_size_shown_after_a_long_rest_can_be_read() {
 }
 
 /// `SEEK_END` and cached reads go by the size that the kernel has kept, not by the one that it got.
-// needs: kind=waits
 pub fn a_size_that_stat_has_shown_is_kept_though_it_is_smaller() {
     let farm = Farm::start(2);
     fs::write(farm.path(0, "file"), [1; PAGE]).unwrap();
@@ -394,7 +380,6 @@ pub fn a_size_that_stat_has_shown_is_kept_though_it_is_smaller() {
     assert_eq!(kept.unwrap().stx_size, SLOW_SIZE);
 }
 
-// needs: kind=waits
 pub fn a_size_that_stat_has_shown_can_be_read() {
     let farm = Farm::start(2);
     let mut log = File::options().append(true).create(true).open(farm.path(0, "log")).unwrap();
@@ -414,7 +399,6 @@ pub fn a_size_that_stat_has_shown_can_be_read() {
     assert!(fs::read(farm.path(1, "log")).unwrap().iter().all(|&byte| byte == 1));
 }
 
-// needs: kind=waits
 pub fn a_write_that_asks_to_append_goes_to_the_true_end() {
     use rustix::io::{ReadWriteFlags, pwritev2};
     let farm = Farm::start(2);
