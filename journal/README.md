@@ -314,6 +314,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A new era switches off a machine that had unmounted](bugs/unmounted-machine-is-off-in-new-era.md)
 - [A block that the disk cannot read stops a replay](bugs/unreadable-block-stops-replay.md)
 - [A wait of 10.9 s, 270 broken connections, an abort of the store and a soak that did not end were each seen once](bugs/untraced-failures.md)
+- [An inode's first witness cannot be written on a full pool](bugs/witness-waits-on-full-pool.md)
 - [A writable mapping is dropped whole](bugs/writable-mapping-is-dropped-whole.md)
 
 **False errors**
@@ -946,6 +947,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [One block that the disk could not read stopped every recovery](bugs/unreadable-sector-stops-farm.md)
 - [A thread that could not be looked at was taken to have ended](bugs/unreadable-thread-taken-for-ended.md)
 - [A removal that was not recognised was refused by a new mode and an old name](bugs/unrecognised-removal-is-refused.md)
+- [With no descriptors left, a read into a mapping was lost in silence](bugs/unretained-page-loses-read.md)
 - [A fencing never ends if its node missed the rescan of a grown device](bugs/unscanned-node-blocks-fencing.md)
 - [A store that is still getting its checksums could give a torn sector](bugs/unsummed-read-is-torn.md)
 - [Other users can read three files in the folder of `up`](bugs/up-leaves-readable-files.md)

@@ -1422,3 +1422,12 @@ This is a model's reading. It had written none of these, and ran nothing.
 | The races' watchdog leaves out the time for which the caller itself is starved | Yes. No file system can end the call of a thread that does not run | Looser by just that time, and as strict about the product. A wait behind another starved thread still counts, and so do a script's own stalls. A thread that waits for a reply gains nothing, so a hang is caught as before |
 
 The reading above says that a starved call may have a stall's length more. It cannot: the stall is credited as it begins, but the call goes on only once all of it has passed.
+
+## After the second whole run of 0.7.0
+
+These were not read independently.
+
+| Change | Why |
+|---|---|
+| Each thread of `Publishers` has descriptors of its own | A child of the test closed their files as it started, and so waited for a commit while the store was dead or held. No assertion or time changed |
+| `upkeep`'s `wipe` waits until the store answers | `up --only` does not wait, and the store once took 0.45 s to start |

@@ -26,7 +26,8 @@ The wrong guess was that counts do not depend on the machine. They do once tasks
 | Change | Why |
 |---|---|
 | The builds are entries of the queue, with a half, three eighths and an eighth of the cores | Scripts start as soon as the release build ends. Building at idle priority beside all tests would use the machine better, but a `busy` test would no longer have its cores to itself |
-| 209 tests that use under a core share theirs, five to a core | They had passed at six to a core, and still showed their bugs on 0.5.0. A replay of the scheduler gave 851 s in place of 1,172 |
+| The scripts that use under a core share theirs | They had passed at six to a core, and still showed their bugs on 0.5.0. With 130 Rust tests too, a replay of the scheduler gave 851 s in place of 1,172 |
+| **Undone:** those Rust tests shared as well, and five tests to a core | A whole run took 19.7 minutes, and two of them failed. One had a race of its own. In the other a `fallocate` that should fill the volume left a MiB free, which 16 more runs did not repeat |
 | Three tests have their true needs of memory | Shared pages had been counted once for each mapping, up to 790 GB. Two tests ran alone, and with the builds in the queue they held up everything for eight minutes |
 | Each test has its own `/run/glockworks` | The shared one had grown to 131,000 files |
 | A test of an open bug only reports | It guards no fix. A guest that such a bug lists checks promises too, so it stays strict |
