@@ -186,6 +186,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [What retaining pages costs, and why it stays](what-retaining-pages-costs.md)
 - [What the cures cost](what-the-cures-cost.md)
 - [What the fixes of 0.6.0 cost](what-the-fixes-cost.md): the main job on 96 nodes, before and after
+- [What the rules for right answers cost](what-the-rules-cost.md): checksums, witnesses, commits at close and notes, timed together beside 0.6.0
 - [Where the main job's time goes](where-the-main-jobs-time-goes.md)
 
 **Proof**
