@@ -26,8 +26,10 @@ def main() -> bool:
     start()
     seen = [attempt(lambda: os.stat(f"{M[0]}/{name}").st_size) for name in ("private", "frame", final)]
     print("their sizes are", seen)
-    if seen != ["EIO"] * 3 or not all(logged(f"at byte {address}: has gone back") for address in copies):
+    if seen != ["EIO"] * 3:
         return True
+    # A thread of its own writes the log.
+    until(lambda: all(logged(f"at byte {address}: has gone back") for address in copies))
 
     leave_only_the_store()
     repair = gw("fsck", "--repair", "--yes", "--config", DIR)
