@@ -19,7 +19,9 @@ Release 0.6.0 carried half of what 0.5.0 did, and no test noticed. Each of the f
 | The same on a machine with a load of 300, and an earlier build | 89 | 32 | 61 | 16 | 28 | 138 |
 | **The least of four windows of 3 s, each divided by its renames.** Eight runs | 59 to 60 | 22 | 9.3 to 10.4 | 9.9 to 10.2 | 20 to 21 | 103 to 105, and once 127 |
 
-The wrong guess was that counts do not depend on the machine. They do once tasks wait for each other, so the test has its own cores, and a low rate. The one high count of `/proc` was not traced. It is that count's figure, so the test is blunt there.
+The wrong guess was that counts do not depend on the machine. They do once tasks wait for each other, so the test has its own cores, and a low rate. The one high count of `/proc` was not traced.
+
+With a margin of a quarter for all, the test failed a whole run on 13.2 lock requests, while the other five counts stayed put and tasks took 17 ms. So lock requests now have a margin of 2.5 times, and `/proc` of 1.75, and the test is blunt for those two. A load that hands one task at a time to each node in turn would have no overlap, and could be strict. It is not built.
 
 ## The queue
 

@@ -22,3 +22,13 @@ These are 96 nodes on one 32-core machine, in turn, with renewed counts for the 
 The median flat out is 12% lower. Each run's rate followed its wait for the host, whichever commit ran, and the processor time fell, so that is taken for noise. It was not repeated.
 
 One cost is real: most textures of 256 KiB need a block for their sums, and a task's disk reads rose by about a fifth.
+
+## Through a killed process
+
+This is 1ce9746c at the peak, on another and faster machine. Every answer was right, and only the killed node's processes had errors. The peak's backlog hides what each failure costs.
+
+| Killed | Tasks/s | p99, s |
+|---|---|---|
+| A node | 919, 1,263, 1,049 | 16.4, 13.8, 16.0 |
+| A master | 1,093, 1,381, 1,078 | 15.5, 13.0, 15.5 |
+| The store | 975, 980, 653 | 16.0, 16.0, 18.5 |
