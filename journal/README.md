@@ -319,6 +319,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A writable mapping is dropped whole](bugs/writable-mapping-is-dropped-whole.md)
 
 **False errors**
+- [A store on a small btrfs refuses a write for a moment](bugs/btrfs-store-refuses-for-a-moment.md)
 - [A rename onto a directory gives `EINVAL` just after another node's move](bugs/cached-source-gives-einval.md)
 - [Both the old and the new owner are refused](bugs/chown-refuses-both-owners.md)
 - [One node's crash kills a locked file's mappers on healthy nodes](bugs/crash-kills-other-nodes-mappers.md)

@@ -1433,3 +1433,4 @@ These were not read independently.
 | `upkeep`'s `wipe` waits until the store answers | `up --only` does not wait, and the store once took 0.45 s to start |
 | `inode-goes-back` waits for its three lines in the log | It failed the third whole run with the right answers. The kept log has all three lines, which a thread writes a moment later |
 | `task-counts-rise` allows 2.5 times its lock requests, and 1.75 times its reads of `/proc` | **Weaker, and eased after a failure.** [Those counts move with the machine](counting-a-tasks-events.md) |
+| `snapshot-shares-stores-reserve` tries a write of its first fill again after `ENOSPC` | **Eased after a failure**, in its setup only. Sizes and verdict are unchanged. The refusal is [an open bug](bugs/btrfs-store-refuses-for-a-moment.md), which 0.6.0 has too |
