@@ -14,7 +14,7 @@ A killed thread that waits for a page [keeps the connection open](../the-supervi
 
 ## The fix
 
-`abort_if_abandoned` (`mount/src/supervisor/forcing.rs`) aborts a connection that a killed process still holds, and no living one. So it never cuts a purge short.
+`abort_if_abandoned` (`supervisor/src/forcing.rs`) aborts a connection that a killed process still holds, and no living one. So it never cuts a purge short.
 A new node calls it before it mounts, the parent of a node from fstab when that node cannot finish dying, and the systemd unit after each stop.
 
 ## The test

@@ -17,7 +17,7 @@ A node that is stopped by `SIGTERM` while it is cut off also leaves no sentry, a
 
 ## The cause
 
-By reading: the supervisor kills the job, which was the mount's last user, so the kernel ends the connection. `prepare_farewell` (crates/mount/src/supervisor/sentry.rs) gives no farewell without one,
+By reading: the supervisor kills the job, which was the mount's last user, so the kernel ends the connection. `prepare_farewell` (crates/supervisor/src/sentry.rs) gives no farewell without one,
 since it cannot tell this from an abort that leaves pages. `Leftovers::has_unreachable_cache` can, by whether the abort switch has gone.
 
 ## The fix

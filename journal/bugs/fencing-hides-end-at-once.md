@@ -15,7 +15,7 @@ It skipped that wait when a daemon that still had its lease learnt that it was f
 
 ## The fix
 
-The wait is the same then (`cover` in `mount/src/supervisor/mod.rs`). It ends in time, since a fencing always waits out the lease. The daemon joins again only once the hiding has begun.
+The wait is the same then (`cover` in `supervisor/src/lib.rs`). It ends in time, since a fencing always waits out the lease. The daemon joins again only once the hiding has begun.
 
 ## The test
 

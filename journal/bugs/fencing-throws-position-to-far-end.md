@@ -15,7 +15,7 @@ Right: each call fails, or does what it would on a local disk (P19, P46). A cure
 
 ## The cause
 
-`hide` in crates/mount/src/supervisor/ends.rs raises the kernel's size to 2^62, and the kernel counts from there.
+`hide` in crates/supervisor/src/ends.rs raises the kernel's size to 2^62, and the kernel counts from there.
 `place_write` in crates/mount/src/pages/appends.rs lets that append succeed.
 
 With CONTROL=1 the pause lasts for 0.6 s.

@@ -15,7 +15,7 @@ Right (P30, P2, P19): the fault ends the work that the lock guarded, as a machin
 
 ## The cause
 
-In release 0.5.0: `loss_of` (crates/mount/src/linux/stakes.rs) condemns only processes that have the locked file, and the join counts that as proof.
+In release 0.5.0: `loss_of` (crates/machine/src/linux/stakes.rs) condemns only processes that have the locked file, and the join counts that as proof.
 
 ## The fix
 

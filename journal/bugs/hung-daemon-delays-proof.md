@@ -25,7 +25,7 @@ So **it is a regression**. The audit also says that the victim was "fenced 2 tim
 
 This is from reading and from the logs. No build has tested it.
 
-Since 1c583852, [proof includes the killing of lost locks' holders](cut-off-holder-dies-late.md). A daemon that knows that it is fenced has 15 s to kill them itself (`DAEMONS_TURN`, in `crates/mount/src/supervisor/mod.rs`), and only then does the supervisor search.
+Since 1c583852, [proof includes the killing of lost locks' holders](cut-off-holder-dies-late.md). A daemon that knows that it is fenced has 15 s to kill them itself (`DAEMONS_TURN`, in `crates/supervisor/src/lib.rs`), and only then does the supervisor search.
 The hung daemon's search came 36 ms after its threads ran again. Why five of the eight hangs cost no more than before is not known.
 
 ## What was tried

@@ -16,7 +16,7 @@ Right: 5,000 bytes are copied both times, as with no pause (P19, P45). A copy to
 
 ## The cause
 
-`hide` in crates/mount/src/supervisor/ends.rs raises the kernel's size to 2^62. `copy_file_range` never asks for the size,
+`hide` in crates/supervisor/src/ends.rs raises the kernel's size to 2^62. `copy_file_range` never asks for the size,
 and cuts its length down by the kernel's (`generic_copy_file_checks`). So it runs on into what it has itself added, or finds an overlap.
 
 With CONTROL=1 the pause lasts for 0.6 s.

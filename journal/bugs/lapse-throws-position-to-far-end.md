@@ -17,7 +17,7 @@ racing-append-position-is-wrong needs another node's change of the size, and the
 
 ## The cause
 
-`hide` in crates/mount/src/supervisor/ends.rs raises the kernel's size to 2^62, and the kernel counts the position on from there.
+`hide` in crates/supervisor/src/ends.rs raises the kernel's size to 2^62, and the kernel counts the position on from there.
 `place_write` in crates/mount/src/pages/appends.rs moves the append to the true end, but takes the next write's offset for the program's own.
 
 With CONTROL=1 the pause lasts for 0.6 s.

@@ -16,7 +16,7 @@ and `umount -f` at once. With the supervisor dead and the daemon alive, nobody e
 
 ## The fix
 
-Only a finished purge aborts (`mount/src/supervisor/last_purge.rs`). Calls fail with `ENOTCONN` meanwhile, so nobody waits for it.
+Only a finished purge aborts (`supervisor/src/last_purge.rs`). Calls fail with `ENOTCONN` meanwhile, so nobody waits for it.
 
 - A daemon that ends runs that purge itself, whatever has become of its supervisor.
 - The undertaker runs it when one of the two has died and the lease is about to end. A daemon that is left [still writes back what it has](supervisor-dies-in-short-outage.md).

@@ -16,7 +16,7 @@ It breaks P72. Its exception points to [failures.md](../../docs/failures.md#with
 
 ## The cause
 
-The sentry's farewell is the only proof that such a machine gives. `linger` (crates/mount/src/supervisor/sentry.rs) keeps it for 750 ms at most, and never past the lease. That suited a farewell which only shortened the wait.
+The sentry's farewell is the only proof that such a machine gives. `linger` (crates/supervisor/src/sentry.rs) keeps it for 750 ms at most, and never past the lease. That suited a farewell which only shortened the wait.
 The fencer asks only once the view has marked the member dead, which needs etcd. By then the supervisor and the undertaker have ended.
 
 By reading, the proof is also lost if the fencer dies or hands its turn back after it has heard, since the view does not record a farewell. And a daemon that is killed after its lease has ended leaves no time to ask at all.

@@ -16,7 +16,7 @@ Right: whoever has lost a lock is killed or gets an error (P30, P47). With CONTR
 
 ## The cause
 
-`kill_losers` in crates/mount/src/linux/killer.rs ends only Ganesha, and the manual's settings let its clients reclaim. Nothing keeps the other nodes out until they have.
+`kill_losers` in crates/machine/src/linux/killer.rs ends only Ganesha, and the manual's settings let its clients reclaim. Nothing keeps the other nodes out until they have.
 
 ## The fix
 

@@ -21,7 +21,7 @@ A new `mmap` in place of the `mprotect` lost nothing in over 300 punches.
 
 ## The cause
 
-`mappers` in `crates/mount/src/linux/detention.rs` finds only the mappings that are writable at that moment. So nobody is detained, and `has_all_mappers` is true, which keeps `may_zero_stores` from failing the sync.
+`mappers` in `crates/machine/src/linux/detention.rs` finds only the mappings that are writable at that moment. So nobody is detained, and `has_all_mappers` is true, which keeps `may_zero_stores` from failing the sync.
 
 ## The fix
 

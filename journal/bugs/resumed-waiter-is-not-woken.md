@@ -14,7 +14,7 @@ It showed in 3 of 3 runs. With no suspension, or no time limit, the job woke. It
 
 ## The cause
 
-Linux resumes a timed wait by `restart_syscall`, so `/proc/PID/syscall` gives 219. `FUTEX_CALLS` in `crates/mount/src/linux/futexes.rs` lacks that number. By reading, a frozen cgroup or a debugger's visit does the same.
+Linux resumes a timed wait by `restart_syscall`, so `/proc/PID/syscall` gives 219. `FUTEX_CALLS` in `crates/machine/src/linux/futexes.rs` lacks that number. By reading, a frozen cgroup or a debugger's visit does the same.
 
 ## The fix
 

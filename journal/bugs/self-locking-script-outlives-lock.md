@@ -15,7 +15,7 @@ Right: each process that has the description of a lost `flock` is killed (P30, a
 
 ## The cause
 
-In release 0.5.0: `descends_from` in crates/mount/src/linux/stakes.rs explains the job's one descriptor by the handle through which the shell reads the script, though that was closed on `exec`.
+In release 0.5.0: `descends_from` in crates/machine/src/linux/stakes.rs explains the job's one descriptor by the handle through which the shell reads the script, though that was closed on `exec`.
 It stops there, before it comes to `flock`. A handle that only a mapping or an `exec` keeps open explains a descriptor in the same way.
 
 ## The fix

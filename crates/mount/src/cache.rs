@@ -17,14 +17,14 @@ use tokio::sync::Notify;
 use crate::barriers::gateway::Gateway;
 use crate::handles::UnsentClaims;
 use crate::handles::closes::Closes;
-use crate::linux::background::BackgroundLimit;
-use crate::machine::Machine;
 use crate::metadata::MetadataCache;
 use crate::metadata::changes::Name;
 use crate::pages::cache::PageCache;
 use crate::pages::sizes::SizeCache;
 use crate::storeys::rests_on;
-use crate::supervisor::{HIDDEN_END, Link};
+use glockworks_machine::Machine;
+use glockworks_machine::linux::background::BackgroundLimit;
+use glockworks_supervisor::{HIDDEN_END, Link};
 
 /// What one costs in the tree.
 const BYTES_PER_DIRECTORY: usize = 500;
@@ -139,7 +139,9 @@ impl UpperCache for KernelCache {
     }
 
     fn roll_call(&self) -> LocalBoxFuture<'static, ()> {
-        self.machine.start_in(crate::linux::blocking::Lane::Recall, async |_| ()).boxed_local()
+        self.machine
+            .start_in(glockworks_machine::linux::blocking::Lane::Recall, async |_| ())
+            .boxed_local()
     }
 
     fn directory_will_move(&self, from: Name, to: MovedDirectory) -> Option<u64> {

@@ -19,9 +19,9 @@ use rustix::fs::{Dir, Mode, OFlags, openat};
 use rustix::io::Errno;
 
 use crate::durability::exposure::path_of;
-use crate::linux::loop_device::Badge;
-use crate::linux::{abort_switch, blocking, mount_table};
-use crate::supervisor::{Proof, Tenancy, Word, wake_keepers};
+use glockworks_machine::linux::loop_device::Badge;
+use glockworks_machine::linux::{abort_switch, blocking, mount_table};
+use glockworks_supervisor::{Proof, Tenancy, Word, wake_keepers};
 
 /// For a supervisor that is running to answer.
 const PATIENCE: Duration = Duration::from_millis(250);

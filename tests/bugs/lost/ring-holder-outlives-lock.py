@@ -4,7 +4,7 @@ is not killed. Another node takes the lock and syncs a change to the data that i
 
 Right: the job is killed before its node serves again (P30, P260).
 
-Cause: `uses_of` in mount/src/linux/killer.rs sees only descriptors and mappings, and a process with neither is cleared, though it took the lock.
+Cause: `uses_of` in machine/src/linux/killer.rs sees only descriptors and mappings, and a process with neither is cleared, though it took the lock.
 
 With CONTROL=1 the job keeps its descriptor."""
 from tools import *

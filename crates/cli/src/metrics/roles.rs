@@ -128,7 +128,7 @@ pub async fn node(page: &mut Page, observer: &Observer, wiring: &Wiring) {
         "calls_to_hosts_total" totals.calls_to_hosts, "Work sent to the hosts of hot inodes.";
         "calls_hosted_total" totals.calls_hosted, "Work done for other nodes.";
         "commits_total" glockworks_fs::commits(), "Records of its journal that it has made durable.";
-        "proc_reads_total" glockworks_mount::linux::procfs::looks(), "Looks at its callers, and at itself, in /proc.";
+        "proc_reads_total" glockworks_machine::linux::procfs::looks(), "Looks at its callers, and at itself, in /proc.";
         "reads_from_peers_total" totals.reads_from_peers, "Reads that another node's memory served.";
     }
     let mut calls = BTreeMap::<_, u64>::new();

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use glockworks_cluster::TraceFile;
 use glockworks_format::Side;
-use glockworks_mount::linux::procfs;
+use glockworks_machine::linux::procfs;
 use glockworks_mount::{FileServer, MountSettings, NodeSettings, Restrictions};
 use glockworks_runtime::{block_on, spawn};
 use nix::errno::Errno;

@@ -11,7 +11,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use glockworks_cluster::observer::Observer;
-use glockworks_mount::linux::procfs;
+use glockworks_machine::linux::procfs;
 use glockworks_runtime::{BEAT, beat, now};
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);

@@ -30,10 +30,7 @@ const MOUNT: &Layers = &[
     &["metadata"],
     &["barriers"],
     &["callers"],
-    &["supervisor"],
-    &["linux", "machine"],
-    &["fuse"],
-    &["records", "runs", "storeys"],
+    &["records", "storeys"],
 ];
 
 const FS: &Layers = &[

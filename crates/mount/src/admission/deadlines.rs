@@ -25,10 +25,10 @@ use tokio::sync::Notify;
 use super::jams::Jams;
 use super::outages::Outages;
 use crate::callers::ages::{Ages, Step};
-use crate::fuse::abi::opcode;
-use crate::fuse::request::Request;
-use crate::machine::Machine;
-use crate::supervisor::Link;
+use glockworks_fuse::abi::opcode;
+use glockworks_fuse::request::Request;
+use glockworks_machine::Machine;
+use glockworks_supervisor::Link;
 
 const TICK: Duration = Duration::from_millis(250);
 /// Ages are followed from when a request is found to be this old, or quicker ones have followed

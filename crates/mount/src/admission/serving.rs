@@ -12,9 +12,9 @@ use glockworks_runtime::{Seat, Tasks, sleep};
 
 use super::deadlines::{Deadlines, Timing};
 use super::shares::Shares;
-use crate::fuse::abi::Stat;
 use crate::metadata::MetadataCache;
 use crate::metadata::protections::History;
+use glockworks_fuse::abi::Stat;
 
 /// Each write through a direct handle is a request, so programs should make them large.
 const PREFERRED_TRANSFER_BYTES: u32 = 64 << 10;

@@ -13,8 +13,8 @@ use glockworks_runtime::{Instant, now, random, sleep, timeout};
 
 use super::guards::start_guard;
 use super::own_calls::{OwnCalls, Purpose};
-use crate::fuse::abi::{DECOY_NODE, EntryOut, ROOT_NODE, Stat};
-use crate::machine::Machine;
+use glockworks_fuse::abi::{DECOY_NODE, EntryOut, ROOT_NODE, Stat};
+use glockworks_machine::Machine;
 
 /// Planting takes a job and three requests. Meanwhile each lookup costs only one request more.
 const REST: Duration = Duration::from_millis(100);

@@ -7,11 +7,11 @@ use glockworks_fs::interface::InodeId;
 
 use super::own_calls::{Detours, OwnCalls};
 use crate::callers::Callers;
-use crate::fuse::abi;
-use crate::fuse::generations::Generations;
-use crate::fuse::handshake::Kernel;
-use crate::machine::Machine;
-use crate::supervisor::Link;
+use glockworks_fuse::abi;
+use glockworks_fuse::generations::Generations;
+use glockworks_fuse::handshake::Kernel;
+use glockworks_machine::Machine;
+use glockworks_supervisor::Link;
 
 /// It knows nothing of what the kernel has cached.
 pub struct Gateway {

@@ -9,10 +9,10 @@ use glockworks_fs::interface::{Error, InodeId, NewInode, Side};
 use nix::errno::Errno;
 use zerocopy::{Immutable, IntoBytes};
 
-use crate::fuse::abi::{InHeader, opcode};
-use crate::fuse::request::Request;
-use crate::machine::Machine;
-use crate::supervisor::Listing;
+use glockworks_fuse::abi::{InHeader, opcode};
+use glockworks_fuse::request::Request;
+use glockworks_machine::Machine;
+use glockworks_supervisor::Listing;
 
 /// Fails with `EIO` if it is dropped unanswered, as all are when the node is fenced.
 pub struct Call {

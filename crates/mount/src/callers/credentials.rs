@@ -9,9 +9,9 @@ use glockworks_fs::access::{Capabilities, Details, Namespace};
 use glockworks_fs::interface::{Error, Result};
 
 use super::call::Call;
-use crate::fuse::abi::InHeader;
-use crate::linux::procfs::Unseen;
-use crate::machine::Worker;
+use glockworks_fuse::abi::InHeader;
+use glockworks_machine::Worker;
+use glockworks_machine::linux::procfs::Unseen;
 
 impl Call {
     /// `None` for a thread that the kernel is running under another's credentials, as overlayfs does.

@@ -20,7 +20,7 @@ use tokio::sync::Mutex;
 
 use super::Callers;
 use super::stacks::WAITING_FOR_FUSE;
-use crate::machine::{Detention, Lane, Worker, is_a_wait_for_a_page};
+use glockworks_machine::{Detention, Lane, Worker, is_a_wait_for_a_page};
 
 /// A program can block a tracer, or a look at its mappings, for as long as it likes.
 const LONGEST_LOOK: Duration = Duration::from_secs(1);

@@ -20,7 +20,7 @@ use rustc_hash::FxHashSet;
 use self::detentions::Detentions;
 use self::file_servers::FileServer;
 use self::turns::Turns;
-use crate::machine::Machine;
+use glockworks_machine::Machine;
 
 /// The watches of one mount's callers, and the looks into their memory.
 pub struct Callers {

@@ -7,7 +7,7 @@
 
 use super::call::Call;
 use super::glances::{Patience, read_once_asleep};
-use crate::machine::Worker;
+use glockworks_machine::Worker;
 
 pub const LOADING: &str = "load_elf_binary";
 /// An `io_uring` has a thread do its work here, at the end of any call.

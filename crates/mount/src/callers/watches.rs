@@ -12,9 +12,9 @@ use glockworks_runtime::{Instant, now, sleep};
 use super::Callers;
 use super::call::Call;
 pub use super::system_calls::SystemCall;
-use crate::linux::killer::has_been_killed;
-use crate::linux::procfs::{Unseen, field_of};
-use crate::machine::{Machine, Worker, is_a_wait_for_a_page};
+use glockworks_machine::linux::killer::has_been_killed;
+use glockworks_machine::linux::procfs::{Unseen, field_of};
+use glockworks_machine::{Machine, Worker, is_a_wait_for_a_page};
 
 /// A thread that takes longer than this is a *straggler*, which no recall waits for.
 pub const USUAL_RECEIPT: Duration = Duration::from_secs(1);
@@ -103,7 +103,7 @@ impl Callers {
     pub async fn io_count(&self, thread: u32, name: &'static str) -> Option<u64> {
         let look = async move |worker: &dyn Worker| {
             let counts = worker.read_about_thread(thread, "io").await.ok()?;
-            crate::linux::procfs::field_of(&counts, name)?.parse().ok()
+            glockworks_machine::linux::procfs::field_of(&counts, name)?.parse().ok()
         };
         self.machine.start(look).await
     }
@@ -226,7 +226,7 @@ mod tests {
     use rustix::process::{Resource, Rlimit, setrlimit};
 
     use super::*;
-    use crate::linux::machine::Linux;
+    use glockworks_machine::linux::machine::Linux;
 
     /// The test program runs again, since the limit on descriptors is for a whole process.
     #[test]

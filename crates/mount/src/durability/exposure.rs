@@ -27,7 +27,7 @@ use glockworks_fs::interface::InodeId;
 use rustc_hash::FxHashMap;
 
 use super::at_risk::{AtRisk, AuthorSlots, InodeSlots, PUBLISHER};
-use crate::linux::procfs::{self, Unseen};
+use glockworks_machine::linux::procfs::{self, Unseen};
 
 pub const FOLDER: &str = "/run/glockworks";
 const EXPOSED: u64 = 0;

@@ -17,8 +17,8 @@ use tokio::sync::{Notify, oneshot};
 
 use crate::barriers::gateway::Gateway;
 use crate::barriers::own_calls::Purpose;
-use crate::linux::blocking::Lane;
-use crate::machine::OwnFile;
+use glockworks_machine::OwnFile;
+use glockworks_machine::linux::blocking::Lane;
 
 /// The handles of the directories that we open ourselves are numbered from here.
 const FIRST_MARKER: u64 = 1 << 63;

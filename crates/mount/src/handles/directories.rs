@@ -9,8 +9,8 @@ use rustc_hash::FxHashMap;
 
 use super::locked_files::LockedFiles;
 use super::lockers::Locker;
-use crate::linux::stakes::{Kind, Stake};
-use crate::machine::Guard;
+use glockworks_machine::Guard;
+use glockworks_machine::linux::stakes::{Kind, Stake};
 
 /// For each user. Each directory takes two of the daemon's descriptors.
 const MOST_DIRECTORIES: usize = 4096;
@@ -42,7 +42,7 @@ impl Directories {
         self.all.keys().copied()
     }
 
-    /// Needs a `guard` unless it [has](Self::has) the directory. `now` is in [`crate::linux::stakes::ticks`].
+    /// Needs a `guard` unless it [has](Self::has) the directory. `now` is in [`glockworks_machine::linux::stakes::ticks`].
     pub fn add(
         &mut self,
         (inode, handle): (InodeId, u64),

@@ -19,7 +19,7 @@ use zerocopy::IntoBytes;
 
 use super::lockers::Locker;
 use crate::durability::exposure::{FOLDER, make_anew, path_of};
-use crate::linux::stakes::{Kind, Stake};
+use glockworks_machine::linux::stakes::{Kind, Stake};
 
 const SLOT_BYTES: usize = size_of::<Stake>();
 /// So many locks can be listed however full something else makes the folder.

@@ -14,7 +14,7 @@ use glockworks_fs::interface::Stay;
 use rustc_hash::FxBuildHasher;
 
 /// A piece is the call's last unless it takes this many pages or segments, and so as many bytes.
-/// It takes one more where [`crate::fuse::pipe`] has room.
+/// It takes one more where [`glockworks_fuse::pipe`] has room.
 pub const SEGMENTS_IN_A_PIECE: u64 = 255;
 pub const WRITTEN: &str = "write_bytes:";
 /// For each file. The kernel does not always try again, so some are never asked for.

@@ -21,7 +21,7 @@ use super::table::Access;
 use crate::admission::deadlines::in_time;
 use crate::barriers::own_calls::Purpose;
 use crate::callers::call::{Call, Outcome};
-use crate::fuse::abi;
+use glockworks_fuse::abi;
 
 /// The byte of a `-shm` file that each of SQLite's connections keeps locked.
 const WAL_IN_USE: u64 = 128;

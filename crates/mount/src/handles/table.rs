@@ -21,10 +21,10 @@ use super::programs::Claim;
 use crate::durability::exposure::{Exposure, Legacy};
 use crate::durability::losses::Losses;
 use crate::durability::superblock::Superblock;
-use crate::linux::killer::{Barred, Tree};
-use crate::linux::stakes::{Kind, Stake};
-use crate::linux::tags::Tag;
-use crate::runs::overlap;
+use glockworks_machine::linux::killer::{Barred, Tree};
+use glockworks_machine::linux::stakes::{Kind, Stake};
+use glockworks_machine::linux::tags::Tag;
+use glockworks_machine::runs::overlap;
 
 /// For each user but root. An open file keeps about 2 KiB of the daemon's memory in use.
 const MOST_HANDLES: usize = 1 << 17;

@@ -26,8 +26,8 @@ use super::locks::Wanted;
 use super::table::Handles;
 use crate::admission::deadlines::in_time;
 use crate::barriers::own_calls::Purpose;
-use crate::linux::stakes::ticks;
-use crate::machine::Guard;
+use glockworks_machine::Guard;
+use glockworks_machine::linux::stakes::ticks;
 
 /// How `opendir` and the tools that walk trees open a directory. A guard would make them several times
 /// slower, so they have none: see journal/bugs/listing-handle-lock-two-holders.md.

@@ -22,7 +22,7 @@ use glockworks_runtime::{now, sleep, spawn};
 
 use super::MetadataCache;
 use crate::barriers::own_calls::Purpose;
-use crate::machine::OwnFile;
+use glockworks_machine::OwnFile;
 
 /// Only a program that keeps changing the inode on this node can have every reply dropped.
 const PATIENCE: Duration = Duration::from_secs(5);

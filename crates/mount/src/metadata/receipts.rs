@@ -18,7 +18,7 @@ use super::names::NameCache;
 use super::timeouts::Given;
 use crate::barriers::guards::{Guard, start_guard};
 use crate::callers::watches::{Caller, FIRST_PAUSE, USUAL_RECEIPT, Watch};
-use crate::supervisor::Listing;
+use glockworks_supervisor::Listing;
 
 /// Three of these, which a busy thread needs, are less than a straggler's delay.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(250);

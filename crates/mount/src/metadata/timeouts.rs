@@ -17,8 +17,8 @@ use super::names::NameCache;
 use super::receipts::Answer;
 use crate::barriers::guards::{Guard, start_guard};
 use crate::callers::watches::{Caller, USUAL_RECEIPT};
-use crate::fuse::abi;
-use crate::supervisor::Listing;
+use glockworks_fuse::abi;
+use glockworks_supervisor::Listing;
 
 /// The kernel rounds a timeout up to its clock's ticks, and honours it for one tick more.
 const ROUNDING: Duration = Duration::from_millis(21);

@@ -22,7 +22,7 @@ use super::Paths;
 use crate::barriers::own_calls::Purpose;
 use crate::callers::call::Call;
 use crate::callers::watches::Watch;
-use crate::machine::Worker;
+use glockworks_machine::Worker;
 
 const PAUSE: Duration = Duration::from_millis(1);
 /// The kernel drops our answer if a write ends meanwhile. A count of zero may also be the truth.

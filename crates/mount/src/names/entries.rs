@@ -23,10 +23,10 @@ use super::Paths;
 use crate::barriers::own_calls::Purpose;
 use crate::callers::call::Call;
 use crate::callers::watches::Watch;
-use crate::fuse::abi::{EntryOut, Stat};
 use crate::metadata::changes::Place;
 use crate::metadata::lapses::Withheld;
 use crate::metadata::tree::DISCARDED;
+use glockworks_fuse::abi::{EntryOut, Stat};
 
 /// On every kernel, this fails the check of an entry without discarding it. It is passed on to the
 /// caller, so only our own threads are given it, and outsiders, who are refused anyway.

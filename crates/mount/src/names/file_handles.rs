@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 use super::Names;
 use crate::callers::call::{Call, Failure, Outcome};
 use crate::callers::watches::SystemCall;
-use crate::fuse::abi::opcode;
+use glockworks_fuse::abi::opcode;
 
 const LOOK_AGAIN: Duration = Duration::from_millis(1);
 /// The kernel turns every other error of a search into `ESTALE`, which says that the directory has gone.

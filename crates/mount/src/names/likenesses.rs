@@ -18,9 +18,9 @@ use rustc_hash::FxHashMap;
 use super::Names;
 use crate::admission::serving::stat_of;
 use crate::callers::call::{Call, Outcome};
-use crate::fuse::abi::{EntryOut, Stat, opcode};
-use crate::fuse::inodes::{attributes_out, has_type};
 use crate::metadata::changes::Place;
+use glockworks_fuse::abi::{EntryOut, Stat, opcode};
+use glockworks_fuse::inodes::{attributes_out, has_type};
 
 /// A likeness's number ends with just so many zeros, as no inode's, stand-in's or decoy's does.
 const ZEROS: u32 = 43;

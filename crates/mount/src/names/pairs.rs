@@ -29,9 +29,9 @@ use super::Names;
 use super::retries::Race;
 use crate::callers::call::{Call, Outcome};
 use crate::callers::watches::SystemCall;
-use crate::fuse::abi::opcode;
 use crate::metadata::changes::{Name, Place};
 use crate::metadata::lapses::Withheld;
+use glockworks_fuse::abi::opcode;
 
 /// Longer than any call lasts.
 const TRAIL_LIFE: Duration = Duration::from_secs(60);

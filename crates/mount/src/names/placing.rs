@@ -21,10 +21,10 @@ use super::Paths;
 use super::entries::LAST_CHECKS;
 use crate::barriers::own_calls::Purpose;
 use crate::callers::call::{Call, Outcome};
-use crate::fuse::abi::{EntryOut, opcode};
-use crate::linux::blocking::Lane;
 use crate::metadata::changes::{Name, Place};
 use crate::metadata::tree::Version;
+use glockworks_fuse::abi::{EntryOut, opcode};
+use glockworks_machine::linux::blocking::Lane;
 
 /// A directory that is a mount point cannot be renamed, so only a lucky lookup moves it.
 const MOST_TRIES: u32 = 200;

@@ -19,8 +19,8 @@ use super::pairs::Trail;
 use super::retries::Race;
 use crate::admission::deadlines::in_time;
 use crate::callers::call::{Call, Outcome};
-use crate::fuse::abi::{RenameFlagsIn, opcode};
 use crate::metadata::changes::Place;
+use glockworks_fuse::abi::{RenameFlagsIn, opcode};
 
 impl<F: Operations> Names<F> {
     pub(crate) async fn unlink(&self, call: &mut Call, trail: Option<Trail>) -> Outcome {

@@ -16,13 +16,13 @@ use super::pairs::Trail;
 use crate::admission::deadlines::in_time;
 use crate::callers::call::{Call, Outcome};
 use crate::callers::watches::{Caller, SystemCall};
-use crate::fuse::abi::{
-    DirectoryEntryOut, EntryOut, MakeDirectoryIn, MakeNodeIn, TransferIn, opcode,
-};
-use crate::fuse::inodes::has_type;
 use crate::metadata::changes::Place;
 use crate::metadata::lapses::Lapsed;
 use crate::pages::sizes::Bounds;
+use glockworks_fuse::abi::{
+    DirectoryEntryOut, EntryOut, MakeDirectoryIn, MakeNodeIn, TransferIn, opcode,
+};
+use glockworks_fuse::inodes::has_type;
 
 /// A listed entry with a short name.
 const SMALLEST_LISTED_BYTES: usize = size_of::<DirectoryEntryOut>() + 8;

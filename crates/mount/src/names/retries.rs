@@ -23,9 +23,9 @@ use rustc_hash::FxHashMap;
 use super::Paths;
 use crate::callers::call::{Call, Outcome};
 use crate::callers::watches::{Caller, SystemCall, Watch};
-use crate::fuse::abi::opcode;
 use crate::metadata::changes::{Name, Place};
 use crate::metadata::lapses::Withheld;
+use glockworks_fuse::abi::opcode;
 
 const RETRY_WINDOW: Duration = Duration::from_secs(3);
 /// After a silence this long, we begin to look whether a thread has left its call.

@@ -1,4 +1,4 @@
-//! Answering the [bell](crate::linux::bell), which stands in for `SYNCFS` but names no caller.
+//! Answering the [bell](glockworks_machine::linux::bell), which stands in for `SYNCFS` but names no caller.
 //!
 //! The kernel tells each open handle of an alarm once. A process is owed the error through any handle, so
 //! after a loss the callers are [searched for](syncers), and the alarm sounds again for each that is owed it.
@@ -11,9 +11,9 @@ use nix::errno::Errno;
 
 use super::syncers;
 use crate::admission::deadlines::in_time;
-use crate::linux::bell::{Ring, Rings};
-use crate::machine::Worker;
 use crate::session::Session;
+use glockworks_machine::Worker;
+use glockworks_machine::linux::bell::{Ring, Rings};
 
 pub async fn answer<F: Operations>(session: &Rc<Session<F>>, rings: Option<&Rings>) -> Infallible {
     while let Some(rings) = rings

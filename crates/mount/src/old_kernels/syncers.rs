@@ -10,10 +10,10 @@ use glockworks_fs::interface::Deadline;
 use crate::callers::intents::Arguments;
 use crate::callers::stacks::is_outside;
 use crate::callers::watches::{TICK, processor_time_in};
-use crate::fuse::device::Device;
-use crate::linux::machine::Linux;
-use crate::linux::procfs;
-use crate::machine::{Unseen, Worker};
+use glockworks_fuse::device::Device;
+use glockworks_machine::linux::machine::Linux;
+use glockworks_machine::linux::procfs;
+use glockworks_machine::{Unseen, Worker};
 
 const FUNCTION: &str = "sys_syncfs";
 

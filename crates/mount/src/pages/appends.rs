@@ -25,7 +25,7 @@ use crate::callers::call::{Call, Outcome};
 use crate::callers::glances::is_seen_in;
 use crate::callers::intents::{Direction, Intent, Piece, Proof};
 use crate::handles::long_appends::{Rest, SEGMENTS_IN_A_PIECE, Unfinished, WRITTEN};
-use crate::supervisor::HIDDEN_END;
+use glockworks_supervisor::HIDDEN_END;
 
 /// The kernel's function for `write`.
 const PLAIN_WRITE: &str = "ksys_write";

@@ -33,10 +33,10 @@ use super::sizes::gate::LONGEST_HOLD;
 use crate::admission::deadlines::in_time;
 use crate::callers::call::{Call, Outcome};
 use crate::callers::intents::Plan;
-use crate::fuse::abi::TransferIn;
-use crate::fuse::request::{Request, pages_under};
-use crate::machine::is_a_wait_for_a_page;
-use crate::runs::without;
+use glockworks_fuse::abi::TransferIn;
+use glockworks_fuse::request::{Request, pages_under};
+use glockworks_machine::is_a_wait_for_a_page;
+use glockworks_machine::runs::without;
 
 const FIRST_LOOK: Duration = Duration::from_micros(100);
 /// Most writers have sent their piece, or blocked, long before this.

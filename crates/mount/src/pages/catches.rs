@@ -23,7 +23,7 @@ use super::retained::FrameId;
 use crate::barriers::own_calls::Purpose;
 use crate::callers::detentions::Detained;
 use crate::callers::watches::Sleeper;
-use crate::machine::{Frame, Lane, OwnFile};
+use glockworks_machine::{Frame, Lane, OwnFile};
 
 /// The kernel cannot reclaim them, and every 16 take a descriptor.
 const MOST_PAGES: u64 = 1 << 15;

@@ -12,7 +12,7 @@ use glockworks_fs::interface::{Deadline, InodeId};
 use glockworks_runtime::{Instant, now, random};
 use rustc_hash::FxHashMap;
 
-use crate::runs::overlap;
+use glockworks_machine::runs::overlap;
 
 /// A source and a target may each cross a page's edge.
 const MOST_PAGES: usize = 4;

@@ -12,7 +12,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use glockworks_runtime::{now, sleep_until, timeout_at};
 
-use crate::supervisor::Link;
+use glockworks_supervisor::Link;
 
 /// It doubles, since each read that is slow keeps a thread.
 const FIRST_PAUSE: Duration = Duration::from_millis(4);

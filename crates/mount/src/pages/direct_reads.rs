@@ -21,7 +21,7 @@ use super::file_data::FileData;
 use crate::admission::deadlines::in_time;
 use crate::callers::call::{Call, Outcome};
 use crate::callers::intents::{Direction, Look, Piece, Proof, Region};
-use crate::fuse::abi::TransferIn;
+use glockworks_fuse::abi::TransferIn;
 
 /// A ring repeats a read for as long as it gives `EAGAIN`, so after this many it gets another error.
 const MOST_REFUSALS: u32 = 2;

@@ -17,8 +17,8 @@ use super::sizes::gate::LONGEST_HOLD;
 use crate::admission::deadlines::in_time;
 use crate::callers::call::{Call, Outcome};
 use crate::callers::detentions::Detained;
-use crate::fuse::abi::AllocateIn;
-use crate::runs::overlap;
+use glockworks_fuse::abi::AllocateIn;
+use glockworks_machine::runs::overlap;
 
 /// For a thread that is using a page to ask for it again, once it has been recalled.
 const USUAL_RETURN: Duration = Duration::from_millis(1);

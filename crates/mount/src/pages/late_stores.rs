@@ -33,8 +33,8 @@ use crate::admission::deadlines::in_time;
 use crate::barriers::own_calls::Purpose;
 use crate::callers::call::Outcome;
 use crate::callers::intents::{Pins, may_have_pinned};
-use crate::linux::blocking::Lane;
-use crate::machine::{Frame, OwnFile, View};
+use glockworks_machine::linux::blocking::Lane;
+use glockworks_machine::{Frame, OwnFile, View};
 
 /// Other nodes see a late store after this long, if no call on this one needs it sooner.
 const MERGE_INTERVAL: Duration = Duration::from_secs(1);

@@ -24,7 +24,7 @@ use tokio::sync::Notify;
 
 use super::cache::PageCache;
 use crate::callers::detentions::Stragglers;
-use crate::runs::overlap;
+use glockworks_machine::runs::overlap;
 
 pub type Punches = RefCell<FxHashMap<InodeId, Rc<Punch>>>;
 

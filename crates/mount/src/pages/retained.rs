@@ -24,7 +24,7 @@ use rangemap::RangeSet;
 use super::WHOLE_FILE;
 use super::catches::Catches;
 use super::merging::LateStore;
-use crate::machine::{Frame, View};
+use glockworks_machine::{Frame, View};
 
 const PAGE: usize = PAGE_BYTES as usize;
 /// A smaller limit would be reached by one write-back, and a greater one take too many descriptors.

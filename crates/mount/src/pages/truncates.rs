@@ -22,8 +22,8 @@ use super::sizes::Effect;
 use super::sizes::SizeCache;
 use crate::barriers::own_calls::Purpose;
 use crate::callers::watches::{Caller, Watch};
-use crate::fuse::request::Request;
-use crate::machine::OwnFile;
+use glockworks_fuse::request::Request;
+use glockworks_machine::OwnFile;
 
 /// A notice that stands for longer belongs to a thread that is starved, or that will not truncate.
 const USUAL_NOTICE: Duration = Duration::from_millis(50);

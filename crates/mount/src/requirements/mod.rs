@@ -15,8 +15,8 @@ use nix::unistd::{SysconfVar, sysconf};
 use self::trial::Findings;
 use crate::callers::stacks::{LOADING, WORKING_FOR_A_RING};
 use crate::durability::exposure::FOLDER;
-use crate::linux::loop_device::{Badge, LoopDevice};
-use crate::linux::{procfs, starvation};
+use glockworks_machine::linux::loop_device::{Badge, LoopDevice};
+use glockworks_machine::linux::{procfs, starvation};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Unfit {
@@ -75,7 +75,7 @@ pub struct Fit {
     pub loop_device: Option<LoopDevice>,
     pub writes_from_copies: bool,
     pub shortfalls: Vec<&'static str>,
-    /// See [`crate::machine::Machine::refusal_leaves_entry`].
+    /// See [`glockworks_machine::Machine::refusal_leaves_entry`].
     pub refusal_leaves_entry: bool,
 }
 

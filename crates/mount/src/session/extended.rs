@@ -13,9 +13,9 @@ use nix::errno::Errno;
 
 use crate::admission::deadlines::in_time;
 use crate::callers::call::{Call, Outcome};
-use crate::fuse::abi::{GetExtendedAttributeIn, LengthOut, SetExtendedAttributeIn};
 use crate::pages::WHOLE_FILE;
 use crate::session::Session;
+use glockworks_fuse::abi::{GetExtendedAttributeIn, LengthOut, SetExtendedAttributeIn};
 
 const CAPABILITIES: &[u8] = b"security.capability";
 /// Each further one means that a list has been removed and set again meanwhile.

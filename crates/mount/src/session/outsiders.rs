@@ -13,8 +13,8 @@ use nix::errno::Errno;
 
 use super::Session;
 use crate::callers::call::Call;
-use crate::fuse::abi::{InHeader, opcode};
 use crate::names::entries::LEAVES_THE_ENTRY;
+use glockworks_fuse::abi::{InHeader, opcode};
 
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(60);
 

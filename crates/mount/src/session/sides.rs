@@ -11,9 +11,9 @@ use glockworks_fs::interface::{Operations, Side};
 use nix::errno::Errno;
 
 use crate::callers::call::{Call, Outcome};
-use crate::fuse::abi::{LockIn, ROOT_NODE, opcode};
-use crate::fuse::request::Request;
 use crate::session::Session;
+use glockworks_fuse::abi::{LockIn, ROOT_NODE, opcode};
+use glockworks_fuse::request::Request;
 
 impl<F: Operations> Session<F> {
     /// Whether the request would change, open for writing or lock what is another side's.

@@ -11,13 +11,13 @@ use crate::admission::deadlines::in_time;
 use crate::callers::call::{Call, Failure, Outcome};
 use crate::callers::watches::SystemCall;
 use crate::durability::at_risk::PUBLISHER;
-use crate::fuse::abi::opcode;
-use crate::linux::procfs::{Unseen, field_of};
-use crate::linux::regions::Region;
-use crate::machine::{Lane, Worker};
 use crate::names::pairs::Trail;
 use crate::pages::WHOLE_FILE;
 use crate::session::Session;
+use glockworks_fuse::abi::opcode;
+use glockworks_machine::linux::procfs::{Unseen, field_of};
+use glockworks_machine::linux::regions::Region;
+use glockworks_machine::{Lane, Worker};
 
 const SAVED_AT_ONCE: usize = 64;
 

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use glockworks_mount::abi::{AttributesOut, SetAttributesIn, change, opcode};
+use glockworks_fuse::abi::{AttributesOut, SetAttributesIn, change, opcode};
 use glockworks_runtime::Instant;
 use nix::errno::Errno;
 use zerocopy::IntoBytes;

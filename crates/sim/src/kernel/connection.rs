@@ -6,12 +6,12 @@ use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
-use glockworks_mount::Request;
-use glockworks_mount::abi::{self, InHeader, InitIn, InitOut, opcode};
+use glockworks_fuse::abi::{self, InHeader, InitIn, InitOut, opcode};
+use glockworks_fuse::request::Request;
 use nix::errno::Errno;
 use zerocopy::{FromBytes, IntoBytes};
 
-use glockworks_mount::machine::Frames;
+use glockworks_machine::Frames;
 
 use super::frames::frame_of;
 use super::pages::Page;

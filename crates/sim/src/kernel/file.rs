@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use bytes::{Buf, Bytes};
 use glockworks_fs::interface::PAGE_BYTES;
-use glockworks_mount::abi::{
+use glockworks_fuse::abi::{
     self, AllocateIn, CreateIn, DirectoryEntryOut, EntryOut, FlushIn, LengthOut, OpenIn, OpenOut,
     SeekIn, TransferIn, opcode, opened,
 };

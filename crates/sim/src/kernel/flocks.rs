@@ -2,7 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 
-use glockworks_mount::machine::Guard;
+use glockworks_machine::Guard;
 use nix::errno::Errno;
 use slab::Slab;
 

@@ -6,7 +6,7 @@ use std::cell::RefCell;
 use std::io;
 use std::rc::Rc;
 
-use glockworks_mount::machine::{Frame, View};
+use glockworks_machine::{Frame, View};
 use slab::Slab;
 
 use super::pages::Page;

@@ -7,7 +7,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use glockworks_mount::abi::{AttributesOut, EntryOut, GetAttributesIn, Stat, capability, opcode};
+use glockworks_fuse::abi::{AttributesOut, EntryOut, GetAttributesIn, Stat, capability, opcode};
 use glockworks_runtime::Instant;
 use nix::errno::Errno;
 use zerocopy::IntoBytes;

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 
 use bytes::Bytes;
 use glockworks_fs::access::{AccessList, ListKind, Tag};
-use glockworks_mount::abi::{ROOT_NODE, capability};
+use glockworks_fuse::abi::{ROOT_NODE, capability};
 use nix::errno::Errno;
 
 use super::inode::{Inode, part};

@@ -36,7 +36,7 @@ use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use glockworks_mount::abi::{self, Stat};
+use glockworks_fuse::abi::{self, Stat};
 use glockworks_runtime::{Instant, now};
 use nix::errno::Errno;
 use tokio::sync::Notify;

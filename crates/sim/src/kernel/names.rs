@@ -7,7 +7,7 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
-use glockworks_mount::abi::{EntryOut, MakeDirectoryIn, MakeNodeIn, RenameFlagsIn, Stat, opcode};
+use glockworks_fuse::abi::{EntryOut, MakeDirectoryIn, MakeNodeIn, RenameFlagsIn, Stat, opcode};
 use nix::errno::Errno;
 use zerocopy::IntoBytes;
 

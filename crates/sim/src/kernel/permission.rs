@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use glockworks_fs::access::{AccessList, Tag};
-use glockworks_mount::abi::Stat;
+use glockworks_fuse::abi::Stat;
 use nix::errno::Errno;
 
 use super::inode::{Inode, part};

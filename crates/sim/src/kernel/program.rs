@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use glockworks_mount::abi::{SetAttributesIn, Stat, change};
+use glockworks_fuse::abi::{SetAttributesIn, Stat, change};
 use nix::errno::Errno;
 use serde::{Deserialize, Serialize};
 

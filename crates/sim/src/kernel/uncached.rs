@@ -1,7 +1,7 @@
 //! The calls that are one request, of which the kernel keeps nothing.
 
 use bytes::Bytes;
-use glockworks_mount::abi::{
+use glockworks_fuse::abi::{
     self, GetExtendedAttributeIn, SetExtendedAttributeIn, UsageOut, opcode,
 };
 use zerocopy::IntoBytes;

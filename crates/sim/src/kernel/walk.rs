@@ -5,7 +5,7 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
-use glockworks_mount::abi::{EntryOut, opcode};
+use glockworks_fuse::abi::{EntryOut, opcode};
 use nix::errno::Errno;
 
 use super::connection::parse;

@@ -11,8 +11,9 @@ use std::rc::Rc;
 use std::sync::{Arc, Mutex};
 
 use glockworks_fs::access::ListKind;
-use glockworks_mount::linux::{Linux, blocking};
-use glockworks_mount::{Device, connection_at};
+use glockworks_fuse::device::Device;
+use glockworks_machine::linux::{Linux, blocking};
+use glockworks_mount::connection_at;
 use glockworks_sim::kernel::{Answer, Call, Status, list_with};
 use memmap2::{MmapOptions, MmapRaw};
 use nix::errno::Errno;

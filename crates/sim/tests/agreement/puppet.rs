@@ -9,9 +9,9 @@ use std::hash::{BuildHasher, Hash};
 use std::rc::Rc;
 
 use futures::StreamExt;
-use glockworks_mount::Request;
-use glockworks_mount::abi::*;
-use glockworks_mount::machine::Machine;
+use glockworks_fuse::abi::*;
+use glockworks_fuse::request::Request;
+use glockworks_machine::Machine;
 use glockworks_sim::kernel::list_with;
 use glockworks_sim::world::Dice;
 use nix::errno::Errno;

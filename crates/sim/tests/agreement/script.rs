@@ -3,8 +3,8 @@
 use std::rc::Rc;
 use std::sync::LazyLock;
 
-use glockworks_mount::abi;
-use glockworks_mount::machine::Machine;
+use glockworks_fuse::abi;
+use glockworks_machine::Machine;
 use glockworks_sim::kernel::{Answer, Call, Result};
 use glockworks_sim::world::Dice;
 use libc::{O_APPEND, O_CREAT, O_EXCL, O_RDONLY, O_RDWR, O_TRUNC, O_WRONLY};

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures::future::{join, join3};
 use glockworks_fs::interface::PAGE_BYTES;
+use glockworks_fuse::abi::opcode;
 use glockworks_lock::HotPolicy;
-use glockworks_mount::abi::opcode;
 use glockworks_sim::devices::Host;
 use glockworks_sim::farm::Fault;
 use glockworks_sim::files::races::{Actor, Stage};

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::join;
-use glockworks_mount::abi::opcode;
+use glockworks_fuse::abi::opcode;
 use glockworks_sim::kernel::{Answer, Call, Temper};
 use glockworks_sim::world::world;
 use nix::errno::Errno;

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::join;
-use glockworks_mount::abi::opcode;
+use glockworks_fuse::abi::opcode;
 use glockworks_sim::devices::Host;
 use glockworks_sim::farm::Fault;
 use glockworks_sim::files::Simulation;

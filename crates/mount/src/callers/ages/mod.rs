@@ -12,8 +12,8 @@ use glockworks_fs::interface::Deadline;
 use glockworks_runtime::Instant;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::fuse::abi::opcode;
-use crate::machine::BlockedThread;
+use glockworks_fuse::abi::opcode;
+use glockworks_machine::BlockedThread;
 
 /// A rename within a directory asks for its attributes four times, and looks up in it as often.
 const MOST_REPEATS: usize = 4;

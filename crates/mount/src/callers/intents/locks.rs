@@ -10,7 +10,7 @@ use super::decode::Arguments;
 use super::memory::Process;
 use crate::callers::Callers;
 use crate::callers::call::Call;
-use crate::machine::Worker;
+use glockworks_machine::Worker;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LockIntent {

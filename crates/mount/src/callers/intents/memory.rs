@@ -5,9 +5,9 @@
 
 use std::ops::Range;
 
-use crate::linux::procfs::field_of;
-pub use crate::linux::regions::Region;
-use crate::machine::Worker;
+use glockworks_machine::Worker;
+use glockworks_machine::linux::procfs::field_of;
+pub use glockworks_machine::linux::regions::Region;
 
 /// That of the largest submission queue.
 const LONGEST_READ: u64 = 4 << 20;

@@ -36,9 +36,9 @@ use super::Callers;
 use crate::callers::call::Call;
 use crate::callers::glances::{Patience, read_once_asleep};
 use crate::callers::stacks::{WORKING_FOR_A_RING, WRITING};
-use crate::linux::blocking::Lane;
-use crate::linux::procfs::Unseen;
-use crate::machine::Worker;
+use glockworks_machine::Worker;
+use glockworks_machine::linux::blocking::Lane;
+use glockworks_machine::linux::procfs::Unseen;
 
 /// A program decides how much there is to look through. Beyond these, its intents count as unknown.
 const LONGEST_BATCH: u64 = 4096;

@@ -34,10 +34,10 @@ use super::memory::{Process, Region};
 use super::{Direction, Intent, LONGEST_BATCH, MOST_QUEUES};
 use crate::callers::stacks::WAITING_FOR_FUSE;
 use crate::callers::turns::Turns;
-use crate::linux::blocking::Lane;
-use crate::linux::mount_table::device_number;
-use crate::linux::procfs::field_of;
-use crate::machine::{Machine, Worker};
+use glockworks_machine::linux::blocking::Lane;
+use glockworks_machine::linux::mount_table::device_number;
+use glockworks_machine::linux::procfs::field_of;
+use glockworks_machine::{Machine, Worker};
 
 /// A program can make a look at its memory block. It then keeps what it was last seen to have.
 const LONGEST_LOOK: Duration = Duration::from_millis(500);

@@ -20,8 +20,8 @@ use super::SizeCache;
 use super::ledger::{Bounds, Effect, Ledger};
 use crate::barriers::own_calls::Purpose;
 use crate::callers::watches::waits_for_a_lock;
-use crate::linux::blocking::Lane;
-use crate::machine::{OwnFile, Worker};
+use glockworks_machine::linux::blocking::Lane;
+use glockworks_machine::{OwnFile, Worker};
 
 /// Beyond this many, one range that covers them all is kept instead.
 const MOST_ENDS: usize = 32;

@@ -29,11 +29,11 @@ use super::{Bounds, Effect, Pending};
 use crate::admission::deadlines::in_time;
 use crate::barriers::own_calls::Purpose;
 use crate::callers::call::Outcome;
-use crate::fuse::inodes::has_type;
 use crate::handles::OpenFiles;
 use crate::handles::table::Access;
-use crate::machine::OwnFile;
 use crate::storeys::rests_on;
+use glockworks_fuse::inodes::has_type;
+use glockworks_machine::OwnFile;
 
 /// Other nodes wait meanwhile, and would have this one fenced after twice as long. If the cut takes
 /// longer, the file may grow under it. Pages that it would spoil are then refused.

@@ -15,9 +15,9 @@ use super::SizeCache;
 use super::ledger::{Effect, Pending};
 use crate::barriers::own_calls::Purpose;
 use crate::callers::watches::{Caller, Watch};
-use crate::fuse::abi::opcode;
-use crate::fuse::request::Request;
-use crate::machine::OwnFile;
+use glockworks_fuse::abi::opcode;
+use glockworks_fuse::request::Request;
+use glockworks_machine::OwnFile;
 
 /// Most callers are heard from again within this time.
 const USUAL_SILENCE: Duration = Duration::from_millis(1);

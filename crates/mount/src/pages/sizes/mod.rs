@@ -44,9 +44,9 @@ use super::truncates::Truncates;
 use crate::barriers::own_calls::Purpose;
 use crate::callers::glances::is_seen_in;
 use crate::callers::watches::waits_for_a_page;
-use crate::linux::blocking::Lane;
-use crate::machine::OwnFile;
 use crate::storeys::rests_on;
+use glockworks_machine::OwnFile;
+use glockworks_machine::linux::blocking::Lane;
 
 const LOOK_INTERVAL: Duration = Duration::from_micros(50);
 /// After this many looks at a thread, the kernel is asked too. It may not say what threads wait for.

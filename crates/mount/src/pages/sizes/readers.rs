@@ -22,8 +22,8 @@ use tokio::sync::{Mutex, oneshot};
 use super::SizeCache;
 use crate::callers::stacks::is_outside_any_read;
 use crate::callers::watches::{Caller, Watch, processor_time_of};
-use crate::linux::blocking::Lane;
-use crate::machine::{Machine, Worker};
+use glockworks_machine::linux::blocking::Lane;
+use glockworks_machine::{Machine, Worker};
 
 /// Stands for all of the machine's threads, among those that are awaited. No thread has this number.
 const EVERYONE: u32 = u32::MAX;

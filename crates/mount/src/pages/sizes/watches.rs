@@ -19,7 +19,7 @@ use tokio::sync::oneshot;
 
 use super::SizeCache;
 use super::Sizes;
-use crate::supervisor::{HIDDEN_END, Listing};
+use glockworks_supervisor::{HIDDEN_END, Listing};
 
 /// The node that has shortened the file is waiting meanwhile.
 const LONGEST_REVIEW: Duration = Duration::from_millis(3200);

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use glockworks_fs::interface::{
     Error, ExtendedAttributeMode, InodeId, RenameMode, Seek, SpaceChange, Usage, WriteAt,
 };
-use glockworks_mount::abi::{self, SetAttributesIn, Stat, UsageOut, change};
+use glockworks_fuse::abi::{self, SetAttributesIn, Stat, UsageOut, change};
 use libc::{O_APPEND, O_CREAT, O_DIRECT, O_DIRECTORY, O_EXCL, O_RDONLY, O_RDWR, O_WRONLY};
 use nix::errno::Errno;
 

@@ -1,0 +1,28 @@
+//! The real machine: the mount table, `/proc`, threads and the scheduler.
+
+pub mod abort_switch;
+pub mod alarm;
+mod anchors;
+pub mod background;
+pub mod bell;
+pub mod blocking;
+pub mod crowding;
+mod detention;
+pub mod futexes;
+pub mod guards;
+pub mod killer;
+pub mod loan_book;
+pub mod loop_device;
+pub mod machine;
+pub mod mount_table;
+pub mod own_mount;
+pub mod procfs;
+pub mod regions;
+mod shelves;
+pub mod stakes;
+pub mod starvation;
+mod subordinates;
+pub mod tags;
+pub mod tuning;
+
+pub use self::machine::Linux;
