@@ -17,6 +17,7 @@ use super::growth::require_last_page;
 use super::shortage::Search;
 use super::space;
 use super::sums::{self, Funding};
+use super::windows::allocate_at_end;
 use super::{Step, Stop, Transaction, Want};
 use crate::interface::{InodeId, PAGE_BYTES};
 
@@ -99,9 +100,13 @@ pub(crate) fn fill_hole(
 ) -> Step<Extent> {
     let tree = change.tree(inode);
     let before = extents::floor(change, tree, hole.start)?;
-    let goal = before.filter(|before| before.logical_end() == hole.start);
+    let goal = before.filter(|it| it.logical_end() == hole.start).map(|it| it.run().end());
     let wanted = (hole.end - hole.start).try_into().unwrap_or(u32::MAX);
-    let run = space::allocate(change, change.room, goal.map(|goal| goal.run().end()), wanted)?;
+    let run = if !unwritten && hole.start == change.inode(inode)?.size.get().div_ceil(PAGE_BYTES) {
+        allocate_at_end(change, inode, (hole.start, goal), wanted)?
+    } else {
+        space::allocate(change, change.room, goal, wanted)?
+    };
     let extent = Extent { logical: hole.start, physical: run.start, length: run.length, unwritten };
     extents::insert(change, tree, extent)?;
     if change.space.backing.grain_bytes().is_some() {

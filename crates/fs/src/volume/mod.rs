@@ -33,6 +33,7 @@ pub(crate) mod tally;
 mod transaction;
 mod unmade;
 pub(crate) mod unwritten;
+mod windows;
 mod witnesses;
 
 use std::cell::{Cell, OnceCell, RefCell};

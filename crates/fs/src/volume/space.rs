@@ -15,6 +15,7 @@ use super::backing::Backing;
 use super::claimed::Rolls;
 use super::reaping::Reaping;
 use super::shortage::{Search, Shortage};
+use super::windows::Windows;
 use super::{Step, Stop, Transaction, Want};
 use crate::interface::{Error, InodeId, Result};
 use crate::signal::Signal;
@@ -64,6 +65,7 @@ pub(crate) struct Space {
     pub(crate) long_allocations: Rc<()>,
     /// The end of the last allocation, where the next new file goes.
     next_block: Cell<u64>,
+    pub(crate) windows: Windows,
     pub(crate) bearings: Bearings,
     pub(crate) searching: tokio::sync::Mutex<()>,
     pub(crate) shortage: Shortage,
@@ -87,6 +89,7 @@ impl Space {
             unmapped_groups: RefCell::default(),
             long_allocations: Rc::default(),
             next_block: Cell::default(),
+            windows: Windows::default(),
             bearings: Bearings::new(home as u32),
             searching: tokio::sync::Mutex::default(),
             shortage: Shortage::default(),
@@ -127,6 +130,11 @@ impl Space {
         self.damaged_groups.borrow_mut().insert(group);
         self.lose_group(group);
         Ok(())
+    }
+
+    /// Leaves so many blocks after the last allocation for its file to grow into.
+    pub(super) fn pass_over(&self, blocks: u64) {
+        self.next_block.update(|next| next + blocks);
     }
 
     pub(crate) fn lose_group(&self, group: u32) {
@@ -210,6 +218,31 @@ pub(crate) fn allocate(
         space.ran_low.raise();
     }
     Ok(run)
+}
+
+/// As [`allocate`], but the next new file still goes where it would have, if it can.
+pub(super) fn allocate_aside(
+    transaction: &mut Transaction,
+    room: Room,
+    goal: u64,
+    wanted: u32,
+) -> Step<Run> {
+    let next_block = &transaction.space.next_block;
+    let before = next_block.get();
+    let run = allocate(transaction, room, Some(goal), wanted)?;
+    if !(run.start..run.end()).contains(&before) {
+        next_block.set(before);
+    }
+    Ok(run)
+}
+
+/// Whether so many blocks from `start` on are free, in a group of this node's.
+pub(super) fn has_free_run(transaction: &mut Transaction, start: u64, length: u32) -> Step<bool> {
+    let is_ours = |group: &u32| transaction.space.groups.borrow().contains(group);
+    let Some(group) = transaction.geometry.group_of_block(start).filter(is_ours) else {
+        return Ok(false);
+    };
+    Ok(header(transaction, group)?.free_runs(start, length).next() == Some(Run { start, length }))
 }
 
 /// Marks an inode from [`crate::node::Node::next_inode`] as in use. False if it already is.

@@ -114,6 +114,7 @@ impl Data {
             if !state.is_deferred() && self.loans.has_any_of(inode) {
                 drop(self.member.release(lock_of(Kind::Inode, inode)));
             }
+            self.space.windows.vacate(inode);
             self.stop_watching(&state);
             self.linger_if_closed(&state);
             self.inodes.remove_if_unused(inode);
