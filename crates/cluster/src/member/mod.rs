@@ -258,6 +258,11 @@ impl Member {
         self.core.acquire(lock, request)
     }
 
+    /// See [`glockworks_lock::Client::prefetch`]. Resolves once the masters have answered.
+    pub async fn prefetch(&self, locks: impl Iterator<Item = LockId> + Clone) {
+        self.core.prefetch(locks).await;
+    }
+
     pub fn cached_mode(&self, lock: LockId) -> Mode {
         if self.core.is_over() {
             return Mode::Unlocked;
@@ -303,6 +308,11 @@ impl Member {
     /// See [`glockworks_lock::Client::take_value`].
     pub fn take_value(&self, lock: LockId) -> Option<Told> {
         self.core.locks.client.borrow_mut().take_value(lock)
+    }
+
+    /// See [`glockworks_lock::Client::peek_value`].
+    pub fn peek_value(&self, lock: LockId) -> Option<Told> {
+        self.core.locks.client.borrow().peek_value(lock).cloned()
     }
 
     /// See [`glockworks_lock::Client::is_popular`].

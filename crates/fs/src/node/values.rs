@@ -6,10 +6,12 @@
 
 use bytes::Bytes;
 use glockworks_cluster::{Kind, Mode, Told};
-use glockworks_format::{BlockKind, Place};
+use glockworks_format::{BlockKind, Inode, Place};
 
 use super::{Node, lock_of};
 use crate::interface::{InodeId, Result};
+use crate::volume::attributes::is_directory;
+use crate::volume::opens::is_open_due;
 
 impl Node {
     /// Brings a metadata block into the cache, from wherever is nearest.
@@ -28,6 +30,15 @@ impl Node {
             self.offer_value(inode);
         }
         Ok(())
+    }
+
+    /// Whether a value has come with the inode's lock, and a first look at it will need no more.
+    pub(crate) fn has_all_in_value(&self, inode: InodeId) -> bool {
+        let Some(Told::Value(value)) = self.member.peek_value(lock_of(Kind::Inode, inode)) else {
+            return false;
+        };
+        let sector = self.sector_in(&value).filter(|it| it.len() == self.geometry.sector_bytes());
+        sector.as_deref().map(Inode::view).is_some_and(|it| !is_directory(it) && !is_open_due(it))
     }
 
     fn sector_in(&self, value: &Bytes) -> Option<Bytes> {

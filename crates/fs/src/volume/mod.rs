@@ -17,6 +17,7 @@ mod edges;
 mod effort;
 pub(crate) mod entries;
 pub(crate) mod file;
+mod gathering;
 pub(crate) mod growth;
 pub(crate) mod lists;
 pub(crate) mod losses;
@@ -42,7 +43,7 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures::FutureExt;
-use futures::future::{LocalBoxFuture, OptionFuture, Shared};
+use futures::future::{LocalBoxFuture, OptionFuture, Shared, join};
 use glockworks_cluster::Deadline;
 use glockworks_disk::{Disk, DiskError};
 use glockworks_format::{
@@ -55,6 +56,7 @@ use self::cache::Cache;
 pub(crate) use self::commit::Committer;
 use self::commit::Demand;
 use self::edges::Sectors;
+use self::gathering::SectorReader;
 pub(crate) use self::patient::PatientDisk;
 use self::sums::Summing;
 pub(crate) use self::transaction::{Step, Stop, Transaction, Want};
@@ -105,6 +107,8 @@ pub(crate) type Onlooker = Box<dyn Fn(Vec<u64>)>;
 
 pub(crate) struct Storage {
     disk: Rc<dyn Disk>,
+    /// For inodes and their witnesses.
+    sectors: Rc<SectorReader>,
     /// For addresses, which are the same at any size.
     geometry: Geometry,
     /// As the superblock was when last read. The volume may grow at any time.
@@ -132,6 +136,7 @@ pub(crate) struct Storage {
 impl Storage {
     pub(crate) fn new(disk: Rc<dyn Disk>, geometry: Geometry, settings: &Settings) -> Self {
         Self {
+            sectors: SectorReader::new(Rc::clone(&disk), geometry.sector_bytes()),
             disk,
             geometry: geometry.allowing_growth(),
             latest_geometry: Cell::new(geometry),
@@ -375,19 +380,22 @@ impl Storage {
             Some(copy) => async { Ok(copy) }.boxed_local().shared(),
             None => {
                 asked_at = Some(now());
-                self.disk.read_sealed(place.address, length).shared()
+                match is_inode {
+                    true => Rc::clone(&self.sectors).read(place.address).boxed_local().shared(),
+                    false => self.disk.read_sealed(place.address, length).shared(),
+                }
             }
         };
         let loading = self.cache.borrow_mut().join_load(place, start);
         // A copy has been checked by the node that gave it.
         let testimony = is_from_disk.then(|| self.read_witness(place));
-        let loaded = loading.clone().await;
+        let (loaded, testimony) = join(loading.clone(), OptionFuture::from(testimony)).await;
         if let Some(took) = asked_at.filter(|_| loaded.is_ok()).map(Instant::elapsed) {
             self.quickest_load.update(|quickest| Some(quickest.unwrap_or(took).min(took)));
         }
         let outcome: Result<_> = async {
             let block = loaded?;
-            let testimony = OptionFuture::from(testimony).await.transpose()?.flatten();
+            let testimony = testimony.transpose()?.flatten();
             Ok((self.judge(&block, place, testimony.as_deref()).await?, block, testimony))
         }
         .await;

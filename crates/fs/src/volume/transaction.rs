@@ -205,7 +205,7 @@ impl<'a> Transaction<'a> {
     }
 
     /// Call before a file's time of access is shown, or its inode changed.
-    pub(super) fn require_last_open(&self, stored: &Inode, is_to_change: bool) -> Step<()> {
+    pub(crate) fn require_last_open(&self, stored: &Inode, is_to_change: bool) -> Step<()> {
         let place = self.geometry.inode_place(stored.id());
         if self.has_checksums
             && self.last_open(place).is_in_doubt(*stored, is_to_change)

@@ -1,5 +1,7 @@
 //! Judging a block that has just been read, by its witness if it has one.
 
+use std::rc::Rc;
+
 use glockworks_format::{BlockKind, Damage, Geometry, Inode, InodeWitness, Place};
 
 use super::{Bytes, Error, OptionFuture, Result, Storage};
@@ -10,12 +12,12 @@ impl Storage {
         self.geometry.with_features(self.features.get())
     }
 
-    /// The unverified sector, if the block at `place` has a witness. The disk is asked at once.
+    /// The unverified sector, if the block at `place` has a witness.
     pub(super) fn read_witness(
         &self,
         place: Place,
     ) -> impl Future<Output = Result<Option<Bytes>>> + use<> {
-        let read = |it: Place| self.disk.read_sealed(it.address, self.geometry.sector_bytes());
+        let read = |it: Place| Rc::clone(&self.sectors).read(it.address);
         let read = OptionFuture::from(self.geometry.witness_place(place).map(read));
         async move { Ok(read.await.transpose()?) }
     }

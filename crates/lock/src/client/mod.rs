@@ -185,6 +185,23 @@ impl Client {
         acquired
     }
 
+    /// Asks for a lock shared, for a caller who may never come, unless it is cached or wanted already.
+    ///
+    /// To the master this is a [try that asks to share](crate::Wait::TryAndAskToShare). But nobody
+    /// waits for it, so it has no deadline and no outcome: a grant just leaves the lock cached.
+    pub fn prefetch(&mut self, lock: LockId, now: Instant) {
+        if !self.leaving && !self.glocks.contains_key(&lock) {
+            self.glocks.insert(lock, Glock::new(lock));
+            self.update(lock, now, Glock::prefetch);
+            self.evict_over_budget();
+        }
+    }
+
+    /// Whether the answer to a [`Self::prefetch`] is still to come.
+    pub fn is_prefetching(&self, lock: LockId) -> bool {
+        self.glocks.get(&lock).is_some_and(Glock::is_prefetching)
+    }
+
     /// Withdraws a waiter. False means too late: its outcome is among the actions already.
     pub fn cancel(&mut self, lock: LockId, ticket: Ticket, now: Instant) -> bool {
         self.update(lock, now, |glock, context| glock.cancel(ticket, context)).unwrap_or(false)
@@ -301,6 +318,11 @@ impl Client {
     /// What the master said of the lock's value, if it has been held shared ever since. Only once.
     pub fn take_value(&mut self, lock: LockId) -> Option<Told> {
         self.context.values.remove(&lock)
+    }
+
+    /// What [`Self::take_value`] would return.
+    pub fn peek_value(&self, lock: LockId) -> Option<&Told> {
+        self.context.values.get(&lock)
     }
 
     /// Whether several others shared the lock when it was granted, and it has been shared ever since.

@@ -32,6 +32,7 @@ const LONGEST_PATH: usize = 300;
 enum Call {
     Acquire(Request),
     Release,
+    Prefetch,
     Record(Operation),
 }
 
@@ -157,6 +158,7 @@ impl State {
                 rig.on_node(node, |node| match call {
                     Call::Acquire(request) => node.acquire(LOCK, request),
                     Call::Release => node.release(LOCK),
+                    Call::Prefetch => node.client.prefetch(LOCK, node.now),
                     Call::Record(operation) => node.record(FCNTL, OWNER, operation),
                 });
             }
@@ -349,6 +351,15 @@ fn sharing_for_the_asking() {
 }
 
 #[test]
+fn prefetching() {
+    use Failure::*;
+    let menu = &[READ, WRITE, Call::Prefetch, Call::Release];
+    let failures = &[MasterCrashes, MasterDeposed, Reset(B), Condemn(A)];
+    let budget = Budget { cancels: 0, ..BASE.budget };
+    check(&Bounds { start: &[EX, UN], menu, failures, budget, ..BASE });
+}
+
+#[test]
 fn ousting() {
     check(&Bounds { start: &[EX, UN, UN], menu: &[WRITE, OUST], ..BASE });
 }
@@ -390,6 +401,7 @@ fn random_walks_through_everything_at_once() {
             TRY,
             NUDGE,
             Call::Release,
+            Call::Prefetch,
             RECORDS[0],
             RECORDS[1],
             RECORDS[2],

@@ -95,3 +95,29 @@ fn an_offer_does_not_cross_the_offerers_own_exclusive_grant() {
     assert_eq!(read(&mut rig, B), Some(Told::Wanted));
     rig.finish();
 }
+
+#[test]
+fn a_prefetch_leaves_the_lock_and_its_value_until_a_writer_comes() {
+    let mut rig = shared_with_a_value();
+    rig.on_node(C, |node| node.client.prefetch(LOCK, node.now));
+    rig.run();
+    assert_eq!(rig.mode(C), SH);
+    assert_eq!(rig.nodes[C].client.peek_value(LOCK), Some(&Told::Value("old".into())));
+    rig.cache(A, LOCK, EX);
+    assert_eq!((rig.mode(C), take(&mut rig, C)), (UN, None));
+    rig.finish();
+}
+
+#[test]
+fn a_prefetch_has_only_a_finished_writer_share() {
+    let mut rig = Rig::new(2);
+    rig.cache(A, LOCK, EX);
+    for (idle, writers_mode) in [(seconds(0), EX), (seconds(1), SH)] {
+        rig.jump(idle);
+        rig.on_node(B, |node| node.client.prefetch(LOCK, node.now));
+        rig.run();
+        assert_eq!((rig.mode(A), rig.mode(B)), (writers_mode, UN));
+    }
+    assert!(rig.nodes[B].client.is_empty());
+    rig.finish();
+}

@@ -20,6 +20,7 @@ mod guesses;
 mod hostile_peers;
 mod late_replies;
 mod late_writes;
+mod libraries;
 mod long_queues;
 mod long_scans;
 mod lost_masters;

@@ -3,7 +3,8 @@
 //! A cold lookup costs two round trips, for the inode's lock and for its sector. A batch of
 //! hundreds costs the same two. So when lookups in a small directory keep missing, or follow a
 //! listing as those of `ls -l` and `find` do, the neighbours are fetched too. Without a listing their
-//! locks are only tried, so that no node that is using one is disturbed for a mere guess.
+//! locks are only tried, so that no node that is using one is disturbed for a mere guess. A writer that
+//! has long finished is asked to share, since each file's first reader would otherwise wait for it.
 //!
 //! `find` and `du` go through a large directory in another order than its listing. There a batch
 //! would leave the cache before it was wanted, so the first that goes unused is the last.
@@ -13,12 +14,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use glockworks_cluster::{LockError, Mode, Request, Wait};
+use glockworks_cluster::{Deferral, Kind, Mode, Request, Wait};
 use glockworks_runtime::sleep;
 
 use super::Names;
 use crate::coherence::{Held, InodeState};
 use crate::interface::InodeId;
+use crate::node::lock_of;
 use crate::setback::Attempt;
 use crate::volume::attributes::is_directory;
 use crate::volume::{View, entries};
@@ -28,8 +30,10 @@ const BATCH: usize = 256;
 const FEW_NAMES: u64 = 64;
 /// So many inodes in a batch cost about as much processor time as one that is fetched alone.
 const BATCHED_PER_MISS: u32 = 6;
-/// About the processor time for one inode in a batch, on all the machines that have a part in it.
-const BATCHED_COST: Duration = Duration::from_micros(25);
+/// The same for guesses that their masters answer in full.
+const GUESSED_PER_MISS: u32 = 20;
+/// About the processor time for one of those, on all the machines that have a part in it.
+const GUESS_COST: Duration = Duration::from_micros(8);
 /// A writer needs about three to put its inodes in place and say so, and few are the quickest.
 const ROUND_TRIPS_TO_SHARE: u32 = 8;
 
@@ -52,9 +56,8 @@ impl Scout {
     /// A miss costs processor time, but far from the disk it is its two round trips that count.
     fn misses_worth_a_batch(&self, node: &Names, entries: u64) -> u32 {
         let entries = if self.is_listed.get() { 0 } else { entries.min(BATCH as u64) };
-        let by_work = (entries as u32 / BATCHED_PER_MISS).max(2);
-        let by_wait =
-            (BATCHED_COST * entries as u32).div_duration_f32(2 * node.storage.round_trip());
+        let by_work = (entries as u32 / GUESSED_PER_MISS).max(2);
+        let by_wait = (GUESS_COST * entries as u32).div_duration_f32(2 * node.storage.round_trip());
         if node.is_far() { (by_wait as u32).clamp(1, by_work) } else { by_work }
     }
 
@@ -123,44 +126,51 @@ impl Names {
                 scout.passes.update(|passes| passes.saturating_add(1));
             }
         }
-        let fetch = async |inode: InodeId| {
-            let held = match is_a_walk {
-                true => self.lock(inode, Mode::Shared).await?,
-                false => self.try_neighbour(inode).await?,
-            };
-            if held.is_deferred() {
-                return Ok(());
-            }
-            self.inspect(View::Current, |reading| {
-                // A small directory's first lookup would wait once more, for its names.
-                let stored = reading.inode(inode)?;
-                if is_directory(&stored) && (1..=FEW_NAMES).contains(&stored.entries.get()) {
-                    entries::list(reading, inode, 2, 1)?;
-                }
-                Ok(())
-            })
-            .await
-        };
-        let unknown = listed.iter().filter(|entry| self.inodes.get(entry.inode).is_none());
-        let fetches: Vec<_> = unknown.map(|entry| fetch(entry.inode)).collect();
-        scout.lookups_owed.set(fetches.len() as u32 / BATCHED_PER_MISS);
-        join_all(fetches).await;
+        let mut unknown: Vec<_> = listed.iter().map(|entry| entry.inode).collect();
+        unknown.retain(|&inode| self.inodes.get(inode).is_none());
+        scout.lookups_owed.set(unknown.len() as u32 / BATCHED_PER_MISS);
+        if is_a_walk {
+            let fetch = async |&inode| self.fetch(self.lock(inode, Mode::Shared).await?).await;
+            join_all(unknown.iter().map(fetch)).await;
+            return Ok(());
+        }
+        let refused = self.guess(unknown).await;
+        // Their writers have been asked to share. Where misses are cheap, the next batch is soon enough.
+        if self.is_far() && !refused.is_empty() {
+            sleep(self.storage.round_trip() * ROUND_TRIPS_TO_SHARE).await;
+            self.guess(refused).await;
+        }
         Ok(())
     }
 
-    /// Whoever wrote a file keeps its lock until it is asked, and then the asker waits for two more
-    /// round trips. Where those are long, the writers that have finished are asked all at once.
-    async fn try_neighbour(&self, inode: InodeId) -> Result<Held, LockError> {
-        if self.is_far() {
-            let plea = Request::new(Mode::Shared, Wait::TryAndAskToShare);
-            match self.acquire_inode(inode, plea).await {
-                Err(LockError::WouldBlock { holder: Some(_) }) => {
-                    sleep(self.storage.round_trip() * ROUND_TRIPS_TO_SHARE).await;
-                }
-                outcome => return outcome,
-            }
+    /// Most guesses are never used, so one that its master can answer in full gets no state here
+    /// besides its glock. Returns those whose locks were refused.
+    async fn guess(self: &Rc<Self>, mut inodes: Vec<InodeId>) -> Vec<InodeId> {
+        let lock = |&inode: &InodeId| lock_of(Kind::Inode, inode);
+        self.member.prefetch(inodes.iter().map(lock)).await;
+        inodes.retain(|&inode| !self.has_all_in_value(inode));
+        let (granted, refused): (Vec<_>, _) =
+            inodes.into_iter().partition(|it| self.member.cached_mode(lock(it)) != Mode::Unlocked);
+        let attempt = Request::new(Mode::Shared, Wait::Try).with_deferral(Deferral::Accept);
+        let fetch = async |inode| self.fetch(self.acquire_inode(inode, attempt).await?).await;
+        join_all(granted.into_iter().map(fetch)).await;
+        refused
+    }
+
+    async fn fetch(self: &Rc<Self>, held: Held) -> Attempt<()> {
+        if held.is_deferred() {
+            return Ok(());
         }
-        self.acquire_inode(inode, Request::new(Mode::Shared, Wait::Try)).await
+        self.inspect(View::Current, |reading| {
+            let stored = reading.inode(held.id)?;
+            reading.require_last_open(&stored, false)?;
+            // A small directory's first lookup would wait once more, for its names.
+            if is_directory(&stored) && (1..=FEW_NAMES).contains(&stored.entries.get()) {
+                entries::list(reading, held.id, 2, 1)?;
+            }
+            Ok(())
+        })
+        .await
     }
 
     /// So many inodes can wait in the cache for lookups that come in any order.

@@ -1,0 +1,107 @@
+//! What it costs a node to read files that another has made, and that it never reads old ones.
+
+use std::rc::Rc;
+
+use futures::future::join_all;
+use glockworks_fs::interface::InodeId;
+use glockworks_sim::devices::Host;
+use glockworks_sim::files::Simulation;
+use glockworks_sim::files::call::{Call, Name};
+
+use crate::stage::{Node, ROOMY, bytes, seconds, tell, tell_once};
+
+const FILES: usize = 64;
+
+/// A directory, and its files, which are named by their numbers.
+async fn make_library(writer: &Node) -> (InodeId, Vec<InodeId>) {
+    let (directory, mut files) = (writer.make_directory("library").await, Vec::new());
+    for number in 0..FILES {
+        files.push(writer.create(directory, number).await);
+    }
+    seconds(2).await;
+    (directory, files)
+}
+
+/// Enough misses for a batch, and for another after the writer has been asked to share.
+async fn browse(reader: &Node, directory: InodeId) {
+    for number in 0..10 {
+        reader.does(Call::Lookup(Name::new(directory, number.to_string()))).await;
+        seconds(1).await;
+    }
+}
+
+async fn size(node: &Node, file: InodeId) -> u64 {
+    node.does(Call::Stat(file)).await.status().size
+}
+
+async fn restart(simulation: &Rc<Simulation>) -> Node {
+    simulation.stop().await;
+    simulation.boot().await;
+    Node::on(simulation, Host::Node(0)).await
+}
+
+#[test]
+fn files_that_grow_side_by_side_keep_their_sums_in_their_inodes() {
+    const PIECE: usize = 64 << 10;
+    tell_once(ROOMY, async |simulation, [a, b, _]| {
+        let mut files = Vec::new();
+        for round in 0..4 {
+            let mut open = Vec::new();
+            for writer in 0..8 {
+                let file = a.create(a.root, format!("{round}.{writer}")).await;
+                a.does(Call::Open(file)).await;
+                open.push(file);
+            }
+            for &file in open.iter().cycle().take(4 * open.len()) {
+                a.append(file, bytes(7, PIECE)).await.unwrap();
+            }
+            for &file in &open {
+                a.does(Call::Close(file)).await;
+            }
+            files.extend(open);
+        }
+        join_all(files.iter().map(|&file| size(&b, file))).await;
+        let before = simulation.farm.disk.reads();
+        for &file in &files {
+            let read = Call::Read { inode: file, bytes: 0..u64::MAX, cached: false };
+            assert!(b.does(read).await.data() == bytes(7, 4 * PIECE));
+        }
+        // Each took five: one for its leaf, and one for each piece.
+        let reads = simulation.farm.disk.reads() - before;
+        assert!(reads < 2 * files.len() as u64, "{reads} reads");
+    });
+}
+
+#[test]
+fn neighbouring_inodes_that_no_master_has_are_read_together() {
+    tell_once(ROOMY, async |simulation, [a, _, _]| {
+        let (directory, files) = make_library(&a).await;
+        let a = restart(simulation).await;
+        let before = simulation.farm.disk.reads();
+        for number in 0..FILES {
+            let found = a.does(Call::Lookup(Name::new(directory, number.to_string()))).await;
+            assert_eq!(found.status().inode, files[number]);
+        }
+        // Each took two: one for itself, and one for its witness.
+        let reads = simulation.farm.disk.reads() - before;
+        assert!(reads < FILES as u64 / 2, "{reads} reads");
+    });
+}
+
+#[test]
+fn a_guess_that_was_never_used_shows_nothing_old() {
+    tell(ROOMY, async |_, [a, b, c]| {
+        let (directory, files) = make_library(&a).await;
+        for reader in [&b, &c] {
+            browse(reader, directory).await;
+        }
+        for (writer, length) in [(&a, 5), (&b, 7)] {
+            for &file in &files {
+                writer.does(Call::Truncate(file, length)).await;
+            }
+            for &file in &files {
+                assert_eq!(size(&c, file).await, length);
+            }
+        }
+    });
+}
