@@ -8,6 +8,7 @@ use glockworks_runtime::{spawn, timeout};
 use parking_lot::Mutex;
 use tokio::sync::{RwLock, RwLockReadGuard, oneshot};
 
+use super::host::blocking;
 use super::volume::Volume;
 
 /// For a checkpoint that is under way. No client waits meanwhile.
@@ -43,7 +44,10 @@ impl Holds {
                 // Unforced writes may still be on their way to the log.
                 volume.commit(volume.mark().await).await;
                 let _caller_is_gone = begin.send(());
-                ended.await
+                _ = ended.await;
+                // The copy shares the reserve's blocks, and overwrites take room from now on.
+                let reserve = Arc::clone(volume.reserve());
+                blocking(move || reserve.refill()).await;
             };
             if timeout(length.min(LONGEST_HOLD), holding).await.is_err() {
                 tracing::warn!("the hold for a snapshot has run out");

@@ -57,7 +57,7 @@ impl Node {
     async fn renew_backing(&self, needed_bytes: u64) -> Result<()> {
         let backing = &self.space.backing;
         let (spent, unwritten) = (backing.spent.get(), self.storage.unwritten_bytes());
-        backing.asked.set((now(), spent));
+        backing.asked.set((now(), 0));
         let headroom = self.member.disk().headroom(spent).await?;
         let members = self.member.view().members.len().max(1) as u64;
         let headroom = headroom.map(|it| usable_headroom(it, &self.member.view(), &self.geometry));

@@ -12,6 +12,7 @@ use crate::signal::Signal;
 
 /// Others use the same storage, so the disk is asked again after this much, or at the first use
 /// after this long. What a node takes without knowing better must fit in the disk's reserve.
+/// Overwrites count too, since a snapshot makes them take room before the node has heard of it.
 const ASK_AFTER_BYTES: u64 = 4 << 20;
 
 const ASK_AFTER: Duration = Duration::from_secs(1);
@@ -23,6 +24,8 @@ const MOST_PAID_GRAINS: usize = 1024;
 #[derive(Default)]
 pub(crate) struct Bill {
     pub(crate) bytes: u64,
+    /// Overwrites, while the disk says that they take no room.
+    pub(crate) uncharged_bytes: u64,
     /// Those of [`Headroom::grain_bytes`] that `bytes` pays for, by number.
     grains: Vec<u64>,
 }
@@ -32,7 +35,7 @@ pub(crate) struct Backing {
     /// All that this incarnation has spent, and how far that may go.
     pub(crate) spent: Cell<u64>,
     pub(crate) limit: Cell<u64>,
-    /// When the disk was last asked, and what had been spent by then.
+    /// When the disk was last asked, and how much has been written since.
     pub(crate) asked: Cell<(Instant, u64)>,
     pub(crate) headroom: Cell<Option<Headroom>>,
     pub(crate) is_due: Cell<bool>,
@@ -75,19 +78,20 @@ impl Backing {
         }
     }
 
-    pub(crate) fn spend(&self, Bill { bytes, grains }: &Bill) {
+    pub(crate) fn spend(&self, Bill { bytes, uncharged_bytes, grains }: &Bill) {
         if self.paid_grains.borrow().len() >= MOST_PAID_GRAINS {
             self.paid_grains.take();
         }
         self.paid_grains.borrow_mut().extend(grains);
         self.spent.update(|spent| spent + bytes);
+        self.asked.update(|(at, since)| (at, since + bytes + uncharged_bytes));
         if self.is_out_of_date() && !self.is_due.replace(true) {
             self.became_due.raise();
         }
     }
 
     pub(crate) fn is_out_of_date(&self) -> bool {
-        let (at, spent) = self.asked.get();
-        self.spent.get() - spent >= ASK_AFTER_BYTES || at.elapsed() >= ASK_AFTER
+        let (at, bytes_since) = self.asked.get();
+        bytes_since >= ASK_AFTER_BYTES || at.elapsed() >= ASK_AFTER
     }
 }

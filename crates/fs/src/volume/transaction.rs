@@ -259,6 +259,7 @@ impl<'a> Transaction<'a> {
     /// Call for bytes that replace others, and whose writer can still be refused.
     pub(crate) fn claim_backing_to_overwrite(&mut self, bytes: u64) -> Step<()> {
         if !self.space.backing.charges_overwrites() {
+            self.changes.bill.uncharged_bytes += bytes;
             return Ok(());
         }
         self.changes.bill.bytes += bytes;
