@@ -21,7 +21,6 @@ use crate::metadata::MetadataCache;
 use crate::metadata::changes::Name;
 use crate::pages::cache::PageCache;
 use crate::pages::sizes::SizeCache;
-use crate::storeys::rests_on;
 use glockworks_machine::Machine;
 use glockworks_machine::linux::background::BackgroundLimit;
 use glockworks_supervisor::{HIDDEN_END, Link};
@@ -38,7 +37,10 @@ const SHEDDING_PAUSE: Duration = Duration::from_micros(500);
 /// It may list more than the kernel has, never less. It does not follow the kernel's inode cache,
 /// which is bounded only by the machine's memory: timeouts and recalls bound this one.
 pub struct KernelCache {
-    files: Rc<SizeCache>,
+    pub gateway: Rc<Gateway>,
+    pub metadata: Rc<MetadataCache>,
+    pub pages: Rc<PageCache>,
+    pub sizes: Rc<SizeCache>,
     pub background: BackgroundLimit,
     pub closes: Rc<Closes>,
     pub unsent_claims: UnsentClaims,
@@ -46,14 +48,17 @@ pub struct KernelCache {
     has_too_many_directories: Notify,
 }
 
-rests_on!(KernelCache, files: Rc<SizeCache>);
-
 impl KernelCache {
     pub fn new(machine: Rc<dyn Machine>, link: Link, buffer_bytes: u64) -> Rc<Self> {
         let gateway = Gateway::new(machine, link);
+        let metadata = MetadataCache::new(Rc::clone(&gateway));
+        let pages = PageCache::new(Rc::clone(&metadata), buffer_bytes);
         Rc::new(Self {
             closes: Closes::new(Rc::clone(&gateway)),
-            files: SizeCache::new(PageCache::new(MetadataCache::new(gateway), buffer_bytes)),
+            sizes: SizeCache::new(Rc::clone(&pages)),
+            gateway,
+            metadata,
+            pages,
             background: BackgroundLimit::default(),
             unsent_claims: Rc::default(),
             most_directories: FEWEST_DIRECTORIES.max(buffer_bytes as usize / BYTES_PER_DIRECTORY),
@@ -63,22 +68,23 @@ impl KernelCache {
 
     /// The kernel has dropped this inode, though it may have looked it up again since.
     pub fn forgotten(&self, inode: InodeId, lookups: u64) {
-        self.protections.borrow_mut().forget(inode, lookups);
-        if self.protections.borrow().get(inode).is_none() {
-            self.generations.forget(self.node_of(inode));
-            self.forget_size(inode);
-            self.follower.forget(inode);
+        self.metadata.protections.borrow_mut().forget(inode, lookups);
+        if self.metadata.protections.borrow().get(inode).is_none() {
+            self.gateway.generations.forget(self.gateway.node_of(inode));
+            self.sizes.forget_size(inode);
+            self.metadata.follower.forget(inode);
         }
-        if self.has_pages(inode)
-            && self.machine.invalidate_attributes(self.node_of(inode)) == Err(Errno::ENOENT)
+        if self.pages.has_pages(inode)
+            && self.gateway.machine.invalidate_attributes(self.gateway.node_of(inode))
+                == Err(Errno::ENOENT)
         {
-            self.pages_gone(inode);
+            self.pages.pages_gone(inode);
         }
     }
 
     pub fn sweep(&self) {
-        self.files.sweep();
-        if self.names.tree.borrow().has_surplus(self.most_directories) {
+        self.sizes.sweep();
+        if self.metadata.names.tree.borrow().has_surplus(self.most_directories) {
             self.has_too_many_directories.notify_one();
         }
     }
@@ -89,11 +95,12 @@ impl KernelCache {
         loop {
             self.has_too_many_directories.notified().await;
             // Each name that is cached in a directory keeps it.
-            let mut all = Vec::from_iter(self.protections.borrow().files());
-            all.extend(self.names.tree.borrow_mut().begin_shedding());
+            let mut all = Vec::from_iter(self.metadata.protections.borrow().files());
+            all.extend(self.metadata.names.tree.borrow_mut().begin_shedding());
             for some in all.chunks(SHED_AT_ONCE) {
-                for &inode in some.iter().filter(|&&it| !self.has_pages(it)) {
-                    let _old_kernels_keep_it = self.machine.prune(self.node_of(inode));
+                for &inode in some.iter().filter(|&&it| !self.pages.has_pages(it)) {
+                    let _old_kernels_keep_it =
+                        self.gateway.machine.prune(self.gateway.node_of(inode));
                 }
                 sleep(SHEDDING_PAUSE).await;
             }
@@ -102,7 +109,12 @@ impl KernelCache {
 
     /// The threads that must run before something can go on, wherever they are by now.
     pub fn take_late_threads(&self) -> FxHashSet<u32> {
-        self.callers.take_late().into_iter().chain(self.names.stragglers()).collect()
+        self.gateway
+            .callers
+            .take_late()
+            .into_iter()
+            .chain(self.metadata.names.stragglers())
+            .collect()
     }
 
     fn send_claims(&self, inode: InodeId) {
@@ -115,37 +127,38 @@ impl KernelCache {
 impl UpperCache for KernelCache {
     fn recall_metadata(&self, inode: InodeId) -> LocalBoxFuture<'static, ()> {
         self.send_claims(inode);
-        let recalled = self.names.take_back_metadata(inode);
-        self.drop_record_if_empty(inode);
+        let recalled = self.metadata.names.take_back_metadata(inode);
+        self.pages.drop_record_if_empty(inode);
         recalled
     }
 
     fn note_durable(&self, inode: InodeId) {
-        if !self.may_have_unseen_stores(inode) {
-            self.at_risk.expect_no_stores(inode);
+        if !self.pages.may_have_unseen_stores(inode) {
+            self.pages.at_risk.expect_no_stores(inode);
         }
-        self.at_risk.note_durable(inode);
+        self.pages.at_risk.note_durable(inode);
     }
 
     fn refresh_attributes(&self, inode: InodeId) {
         self.send_claims(inode);
-        self.names.attributes_changed(inode);
+        self.metadata.names.attributes_changed(inode);
     }
 
     fn renew_protection(&self, inode: InodeId) -> LocalBoxFuture<'static, ()> {
-        self.protections.borrow_mut().doubt(inode);
-        let cache = Rc::clone(&self.files);
-        async move { cache.install_announced(inode).await }.boxed_local()
+        self.metadata.protections.borrow_mut().doubt(inode);
+        let cache = Rc::clone(&self.sizes);
+        async move { cache.metadata.install_announced(inode).await }.boxed_local()
     }
 
     fn roll_call(&self) -> LocalBoxFuture<'static, ()> {
-        self.machine
+        self.gateway
+            .machine
             .start_in(glockworks_machine::linux::blocking::Lane::Recall, async |_| ())
             .boxed_local()
     }
 
     fn directory_will_move(&self, from: Name, to: MovedDirectory) -> Option<u64> {
-        self.follower.expect_move(&from, to)
+        self.metadata.follower.expect_move(&from, to)
     }
 
     fn move_was_heard_in_time(
@@ -153,25 +166,25 @@ impl UpperCache for KernelCache {
         directory: InodeId,
         receipt: u64,
     ) -> LocalBoxFuture<'static, ()> {
-        let mut moves = self.names.moves.borrow_mut();
+        let mut moves = self.metadata.names.moves.borrow_mut();
         moves.note_heard_in_time(directory, receipt);
         join_all(moves.wait_for(directory)).map(drop).boxed_local()
     }
 
     fn directory_may_be_removed(&self, directory: InodeId) {
-        self.follower.expect_removal(directory);
+        self.metadata.follower.expect_removal(directory);
     }
 
     fn directory_removed(&self, directory: InodeId) -> LocalBoxFuture<'static, ()> {
-        self.names.tree.borrow_mut().note_end(directory);
-        let is_known = self.names.tree.borrow().has(directory);
-        join_all(is_known.then(|| self.follower.discard_for_good(directory)))
+        self.metadata.names.tree.borrow_mut().note_end(directory);
+        let is_known = self.metadata.names.tree.borrow().has(directory);
+        join_all(is_known.then(|| self.metadata.follower.discard_for_good(directory)))
             .map(drop)
             .boxed_local()
     }
 
     fn is_in_use(&self, inode: InodeId) -> bool {
-        self.follower.is_held(inode)
+        self.metadata.follower.is_held(inode)
     }
 
     fn interest(&self, inode: InodeId) -> Interest {
@@ -179,11 +192,11 @@ impl UpperCache for KernelCache {
     }
 
     fn hides_end(&self, inode: InodeId) -> bool {
-        self.size_bounds(inode).floor >= HIDDEN_END
+        self.sizes.size_bounds(inode).floor >= HIDDEN_END
     }
 
     fn follow_growth(&self, inode: InodeId, size: u64) -> LocalBoxFuture<'static, ()> {
-        let (cache, followed) = (Rc::clone(&self.files), self.follow_size(inode, size));
+        let (cache, followed) = (Rc::clone(&self.sizes), self.sizes.follow_size(inode, size));
         Box::pin(async move {
             followed.await;
             cache.retire_old_ends(inode).await;
@@ -191,7 +204,7 @@ impl UpperCache for KernelCache {
     }
 
     fn review_size(&self, inode: InodeId) -> LocalBoxFuture<'static, ()> {
-        self.have_size_reviewed(inode)
+        self.sizes.have_size_reviewed(inode)
     }
 
     fn hear_closes(&self, inode: InodeId) -> LocalBoxFuture<'static, ()> {
@@ -200,33 +213,33 @@ impl UpperCache for KernelCache {
     }
 
     fn may_store(&self, inode: InodeId) -> bool {
-        self.has_writable_pages(inode)
-            || self.has_unanswered_reads(inode)
-            || self.backlog.has(inode)
+        self.pages.has_writable_pages(inode)
+            || self.pages.has_unanswered_reads(inode)
+            || self.pages.backlog.has(inode)
     }
 
     fn read_only_pages(&self, inode: InodeId) -> Vec<Range<u64>> {
-        self.files.read_only_pages(inode)
+        self.pages.read_only_pages(inode)
     }
 
     fn retains(&self, inode: InodeId, pages: &Range<u64>) -> bool {
-        self.files.retains(inode, pages)
+        self.pages.retains(inode, pages)
     }
 
     fn take_late_stores(&self, inode: InodeId, pages: &mut Range<u64>) -> Vec<(u64, Bytes)> {
-        self.files.take_safe_stores(inode, pages)
+        self.pages.take_safe_stores(inode, pages)
     }
 
     fn pages_leave(&self, inode: InodeId, pages: Range<u64>, turn: Option<u64>, size: u64) {
-        self.files.note_departure(inode, &pages, turn, size);
+        self.pages.note_departure(inode, &pages, turn, size);
     }
 
     fn bytes_will_change(&self, inode: InodeId, bytes: Range<u64>) {
-        self.files.overtake(inode, &bytes);
+        self.pages.overtake(inode, &bytes);
     }
 
     fn recall_progress(&self, inode: InodeId) -> u64 {
-        self.slices_recalled(inode)
+        self.pages.slices_recalled(inode)
     }
 
     fn recall_pages(
@@ -235,6 +248,6 @@ impl UpperCache for KernelCache {
         pages: Range<u64>,
         writable_only: bool,
     ) -> LocalBoxFuture<'static, ()> {
-        self.files.recall_pages(inode, pages, writable_only)
+        self.pages.recall_pages(inode, pages, writable_only)
     }
 }

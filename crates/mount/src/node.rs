@@ -92,9 +92,9 @@ async fn live(environment: &Environment, mut settings: NodeSettings) -> Result<(
         buffer_bytes,
     )
     .await?;
-    settings.member.sentry = mount.cache().link.sentry();
+    settings.member.sentry = mount.cache().gateway.link.sentry();
     if let Some(server) = settings.file_server {
-        mount.cache().callers.file_server.get_or_init(|| server);
+        mount.cache().gateway.callers.file_server.get_or_init(|| server);
     }
     mount.report_to(&environment.observer);
     let leftovers = Rc::clone(&mount.leftovers);
@@ -197,26 +197,26 @@ async fn is_fit_to_mount(
 
 /// Lets the sentry say whether the member lives.
 async fn show_life(member: Rc<Member>, cache: Rc<KernelCache>) {
-    cache.link.publish_member(Some(member.incarnation()));
+    cache.gateway.link.publish_member(Some(member.incarnation()));
     member.fenced().await;
-    cache.link.publish_member(None);
+    cache.gateway.link.publish_member(None);
 }
 
 /// Runs for as long as its incarnation.
 async fn relieve_the_starved(filesystem: Filesystem, cache: Rc<KernelCache>) {
     let (reliever, mut earlier) = (Reliever::start(), FxHashSet::default());
     loop {
-        let (answered, stall) = (cache.callers.take_answered(), filesystem.longest_stall());
+        let (answered, stall) = (cache.gateway.callers.take_answered(), filesystem.longest_stall());
         if stall >= EXCUSED_STALL && reliever.has_found_a_cause() {
             tracing::warn!(
                 "a starved program holds up other nodes; does its cgroup allow real time?"
             );
-            cache.excuse_recalls();
+            cache.pages.excuse_recalls();
         }
         let report = Report {
             silent: earlier.difference(&answered).copied().collect(),
             late: cache.take_late_threads(),
-            is_held_up: stall >= SUSPICIOUS_STALL || cache.names.has_stragglers(),
+            is_held_up: stall >= SUSPICIOUS_STALL || cache.metadata.names.has_stragglers(),
             is_idle: answered.is_empty() && stall.is_zero(),
         };
         reliever.tell(report).await;

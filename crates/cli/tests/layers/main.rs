@@ -30,7 +30,7 @@ const MOUNT: &Layers = &[
     &["metadata"],
     &["barriers"],
     &["callers"],
-    &["records", "storeys"],
+    &["records"],
 ];
 
 const FS: &Layers = &[

@@ -1,8 +1,8 @@
 //! How long each request may take, and how much of the daemon each user may hold.
 
+pub(crate) mod context;
 pub(crate) mod deadlines;
 mod jams;
 mod outages;
 mod permissions;
-pub(crate) mod serving;
 pub(crate) mod shares;

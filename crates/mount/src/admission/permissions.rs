@@ -6,14 +6,14 @@ use glockworks_fs::access::{Credentials, Details};
 use glockworks_fs::interface::{Error, InodeId, Operations, Result};
 use glockworks_runtime::timeout;
 
-use super::serving::Serving;
+use super::context::Context;
 use crate::callers::call::Call;
 use crate::metadata::protections::History;
 
 /// A refused call may hold a kernel lock that the install of a new owner is waiting for.
 const PATIENCE: Duration = Duration::from_secs(3);
 
-impl<F: Operations> Serving<F> {
+impl<F: Operations> Context<F> {
     /// Runs `operation` for the caller, and once more if it needs the caller's details. `judged` are
     /// the inodes whose permissions the kernel has checked for this very operation. It returns in
     /// the same poll as the operation does.
@@ -25,7 +25,7 @@ impl<F: Operations> Serving<F> {
     ) -> Result<T> {
         let header = call.request.header;
         let with_history = |most| {
-            let protections = self.cache.protections.borrow();
+            let protections = self.metadata.protections.borrow();
             let known = judged.iter().filter_map(|&inode| protections.get(inode));
             known.filter(|&(_, history)| history <= most).map(|it| it.0).collect()
         };
@@ -55,12 +55,12 @@ impl<F: Operations> Serving<F> {
     async fn learn_owners(&self, judged: &[InodeId]) {
         for &inode in judged {
             let Ok(current) = self.filesystem.protection(inode).await else { continue };
-            let shown = self.cache.protections.borrow().get(inode);
+            let shown = self.metadata.protections.borrow().get(inode);
             if shown.is_some_and(|(shown, _)| shown.user != current.user) {
-                self.cache.protections.borrow_mut().show(current, History::ChangedElsewhere);
+                self.metadata.protections.borrow_mut().show(current, History::ChangedElsewhere);
             }
-            if self.cache.protections.borrow().is_in_doubt(inode) {
-                self.cache.install_protection(inode).await;
+            if self.metadata.protections.borrow().is_in_doubt(inode) {
+                self.metadata.install_protection(inode).await;
             }
         }
     }

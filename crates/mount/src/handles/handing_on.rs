@@ -24,7 +24,7 @@ impl<F: Operations> OpenFiles<F> {
     pub(crate) fn note_close(self: &Rc<Self>, handle: u64, thread: u32) {
         let locks = self.handles.borrow().locks_with_takers(handle);
         let process = || {
-            let status = self.cache.machine.glance(thread, "status").ok()?;
+            let status = self.gateway.machine.glance(thread, "status").ok()?;
             field_of(&status, "Tgid:")?.parse().ok()
         };
         let is_by = |process| locks.iter().any(|(_, stake)| stake.taker == process);
@@ -34,19 +34,19 @@ impl<F: Operations> OpenFiles<F> {
             false => process().filter(|&it| is_by(it)),
         };
         let Some(taker) = taker else { return };
-        let now = ticks(self.cache.machine.uptime());
+        let now = ticks(self.gateway.machine.uptime());
         let mut closes = self.takers_closes.borrow_mut();
         let is_watched = closes.contains_key(&taker);
         closes.entry(taker).or_default().insert(handle, now);
         drop(closes);
         if !is_watched {
-            self.parked.spawn(Rc::clone(self).watch_taker(taker));
+            self.cx.parked.spawn(Rc::clone(self).watch_taker(taker));
         }
     }
 
     /// A look reads all of the taker's descriptors, so one serves all that it has closed since the last.
     async fn watch_taker(self: Rc<Self>, taker: u32) {
-        let device = self.cache.device.get();
+        let device = self.gateway.device.get();
         while let Some(closes) = self.take_closes(taker) {
             sleep(TIME_FOR_A_RELEASE).await;
             let mut locks = Vec::new();
@@ -59,7 +59,7 @@ impl<F: Operations> OpenFiles<F> {
                 continue;
             }
             let stakes = Vec::from_iter(locks.iter().map(|&(.., stake)| Stake { device, ..stake }));
-            let look = self.cache.machine.start_in(Lane::Search, async move |worker| {
+            let look = self.gateway.machine.start_in(Lane::Search, async move |worker| {
                 worker.locks_let_go(taker, stakes).await
             });
             let let_go = look.await;
@@ -85,6 +85,6 @@ impl<F: Operations> OpenFiles<F> {
 
     /// Otherwise a close may not have come to us.
     fn is_healthy(&self) -> bool {
-        !self.cache.link.is_covering() && !self.records.are_lost()
+        !self.gateway.link.is_covering() && !self.records.are_lost()
     }
 }

@@ -98,8 +98,8 @@ impl<F: Operations> OpenFiles<F> {
     fn wanted(&self, call: &Call, mut request: LockIn) -> Wanted {
         // The kernel gives a `flock` and its description's record locks one owner. On a published
         // file both are record locks, and the farm's are all shared, so two owners cannot conflict.
-        let side = self.cache.protections.borrow().side(call.inode);
-        if request.flags & abi::LOCK_IS_FLOCK != 0 && side != self.cache.callers.side() {
+        let side = self.metadata.protections.borrow().side(call.inode);
+        if request.flags & abi::LOCK_IS_FLOCK != 0 && side != self.gateway.callers.side() {
             request.owner = !request.owner;
         }
         Wanted::new(call.inode, side, request)
@@ -130,7 +130,7 @@ impl<F: Operations> OpenFiles<F> {
         if request.flags & abi::LOCK_IS_FLOCK != 0 {
             return Ok((wanted, true));
         }
-        let intent = match self.cache.callers.lock_intent(call).await {
+        let intent = match self.gateway.callers.lock_intent(call).await {
             // Few programs try an unlock again, so it must take effect.
             Err(_) if wanted.mode.is_none() => LockIntent::PLAIN,
             intent => intent?,
@@ -139,7 +139,7 @@ impl<F: Operations> OpenFiles<F> {
         match intent.whence {
             libc::SEEK_END => {
                 self.handles.borrow().check(request.handle)?;
-                let file = Box::pin(self.filesystem.attributes(call.inode)).await;
+                let file = Box::pin(self.cx.filesystem.attributes(call.inode)).await;
                 let size = file.or(Err(Errno::ENOLCK))?.value.size;
                 wanted.range = moved(wanted.range, size, intent.distance)?;
             }
@@ -170,7 +170,7 @@ impl<F: Operations> OpenFiles<F> {
         loop {
             match self.records.test(target, owner, mode, range).await? {
                 Some(Conflict { member, .. }) if !asked.contains(&member) => {
-                    let heard = in_time(self.filesystem.await_closes(member, target));
+                    let heard = in_time(self.cx.filesystem.await_closes(member, target));
                     heard.await.or(Err(RecordError::TimedOut))?;
                     asked.push(member);
                 }
@@ -202,7 +202,7 @@ impl<F: Operations> OpenFiles<F> {
         let wait = if taker.is_a_description { Waiting::AsDescription } else { Waiting::AsProcess };
         match self.ask_for(wanted, wait, taker.account).await {
             Err(RecordError::Deadlock) => {
-                let heard = in_time(self.filesystem.await_ended_waits(wanted.target));
+                let heard = in_time(self.cx.filesystem.await_ended_waits(wanted.target));
                 let _a_node_is_silent = Box::pin(heard).await;
                 self.ask_for(wanted, wait, taker.account).await
             }
@@ -240,7 +240,7 @@ impl<F: Operations> OpenFiles<F> {
             // Only an unlock is still owed its reply.
             Ok(()) => call.reply(&()),
             // A server may take this for a limit on offsets, and tell its client that it has a far lock.
-            Err(Failure::Errno(Errno::ENOLCK)) if self.cache.callers.is_file_server() => {
+            Err(Failure::Errno(Errno::ENOLCK)) if self.gateway.callers.is_file_server() => {
                 Err(Errno::EIO.into())
             }
             failed => failed,
@@ -266,7 +266,7 @@ impl<F: Operations> OpenFiles<F> {
             _ => self.obtain(call, request, false).await?,
         };
         let locker = self.wanted(call, request).locker();
-        let now = ticks(self.cache.machine.uptime());
+        let now = ticks(self.gateway.machine.uptime());
         let listed = self.handles.borrow_mut().list_lock(request.handle, locker, taker, now);
         if listed.is_err() || !call.deliver(&[], &[]) {
             set.undo();
@@ -278,9 +278,9 @@ impl<F: Operations> OpenFiles<F> {
     async fn tag_description(&self, call: &Call, handle: u64, process: u32) -> Outcome {
         let Some(tag) = self.handles.borrow_mut().tag_to_attach(handle) else { return Ok(()) };
         let (own, inode, device) =
-            (self.cache.own_calls.clone(), call.inode, self.cache.device.get());
+            (self.gateway.own_calls.clone(), call.inode, self.gateway.device.get());
         let attach =
-            self.cache.callers.with_locked_descriptor(call, async move |worker, descriptor| {
+            self.gateway.callers.with_locked_descriptor(call, async move |worker, descriptor| {
                 let _own = own.enter(worker, inode, Purpose::Tag(handle));
                 worker.attach_tag(&tag, Lead { process, descriptor, device, inode: inode.0 }).await
             });
@@ -312,7 +312,7 @@ impl<F: Operations> OpenFiles<F> {
             }
         };
         let once = Box::pin(self.obtain(call, request, false));
-        let status = || self.cache.machine.glance(call.thread(), "status");
+        let status = || self.gateway.machine.glance(call.thread(), "status");
         let granted = match has_waited || status().is_ok_and(|it| has_been_killed(&it)) {
             true => timeout(SIGNAL_PATIENCE, once).await.ok(),
             // A wait that has just been granted is in no queue either, and may be past its deadline.

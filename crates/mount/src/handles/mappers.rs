@@ -27,11 +27,11 @@ impl<F: Operations> OpenFiles<F> {
     pub(crate) fn may_mappers_go_on(&self, inode: InodeId) -> bool {
         let Some(outlived) = self.handles.borrow().storers_outlived(inode) else { return true };
         let is_no_news = |it: LossTally| it.counts.of(Loss::DeadStorer) <= outlived;
-        self.filesystem.losses_at_hand(inode).is_some_and(is_no_news)
+        self.cx.filesystem.losses_at_hand(inode).is_some_and(is_no_news)
     }
 
     pub(crate) async fn judge_mappers(&self, inode: InodeId) -> Outcome {
-        let dead = self.filesystem.count_losses(inode).await?.counts.of(Loss::DeadStorer);
+        let dead = self.cx.filesystem.count_losses(inode).await?.counts.of(Loss::DeadStorer);
         let _alone = self.killing_mappers.lock().await;
         if self.handles.borrow().storers_outlived(inode).is_none_or(|outlived| dead <= outlived) {
             return Ok(());
@@ -44,7 +44,7 @@ impl<F: Operations> OpenFiles<F> {
 
     /// Ends when the file's locks are no longer those of programs that must end.
     async fn outwait_doomed_mappers(&self, inode: InodeId) {
-        while !self.may_mappers_go_on(inode) && !self.closing.get() {
+        while !self.may_mappers_go_on(inode) && !self.cx.closing.get() {
             if self.judge_mappers(inode).await.is_err() {
                 // Their next fault tries again.
                 return;
@@ -60,7 +60,7 @@ impl<F: Operations> OpenFiles<F> {
     fn review_mappers(self: &Rc<Self>, inode: InodeId) -> oneshot::Receiver<()> {
         let (session, (done, review)) = (Rc::clone(self), oneshot::channel());
         if self.handles.borrow().storers_outlived(inode).is_some() {
-            self.parked.spawn(async move {
+            self.cx.parked.spawn(async move {
                 session.outwait_doomed_mappers(inode).await;
                 drop(done);
             });
@@ -76,7 +76,7 @@ impl<F: Operations> OpenFiles<F> {
             Some(session.review_mappers(inode))
         }));
         loop {
-            self.filesystem.next_recovery().await;
+            self.cx.filesystem.next_recovery().await;
             let open = self.handles.borrow().open_files();
             open.into_iter().for_each(|inode| drop(self.review_mappers(inode)));
         }

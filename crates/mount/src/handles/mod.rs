@@ -23,16 +23,19 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{Mutex, oneshot};
 
 use self::table::Handles;
-use crate::admission::serving::Serving;
+use crate::admission::context::Context;
+use crate::barriers::gateway::Gateway;
 use crate::durability::exposure::Change;
-use crate::storeys::rests_on;
+use crate::metadata::MetadataCache;
 
 /// By file and handle, each to be sent before the file's lock is shared or given up.
 pub type UnsentClaims = Rc<RefCell<BTreeMap<(InodeId, u64), Box<dyn FnOnce()>>>>;
 
-/// The storey of a session that keeps handles, their locks and their claims.
+/// A session's handles, their locks and their claims.
 pub struct OpenFiles<F> {
-    serving: Rc<Serving<F>>,
+    pub cx: Rc<Context<F>>,
+    pub gateway: Rc<Gateway>,
+    pub metadata: Rc<MetadataCache>,
     pub handles: Rc<RefCell<Handles>>,
     pub unsent_claims: UnsentClaims,
     /// Takes things back from the kernel, as the file system would.
@@ -47,11 +50,9 @@ pub struct OpenFiles<F> {
     takers_closes: RefCell<FxHashMap<u32, FxHashMap<u64, u64>>>,
 }
 
-rests_on!(OpenFiles<F>, serving: Rc<Serving<F>>);
-
 impl<F: Operations> OpenFiles<F> {
     pub fn new(
-        serving: Rc<Serving<F>>,
+        cx: Rc<Context<F>>,
         records: RecordLocks,
         handles: Rc<RefCell<Handles>>,
         unsent_claims: UnsentClaims,
@@ -59,7 +60,9 @@ impl<F: Operations> OpenFiles<F> {
     ) -> Rc<Self> {
         let (lock_waiters, lock_calls, killing_mappers, takers_closes) = Default::default();
         Rc::new(Self {
-            serving,
+            gateway: Rc::clone(&cx.gateway),
+            metadata: Rc::clone(&cx.metadata),
+            cx,
             handles,
             unsent_claims,
             upper,

@@ -77,14 +77,14 @@ impl<F: Operations> OpenFiles<F> {
         if claim == Claim::Write {
             // Before the look, at whose very end the lock may leave.
             self.claim_when_the_lock_moves(inode, handle);
-            if !self.filesystem.may_be_running(inode).await? {
+            if !self.cx.filesystem.may_be_running(inode).await? {
                 return Ok(());
             }
         }
         self.claim(inode, claim, user).await?;
         // Another node can write to a program while the one that runs it is fenced.
         if claim == Claim::Run {
-            let file = Box::pin(self.filesystem.attributes(inode)).await?.value;
+            let file = Box::pin(self.cx.filesystem.attributes(inode)).await?.value;
             if !self.handles.borrow_mut().runs_unchanged(handle, file.contents_version) {
                 return Err(Errno::ETXTBSY.into());
             }
@@ -126,9 +126,9 @@ impl<F: Operations> OpenFiles<F> {
         let claim = self.handles.borrow().claim_of(handle);
         if let Some((inode, claim, user)) = claim {
             let session = Rc::clone(self);
-            self.start(None, async move {
+            self.cx.start(None, async move {
                 let has_failed = session.claim(inode, claim, user).await.is_err();
-                if has_failed && Deadline::current().has_passed() && !session.closing.get() {
+                if has_failed && Deadline::current().has_passed() && !session.cx.closing.get() {
                     session.claim_in_background(handle);
                 } else if has_failed {
                     session.handles.borrow_mut().doubt_claim(handle);
@@ -145,7 +145,7 @@ impl<F: Operations> OpenFiles<F> {
     pub(crate) async fn settle_claim(&self, handle: u64) -> Outcome {
         let doubted = self.handles.borrow().doubted_claim(handle);
         if let Some((inode, claim, user)) = doubted.filter(|it| !self.holds_claim(it.0, it.1))
-            && Box::pin(self.filesystem.may_be_running(inode)).await?
+            && Box::pin(self.cx.filesystem.may_be_running(inode)).await?
         {
             Box::pin(self.claim(inode, claim, user)).await?;
         }
@@ -190,8 +190,8 @@ impl<F: Operations> OpenFiles<F> {
         if wanted.range != byte(WAL_IN_USE) {
             return Ok(());
         }
-        let (own, inode) = (self.cache.own_calls.clone(), call.inode);
-        let name = self.cache.machine.start(async move |worker| {
+        let (own, inode) = (self.gateway.own_calls.clone(), call.inode);
+        let name = self.gateway.machine.start(async move |worker| {
             let _own = own.enter(worker, inode, Purpose::Probe);
             worker.shown_name(inode.0).await
         });
@@ -219,7 +219,7 @@ impl<F: Operations> OpenFiles<F> {
 
     /// For a truncate by path, which has no handle.
     pub(crate) async fn check_not_running(&self, inode: InodeId) -> Outcome {
-        if !self.filesystem.may_be_running(inode).await? {
+        if !self.cx.filesystem.may_be_running(inode).await? {
             return Ok(());
         }
         match in_time(Box::pin(self.find_conflict(&Claim::Write.lock(inode)))).await? {

@@ -36,7 +36,7 @@ fn may_pass(failure: &Failure) -> bool {
 impl<F: Operations> OpenFiles<F> {
     /// Tries each handle once before it returns.
     pub async fn reopen_files(self: &Rc<Self>) {
-        self.handles.borrow_mut().note_incarnation(self.filesystem.incarnation());
+        self.handles.borrow_mut().note_incarnation(self.cx.filesystem.incarnation());
         let survivors = self.handles.borrow_mut().survivors();
         let (_, left) = self.reopen_each(&survivors).await;
         // A directory's lock may have been taken since its last holder was killed.
@@ -45,22 +45,22 @@ impl<F: Operations> OpenFiles<F> {
         }
         survivors.iter().for_each(|&(handle, _)| self.claim_in_background(handle));
         let mut open = Vec::from_iter(survivors.into_iter().map(|(_, inode)| inode));
-        open.extend(self.cache.protections.borrow().open_without_a_handle());
+        open.extend(self.metadata.protections.borrow().open_without_a_handle());
         let session = Rc::clone(self);
-        self.parked.spawn(async move {
+        self.cx.parked.spawn(async move {
             session.catch_up_on_owners(&open).await;
             session.catch_up_on_the_rest().await;
         });
         if !left.is_empty() {
             tracing::warn!(handles = left.len(), "some open files are out of reach; still trying");
-            self.parked.spawn(Rc::clone(self).keep_reopening(left));
+            self.cx.parked.spawn(Rc::clone(self).keep_reopening(left));
         }
     }
 
     /// Call as a stop begins. A holder may end on the errors that follow, and leave its work running.
     pub async fn note_holders(&self) {
         if self.handles.borrow().locked.stakes().next().is_some() {
-            let tree = self.cache.machine.start(async |it| it.family_tree().await).await;
+            let tree = self.gateway.machine.start(async |it| it.family_tree().await).await;
             self.handles.borrow_mut().families = tree;
         }
         self.handles.borrow_mut().locked.keep_ended_locks();
@@ -68,12 +68,12 @@ impl<F: Operations> OpenFiles<F> {
 
     /// Call before any call is served again. See [`super::locked_files`].
     pub async fn kill_the_condemned(&self) {
-        let stakes = self.handles.borrow().condemned_on(self.cache.device.get());
+        let stakes = self.handles.borrow().condemned_on(self.gateway.device.get());
         if !stakes.is_empty() {
             let (lost, tree) =
                 (stakes.clone(), std::mem::take(&mut self.handles.borrow_mut().families));
             let barred =
-                self.cache.machine.start(async |it| it.kill_losers(lost, tree).await).await;
+                self.gateway.machine.start(async |it| it.kill_losers(lost, tree).await).await;
             self.handles.borrow_mut().barred.add(barred);
         }
         self.handles.borrow_mut().note_killed(&stakes);
@@ -105,7 +105,7 @@ impl<F: Operations> OpenFiles<F> {
     async fn keep_reopening(self: Rc<Self>, mut left: Vec<Survivor>) {
         while !left.is_empty() {
             sleep(RETRY_PAUSE).await;
-            if self.closing.get() {
+            if self.cx.closing.get() {
                 return;
             }
             let settled;
@@ -128,7 +128,7 @@ impl<F: Operations> OpenFiles<F> {
         let Some(inode) = self.handles.borrow().file_to_reopen(handle) else { return Ok(()) };
         match self.open_and_claim(handle, inode).await {
             Ok(()) if self.handles.borrow_mut().note_reopened(handle) => {}
-            Ok(()) => self.filesystem.close(inode),
+            Ok(()) => self.cx.filesystem.close(inode),
             Err(_) if self.handles.borrow().file_to_reopen(handle).is_none() => {}
             Err(failure) if may_pass(&failure) => return Err(failure),
             Err(_) => self.handles.borrow_mut().break_handle(handle),
@@ -137,7 +137,7 @@ impl<F: Operations> OpenFiles<F> {
     }
 
     async fn open_and_claim(self: &Rc<Self>, handle: u64, inode: InodeId) -> Outcome {
-        let file = self.filesystem.open(Credentials::ROOT, inode, Rights::NONE).await?;
+        let file = self.cx.filesystem.open(Credentials::ROOT, inode, Rights::NONE).await?;
         self.handles.borrow_mut().pass_over_own_deaths(inode, file.losses);
         // This needs requests to be served, which they may not be yet, so it must not be waited for.
         drop(self.upper.follow_growth(inode, file.size));
@@ -146,18 +146,19 @@ impl<F: Operations> OpenFiles<F> {
             self.outwait_brief_writers(handle).await;
             self.claim_for(handle).await
         };
-        claimed.await.inspect_err(|_| self.filesystem.close(inode))
+        claimed.await.inspect_err(|_| self.cx.filesystem.close(inode))
     }
 
     /// Nothing says which inodes a mount or an `O_PATH` descriptor holds, but those outlast a pruning.
     async fn catch_up_on_the_rest(&self) {
-        let all = Vec::from_iter(self.cache.protections.borrow().inodes());
+        let all = Vec::from_iter(self.metadata.protections.borrow().inodes());
         for some in all.chunks(REOPENED_AT_ONCE) {
             for &inode in some {
-                let _old_kernels_keep_it = self.cache.machine.prune(self.cache.node_of(inode));
+                let _old_kernels_keep_it = self.gateway.machine.prune(self.gateway.node_of(inode));
             }
             sleep(FORGETTING).await;
-            let is_kept = |inode: &InodeId| self.cache.protections.borrow().get(*inode).is_some();
+            let is_kept =
+                |inode: &InodeId| self.metadata.protections.borrow().get(*inode).is_some();
             self.catch_up_on_owners(&Vec::from_iter(some.iter().copied().filter(is_kept))).await;
         }
     }
@@ -166,8 +167,8 @@ impl<F: Operations> OpenFiles<F> {
     /// `fchmod` and its kin go by what the kernel has.
     async fn catch_up_on_owners(&self, open: &[InodeId]) {
         let catch_up = async |&inode| {
-            let shown = self.cache.protections.borrow().get(inode).map(|(shown, _)| shown);
-            if self.filesystem.protection(inode).await.is_ok_and(|now| Some(now) != shown) {
+            let shown = self.metadata.protections.borrow().get(inode).map(|(shown, _)| shown);
+            if self.cx.filesystem.protection(inode).await.is_ok_and(|now| Some(now) != shown) {
                 self.upper.renew_protection(inode).await;
             }
         };

@@ -88,7 +88,7 @@ impl<F: Operations> OpenFiles<F> {
                 Err(error) => return Err(refuse(inode, &error)),
             },
         };
-        let time = ticks(self.cache.machine.uptime());
+        let time = ticks(self.gateway.machine.uptime());
         self.handles.borrow_mut().directories.add((inode, handle), guard, account, time)?;
         let unopened = scopeguard::guard((), |()| self.close_for_locks(handle));
         // If the turn is not here, this only decides whether a waiter dies with the node.
@@ -148,9 +148,9 @@ impl<F: Operations> OpenFiles<F> {
             sleep(SHORTEST_LOOK_INTERVAL).await;
             let _or_all_is_quiet =
                 timeout(pause - SHORTEST_LOOK_INTERVAL, self.turns.shut.notified()).await;
-            let device = self.cache.device.get();
+            let device = self.gateway.device.get();
             let look =
-                self.cache.machine.start(async move |it| it.awaited_directories(device).await);
+                self.gateway.machine.start(async move |it| it.awaited_directories(device).await);
             let awaited = look.await;
             for inode in guarded.into_iter().filter(|&inode| !self.turns.is_held(inode)) {
                 // A holder from before a fencing may only just have died.
@@ -163,8 +163,8 @@ impl<F: Operations> OpenFiles<F> {
     }
 
     async fn open_guard(&self, inode: InodeId) -> io::Result<Box<dyn Guard>> {
-        let (own, node) = (self.cache.own_calls.clone(), self.cache.node_of(inode));
-        let guard = self.cache.machine.start(async move |worker| {
+        let (own, node) = (self.gateway.own_calls.clone(), self.gateway.node_of(inode));
+        let guard = self.gateway.machine.start(async move |worker| {
             let _own = own.enter(worker, inode, Purpose::Probe);
             worker.open_guard(node).await
         });
@@ -179,16 +179,16 @@ impl<F: Operations> OpenFiles<F> {
 
     /// The asking goes on without its caller.
     fn ask_for_turn(self: &Rc<Self>, inode: InodeId, account: u32) {
-        if self.turns.of(inode).is_some() || self.closing.get() {
+        if self.turns.of(inode).is_some() || self.cx.closing.get() {
             return;
         }
         self.turns.all.borrow_mut().insert(inode, Turn::AskedAt(now()));
         let (target, owner) = (NODE.target(inode), Owner { id: NODE.owner, pid: 0 });
         let wanted = Wanted { target, owner, mode: Some(RecordMode::Write), range: Range::WHOLE };
         let session = Rc::clone(self);
-        self.parked.spawn(Deadline::fresh().governs(Box::pin(async move {
+        self.cx.parked.spawn(Deadline::fresh().governs(Box::pin(async move {
             let is_granted = session.try_lock(&wanted, account).await.is_ok();
-            if is_granted && !session.closing.get() && session.list_directory(inode).is_ok() {
+            if is_granted && !session.cx.closing.get() && session.list_directory(inode).is_ok() {
                 session.turns.all.borrow_mut().insert(inode, Turn::HeldSince(now()));
                 session.handles.borrow_mut().directories.lift_guard(inode);
             } else {

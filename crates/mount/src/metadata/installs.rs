@@ -91,7 +91,7 @@ impl MetadataCache {
                 file.fresh_size().await?;
                 Ok(Protection { inode, lists, ..file.cached_protection().await? })
             };
-            let asked = self.through_own_mount(inode, Purpose::Refresh, ask).await;
+            let asked = self.gateway.through_own_mount(inode, Purpose::Refresh, ask).await;
             (last_ended, spent) = (Some(now()), spent + began.elapsed().min(LONGEST_TRY));
             match asked {
                 Ok(kept) if self.protections.borrow_mut().end_install(kept) => break,

@@ -10,6 +10,7 @@ pub(crate) mod names;
 pub(crate) mod protections;
 mod receipts;
 mod removed;
+pub(crate) mod shown;
 mod timeouts;
 pub(crate) mod tree;
 
@@ -23,18 +24,15 @@ use self::installs::Install;
 use self::names::{Follower, NameCache};
 use self::protections::Protections;
 use crate::barriers::gateway::Gateway;
-use crate::storeys::rests_on;
 
-/// The lowest storey of [`crate::cache::KernelCache`].
+/// The names, attributes and modes that the kernel has been given.
 pub struct MetadataCache {
-    gateway: Rc<Gateway>,
+    pub gateway: Rc<Gateway>,
     pub names: Rc<NameCache>,
     pub follower: Follower,
     pub protections: Rc<RefCell<Protections>>,
     installs: RefCell<FxHashMap<InodeId, Install>>,
 }
-
-rests_on!(MetadataCache, gateway: Rc<Gateway>);
 
 impl MetadataCache {
     pub fn new(gateway: Rc<Gateway>) -> Rc<Self> {

@@ -82,7 +82,8 @@ impl<F: Operations> Paths<F> {
     /// Call in the same poll as a reply with the attributes of `inode`, unless its caller has locked that.
     pub(crate) fn drop_reply_if_count_is_falling(&self, inode: InodeId) {
         if self.walks.recounts.is_falling(inode) {
-            let _not_cached = self.cache.machine.invalidate_attributes(self.cache.node_of(inode));
+            let _not_cached =
+                self.gateway.machine.invalidate_attributes(self.gateway.node_of(inode));
         }
     }
 
@@ -100,15 +101,15 @@ impl<F: Operations> Paths<F> {
 
     async fn overcount(&self, inode: InodeId) -> Result<()> {
         loop {
-            let (own, node) = (self.cache.own_calls.clone(), self.cache.node_of(inode));
-            let raised = self.cache.machine.start(async move |worker| {
+            let (own, node) = (self.gateway.own_calls.clone(), self.gateway.node_of(inode));
+            let raised = self.gateway.machine.start(async move |worker| {
                 let _own = own.enter(worker, inode, Purpose::Overcount);
                 raise_count(worker, node, 2).await
             });
             if raised.await {
                 return Ok(());
             }
-            match self.filesystem.attributes(inode).await {
+            match self.cx.filesystem.attributes(inode).await {
                 Ok(living) if living.value.links > 0 => sleep(PAUSE).await,
                 Ok(_) | Err(Error::Stale) => return Ok(()),
                 Err(error) => return Err(error),
@@ -119,8 +120,8 @@ impl<F: Operations> Paths<F> {
     /// Call before the reply that makes the kernel lower its count for `inode`.
     pub(super) fn recount(&self, call: &Call, inode: InodeId) {
         let (unheard, heard) = oneshot::channel();
-        let (caller, cache) = (call.caller(), self.cache.clone());
-        let (own, node) = (cache.own_calls.clone(), cache.node_of(inode));
+        let (caller, cache) = (call.caller(), self.sizes.clone());
+        let (own, node) = (cache.gateway.own_calls.clone(), cache.gateway.node_of(inode));
         let falling = self.walks.recounts.expect_fall(&[inode]);
         let refresh = async move |worker: &dyn Worker| {
             let _own = own.enter(worker, inode, Purpose::Refresh);
@@ -132,9 +133,9 @@ impl<F: Operations> Paths<F> {
         // This starts only after the reply. Until then the caller is asleep, as if it had run.
         spawn(async move {
             let mut watch = Watch::new(caller, now());
-            select(heard, Box::pin(cache.callers.await_run(&mut watch, |_| false))).await;
+            select(heard, Box::pin(cache.gateway.callers.await_run(&mut watch, |_| false))).await;
             drop(falling);
-            cache.machine.start(refresh).await;
+            cache.gateway.machine.start(refresh).await;
         });
         self.walks.recounts.unheard.borrow_mut().push((call.thread(), unheard));
     }

@@ -92,12 +92,13 @@ impl<F: Operations> Paths<F> {
         directory: InodeId,
         is_trusted: bool,
     ) {
-        let departure = Departure { directory, number: self.cache.number(), at: now(), is_trusted };
+        let departure =
+            Departure { directory, number: self.gateway.number(), at: now(), is_trusted };
         let mut all = self.walks.departures.0.borrow_mut();
         let known = all.entry(parent).or_insert_with(|| Parent {
             departures: FxHashMap::default(),
             visits: FxHashMap::default(),
-            _withheld: self.cache.names.withhold_attributes(parent),
+            _withheld: self.metadata.names.withhold_attributes(parent),
         });
         known.departures.insert(Bytes::copy_from_slice(name), departure);
         drop(all);
@@ -108,7 +109,7 @@ impl<F: Operations> Paths<F> {
     pub(crate) fn note_visit(&self, call: &Call, directory: InodeId) {
         let mut all = self.walks.departures.0.borrow_mut();
         if let Some(parent) = all.get_mut(&directory) {
-            parent.visits.insert(call.thread(), self.cache.number());
+            parent.visits.insert(call.thread(), self.gateway.number());
         }
     }
 
@@ -124,33 +125,33 @@ impl<F: Operations> Paths<F> {
 
     /// The live directory whose entry the caller most likely has, and whether it may be spared.
     pub(super) fn entry_being_checked(&self, call: &Call, place: Place) -> Option<(InodeId, bool)> {
-        let tree = self.cache.names.tree.borrow();
+        let tree = self.metadata.names.tree.borrow();
         let likeliest = match (tree.occupant(place), self.walks.departures.of(call, place)) {
             (occupant, Some(left)) if occupant.is_none() || left.at >= call.request.came => {
                 (left.directory, left.is_trusted)
             }
-            (occupant, _) => (occupant?, self.cache.names.moves.borrow().is_trusted(occupant?)),
+            (occupant, _) => (occupant?, self.metadata.names.moves.borrow().is_trusted(occupant?)),
         };
         Some(likeliest).filter(|&(directory, _)| tree.is_alive(directory))
     }
 
     /// A reply that names a directory which the kernel has, and gives it nothing to keep.
     pub(super) fn bare_entry(&self, directory: InodeId) -> Option<EntryOut> {
-        let (shown, _) = self.cache.protections.borrow().get(directory)?;
-        let node = self.cache.node_of(directory);
+        let (shown, _) = self.metadata.protections.borrow().get(directory)?;
+        let node = self.gateway.node_of(directory);
         // This makes the kernel disregard the attributes.
-        self.cache.machine.invalidate_attributes(node).ok()?;
-        self.cache.protections.borrow_mut().count_lookup(directory);
+        self.gateway.machine.invalidate_attributes(node).ok()?;
+        self.metadata.protections.borrow_mut().count_lookup(directory);
         let (inode, mode, user, group) = (directory.0, shown.mode, shown.user, shown.group);
         let stat = Stat { inode, mode, user, group, links: 2, ..Stat::default() };
-        let generation = self.cache.generations.of(node).into();
+        let generation = self.gateway.generations.of(node).into();
         Some(EntryOut { node, generation, stat, ..EntryOut::default() })
     }
 
     /// Call in the same poll as any reply that tells the kernel that `place` stands for `child`.
     pub(super) fn note_discards(&self, call: &Call, place: Place, child: Option<InodeId>) {
         let departed = self.walks.departures.of(call, place).map(|it| it.directory);
-        let occupant = self.cache.names.tree.borrow().occupant(place);
+        let occupant = self.metadata.names.tree.borrow().occupant(place);
         self.note_visit(call, place.0);
         for directory in departed.into_iter().chain(occupant).filter(|&it| Some(it) != child) {
             self.bring_back_if_discarded(call, place, directory);
@@ -158,28 +159,29 @@ impl<F: Operations> Paths<F> {
         // A caller that is spared for an entry which has left is not checking the new one.
         let is_for_departed = child.is_some() && child == departed;
         if let Some(directory) = occupant.filter(|&it| Some(it) != child && !is_for_departed) {
-            self.cache.names.tree.borrow_mut().note_discard(place, directory, call.caller());
+            self.metadata.names.tree.borrow_mut().note_discard(place, directory, call.caller());
         }
     }
 
     fn bring_back_if_discarded(&self, call: &Call, (parent, _): Place, directory: InodeId) {
-        if !self.cache.names.tree.borrow().is_alive(directory) {
+        if !self.metadata.names.tree.borrow().is_alive(directory) {
             return;
         }
-        let (cache, caller) = (self.cache.clone(), call.caller());
+        let (cache, caller) = (self.sizes.clone(), call.caller());
         // This starts only after the reply. Until then the caller is asleep, as if it had run.
         spawn(async move {
-            let (own, node) = (cache.own_calls.clone(), cache.node_of(directory));
-            cache.callers.await_run(&mut Watch::new(caller, now()), |_| false).await;
-            let is_detached = cache.machine.start(async move |worker| {
+            let (own, node) = (cache.gateway.own_calls.clone(), cache.gateway.node_of(directory));
+            cache.gateway.callers.await_run(&mut Watch::new(caller, now()), |_| false).await;
+            let is_detached = cache.gateway.machine.start(async move |worker| {
                 let _own = own.enter(worker, directory, Purpose::Probe);
                 worker.shown_name(node).await.is_ok_and(|name| name.ends_with(DISCARDED))
             });
             let is_detached = is_detached.await;
             // The record may also have been wrong to say that it was discarded.
-            let is_placed = !cache.names.tree.borrow().places_of(directory).is_empty();
-            if (is_detached || !is_placed) && cache.names.tree.borrow().is_alive(directory) {
-                drop(cache.follower.follow(MovedDirectory {
+            let is_placed = !cache.metadata.names.tree.borrow().places_of(directory).is_empty();
+            if (is_detached || !is_placed) && cache.metadata.names.tree.borrow().is_alive(directory)
+            {
+                drop(cache.metadata.follower.follow(MovedDirectory {
                     directory,
                     parent,
                     name: Bytes::new(),
@@ -191,7 +193,7 @@ impl<F: Operations> Paths<F> {
     /// Answers the lookups of [`crate::metadata::names::Follower::discard`].
     pub(crate) fn let_discard(&self, call: &mut Call, directory: InodeId) -> Errno {
         let Ok(name) = call.request.take_name() else { return LEAVES_THE_ENTRY };
-        let (place, mut tree) = ((call.inode, &name), self.cache.names.tree.borrow_mut());
+        let (place, mut tree) = ((call.inode, &name), self.metadata.names.tree.borrow_mut());
         if tree.occupant(place) != Some(directory) {
             return LEAVES_THE_ENTRY;
         }
@@ -201,11 +203,11 @@ impl<F: Operations> Paths<F> {
 
     /// Whether a live directory's entry has this name.
     pub(super) fn is_taken(&self, place: Place) -> bool {
-        let tree = self.cache.names.tree.borrow();
+        let tree = self.metadata.names.tree.borrow();
         tree.occupant(place).is_some_and(|directory| tree.is_alive(directory))
     }
 
     pub(super) fn is_own(&self, call: &Call) -> bool {
-        self.cache.own_calls.aim_of(call.thread()).is_some()
+        self.gateway.own_calls.aim_of(call.thread()).is_some()
     }
 }

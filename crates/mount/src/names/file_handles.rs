@@ -58,9 +58,10 @@ pub(super) async fn fail_if_by_handle(call: &Call) -> Outcome {
 impl<F: Operations> Names<F> {
     pub(crate) async fn look_up_by_handle(&self, call: &mut Call) -> Outcome {
         let mut found = match &*call.request.take_name()? {
-            b"." => self.filesystem.attributes_by_handle(call.inode).await?,
+            b"." => self.cx.filesystem.attributes_by_handle(call.inode).await?,
             _ => {
-                self.filesystem
+                self.cx
+                    .filesystem
                     .attributes(self.keep_in_place(call.inode, call.thread()).await?)
                     .await?
             }
@@ -68,25 +69,25 @@ impl<F: Operations> Names<F> {
         if found.value.links == 0 {
             return Err(Error::Stale.into());
         }
-        self.admit_unseen(&mut found.value);
-        self.drop_reply_if_count_is_falling(found.value.inode);
+        self.gate.admit_unseen(&mut found.value);
+        self.paths.drop_reply_if_count_is_falling(found.value.inode);
         call.reply(&self.entry(call, &found.value, Duration::ZERO))
     }
 
     /// Returns the parent. The kernel calls a handle stale if the name has changed between its three
     /// steps, so other nodes are held off until it has found the name, or has given the directory up.
     async fn keep_in_place(&self, directory: InodeId, thread: u32) -> Result<InodeId> {
-        let kept = self.filesystem.keep_tree().await?;
-        let parent = self.filesystem.attributes(directory).await?.value.parent;
+        let kept = self.cx.filesystem.keep_tree().await?;
+        let parent = self.cx.filesystem.attributes(directory).await?.value.parent;
         let parent = parent.ok_or(Error::NotDirectory)?;
-        self.filesystem.keep_names(&kept, parent).await?;
-        let (cache, seekers) = (self.cache.clone(), self.walks.seekers.clone());
+        self.cx.filesystem.keep_names(&kept, parent).await?;
+        let (cache, seekers) = (self.sizes.clone(), self.paths.walks.seekers.clone());
         let search = Rc::new(Search { directory, parent, kept });
         let watched = Rc::downgrade(&search);
         seekers.borrow_mut().insert(thread, search);
         spawn(async move {
             while watched.upgrade().is_some_and(|search| !search.kept.has_ended()) {
-                if cache.protections.borrow().lookups(directory).is_none() {
+                if cache.metadata.protections.borrow().lookups(directory).is_none() {
                     seekers.borrow_mut().retain(|_, it| Rc::as_ptr(it) != watched.as_ptr());
                 }
                 sleep(LOOK_AGAIN).await;
@@ -98,14 +99,14 @@ impl<F: Operations> Names<F> {
     /// Any other lookup. It is the last step of its thread's search for a directory's name.
     pub(crate) async fn look_up_name(&self, call: &mut Call) -> Outcome {
         let outcome = self.look_up_with_care(call).await;
-        self.walks.seekers.borrow_mut().remove(&call.thread());
+        self.paths.walks.seekers.borrow_mut().remove(&call.thread());
         outcome
     }
 
     /// Call for every request. A search asks for the directory's attributes, and otherwise only about the
     /// parent. Any other request shows that the thread has gone on to something else.
     pub(super) fn advance_search(&self, call: &mut Call) {
-        let mut seekers = self.walks.seekers.borrow_mut();
+        let mut seekers = self.paths.walks.seekers.borrow_mut();
         let Some(search) = seekers.get(&call.thread()) else { return };
         let is_a_step = matches!(
             call.request.header.opcode,
@@ -122,13 +123,17 @@ impl<F: Operations> Names<F> {
 
     /// Whether this answer may make the caller's kernel miss the directory that it is looking for.
     pub(super) fn has_lost_search(&self, call: &Call, found: Option<InodeId>) -> bool {
-        let mut seekers = self.walks.seekers.borrow_mut();
+        let mut seekers = self.paths.walks.seekers.borrow_mut();
         let is_lost = |it: &Rc<Search>| it.kept.has_ended() && found != Some(it.directory);
         seekers.get(&call.thread()).is_some_and(is_lost) && seekers.remove(&call.thread()).is_some()
     }
 
     pub(super) fn sweep_searches(&self) {
-        let protections = self.cache.protections.borrow();
-        self.walks.seekers.borrow_mut().retain(|_, it| protections.lookups(it.directory).is_some());
+        let protections = self.metadata.protections.borrow();
+        self.paths
+            .walks
+            .seekers
+            .borrow_mut()
+            .retain(|_, it| protections.lookups(it.directory).is_some());
     }
 }

@@ -16,9 +16,9 @@ use nix::errno::Errno;
 use rustc_hash::FxHashMap;
 
 use super::Names;
-use crate::admission::serving::stat_of;
 use crate::callers::call::{Call, Outcome};
 use crate::metadata::changes::Place;
+use crate::metadata::shown::stat_of;
 use glockworks_fuse::abi::{EntryOut, Stat, opcode};
 use glockworks_fuse::inodes::{attributes_out, has_type};
 
@@ -87,8 +87,8 @@ impl Likenesses {
 impl<F: Operations> Names<F> {
     /// The kernel's own search for a directory's name looks nothing else up, and is in a hurry.
     pub(super) fn needs_likenesses(&self, call: &Call) -> bool {
-        self.cache.callers.is_nfs_server()
-            && !self.walks.seekers.borrow().contains_key(&call.thread())
+        self.gateway.callers.is_nfs_server()
+            && !self.paths.walks.seekers.borrow().contains_key(&call.thread())
     }
 
     /// Leaves out the names that have gone before their likeness could be taken.
@@ -98,14 +98,14 @@ impl<F: Operations> Names<F> {
         handle: u64,
         mut position: u64,
     ) -> Result<Vec<Listed>> {
-        let (directory, batches) = (call.inode, &self.walks.likenesses.batches);
+        let (directory, batches) = (call.inode, &self.paths.walks.likenesses.batches);
         let begin = |names| {
             let batch = Batch { directory, handle, began: now(), names };
             batches.borrow_mut().insert(call.thread(), batch);
         };
         begin(FxHashMap::default());
         loop {
-            let mut entries = self.filesystem.list(directory, position, MOST_NAMES).await?;
+            let mut entries = self.cx.filesystem.list(directory, position, MOST_NAMES).await?;
             let Some(last) = entries.last() else { return Ok(entries) };
             position = last.next_position;
             let is_dots = |entry: &Listed| matches!(&*entry.name, b"." | b"..");
@@ -125,10 +125,10 @@ impl<F: Operations> Names<F> {
         directory: InodeId,
         name: &Bytes,
     ) -> Result<Option<(Bytes, Likeness)>> {
-        let found = self.filesystem.lookup(Credentials::ROOT, directory, name).await?;
+        let found = self.cx.filesystem.lookup(Credentials::ROOT, directory, name).await?;
         let Some(file) = found.value.map(|it| it.value) else { return Ok(None) };
         let link_target = match has_type(&file, libc::S_IFLNK) {
-            true => match self.filesystem.read_link(file.inode).await {
+            true => match self.cx.filesystem.read_link(file.inode).await {
                 // It may have been replaced, and then its name must still be listed.
                 Err(Error::Stale) => name.clone(),
                 target => target?,
@@ -140,11 +140,11 @@ impl<F: Operations> Names<F> {
 
     /// For a lookup that has found nothing. `None` if its thread has not just read that name.
     pub(super) fn give_likeness(&self, call: &mut Call, place: Place) -> Option<Outcome> {
-        let Likenesses { batches, given } = &self.walks.likenesses;
+        let Likenesses { batches, given } = &self.paths.walks.likenesses;
         let batches = batches.borrow();
         let batch = batches.get(&call.thread()).filter(|it| it.directory == place.0)?;
         let likeness = batch.names.get(place.1)?;
-        let node = (self.cache.number() << 1 | 1) << ZEROS;
+        let node = (self.gateway.number() << 1 | 1) << ZEROS;
         given.borrow_mut().insert(node, likeness.clone());
         Some(call.reply(&EntryOut { node, stat: likeness.stat, ..EntryOut::default() }))
     }

@@ -64,25 +64,28 @@ impl<F: Operations> Paths<F> {
         }
         // A lookup that finds it under a new name moves its entry, as a rename does.
         let (places, is_ours) =
-            (self.cache.names.tree.borrow().places_of(directory), self.is_own(call));
+            (self.metadata.names.tree.borrow().places_of(directory), self.is_own(call));
         if places.iter().any(|(parent, name)| (*parent, name) == place) && places.len() == 1 {
             return;
         }
-        let is_trusted = self.cache.names.moves.borrow().is_trusted(directory);
+        let is_trusted = self.metadata.names.moves.borrow().is_trusted(directory);
         for (parent, name) in places.iter().filter(|(parent, name)| (*parent, name) != place) {
             self.note_departure(call, (*parent, name), directory, is_trusted);
         }
-        let is_known = self.cache.names.tree.borrow().has(directory);
-        if is_ours && is_known && self.cache.names.moves.borrow().is_bound_for(directory, place.0) {
-            return self.cache.names.tree.borrow_mut().add_name(place, directory);
+        let is_known = self.metadata.names.tree.borrow().has(directory);
+        if is_ours
+            && is_known
+            && self.metadata.names.moves.borrow().is_bound_for(directory, place.0)
+        {
+            return self.metadata.names.tree.borrow_mut().add_name(place, directory);
         }
-        self.cache.names.tree.borrow_mut().note_name(place, directory);
-        if self.cache.names.tree.borrow().may_be_elsewhere(directory) {
+        self.metadata.names.tree.borrow_mut().note_name(place, directory);
+        if self.metadata.names.tree.borrow().may_be_elsewhere(directory) {
             let moved = MovedDirectory { directory, parent: place.0, name: place.1.clone() };
             if is_ours {
                 return self.follow_soon(moved);
             }
-            let _withheld = self.cache.names.withhold_attributes(place.0);
+            let _withheld = self.metadata.names.withhold_attributes(place.0);
             let first = self.walks.trails.borrow().first_of_pair(call.thread(), place);
             let attempt = Attempt { moved, first, at: now(), is_retraced: false, _withheld };
             self.walks.attempts.0.borrow_mut().entry(call.thread()).or_default().push(attempt);
@@ -135,11 +138,11 @@ impl<F: Operations> Paths<F> {
         // The kernel judges a rename by its own tree, so that must be right above both names. Nothing
         // is frozen yet, and a walk holds no lock that a move could be waiting for.
         let is_above = |moving| {
-            let tree = self.cache.names.tree.borrow();
+            let tree = self.metadata.names.tree.borrow();
             tree.may_be_elsewhere(moving) && pass.directories().any(|it| tree.encloses(moving, it))
         };
         let moving = self
-            .cache
+            .metadata
             .names
             .moves
             .borrow()
@@ -152,13 +155,13 @@ impl<F: Operations> Paths<F> {
             && call.stack().await.is_some_and(|it| it.is_walking)
         {
             let ends =
-                moving.iter().filter_map(|&it| self.cache.names.moves.borrow_mut().wait_for(it));
+                moving.iter().filter_map(|&it| self.metadata.names.moves.borrow_mut().wait_for(it));
             in_time(join_all(ends)).await?;
         }
         self.freeze_names_of_directories(&pass).await?;
-        if pass.relies_on_names() || self.cache.names.tree.borrow().is_changing() {
-            pass.keep_tree(self.filesystem.keep_tree().await?);
-            let all = self.cache.names.moves.borrow_mut().wait_for_all();
+        if pass.relies_on_names() || self.metadata.names.tree.borrow().is_changing() {
+            pass.keep_tree(self.cx.filesystem.keep_tree().await?);
+            let all = self.metadata.names.moves.borrow_mut().wait_for_all();
             let _moved_or_too_long = in_time(timeout(patience, join_all(all))).await?;
         }
         Ok(())
@@ -172,7 +175,8 @@ impl<F: Operations> Paths<F> {
         place: Place,
         found: Option<InodeId>,
     ) -> Option<Name> {
-        let (tree, errands) = (self.cache.names.tree.borrow(), self.cache.names.moves.borrow());
+        let (tree, errands) =
+            (self.metadata.names.tree.borrow(), self.metadata.names.moves.borrow());
         errands.courses().filter(|it| tree.may_be_elsewhere(it.0)).find_map(|(moving, parent)| {
             let is_above = |outer| outer != moving && tree.encloses(outer, moving);
             let is_inside = tree.encloses(moving, place.0);
@@ -190,14 +194,14 @@ impl<F: Operations> Paths<F> {
             let left =
                 tree.upwards_from(moving).skip(1).take_while(|&it| !tree.encloses(it, parent));
             let is_cached =
-                |(of, name): &Name| !self.cache.names.cached_children((*of, name)).is_empty();
+                |(of, name): &Name| !self.metadata.names.cached_children((*of, name)).is_empty();
             left.flat_map(|it| tree.places_of(it)).find(is_cached)
         })
     }
 
     /// Whether a walk to the `..` of this inode would go astray.
     pub(crate) fn is_misplaced(&self, attributes: &Attributes) -> bool {
-        let tree = self.cache.names.tree.borrow();
+        let tree = self.metadata.names.tree.borrow();
         let parent = attributes.parent.filter(|_| tree.has(attributes.inode));
         parent.is_some_and(|parent| !tree.is_under(attributes.inode, parent))
     }
@@ -225,27 +229,27 @@ impl<F: Operations> Paths<F> {
         let parent =
             attributes.parent.filter(|_| attributes.links > 0 && self.is_misplaced(attributes));
         if let Some(parent) =
-            parent.filter(|&it| !self.cache.names.moves.borrow().is_bound_for(inode, it))
+            parent.filter(|&it| !self.metadata.names.moves.borrow().is_bound_for(inode, it))
         {
             self.follow_soon(MovedDirectory { directory: inode, parent, name: Bytes::new() });
         }
         if is_walking == Some(false) {
             if !self.walks.has_seen_a_walk.get() {
-                self.cache.names.moves.borrow_mut().note_early_entry(inode);
+                self.metadata.names.moves.borrow_mut().note_early_entry(inode);
             }
             return;
         }
-        let mut ends = self.cache.names.moves.borrow_mut().wait_to_enter(inode);
+        let mut ends = self.metadata.names.moves.borrow_mut().wait_to_enter(inode);
         let mut patience = if is_walking.is_some() { PATIENCE } else { PATIENCE_UNDER_LOCKS };
         if parent.is_some() {
-            let end = self.cache.names.moves.borrow_mut().wait_for(inode);
+            let end = self.metadata.names.moves.borrow_mut().wait_for(inode);
             if self.parent_in_kernel(inode).await != parent {
                 ends.extend(end);
                 patience = PATIENCE;
             }
         }
         if timeout(patience, join_all(ends)).await.is_err() {
-            self.cache.names.moves.borrow_mut().note_early_entry(inode);
+            self.metadata.names.moves.borrow_mut().note_early_entry(inode);
         }
     }
 
@@ -267,6 +271,6 @@ impl<F: Operations> Paths<F> {
     }
 
     fn follow_soon(&self, moved: MovedDirectory) {
-        drop(self.cache.follower.follow(moved));
+        drop(self.metadata.follower.follow(moved));
     }
 }

@@ -221,8 +221,8 @@ impl<F: Operations> Names<F> {
     /// Whether the kernel may keep `place` as a name for `inode`.
     pub(super) fn may_cache_name(&self, place: Place, inode: InodeId) -> bool {
         // Those threads may have gone long ago. A sighting ends as soon as that is certain.
-        for (parent, name) in self.walks.trails.borrow_mut().take_other_names(place, inode) {
-            self.walks.sightings.note((parent, &name), inode, self.cache.number());
+        for (parent, name) in self.paths.walks.trails.borrow_mut().take_other_names(place, inode) {
+            self.paths.walks.sightings.note((parent, &name), inode, self.gateway.number());
         }
         self.other_names_in_use(place, inode).is_empty()
     }
@@ -236,15 +236,15 @@ impl<F: Operations> Names<F> {
         place: Place,
         found: Option<InodeId>,
     ) -> Vec<(Name, InodeId)> {
-        let trails = self.walks.trails.borrow();
+        let trails = self.paths.walks.trails.borrow();
         let trail = trails.by_thread.get(&call.thread());
         let latest = trail.and_then(|trail| trail.answers[0].as_ref());
         let again = latest.filter(|it| it.is_fresh && is_at(&it.name, place));
         let looked_up = (trail.and_then(|trail| trail.before(place)).into_iter().chain(again))
-            .filter(|answer| answer.recalls != Some(self.cache.names.recalls.of(answer.name.0)))
+            .filter(|answer| answer.recalls != Some(self.metadata.names.recalls.of(answer.name.0)))
             .filter_map(|answer| Some((answer.name.clone(), answer.child?)));
         // The other name took no lookup if the kernel had it cached.
-        let overtaken = self.cache.names.overtaken();
+        let overtaken = self.metadata.names.overtaken();
         let cached = overtaken.iter().flat_map(|overtaken| {
             let likely = overtaken.names.iter().filter(|it| it.2 || Some(it.1) == found);
             likely.map(|it| ((overtaken.directory, it.0.clone()), it.1))
@@ -282,7 +282,7 @@ impl<F: Operations> Names<F> {
             let flags = call.flags_of_rename().await;
             forbids_replacing = flags.is_some_and(|it| it & libc::RENAME_NOREPLACE != 0);
             let is_judged = |(name, source): &(Name, InodeId)| {
-                let is_directory = self.cache.names.tree.borrow().has(*source);
+                let is_directory = self.metadata.names.tree.borrow().has(*source);
                 let kinds_differ = is_directory != target.parent.is_some();
                 !is_at(name, place)
                     && *source != target.inode
@@ -322,7 +322,7 @@ impl<F: Operations> Names<F> {
         let is_one_name = changed.iter().all(|name| is_at(name, place));
         // To fail the lookup would detach the mounts beneath a directory that the kernel has here.
         let is_familiar =
-            found.is_some_and(|found| self.cache.names.tree.borrow().is_at(found, place));
+            found.is_some_and(|found| self.metadata.names.tree.borrow().is_at(found, place));
         let mut names = changed;
         names.push((place.0, place.1.clone()));
         if is_one_inode || is_last_chance || !(is_one_name || is_familiar) {
@@ -346,13 +346,13 @@ impl<F: Operations> Names<F> {
         let is_frozen = || directories.iter().all(|&it| pass.has_frozen(it));
         for _ in 0..MOST_PROOFS {
             for directory in directories.into_iter().filter(|&it| !pass.has_frozen(it)) {
-                self.freeze(&pass, directory).await?;
+                self.paths.freeze(&pass, directory).await?;
             }
             let was_frozen = is_frozen();
             if !self.still_stands(name, *source).await? {
                 return Ok(Pair::SourceChanged);
             }
-            if self.filesystem.resolve(place.0, place.1).await? != Some(target) {
+            if self.cx.filesystem.resolve(place.0, place.1).await? != Some(target) {
                 return Ok(Pair::TargetChanged);
             }
             if was_frozen && is_frozen() {
@@ -364,7 +364,7 @@ impl<F: Operations> Names<F> {
 
     /// A fencing or an outage must fail the call as such, since it may be unable to start over.
     async fn still_stands(&self, (parent, name): &Name, child: InodeId) -> Outcome<bool> {
-        match self.filesystem.resolve(*parent, name).await {
+        match self.cx.filesystem.resolve(*parent, name).await {
             Err(error @ (Error::Fenced | Error::Unavailable(_))) => Err(error.into()),
             found => Ok(found == Ok(Some(child))),
         }
@@ -374,29 +374,33 @@ impl<F: Operations> Names<F> {
     /// could not move that while it holds the rename's locks, and would start over without telling us.
     pub(super) fn refuse_moved(&self, call: &Call, place: Place, directory: InodeId) -> Errno {
         let (parent, name) = (place.0, place.1.clone());
-        drop(self.cache.follower.follow(MovedDirectory { directory, parent, name: name.clone() }));
-        let first = self.walks.trails.borrow().first_of_pair(call.thread(), place);
+        drop(self.metadata.follower.follow(MovedDirectory {
+            directory,
+            parent,
+            name: name.clone(),
+        }));
+        let first = self.paths.walks.trails.borrow().first_of_pair(call.thread(), place);
         self.refuse(call, place, first.into_iter().chain([(parent, name)]).collect())
     }
 
     /// For a rename that is told of a name which no longer stands, so that the kernel keeps its entry.
     pub(super) fn refuse_before_judging(&self, call: &Call, place: Place) {
-        let first = self.walks.trails.borrow().first_of_pair(call.thread(), place);
+        let first = self.paths.walks.trails.borrow().first_of_pair(call.thread(), place);
         let names = first.into_iter().chain([(place.0, place.1.clone())]).collect();
         self.note_refusal(call, Refusal::Due(names));
     }
 
     pub(super) fn refuse(&self, call: &Call, place: Place, names: Vec<Name>) -> Errno {
-        self.note_discards(call, place, None);
-        let errno = self.start_over(call.thread(), Race::Change(names));
+        self.paths.note_discards(call, place, None);
+        let errno = self.paths.start_over(call.thread(), Race::Change(names));
         self.note_refusal(call, Refusal::Given((place.0, place.1.clone())));
         errno
     }
 
     fn note_refusal(&self, call: &Call, refusal: Refusal) {
-        let mut trails = self.walks.trails.borrow_mut();
+        let mut trails = self.paths.walks.trails.borrow_mut();
         let trail = trails.by_thread.entry(call.thread()).or_default();
-        trail.refusal = Some((refusal, self.cache.names.withhold_attributes(call.inode)));
+        trail.refusal = Some((refusal, self.metadata.names.withhold_attributes(call.inode)));
         trail.last_seen = now();
     }
 
@@ -428,8 +432,8 @@ impl<F: Operations> Names<F> {
             if !self.still_stands(&name, child).await? {
                 system_call?;
                 let mut names = vec![name];
-                names.extend(self.walks.trails.borrow().latest_name(call.thread()));
-                return Err(self.start_over(call.thread(), Race::Change(names)).into());
+                names.extend(self.paths.walks.trails.borrow().latest_name(call.thread()));
+                return Err(self.paths.start_over(call.thread(), Race::Change(names)).into());
             }
         }
         Ok(true)
@@ -437,13 +441,13 @@ impl<F: Operations> Names<F> {
 
     /// Those that may have changed, of the names that the caller has looked up or found cached.
     fn names_to_be_judged(&self, call: &Call) -> Vec<(Name, InodeId)> {
-        let trails = self.walks.trails.borrow();
+        let trails = self.paths.walks.trails.borrow();
         let trail = trails.by_thread.get(&call.thread()).filter(|it| it.concerns(call.inode));
         let looked_up = (trail.into_iter().flat_map(|trail| &trail.answers).flatten())
-            .filter(|answer| answer.recalls != Some(self.cache.names.recalls.of(answer.name.0)))
+            .filter(|answer| answer.recalls != Some(self.metadata.names.recalls.of(answer.name.0)))
             .filter_map(|answer| Some((answer.name.clone(), answer.child?)));
         // A rename's source can be in another directory, if this is where its target was looked up.
-        let overtaken = self.cache.names.overtaken();
+        let overtaken = self.metadata.names.overtaken();
         let near = overtaken.iter().filter(|it| trail.is_some() || it.directory == call.inode);
         let cached = near.flat_map(|overtaken| {
             let likely = overtaken.names.iter().filter(|it| it.2);
@@ -456,20 +460,20 @@ impl<F: Operations> Names<F> {
     pub(crate) fn may_others_rely_on_names(&self, call: &Call) -> bool {
         let has_found_one =
             |trail: &Trail| trail.answers.iter().flatten().any(|it| it.name.0 == call.inode);
-        self.cache.names.overtaken().iter().any(|it| it.directory == call.inode)
-            || (self.walks.trails.borrow().by_thread.iter())
+        self.metadata.names.overtaken().iter().any(|it| it.directory == call.inode)
+            || (self.paths.walks.trails.borrow().by_thread.iter())
                 .any(|(&thread, trail)| thread != call.thread() && has_found_one(trail))
     }
 
     /// Call for every request for attributes. Fails if that is where a rename must start over.
     pub(crate) async fn check_for_due_refusal(&self, call: &Call) -> Outcome {
-        let refusal = (self.walks.trails.borrow_mut().by_thread.get_mut(&call.thread()))
+        let refusal = (self.paths.walks.trails.borrow_mut().by_thread.get_mut(&call.thread()))
             .and_then(|trail| trail.refusal.take());
         match refusal {
             Some((Refusal::Due(names), _withheld))
                 if Box::pin(call.system_call()).await? == SystemCall::Rename =>
             {
-                Err(self.start_over(call.thread(), Race::Change(names)).into())
+                Err(self.paths.start_over(call.thread(), Race::Change(names)).into())
             }
             _ => Ok(()),
         }

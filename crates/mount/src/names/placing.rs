@@ -63,11 +63,11 @@ fn place_of((parent, name): &Name) -> Place<'_> {
 impl<F: Operations> Paths<F> {
     /// Does the work, which must go on even when those who wait for it lose patience.
     pub async fn follow_moves(&self) -> Infallible {
-        self.cache.names.moves.borrow_mut().start_again();
+        self.metadata.names.moves.borrow_mut().start_again();
         let mut under_way = FuturesUnordered::new();
         under_way.push(self.catch_up().boxed_local());
         loop {
-            let next = poll_fn(|context| self.cache.names.moves.borrow_mut().poll_next(context));
+            let next = poll_fn(|context| self.metadata.names.moves.borrow_mut().poll_next(context));
             tokio::select! {
                 biased;
                 () = self.last_call_ended.notified() => break,
@@ -83,18 +83,20 @@ impl<F: Operations> Paths<F> {
 
     /// After a fencing, looks for the moves and removals that were announced while this node was out.
     async fn catch_up(&self) {
-        let all = self.cache.names.tree.borrow().all();
+        let all = self.metadata.names.tree.borrow().all();
         for directory in all {
             sleep(CATCH_UP_PAUSE).await;
-            let Some(name) = self.cache.names.tree.borrow().last_name(directory) else { continue };
+            let Some(name) = self.metadata.names.tree.borrow().last_name(directory) else {
+                continue;
+            };
             let Ok(Step { parent, .. }) = self.read_step(directory).await else {
                 continue;
             };
-            self.cache.names.tree.borrow_mut().note_life(directory);
+            self.metadata.names.tree.borrow_mut().note_life(directory);
             let is_there =
-                self.cache.names.tree.borrow().occupant((parent, &name)) == Some(directory);
-            if !is_there || self.filesystem.resolve(parent, &name).await != Ok(Some(directory)) {
-                drop(self.cache.follower.follow(MovedDirectory { directory, parent, name }));
+                self.metadata.names.tree.borrow().occupant((parent, &name)) == Some(directory);
+            if !is_there || self.cx.filesystem.resolve(parent, &name).await != Ok(Some(directory)) {
+                drop(self.metadata.follower.follow(MovedDirectory { directory, parent, name }));
             }
         }
     }
@@ -102,11 +104,11 @@ impl<F: Operations> Paths<F> {
     /// If it gives up, the directory stays in doubt, and its next use tries again.
     async fn run_errand(&self, directory: InodeId) {
         let (mut failures, mut waiters) = (0, Vec::new());
-        while self.cache.names.tree.borrow().is_in_doubt(directory)
+        while self.metadata.names.tree.borrow().is_in_doubt(directory)
             && failures < MOST_TRIES
-            && !self.closing.get()
+            && !self.cx.closing.get()
         {
-            let round = self.cache.names.moves.borrow_mut().start_round(directory);
+            let round = self.metadata.names.moves.borrow_mut().start_round(directory);
             let Some((moved, newcomers)) = round else { break };
             waiters.extend(newcomers);
             match self.place(&moved, &[]).await {
@@ -120,7 +122,7 @@ impl<F: Operations> Paths<F> {
                 Err(_) => break,
             }
         }
-        self.cache.names.moves.borrow_mut().end(directory);
+        self.metadata.names.moves.borrow_mut().end(directory);
     }
 
     /// Goes down from the root, since the kernel may lack the new parent, or have it *beneath* the
@@ -132,7 +134,7 @@ impl<F: Operations> Paths<F> {
     ) -> Result<bool> {
         let (mut path, mut directory) = (Vec::<Step>::new(), moved.directory);
         let mut seen = FxHashSet::default();
-        while directory != self.cache.root.get() {
+        while directory != self.gateway.root.get() {
             let step = match self.read_step(directory).await {
                 Err(Error::Stale) if !path.is_empty() => {
                     return Ok(false);
@@ -147,18 +149,18 @@ impl<F: Operations> Paths<F> {
         }
         for step in path.into_iter().rev() {
             let Step { directory, parent, .. } = step;
-            let is_in_doubt = self.cache.names.tree.borrow().is_in_doubt(directory);
-            if !is_in_doubt && self.cache.names.tree.borrow().is_under(directory, parent) {
+            let is_in_doubt = self.metadata.names.tree.borrow().is_in_doubt(directory);
+            if !is_in_doubt && self.metadata.names.tree.borrow().is_under(directory, parent) {
                 continue;
             }
-            self.cache.follower.set_course(directory, parent);
+            self.metadata.follower.set_course(directory, parent);
             let Some(name) = self.name_of(directory, parent, &moved.name).await? else {
                 return Ok(false);
             };
             if !self.place_one(step, (parent, name), in_the_way).await? {
                 return Ok(false);
             }
-            self.cache.names.tree.borrow_mut().settle(directory, parent, step.version);
+            self.metadata.names.tree.borrow_mut().settle(directory, parent, step.version);
         }
         Ok(true)
     }
@@ -166,15 +168,15 @@ impl<F: Operations> Paths<F> {
     /// Fails for a removed directory. The kernel cannot move an entry without giving it a name, which
     /// `getcwd` would show.
     async fn read_step(&self, directory: InodeId) -> Result<Step> {
-        let version = self.cache.names.tree.borrow().version(directory);
-        let attributes = match self.filesystem.outline(directory) {
+        let version = self.metadata.names.tree.borrow().version(directory);
+        let attributes = match self.cx.filesystem.outline(directory) {
             Some(outline) => Ok(outline),
-            None => self.filesystem.attributes(directory).await.map(|it| it.value),
+            None => self.cx.filesystem.attributes(directory).await.map(|it| it.value),
         };
         let is_removed =
             attributes.as_ref().map_or_else(|it| *it == Error::Stale, |it| it.links == 0);
         if is_removed {
-            self.cache.follower.note_end(directory);
+            self.metadata.follower.note_end(directory);
             return Err(Error::Stale);
         }
         Ok(Step { directory, parent: attributes?.parent.ok_or(Error::Stale)?, version })
@@ -187,15 +189,16 @@ impl<F: Operations> Paths<F> {
         parent: InodeId,
         guess: &Bytes,
     ) -> Result<Option<Bytes>> {
-        let last_name = self.cache.names.tree.borrow().last_name(child);
+        let last_name = self.metadata.names.tree.borrow().last_name(child);
         for guess in [guess.clone()].into_iter().chain(last_name) {
-            if !guess.is_empty() && self.filesystem.resolve(parent, &guess).await? == Some(child) {
+            if !guess.is_empty() && self.cx.filesystem.resolve(parent, &guess).await? == Some(child)
+            {
                 return Ok(Some(guess));
             }
         }
         let mut position = 0;
         loop {
-            let listed = self.filesystem.list(parent, position, LISTED_AT_ONCE).await?;
+            let listed = self.cx.filesystem.list(parent, position, LISTED_AT_ONCE).await?;
             let Some(last) = listed.last() else { return Ok(None) };
             position = last.next_position;
             if let Some(entry) = listed.into_iter().find(|it| it.inode == child && it.name != "..")
@@ -212,7 +215,7 @@ impl<F: Operations> Paths<F> {
         to: Name,
         in_the_way: &[(InodeId, Version)],
     ) -> Result<bool> {
-        let occupant = || self.cache.names.tree.borrow().occupant(place_of(&to));
+        let occupant = || self.metadata.names.tree.borrow().occupant(place_of(&to));
         let has_arrived =
             async || self.find_entry(step.directory).await.is_some_and(|from| from == to);
         let from = self.find_entry(step.directory).await;
@@ -222,9 +225,9 @@ impl<F: Operations> Paths<F> {
         if let Some(other) = occupant().filter(|_| self.is_taken(place_of(&to)))
             && self.find_entry(other).await.as_ref() == Some(&to)
         {
-            let exchanged = Some((other, self.cache.names.tree.borrow().version(other)));
+            let exchanged = Some((other, self.metadata.names.tree.borrow().version(other)));
             let holder = match &from {
-                Some((parent, name)) => self.filesystem.resolve(*parent, name).await?,
+                Some((parent, name)) => self.cx.filesystem.resolve(*parent, name).await?,
                 None => None,
             };
             // It has gone back meanwhile. A round that chased it might never end.
@@ -232,7 +235,7 @@ impl<F: Operations> Paths<F> {
                 return Ok(true);
             }
             if let Some(from) = from.filter(|_| holder == Some(other)) {
-                self.cache.follower.set_course(other, from.0);
+                self.metadata.follower.set_course(other, from.0);
                 sleep(LAST_CHECKS).await;
                 if self.rename_entry(Plan { step, from, to: to.clone(), exchanged }).await {
                     return Ok(true);
@@ -245,9 +248,9 @@ impl<F: Operations> Paths<F> {
         {
             return Ok(true);
         }
-        let (own, parent) = (self.cache.own_calls.clone(), self.cache.node_of(to.0));
+        let (own, parent) = (self.gateway.own_calls.clone(), self.gateway.node_of(to.0));
         let name = to.1.clone();
-        let looked_up = self.cache.machine.start_in(Lane::Move, async move |worker| {
+        let looked_up = self.gateway.machine.start_in(Lane::Move, async move |worker| {
             let _own = own.enter(worker, step.directory, Purpose::Probe);
             worker.look_up((parent, &name)).await
         });
@@ -263,10 +266,10 @@ impl<F: Operations> Paths<F> {
         earlier: &[(InodeId, Version)],
     ) -> Result<()> {
         let moved = MovedDirectory { directory, parent, name: Bytes::new() };
-        if !self.cache.names.tree.borrow().is_in_doubt(directory) {
-            drop(self.cache.follower.follow(moved.clone()));
+        if !self.metadata.names.tree.borrow().is_in_doubt(directory) {
+            drop(self.metadata.follower.follow(moved.clone()));
         }
-        let this = (directory, self.cache.names.tree.borrow().version(directory));
+        let this = (directory, self.metadata.names.tree.borrow().version(directory));
         if earlier.contains(&this) || earlier.len() >= MOST_IN_THE_WAY {
             // They form a ring. Unless one can step aside, one must do without an entry for a moment.
             let ring = || earlier.iter().skip_while(|&&it| it != this);
@@ -276,8 +279,8 @@ impl<F: Operations> Paths<F> {
                 }
             }
             // Each member has an errand, and another may have opened the ring meanwhile.
-            if ring().all(|it| self.cache.names.tree.borrow().has_lain_still(it.0, it.1)) {
-                self.cache.follower.discard(directory).await;
+            if ring().all(|it| self.metadata.names.tree.borrow().has_lain_still(it.0, it.1)) {
+                self.metadata.follower.discard(directory).await;
             }
             return Ok(());
         }
@@ -291,12 +294,12 @@ impl<F: Operations> Paths<F> {
     /// Renames an entry to a name in the same parent through which its mover took it, if one is free.
     async fn step_aside(&self, directory: InodeId) -> Result<bool> {
         let Some(from) = self.find_entry(directory).await else { return Ok(false) };
-        let version = self.cache.names.tree.borrow().version(directory);
+        let version = self.metadata.names.tree.borrow().version(directory);
         let step = Step { directory, parent: from.0, version };
-        let names = self.cache.names.moves.borrow().names_since(directory, &from);
+        let names = self.metadata.names.moves.borrow().names_since(directory, &from);
         for to in names.into_iter().filter(|to| to.0 == from.0 && !self.is_taken(place_of(to))) {
-            if self.filesystem.resolve(to.0, &to.1).await?.is_none() {
-                self.cache.names.moves.borrow_mut().distrust(directory);
+            if self.cx.filesystem.resolve(to.0, &to.1).await?.is_none() {
+                self.metadata.names.moves.borrow_mut().distrust(directory);
                 return Ok(self.rename_entry(Plan { step, from, to, exchanged: None }).await);
             }
         }
@@ -306,11 +309,11 @@ impl<F: Operations> Paths<F> {
     /// Where the kernel has the directory. `None` if it does not have it, has discarded its entry, or has
     /// moved it meanwhile.
     async fn find_entry(&self, directory: InodeId) -> Option<Name> {
-        let (own, node) = (self.cache.own_calls.clone(), self.cache.node_of(directory));
-        let version = self.cache.names.tree.borrow().version(directory);
-        let parents = self.cache.names.tree.borrow().recent_parents(directory);
-        let parents: Vec<_> = parents.into_iter().map(|it| self.cache.node_of(it)).collect();
-        let seen = self.cache.machine.start_in(Lane::Move, async move |worker| {
+        let (own, node) = (self.gateway.own_calls.clone(), self.gateway.node_of(directory));
+        let version = self.metadata.names.tree.borrow().version(directory);
+        let parents = self.metadata.names.tree.borrow().recent_parents(directory);
+        let parents: Vec<_> = parents.into_iter().map(|it| self.gateway.node_of(it)).collect();
+        let seen = self.gateway.machine.start_in(Lane::Move, async move |worker| {
             // A lookup that we have answered can still move the entry, until it lets go of its lock.
             for parent in parents {
                 // The kernel caches no such name, so this only takes that lock.
@@ -320,7 +323,7 @@ impl<F: Operations> Paths<F> {
             Some((InodeId(worker.parent_of(node).await.ok()?), worker.shown_name(node).await.ok()))
         });
         let (parent, name) = seen.await?;
-        let mut tree = self.cache.names.tree.borrow_mut();
+        let mut tree = self.metadata.names.tree.borrow_mut();
         if !tree.has_lain_still(directory, version) {
             return None;
         }
@@ -329,8 +332,8 @@ impl<F: Operations> Paths<F> {
     }
 
     pub(super) async fn parent_in_kernel(&self, directory: InodeId) -> Option<InodeId> {
-        let (own, node) = (self.cache.own_calls.clone(), self.cache.node_of(directory));
-        let parent = self.cache.machine.start(async move |worker| {
+        let (own, node) = (self.gateway.own_calls.clone(), self.gateway.node_of(directory));
+        let parent = self.gateway.machine.start(async move |worker| {
             let _own = own.enter(worker, directory, Purpose::Probe);
             worker.parent_of(node).await
         });
@@ -338,13 +341,13 @@ impl<F: Operations> Paths<F> {
     }
 
     async fn rename_entry(&self, plan: Plan) -> bool {
-        let (own, number) = (self.cache.own_calls.clone(), self.cache.number());
+        let (own, number) = (self.gateway.own_calls.clone(), self.gateway.number());
         let [from, to] = [&plan.from, &plan.to]
-            .map(|(parent, name)| (self.cache.node_of(*parent), name.clone()));
+            .map(|(parent, name)| (self.gateway.node_of(*parent), name.clone()));
         let flags = if plan.exchanged.is_some() { libc::RENAME_EXCHANGE } else { 0 };
         let directory = plan.step.directory;
         self.walks.plans.0.borrow_mut().insert(number, plan);
-        let renamed = self.cache.machine.start_in(Lane::Move, async move |worker| {
+        let renamed = self.gateway.machine.start_in(Lane::Move, async move |worker| {
             let _own = own.enter(worker, directory, Purpose::Move(number));
             worker.rename((from.0, &from.1), (to.0, &to.1), flags).await
         });
@@ -358,7 +361,7 @@ impl<F: Operations> Paths<F> {
         let plan = self.walks.plans.0.borrow().get(&number).cloned().ok_or(Errno::EAGAIN)?;
         let Plan { step: Step { directory, version, .. }, from, to, exchanged } = &plan;
         let (from, to, mut tree) =
-            (place_of(from), place_of(to), self.cache.names.tree.borrow_mut());
+            (place_of(from), place_of(to), self.metadata.names.tree.borrow_mut());
         // It may have waited for those locks behind a call that has changed either name.
         let target = tree.occupant(to).filter(|&it| tree.is_alive(it));
         if tree.occupant(from) != Some(*directory)
@@ -390,7 +393,7 @@ impl<F: Operations> Paths<F> {
                 call,
                 from,
                 directory,
-                self.cache.names.moves.borrow().is_trusted(directory),
+                self.metadata.names.moves.borrow().is_trusted(directory),
             );
         }
         self.walks.plans.0.borrow_mut().remove(&number);

@@ -26,15 +26,16 @@ impl<F: Operations> Names<F> {
     pub(crate) async fn unlink(&self, call: &mut Call, trail: Option<Trail>) -> Outcome {
         let place = (call.inode, &call.request.take_name()?);
         let believed = self.beliefs(call, trail.as_ref(), place);
-        let _falling = self.walks.recounts.expect_fall(&believed);
+        let _falling = self.paths.walks.recounts.expect_fall(&believed);
         self.note_locked(&believed);
         self.empty_before_freeing(&believed).await?;
-        let remove = async |caller: &_| self.filesystem.unlink(caller, place.0, place.1).await;
-        let mut removed = self.on_behalf_of(call, &[call.inode], remove).await;
+        let remove = async |caller: &_| self.cx.filesystem.unlink(caller, place.0, place.1).await;
+        let mut removed = self.cx.on_behalf_of(call, &[call.inode], remove).await;
         let living = removed.as_ref().map_or(Vec::new(), |&it| survivors(&believed, Some(it)));
-        let _under_way = (!living.is_empty()).then(|| self.cache.names.names_may_change(&[place]));
+        let _under_way =
+            (!living.is_empty()).then(|| self.metadata.names.names_may_change(&[place]));
         if !living.is_empty() {
-            removed = Box::pin(self.keep_counts_above_zero(&living)).await.and(removed);
+            removed = Box::pin(self.paths.keep_counts_above_zero(&living)).await.and(removed);
         }
         let unlinked = self.note_change(call, &[place], removed)?;
         self.note_unlinked(call, place, &believed, Some(unlinked));
@@ -47,9 +48,9 @@ impl<F: Operations> Names<F> {
         self.keep_published_folders(&believed)?;
         let expected = self.directory_among(&believed);
         let remove = async |caller: &_| {
-            self.filesystem.remove_directory(caller, place.0, place.1, expected.clone()?).await
+            self.cx.filesystem.remove_directory(caller, place.0, place.1, expected.clone()?).await
         };
-        let removed = self.on_behalf_of(call, &[call.inode], remove).await;
+        let removed = self.cx.on_behalf_of(call, &[call.inode], remove).await;
         let mut removed = self.unless_unexpected(call, &[place], removed)?;
         if let Ok(Unlinked { inode, .. }) = removed {
             removed = self.outwait_other_kernels(call, inode).await.and(removed);
@@ -60,7 +61,7 @@ impl<F: Operations> Names<F> {
     }
 
     pub(crate) async fn rename(&self, call: &mut Call, trail: Option<Trail>) -> Outcome {
-        let new_directory = self.cache.inode_of(call.request.take()?);
+        let new_directory = self.gateway.inode_of(call.request.take()?);
         let flags = match call.request.header.opcode {
             opcode::RENAME2 => call.request.take::<RenameFlagsIn>()?.flags,
             _ => 0,
@@ -76,14 +77,15 @@ impl<F: Operations> Names<F> {
         // The kernel asks this only if its two lookups of the name differed.
         if from == to {
             return Err(self
+                .paths
                 .start_over(call.thread(), Race::Change(vec![(to.0, to.1.clone())]))
                 .into());
         }
-        if self.cache.at_risk.owes_anybody() {
+        if self.pages.at_risk.owes_anybody() {
             let moving = [from].into_iter().chain((mode == RenameMode::Exchange).then_some(to));
             for (directory, name) in moving {
                 // Any other failure is the rename's to report.
-                match Box::pin(self.filesystem.resolve(directory, name)).await {
+                match Box::pin(self.cx.filesystem.resolve(directory, name)).await {
                     Ok(Some(inode)) => self.refuse_if_incomplete(inode)?,
                     Err(error @ (Error::Unavailable(_) | Error::Fenced)) => {
                         return Err(error.into());
@@ -113,74 +115,74 @@ impl<F: Operations> Names<F> {
             .directory_among(&sources)
             .and_then(|from| Ok(Expected { from, to: self.directory_among(&targets)? }));
         let believed = if mode == RenameMode::Replace { &*targets } else { &[] };
-        let _falling = self.walks.recounts.expect_fall(believed);
-        let moves_an_entry = self.is_taken(from) || self.is_taken(to);
+        let _falling = self.paths.walks.recounts.expect_fall(believed);
+        let moves_an_entry = self.paths.is_taken(from) || self.paths.is_taken(to);
         let _under_way = (from.0 != to.0 || moves_an_entry)
-            .then(|| self.cache.names.names_may_change(&[from, to]));
+            .then(|| self.metadata.names.names_may_change(&[from, to]));
         if moves_an_entry && mode == RenameMode::Exchange {
             sleep(LAST_CHECKS).await;
         }
         let rename = async |caller: &_| {
             let (from, to) = ((from.0, &**from.1), (to.0, &**to.1));
-            self.filesystem.rename(caller, from, to, mode, expected.clone()?).await
+            self.cx.filesystem.rename(caller, from, to, mode, expected.clone()?).await
         };
-        let outcome = self.on_behalf_of(call, &[from.0, to.0], rename).await;
+        let outcome = self.cx.on_behalf_of(call, &[from.0, to.0], rename).await;
         let mut outcome = self.unless_unexpected(call, &[from, to], outcome)?;
-        let recalls = self.cache.names.recalls.of_all();
+        let recalls = self.metadata.names.recalls.of_all();
         let living = outcome.as_ref().map_or(Vec::new(), |it| survivors(believed, it.replaced));
         let _recounting =
-            (!living.is_empty()).then(|| self.cache.names.names_may_change(&[from, to]));
+            (!living.is_empty()).then(|| self.metadata.names.names_may_change(&[from, to]));
         let moved = outcome.iter().flat_map(|it| [Some(it.moved), it.exchanged]).flatten();
         let _unanswered: Vec<_> = moved
-            .filter(|&it| self.cache.names.tree.borrow().has(it))
-            .map(|it| self.cache.follower.expect_late_rename(it, call.caller()))
+            .filter(|&it| self.metadata.names.tree.borrow().has(it))
+            .map(|it| self.metadata.follower.expect_late_rename(it, call.caller()))
             .collect();
         if let Ok(Renamed { moved, exchanged, replaced }) = outcome {
             if !living.is_empty() {
-                outcome = Box::pin(self.keep_counts_above_zero(&living)).await.and(outcome);
+                outcome = Box::pin(self.paths.keep_counts_above_zero(&living)).await.and(outcome);
             }
             for inode in [Some(moved), exchanged, replaced.map(|it| it.inode)].into_iter().flatten()
             {
                 outcome = self.outwait_other_kernels(call, inode).await.and(outcome);
             }
         }
-        let is_late = self.cache.names.recalls.of_all() != recalls;
+        let is_late = self.metadata.names.recalls.of_all() != recalls;
         let renamed = outcome.or_else(|error| self.note_change(call, &[from, to], Err(error)))?;
 
         let mistake =
             |beliefs: &[InodeId], real| beliefs.iter().copied().find(|&it| Some(it) != real);
         let mistakes =
             [mistake(&sources, Some(renamed.moved)), mistake(&targets, renamed.exchanged)];
-        self.cache.names.renamed(from, to, renamed, mistakes, is_late, call.caller());
+        self.metadata.names.renamed(from, to, renamed, mistakes, is_late, call.caller());
         self.note_unlinked(call, to, believed, renamed.replaced);
         for inode in [Some(renamed.moved), renamed.exchanged].into_iter().flatten() {
-            self.cache.names.attributes_changed(inode);
+            self.metadata.names.attributes_changed(inode);
         }
-        self.walks.sightings.forget(from, renamed.moved);
-        renamed.exchanged.inspect(|&other| self.walks.sightings.forget(to, other));
-        let (expected, mut tree) = (expected?, self.cache.names.tree.borrow_mut());
+        self.paths.walks.sightings.forget(from, renamed.moved);
+        renamed.exchanged.inspect(|&other| self.paths.walks.sightings.forget(to, other));
+        let (expected, mut tree) = (expected?, self.metadata.names.tree.borrow_mut());
         tree.note_removal(from);
         let moves = [(from, to, expected.from), (to, from, expected.to.and(renamed.exchanged))];
         for (from, to, directory) in moves {
             if let Some(directory) = directory {
                 tree.note_rename(to, directory);
-                self.note_departure(call, from, directory, true);
+                self.paths.note_departure(call, from, directory, true);
             }
         }
         drop(tree);
         // Another node has removed it meanwhile, and the kernel is about to give it an entry again.
         for directory in moves.iter().filter_map(|it| it.2) {
-            if !self.cache.names.tree.borrow().is_alive(directory) {
-                spawn(self.cache.follower.discard(directory));
+            if !self.metadata.names.tree.borrow().is_alive(directory) {
+                spawn(self.metadata.follower.discard(directory));
             }
         }
         // The kernel may have taken a directory's name for a file's, and so be moving the wrong entry.
         for ((parent, name), directory) in [(to, Some(renamed.moved)), (from, renamed.exchanged)] {
-            let tree = || self.cache.names.tree.borrow();
+            let tree = || self.metadata.names.tree.borrow();
             let is_astray =
                 |&it: &InodeId| tree().has(it) && tree().occupant((parent, name)) != Some(it);
             if let Some(directory) = directory.filter(is_astray) {
-                drop(self.cache.follower.follow(MovedDirectory {
+                drop(self.metadata.follower.follow(MovedDirectory {
                     directory,
                     parent,
                     name: name.clone(),
@@ -193,7 +195,7 @@ impl<F: Operations> Names<F> {
     /// A job that has closed its file counts on a new name not to outlive what it wrote. On one
     /// machine it would have died with that.
     pub(super) fn refuse_if_incomplete(&self, file: InodeId) -> Outcome {
-        if self.cache.at_risk.tell_publisher(file) {
+        if self.pages.at_risk.tell_publisher(file) {
             tracing::warn!(
                 inode = file.0,
                 "refused to name a file that may have lost a write; write it again"
@@ -205,15 +207,15 @@ impl<F: Operations> Names<F> {
 
     /// For a call that has made its change, and needs nothing kept any more.
     async fn outwait_other_kernels(&self, call: &mut Call, directory: InodeId) -> Result<()> {
-        self.end_step(call);
-        self.filesystem.outwait_listeners(directory).await
+        self.paths.end_step(call);
+        self.cx.filesystem.outwait_listeners(directory).await
     }
 
     /// The kernel has locked what it takes a name for, so it is done with any earlier truncate of that.
     /// To say so of the wrong inode could lose stores, so there must be no doubt which it is.
     fn note_locked(&self, believed: &[InodeId]) {
         if let &[inode] = believed {
-            self.cache.note_locked(inode);
+            self.sizes.note_locked(inode);
         }
     }
 
@@ -222,9 +224,9 @@ impl<F: Operations> Names<F> {
     /// Those of an open file stay until [`Self::empty_if_closed_and_unnamed`].
     async fn empty_before_freeing(&self, inodes: &[InodeId]) -> Outcome {
         for &inode in inodes {
-            self.cache.protections.borrow_mut().note_loss_of_a_name(inode);
-            if self.cache.has_pages(inode) && !self.handles.borrow().is_open(inode) {
-                in_time(self.cache.recall_pages(inode, 0..u64::MAX, false)).await?;
+            self.metadata.protections.borrow_mut().note_loss_of_a_name(inode);
+            if self.pages.has_pages(inode) && !self.files.handles.borrow().is_open(inode) {
+                in_time(self.pages.recall_pages(inode, 0..u64::MAX, false)).await?;
             }
         }
         Ok(())
@@ -232,12 +234,12 @@ impl<F: Operations> Names<F> {
 
     /// Call before the reply to a release, which may let go of the inode.
     pub(crate) async fn empty_if_closed_and_unnamed(&self, inode: InodeId) {
-        if self.cache.has_pages(inode)
-            && !self.handles.borrow().is_open(inode)
-            && self.cache.protections.borrow().may_lack_a_name(inode)
+        if self.pages.has_pages(inode)
+            && !self.files.handles.borrow().is_open(inode)
+            && self.metadata.protections.borrow().may_lack_a_name(inode)
         {
             let _too_late_to_matter =
-                in_time(self.cache.recall_pages(inode, 0..u64::MAX, false)).await;
+                in_time(self.pages.recall_pages(inode, 0..u64::MAX, false)).await;
         }
     }
 
@@ -251,8 +253,8 @@ impl<F: Operations> Names<F> {
         {
             return Vec::from_iter(found);
         }
-        let mut beliefs = self.cache.names.cached_children(place);
-        let tree = self.cache.names.tree.borrow();
+        let mut beliefs = self.metadata.names.cached_children(place);
+        let tree = self.metadata.names.tree.borrow();
         let bearers = tree.bearers_of(place).iter().copied();
         if let Some(found) = looked_up {
             beliefs.extend(found);
@@ -266,7 +268,7 @@ impl<F: Operations> Names<F> {
 
     /// Fails if there are several.
     fn directory_among(&self, beliefs: &[InodeId]) -> Result<Option<InodeId>> {
-        let tree = self.cache.names.tree.borrow();
+        let tree = self.metadata.names.tree.borrow();
         let mut directories = beliefs.iter().copied().filter(|&inode| tree.has(inode));
         let first = directories.next();
         directories.next().map_or(Ok(first), |_| Err(Error::Unexpected))
@@ -283,15 +285,15 @@ impl<F: Operations> Names<F> {
         match outcome {
             Err(Error::Unexpected) => {}
             Err(Error::NotFound)
-                if may_start_over && places.iter().any(|&it| self.is_taken(it)) => {}
+                if may_start_over && places.iter().any(|&it| self.paths.is_taken(it)) => {}
             Err(Error::NotFound) => {
-                places.iter().for_each(|&place| self.note_discards(call, place, None));
+                places.iter().for_each(|&place| self.paths.note_discards(call, place, None));
                 return Ok(outcome);
             }
             _ => return Ok(outcome),
         }
         let names = places.iter().map(|&(parent, name)| (parent, name.clone())).collect();
-        Err(self.start_over(call.thread(), Race::Change(names)).into())
+        Err(self.paths.start_over(call.thread(), Race::Change(names)).into())
     }
 
     /// The kernel will take a link from `believed`, where the volume has taken one from `unlinked`.
@@ -302,12 +304,12 @@ impl<F: Operations> Names<F> {
         believed: &[InodeId],
         unlinked: Option<Unlinked>,
     ) {
-        self.cache.names.tree.borrow_mut().note_removal(place);
-        unlinked.inspect(|unlinked| self.cache.names.attributes_changed(unlinked.inode));
-        unlinked.inspect(|unlinked| self.walks.sightings.forget(place, unlinked.inode));
+        self.metadata.names.tree.borrow_mut().note_removal(place);
+        unlinked.inspect(|unlinked| self.metadata.names.attributes_changed(unlinked.inode));
+        unlinked.inspect(|unlinked| self.paths.walks.sightings.forget(place, unlinked.inode));
         unlinked
             .filter(|it| !it.has_other_names)
-            .inspect(|it| self.cache.follower.note_end(it.inode));
-        survivors(believed, unlinked).into_iter().for_each(|it| self.recount(call, it));
+            .inspect(|it| self.metadata.follower.note_end(it.inode));
+        survivors(believed, unlinked).into_iter().for_each(|it| self.paths.recount(call, it));
     }
 }

@@ -42,22 +42,26 @@ impl<F: Operations> Names<F> {
         let name = call.request.clone().take_name()?;
         let outcome = self.look_up(call).await;
         if outcome.is_err() {
-            if self.is_own(call) {
+            if self.paths.is_own(call) {
                 return Err(LEAVES_THE_ENTRY.into());
             }
-            self.note_discards(call, (call.inode, &name), None);
+            self.paths.note_discards(call, (call.inode, &name), None);
         }
         outcome
     }
 
     /// For a lookup that [`Self::threatens_entry`]. Returns whether it has answered.
     async fn spare_entry(&self, call: &mut Call, place: Place<'_>) -> Outcome<bool> {
-        if self.is_own(call) {
-            return if self.is_taken(place) { Err(LEAVES_THE_ENTRY.into()) } else { Ok(false) };
+        if self.paths.is_own(call) {
+            return if self.paths.is_taken(place) {
+                Err(LEAVES_THE_ENTRY.into())
+            } else {
+                Ok(false)
+            };
         }
         let Some(stack) = call.stack().await else { return Ok(false) };
         if !stack.is_checking_an_entry {
-            self.note_visit(call, place.0);
+            self.paths.note_visit(call, place.0);
             return Ok(false);
         }
         if !stack.is_walking && call.second_pass().is_some() {
@@ -66,44 +70,44 @@ impl<F: Operations> Names<F> {
         }
         // A hot directory's host can show a rename before the call here that made it has ended.
         if let Some(rename) =
-            self.cache.names.guard_of(place.0, call.thread()).filter(|_| stack.is_walking)
+            self.metadata.names.guard_of(place.0, call.thread()).filter(|_| stack.is_walking)
         {
             let _ended_or_too_long = timeout(Duration::from_secs(1), rename).await;
         }
         let is_renaming = !stack.is_walking && call.system_call().await? == SystemCall::Rename;
-        let Some((directory, true)) = self.entry_being_checked(call, place) else {
+        let Some((directory, true)) = self.paths.entry_being_checked(call, place) else {
             return Ok(false);
         };
-        let Some(entry) = self.bare_entry(directory) else { return Ok(false) };
-        self.walks.trails.borrow_mut().note(call.thread(), place, Some(directory), None);
+        let Some(entry) = self.paths.bare_entry(directory) else { return Ok(false) };
+        self.paths.walks.trails.borrow_mut().note(call.thread(), place, Some(directory), None);
         if is_renaming {
             // The rename's other name may have come about only after the directory had left this one.
             self.refuse_before_judging(call, place);
         }
-        self.note_discards(call, place, Some(directory));
+        self.paths.note_discards(call, place, Some(directory));
         call.reply(&entry).map(|()| true)
     }
 
     /// Call for each request that is its thread's next step. Returns the trail that led to it, if it ends one.
     pub(crate) fn advance_walk(&self, call: &mut Call) -> Option<Trail> {
-        self.walks.recounts.heard_from(call.thread());
+        self.paths.walks.recounts.heard_from(call.thread());
         self.advance_search(call);
-        self.begin_step(call);
-        let trail = self.walks.trails.borrow_mut().advance(call);
+        self.paths.begin_step(call);
+        let trail = self.paths.walks.trails.borrow_mut().advance(call);
         if !call.is_part_of_a_walk() {
-            self.end_attempts(call.thread());
+            self.paths.end_attempts(call.thread());
         }
         trail
     }
 
     pub(crate) fn sweep_walks(&self) {
-        self.walks.trails.borrow_mut().sweep();
+        self.paths.walks.trails.borrow_mut().sweep();
         self.sweep_sightings();
-        self.sweep_attempts();
-        self.walks.departures.sweep();
-        self.sweep_retries();
+        self.paths.sweep_attempts();
+        self.paths.walks.departures.sweep();
+        self.paths.sweep_retries();
         self.sweep_searches();
-        self.walks.likenesses.sweep();
+        self.paths.walks.likenesses.sweep();
     }
 
     /// Its attributes get no timeout. Only a lookup can add one, since only that can be taken back.
@@ -113,22 +117,22 @@ impl<F: Operations> Names<F> {
         attributes: &Attributes,
         name_timeout: Duration,
     ) -> EntryOut {
-        self.cache.names.await_description(attributes.inode, call.caller());
-        let (node, stat) = (self.cache.node_of(attributes.inode), self.show(attributes));
-        self.cache.protections.borrow_mut().count_lookup(attributes.inode);
-        let generation = self.cache.generations.give(node, attributes.generation());
+        self.metadata.names.await_description(attributes.inode, call.caller());
+        let (node, stat) = (self.gateway.node_of(attributes.inode), self.metadata.show(attributes));
+        self.metadata.protections.borrow_mut().count_lookup(attributes.inode);
+        let generation = self.gateway.generations.give(node, attributes.generation());
         EntryOut { node, generation, stat, ..missing_entry(name_timeout) }
     }
 
     fn new_link(&self, call: &Call, name: &Bytes, entry: &Entry) -> EntryOut {
         let child = Some(entry.value.value.inode);
         let timeout =
-            self.cache.names.give_name((call.inode, name), child, entry.keep_for, call.caller());
+            self.metadata.names.give_name((call.inode, name), child, entry.keep_for, call.caller());
         self.entry(call, &entry.value.value, timeout)
     }
 
     pub(crate) fn new_entry(&self, call: &Call, name: &Bytes, entry: &Entry) -> EntryOut {
-        self.admit_new(&entry.value.value, call.thread());
+        self.gate.admit_new(&entry.value.value, call.thread());
         self.new_link(call, name, entry)
     }
 
@@ -140,8 +144,8 @@ impl<F: Operations> Names<F> {
         outcome: Result<T>,
     ) -> Result<T> {
         match outcome {
-            Ok(_) => self.cache.names.names_changed(places, call.caller()),
-            Err(Error::Unavailable(_)) => self.cache.names.names_in_doubt(places),
+            Ok(_) => self.metadata.names.names_changed(places, call.caller()),
+            Err(Error::Unavailable(_)) => self.metadata.names.names_in_doubt(places),
             Err(_) => {}
         }
         outcome
@@ -150,7 +154,7 @@ impl<F: Operations> Names<F> {
     pub(super) async fn look_up(&self, call: &mut Call) -> Outcome {
         let name = call.request.take_name()?;
         let (thread, place) = (call.thread(), (call.inode, &name));
-        if self.walks.trails.borrow_mut().is_refused(thread, place) {
+        if self.paths.walks.trails.borrow_mut().is_refused(thread, place) {
             return Err(Errno::ESTALE.into());
         }
         let (mut may_spare, mut checked) = (true, None);
@@ -159,9 +163,10 @@ impl<F: Operations> Names<F> {
         // An answer must be given in the poll in which it was read, so each wait is followed by
         // another look.
         loop {
-            let look = async |caller: &_| self.filesystem.lookup(caller, call.inode, &name).await;
-            let began = self.cache.number();
-            let found = self.on_behalf_of(call, &[call.inode], look).await?;
+            let look =
+                async |caller: &_| self.cx.filesystem.lookup(caller, call.inode, &name).await;
+            let began = self.gateway.number();
+            let found = self.cx.on_behalf_of(call, &[call.inode], look).await?;
             let child = found.value.as_ref().map(|child| &child.value);
             let inode = child.map(|child| child.inode);
             if self.has_lost_search(call, inode) {
@@ -169,11 +174,13 @@ impl<F: Operations> Names<F> {
                 continue;
             }
             // A rename here can overtake a host's answer, which would then seem to move the entry back.
-            if inode.is_some_and(|it| self.walks.departures.has_left_since(place, it, began)) {
+            if inode.is_some_and(|it| self.paths.walks.departures.has_left_since(place, it, began))
+            {
                 continue;
             }
-            if self.threatens_entry(call, place, inode)
-                && (std::mem::take(&mut may_spare) || self.is_own(call) && self.is_taken(place))
+            if self.paths.threatens_entry(call, place, inode)
+                && (std::mem::take(&mut may_spare)
+                    || self.paths.is_own(call) && self.paths.is_taken(place))
             {
                 if Box::pin(self.spare_entry(call, place)).await? {
                     return Ok(());
@@ -181,7 +188,7 @@ impl<F: Operations> Names<F> {
                 continue;
             }
             if let Some(pass) = call.second_pass().filter(|_| freezes_left > 0)
-                && Box::pin(self.keep_answer(call, &pass, place, inode)).await?
+                && Box::pin(self.paths.keep_answer(call, &pass, place, inode)).await?
             {
                 freezes_left -= 1;
                 continue;
@@ -196,7 +203,7 @@ impl<F: Operations> Names<F> {
             }
             if !call.has_names_frozen()
                 && system_call.is_none_or(|it| it == SystemCall::Rename)
-                && let Some(first) = self.name_across_a_move(call, place, inode)
+                && let Some(first) = self.paths.name_across_a_move(call, place, inode)
             {
                 if system_call.is_some() {
                     return Err(self
@@ -208,7 +215,7 @@ impl<F: Operations> Names<F> {
             }
             if let Some(child) = child.filter(|child| self.may_need_stand_in(call, child)) {
                 // An earlier lookup has found it here, but may have failed to move its entry.
-                let may_be_there = self.cache.names.tree.borrow().occupant(place) == inode;
+                let may_be_there = self.metadata.names.tree.borrow().occupant(place) == inode;
                 match system_call {
                     Some(SystemCall::Make) if !may_be_there || is_checking == Some(false) => {
                         return self.give_stand_in(call, place, child.inode);
@@ -230,10 +237,10 @@ impl<F: Operations> Names<F> {
             }
             // A late reply would move the directory back unknown to us. If the kernel could not do
             // that, its call would start over, and a `mkdir` would then make a second directory.
-            if let Some(child) = child.filter(|it| self.is_misplaced(it) && arrived != inode)
-                && self.cache.names.may_arrive_elsewhere(child.inode, place.0)
+            if let Some(child) = child.filter(|it| self.paths.is_misplaced(it) && arrived != inode)
+                && self.metadata.names.may_arrive_elsewhere(child.inode, place.0)
             {
-                let arrivals = self.cache.names.outwait_arrivals_elsewhere(child.inode, place.0);
+                let arrivals = self.metadata.names.outwait_arrivals_elsewhere(child.inode, place.0);
                 Box::pin(in_time(arrivals)).await?;
                 arrived = inode;
                 continue;
@@ -245,45 +252,48 @@ impl<F: Operations> Names<F> {
                     if let Some(outcome) = self.give_likeness(call, place) {
                         return outcome;
                     }
-                    let timeout = match self.walks.likenesses.may_be_needed_in(place.0) {
+                    let timeout = match self.paths.walks.likenesses.may_be_needed_in(place.0) {
                         true => Duration::ZERO,
-                        false => {
-                            self.cache.names.give_name(place, None, found.keep_for, call.caller())
-                        }
+                        false => self.metadata.names.give_name(
+                            place,
+                            None,
+                            found.keep_for,
+                            call.caller(),
+                        ),
                     };
                     return call.reply(&missing_entry(timeout));
                 }
             };
             let inode = attributes.value.inode;
-            if self.walks.retries.borrow().expects(thread)
+            if self.paths.walks.retries.borrow().expects(thread)
                 && !has_type(&attributes.value, libc::S_IFDIR)
             {
-                if !self.pin(thread, inode).await? {
+                if !self.paths.pin(thread, inode).await? {
                     continue;
                 }
-                let mut attributes = self.filesystem.attributes(inode).await?;
-                self.admit_unseen(&mut attributes.value);
-                self.drop_reply_if_count_is_falling(inode);
+                let mut attributes = self.cx.filesystem.attributes(inode).await?;
+                self.gate.admit_unseen(&mut attributes.value);
+                self.paths.drop_reply_if_count_is_falling(inode);
                 return call.reply(&self.entry(call, &attributes.value, Duration::ZERO));
             }
-            let caller = Caller { may_block: self.cache.has_pages(inode), ..call.caller() };
+            let caller = Caller { may_block: self.pages.has_pages(inode), ..call.caller() };
             let may_keep = !found.keep_for.is_zero() && self.may_cache_name(place, inode);
             let keep_for = if may_keep { found.keep_for } else { Duration::ZERO };
-            let name_timeout = self.cache.names.give_name(place, Some(inode), keep_for, caller);
+            let name_timeout = self.metadata.names.give_name(place, Some(inode), keep_for, caller);
             let size = attributes.value.size;
-            self.admit_unseen(&mut attributes.value);
-            if self.would_drop_pages(&attributes) {
-                attributes.value.modified = self.cache.unchanging_time(&attributes.value);
+            self.gate.admit_unseen(&mut attributes.value);
+            if self.gate.would_drop_pages(&attributes) {
+                attributes.value.modified = self.pages.unchanging_time(&attributes.value);
             }
             let mut entry = self.entry(call, &attributes.value, name_timeout);
             if self.may_spare_stat(call, &Attributes { size, ..attributes.value }) {
                 let protection = (&attributes.value).into();
                 let timeout =
-                    self.cache.names.give_attributes(protection, attributes.keep_for, caller);
+                    self.metadata.names.give_attributes(protection, attributes.keep_for, caller);
                 entry.attributes_seconds = timeout.as_secs();
                 entry.attributes_nanoseconds = timeout.subsec_nanos();
             }
-            self.drop_reply_if_count_is_falling(inode);
+            self.paths.drop_reply_if_count_is_falling(inode);
             return call.reply(&entry);
         }
     }
@@ -292,15 +302,15 @@ impl<F: Operations> Names<F> {
     fn may_spare_stat(&self, call: &Call, found: &Attributes) -> bool {
         let Attributes { inode, size, mode, .. } = *found;
         let has_its_size = || {
-            self.cache.size_bounds(inode) == Bounds::exactly(size)
-                && !self.cache.may_hide_end(inode, size)
+            self.sizes.size_bounds(inode) == Bounds::exactly(size)
+                && !self.sizes.may_hide_end(inode, size)
         };
         call.second_pass().is_none()
             && mode & libc::S_ISVTX == 0
             && (!has_type(found, libc::S_IFREG) || has_its_size())
-            && !self.is_misplaced(found)
-            && !self.handles.borrow().has_broken_reader(inode)
-            && !self.is_own(call)
+            && !self.paths.is_misplaced(found)
+            && !self.files.handles.borrow().has_broken_reader(inode)
+            && !self.paths.is_own(call)
     }
 
     fn note_answer(
@@ -311,10 +321,10 @@ impl<F: Operations> Names<F> {
         keep_for: Duration,
     ) {
         let inode = child.map(|child| child.inode);
-        let recalls = (!keep_for.is_zero()).then(|| self.cache.names.recalls.of(place.0));
-        self.walks.trails.borrow_mut().note(call.thread(), place, inode, recalls);
+        let recalls = (!keep_for.is_zero()).then(|| self.metadata.names.recalls.of(place.0));
+        self.paths.walks.trails.borrow_mut().note(call.thread(), place, inode, recalls);
         call.second_pass().inspect(|pass| pass.note_answer(place, inode));
-        self.note_place(call, place, child);
+        self.paths.note_place(call, place, child);
     }
 
     /// Ends when a walk that is under way can find no name in `directory` that is out of date.
@@ -325,7 +335,7 @@ impl<F: Operations> Names<F> {
             return Ok(());
         }
         let is_right = async |(name, child): &(Bytes, Option<InodeId>)| {
-            self.filesystem.resolve(directory, name).await == Ok(*child)
+            self.cx.filesystem.resolve(directory, name).await == Ok(*child)
         };
         if join_all(names.iter().map(is_right)).await.contains(&false) {
             in_time(expiry).await?;
@@ -345,10 +355,10 @@ impl<F: Operations> Names<F> {
             _ => (libc::S_IFLNK | 0o777, 0, 0),
         };
         let name = call.request.take_name()?;
-        let mut new = call.new_inode(mode, umask, self.cache.callers.side());
+        let mut new = call.new_inode(mode, umask, self.gateway.callers.side());
         if Side::is_device(mode) {
             // Its number leaves no room for a side.
-            if self.cache.callers.is_file_server() {
+            if self.gateway.callers.is_file_server() {
                 return Err(Errno::EPERM.into());
             }
             new.device = device;
@@ -357,39 +367,40 @@ impl<F: Operations> Names<F> {
             new.link_target = call.request.take_name()?;
         }
         let make = async |caller: &_| {
-            self.filesystem.create(caller, call.inode, &name, new.clone(), false).await
+            self.cx.filesystem.create(caller, call.inode, &name, new.clone(), false).await
         };
-        let made = self.on_behalf_of(call, &[call.inode], make).await;
+        let made = self.cx.on_behalf_of(call, &[call.inode], make).await;
         let entry = self.note_change(call, &[(call.inode, &name)], made)?;
-        self.note_place(call, (call.inode, &name), Some(&entry.value.value));
+        self.paths.note_place(call, (call.inode, &name), Some(&entry.value.value));
         let entry = self.new_entry(call, &name, &entry);
         call.reply(&entry)
     }
 
     pub(crate) async fn link(&self, call: &mut Call) -> Outcome {
-        let inode = self.cache.inode_of(call.request.take()?);
-        self.cache.note_locked(inode);
+        let inode = self.gateway.inode_of(call.request.take()?);
+        self.sizes.note_locked(inode);
         self.refuse_if_incomplete(inode)?;
         let name = call.request.take_name()?;
-        let link = async |caller: &_| self.filesystem.link(caller, inode, call.inode, &name).await;
-        let mut linked = self.on_behalf_of(call, &[inode, call.inode], link).await;
+        let link =
+            async |caller: &_| self.cx.filesystem.link(caller, inode, call.inode, &name).await;
+        let mut linked = self.cx.on_behalf_of(call, &[inode, call.inode], link).await;
         if matches!(linked, Err(Error::Stale)) {
             // The error does not say which of the two has gone.
             for suspect in [inode, call.inode] {
-                if let Err(Error::Stale) = Box::pin(self.filesystem.attributes(suspect)).await {
-                    self.cache.names.attributes_changed(inode);
-                    return Err(self.explain_freed(call, suspect).into());
+                if let Err(Error::Stale) = Box::pin(self.cx.filesystem.attributes(suspect)).await {
+                    self.metadata.names.attributes_changed(inode);
+                    return Err(self.paths.explain_freed(call, suspect).into());
                 }
             }
         }
         if let Ok(entry) = &mut linked {
             // The name's lock may have gone by the end of this.
             entry.keep_for = Duration::ZERO;
-            if self.admit_imposed(&mut entry.value.value, call.thread()).await.is_err() {
+            if self.gate.admit_imposed(&mut entry.value.value, call.thread()).await.is_err() {
                 linked = Err(Error::Unavailable("the kernel does not take the file's size".into()));
             }
         }
-        self.cache.names.attributes_changed(inode);
+        self.metadata.names.attributes_changed(inode);
         let entry = self.note_change(call, &[(call.inode, &name)], linked)?;
         let entry = self.new_link(call, &name, &entry);
         call.reply(&entry)
@@ -400,7 +411,9 @@ impl<F: Operations> Names<F> {
         let room = length as usize;
         let entries = match self.needs_likenesses(call) {
             true => Box::pin(self.list_with_likenesses(call, handle, offset)).await?,
-            false => self.filesystem.list(call.inode, offset, room / SMALLEST_LISTED_BYTES).await?,
+            false => {
+                self.cx.filesystem.list(call.inode, offset, room / SMALLEST_LISTED_BYTES).await?
+            }
         };
         if self.has_lost_search(call, None) {
             Box::pin(fail_if_by_handle(call)).await?;
@@ -425,7 +438,7 @@ impl<F: Operations> Names<F> {
     }
 
     pub(crate) async fn read_link(&self, call: &mut Call) -> Outcome {
-        let target = self.filesystem.read_link(call.inode).await?;
+        let target = self.cx.filesystem.read_link(call.inode).await?;
         call.reply(&*target)
     }
 }

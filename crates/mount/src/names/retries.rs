@@ -222,12 +222,12 @@ impl<F: Operations> Paths<F> {
     /// A pass that was forgotten would be taken for a first, and told to start over once more.
     pub(super) fn sweep_retries(&self) {
         let mut retries = self.walks.retries.borrow_mut();
-        retries.sweep().into_iter().for_each(|inode| self.filesystem.close(inode));
+        retries.sweep().into_iter().for_each(|inode| self.cx.filesystem.close(inode));
         let silent = retries.0.iter().filter(|(_, it)| it.last_seen.elapsed() > LONG_SILENCE);
         for (&thread, pass) in silent.filter_map(|(thread, it)| Some((thread, it.pass.as_ref()?))) {
-            let caller = Caller { thread, inode: self.cache.root.get(), may_block: false };
+            let caller = Caller { thread, inode: self.gateway.root.get(), may_block: false };
             let mut watch = pass.watch.get().unwrap_or(Watch::new(caller, now()));
-            pass.has_left.set(watch.has_moved_on(&*self.cache.machine));
+            pass.has_left.set(watch.has_moved_on(&*self.gateway.machine));
             pass.watch.set(Some(watch));
         }
     }
@@ -244,8 +244,8 @@ impl<F: Operations> Paths<F> {
 
     pub(super) fn explain_freed(&self, call: &Call, inode: InodeId) -> Errno {
         // An open inode is freed only while its node is fenced, and its handles then give this.
-        if self.handles.borrow().is_open(inode)
-            || self.cache.protections.borrow().is_an_open_directory(inode)
+        if self.files.handles.borrow().is_open(inode)
+            || self.metadata.protections.borrow().is_an_open_directory(inode)
                 && call.is_about_the_inode_itself()
         {
             return Errno::EIO;
@@ -272,7 +272,7 @@ impl<F: Operations> Paths<F> {
     }
 
     pub(crate) fn start_over(&self, thread: u32, race: Race) -> Errno {
-        self.deadlines.will_start_over(thread);
+        self.cx.deadlines.will_start_over(thread);
         self.end_attempts(thread);
         self.walks.trails.borrow_mut().start_afresh(thread);
         let (stale, names, reliance) = match race {
@@ -280,14 +280,15 @@ impl<F: Operations> Paths<F> {
             Race::Change(names) => (None, names, Reliance::OnNames),
             Race::Creation(name) => (None, vec![name], Reliance::OnAbsence),
         };
-        let _withheld = names.iter().map(|it| self.cache.names.withhold_attributes(it.0)).collect();
+        let _withheld =
+            names.iter().map(|it| self.metadata.names.withhold_attributes(it.0)).collect();
         let pass = SecondPass { names, reliance: reliance.into(), _withheld, ..Default::default() };
         let pass = Some(Rc::new(pass));
         let retry =
             Retry { stale, last_seen: now(), pins_left: MOST_PINS, pinned: Vec::new(), pass };
         let earlier = self.walks.retries.borrow_mut().0.insert(thread, retry);
         for inode in earlier.into_iter().flat_map(|retry| retry.pinned) {
-            self.filesystem.close(inode);
+            self.cx.filesystem.close(inode);
         }
         Errno::ESTALE
     }
@@ -312,8 +313,8 @@ impl<F: Operations> Paths<F> {
     pub(crate) async fn outwait_cached_names(&self, pass: &SecondPass) {
         if pass.relies_on_names() && !pass.has_outwaited_old_names.replace(true) {
             let directories: Vec<_> = pass.directories().collect();
-            directories.iter().for_each(|&it| drop(self.upper.recall_metadata(it)));
-            let out_of_use = self.cache.names.outwait_overtaken(&directories);
+            directories.iter().for_each(|&it| drop(self.files.upper.recall_metadata(it)));
+            let out_of_use = self.metadata.names.outwait_overtaken(&directories);
             let _out_of_use_or_too_long = timeout(RETRY_WINDOW, out_of_use).await;
         }
     }
@@ -327,7 +328,7 @@ impl<F: Operations> Paths<F> {
         child: Option<InodeId>,
     ) -> Outcome<bool> {
         let is_on_the_way = |child| {
-            let tree = self.cache.names.tree.borrow();
+            let tree = self.metadata.names.tree.borrow();
             pass.directories().any(|parent| tree.encloses(child, parent))
                 && !has(&pass.names, place)
         };
@@ -354,7 +355,7 @@ impl<F: Operations> Paths<F> {
     pub(super) async fn freeze_names_of_directories(&self, pass: &SecondPass) -> Outcome {
         for (parent, name) in pass.names.iter().filter(|_| pass.relies_on_names()) {
             let has_borne_one =
-                !self.cache.names.tree.borrow().bearers_of((*parent, name)).is_empty();
+                !self.metadata.names.tree.borrow().bearers_of((*parent, name)).is_empty();
             if has_borne_one && !pass.has_frozen(*parent) {
                 self.freeze(pass, *parent).await?;
             }
@@ -364,10 +365,10 @@ impl<F: Operations> Paths<F> {
 
     pub(super) async fn freeze(&self, pass: &SecondPass, directory: InodeId) -> Outcome {
         if pass.kept.borrow().has_ended() {
-            pass.keep_tree(self.filesystem.keep_tree().await?);
+            pass.keep_tree(self.cx.filesystem.keep_tree().await?);
         }
         let kept = pass.kept.borrow().clone();
-        self.filesystem.keep_names(&kept, directory).await?;
+        self.cx.filesystem.keep_names(&kept, directory).await?;
         pass.frozen.borrow_mut().push(directory);
         Ok(())
     }
@@ -388,16 +389,16 @@ impl<F: Operations> Paths<F> {
         let (silence, mut broken) = oneshot::channel();
         pass.silence.set(Some(silence));
         let (caller, answered) = (call.caller(), now());
-        let cache = self.cache.clone();
+        let cache = self.sizes.clone();
         let has_left = async move {
             let mut is_heard = |_: &Watch| broken.try_recv().is_err();
-            let look = SystemCall::of(&*cache.machine, caller.thread);
+            let look = SystemCall::of(&*cache.gateway.machine, caller.thread);
             let mut blocked = Watch::new(Caller { may_block: true, ..caller }, answered);
             // A rename may be queueing for the kernel's locks. No other sleep is worth waiting for,
             // since a program can choose to sleep in any call for as long as it likes.
-            cache.callers.await_run(&mut Watch::new(caller, answered), &mut is_heard).await
+            cache.gateway.callers.await_run(&mut Watch::new(caller, answered), &mut is_heard).await
                 && (look.await.is_ok_and(|it| it != SystemCall::Rename)
-                    || cache.callers.await_run(&mut blocked, &mut is_heard).await)
+                    || cache.gateway.callers.await_run(&mut blocked, &mut is_heard).await)
         };
         let (steps, pass) = (pass.steps_taken.get(), Rc::downgrade(&pass));
         spawn(async move {
@@ -414,7 +415,7 @@ impl<F: Operations> Paths<F> {
 
     /// Returns false if the inode has already gone.
     pub(super) async fn pin(&self, thread: u32, inode: InodeId) -> Outcome<bool> {
-        match self.filesystem.open(Credentials::ROOT, inode, Rights::NONE).await {
+        match self.cx.filesystem.open(Credentials::ROOT, inode, Rights::NONE).await {
             Err(Error::Stale) => return Ok(false),
             opened => opened?,
         };

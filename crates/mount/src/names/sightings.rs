@@ -41,11 +41,11 @@ impl Sightings {
 impl<F: Operations> Names<F> {
     /// The names, other than `place`, that a rename may have found `inode` under.
     pub(super) fn other_names_in_use(&self, place: Place, inode: InodeId) -> Vec<Name> {
-        let sightings = self.walks.sightings.names.borrow();
+        let sightings = self.paths.walks.sightings.names.borrow();
         let mut names: Vec<_> =
             sightings.get(&inode).into_iter().flat_map(|it| it.keys()).cloned().collect();
         // It may also have found a name that the kernel had cached for another thread.
-        for overtaken in self.cache.names.overtaken() {
+        for overtaken in self.metadata.names.overtaken() {
             let cached = overtaken.names.iter().filter(|it| it.1 == inode);
             names.extend(cached.map(|it| (overtaken.directory, it.0.clone())));
         }
@@ -54,7 +54,7 @@ impl<F: Operations> Names<F> {
     }
 
     pub(super) fn sweep_sightings(&self) {
-        let sightings = Rc::clone(&self.walks.sightings);
+        let sightings = Rc::clone(&self.paths.walks.sightings);
         if sightings.names.borrow().is_empty() || sightings.is_sweeping.replace(true) {
             return;
         }
@@ -72,9 +72,9 @@ impl<F: Operations> Names<F> {
         &self,
         directories: BTreeSet<InodeId>,
     ) -> impl Future<Output = ()> + use<F> {
-        let (sightings, began) = (Rc::clone(&self.walks.sightings), self.cache.number());
-        let nodes: Vec<_> = directories.iter().map(|&it| self.cache.node_of(it)).collect();
-        let barrier = self.cache.machine.start(async move |worker| {
+        let (sightings, began) = (Rc::clone(&self.paths.walks.sightings), self.gateway.number());
+        let nodes: Vec<_> = directories.iter().map(|&it| self.gateway.node_of(it)).collect();
+        let barrier = self.gateway.machine.start(async move |worker| {
             for node in nodes {
                 // The kernel caches no such name, so this only takes the lock.
                 let _not_cached = worker.invalidate_name(node, b".", 0).await;

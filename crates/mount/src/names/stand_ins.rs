@@ -31,7 +31,7 @@ impl StandIns {
 
 impl<F: Operations> Names<F> {
     pub(super) fn may_need_stand_in(&self, call: &Call, found: &Attributes) -> bool {
-        self.is_misplaced(found) && !self.is_own(call)
+        self.paths.is_misplaced(found) && !self.paths.is_own(call)
     }
 
     pub(super) fn give_stand_in(
@@ -40,11 +40,15 @@ impl<F: Operations> Names<F> {
         place: Place,
         directory: InodeId,
     ) -> Outcome {
-        self.note_discards(call, place, None);
+        self.paths.note_discards(call, place, None);
         let (parent, name) = (place.0, place.1.clone());
-        drop(self.cache.follower.follow(MovedDirectory { directory, parent, name: name.clone() }));
-        let node = (self.cache.number() << 1 | 1) << ADDRESS_BITS;
-        self.walks.stand_ins.0.borrow_mut().insert(node, (parent, name));
+        drop(self.metadata.follower.follow(MovedDirectory {
+            directory,
+            parent,
+            name: name.clone(),
+        }));
+        let node = (self.gateway.number() << 1 | 1) << ADDRESS_BITS;
+        self.paths.walks.stand_ins.0.borrow_mut().insert(node, (parent, name));
         let stat = Stat { inode: directory.0, mode: libc::S_IFDIR, links: 2, ..Stat::default() };
         call.reply(&EntryOut { node, stat, ..EntryOut::default() })
     }
@@ -55,8 +59,8 @@ impl<F: Operations> Names<F> {
         if node.trailing_zeros() != ADDRESS_BITS {
             return false;
         }
-        let names = Vec::from_iter(self.walks.stand_ins.0.borrow().get(&node).cloned());
-        let errno = self.start_over(call.thread(), Race::Change(names));
+        let names = Vec::from_iter(self.paths.walks.stand_ins.0.borrow().get(&node).cloned());
+        let errno = self.paths.start_over(call.thread(), Race::Change(names));
         call.fail(errno);
         true
     }

@@ -28,19 +28,19 @@ pub async fn answer<F: Operations>(session: &Rc<Session<F>>, rings: Option<&Ring
 
 async fn judge<F: Operations>(session: &Rc<Session<F>>, ring: &Ring) -> Result<u64, Errno> {
     let Ok(Ok(())) = session.commit_everything().await else { return Err(Errno::EIO) };
-    let alarms = || session.handles.borrow().losses.alarms();
+    let alarms = || session.files.handles.borrow().losses.alarms();
     // Whoever unmounts has had the error, so the next mount need not inherit it.
     if ring.sounded == Some(alarms()) {
-        let _was_reported = session.handles.borrow_mut().report_any_loss(0);
-    } else if session.handles.borrow().losses.has_any() {
-        let device = session.cache.device.get();
+        let _was_reported = session.files.handles.borrow_mut().report_any_loss(0);
+    } else if session.files.handles.borrow().losses.has_any() {
+        let device = session.gateway.device.get();
         let search = async move |worker: &dyn Worker| {
             let running = worker.processes().await.ok()?;
             Some((syncers::among(worker, &running, device).await.ok()?, running))
         };
-        let found = in_time(session.cache.machine.start(search)).await;
+        let found = in_time(session.gateway.machine.start(search)).await;
         let (syncers, running) = found.ok().flatten().ok_or(Errno::EIO)?;
-        let mut handles = session.handles.borrow_mut();
+        let mut handles = session.files.handles.borrow_mut();
         for syncer in syncers {
             let owed_to_process = handles.losses.tell_process(syncer.process, running.clone());
             if handles.report_any_loss(syncer.thread).and(owed_to_process).is_err() {

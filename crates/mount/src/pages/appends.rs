@@ -68,16 +68,16 @@ impl<F: Operations> FileData<F> {
         is_of_a_long_write: bool,
     ) -> Outcome<Placed> {
         let (inode, thread, offset) = (call.inode, call.thread(), write.offset);
-        let previous = self.handles.borrow_mut().replace_append(inode, None);
+        let previous = self.files.handles.borrow_mut().replace_append(inode, None);
         if offset >= HIDDEN_END {
             return Box::pin(self.refuse_far_write(call, write)).await;
         }
         // The kernel limits a copy by its own size. Under a hidden end, one runs on into what it has added.
-        if self.cache.has_just_hidden_an_end()
+        if self.sizes.has_just_hidden_an_end()
             // The thread behind a direct write need not be waiting for it.
             && (!write.is_direct || is_seen_in(&*call.machine, thread, COPY))
             && !call.is_from_outside()
-            && Box::pin(self.cache.callers.may_copy_within(call, write.piece())).await?
+            && Box::pin(self.gateway.callers.may_copy_within(call, write.piece())).await?
         {
             return Err(Errno::EIO.into());
         }
@@ -85,12 +85,17 @@ impl<F: Operations> FileData<F> {
             return Ok(Box::pin(self.write_at(inode, WriteAt::Copied(offset), write)).await?);
         }
         let mut previous = previous.filter(|it| (it.thread, it.next) == (thread, offset));
-        let may_be_the_end = self.cache.ends().contains(inode, offset);
+        let may_be_the_end = self.sizes.ends().contains(inode, offset);
         let length = write.data.len() as u64;
         let mut may_go_on = length >= SEGMENTS_IN_A_PIECE;
-        let look = || Box::pin(self.cache.callers.intents_behind(call, write.piece()));
+        let look = || Box::pin(self.gateway.callers.intents_behind(call, write.piece()));
         let was_refused = write.is_direct
-            && self.handles.borrow_mut().refused(inode).is_some_and(|it| it.take(&write.data));
+            && self
+                .files
+                .handles
+                .borrow_mut()
+                .refused(inode)
+                .is_some_and(|it| it.take(&write.data));
         // A ring has sent it again, and would go on after `EAGAIN`.
         if was_refused && !is_certain(&look().await?) {
             return Err(Errno::EBUSY.into());
@@ -123,7 +128,8 @@ impl<F: Operations> FileData<F> {
                 if !intents.is_empty() && intents.iter().all(is_whole) {
                     (previous, may_go_on) = (None, false);
                 } else if may_go_on || previous.is_some() {
-                    count = in_time(Box::pin(self.cache.callers.io_count(thread, WRITTEN))).await?;
+                    count =
+                        in_time(Box::pin(self.gateway.callers.io_count(thread, WRITTEN))).await?;
                     previous = previous
                         .filter(|it| it.call.zip(count).is_none_or(|(one, other)| one == other));
                 }
@@ -133,7 +139,7 @@ impl<F: Operations> FileData<F> {
                 let end = previous.as_ref().map_or(WriteAt::End, |it| WriteAt::ExactEnd(it.end));
                 let placed = self.place_by_intent(inode, write, &intents, may_be_the_end, end);
                 Box::pin(placed).await.inspect_err(|_| {
-                    if let Some(refused) = self.handles.borrow_mut().refused(inode)
+                    if let Some(refused) = self.files.handles.borrow_mut().refused(inode)
                         && may_be_repeated
                         && previous.is_some()
                     {
@@ -148,7 +154,7 @@ impl<F: Operations> FileData<F> {
             let rest = rest.or(previous.and_then(|it| it.rest)).filter(|it| it.bytes > length);
             let rest = rest.map(|it| Rest { bytes: it.bytes - length, ..it });
             let unfinished = Unfinished { thread, next, end, call: count, rest };
-            self.handles.borrow_mut().replace_append(inode, Some(unfinished));
+            self.files.handles.borrow_mut().replace_append(inode, Some(unfinished));
         }
         Ok(placed)
     }
@@ -166,7 +172,7 @@ impl<F: Operations> FileData<F> {
         let Some(bytes) = lengths.min().flatten().filter(|it| goes_on.contains(it)) else {
             return Ok(None);
         };
-        let kept = self.keep_for_a_while(self.filesystem.keep_file(inode).await?);
+        let kept = self.keep_for_a_while(self.cx.filesystem.keep_file(inode).await?);
         Ok(Some(Rest { bytes, _kept: kept }))
     }
 
@@ -203,27 +209,27 @@ impl<F: Operations> FileData<F> {
             Err(Error::Misplaced) => {}
             placed => return Ok(placed?),
         }
-        let file = self.filesystem.attributes(inode).await?.value;
-        self.admit_shown(&file).await?;
-        self.cache.forget_old_ends(inode);
+        let file = self.cx.filesystem.attributes(inode).await?.value;
+        self.gate.admit_shown(&file).await?;
+        self.sizes.forget_old_ends(inode);
         Err(Errno::EAGAIN.into())
     }
 
     /// No file grows this far, so the offset is a hidden end, or the program's own mistake. Wherever we
     /// put the bytes, the kernel would leave the file position here.
     async fn refuse_far_write(&self, call: &Call, write: &Write) -> Outcome<Placed> {
-        self.show_end(call.inode).await?;
-        if !self.cache.has_just_hidden_an_end() {
+        self.gate.show_end(call.inode).await?;
+        if !self.sizes.has_just_hidden_an_end() {
             return Err(Errno::EFBIG.into());
         }
-        let intents = self.cache.callers.intents_behind(call, write.piece()).await?;
+        let intents = self.gateway.callers.intents_behind(call, write.piece()).await?;
         // Users of a ring are told to expect `EAGAIN`, and others would take it for a full pipe.
         Err(if is_certain(&intents) { Errno::EIO } else { Errno::EAGAIN }.into())
     }
 
     async fn write_at(&self, inode: InodeId, at: WriteAt, write: &Write) -> Result<Placed, Error> {
         let offset =
-            self.filesystem.write(inode, at, write.data.clone(), write.drop_privileges).await?;
+            self.cx.filesystem.write(inode, at, write.data.clone(), write.drop_privileges).await?;
         Ok(Placed { offset, may_be_an_append: !matches!(at, WriteAt::Offset(_)) })
     }
 }

@@ -142,14 +142,14 @@ impl SizeCache {
                 let data = data.chunks(PAGE_BYTES as usize).map(Bytes::copy_from_slice);
                 write.stored.borrow_mut().extend(pages.clone().zip(data));
             }
-            self.note_unfilled_pages(inode, pages, true);
+            self.pages.note_unfilled_pages(inode, pages, true);
         } else if request.holds_the_files_lock() && !request.is_cached_write() {
             self.cached_writes.end(inode, &write);
             // The supervisor may have failed a piece, whose pages stay in the mappings that have them.
             if !is_held {
                 let pages = pages_under(0, self.size_bounds(inode).ceiling);
-                self.note_unfilled_pages(inode, pages.clone(), false);
-                drop(self.recall_pages(inode, pages, false));
+                self.pages.note_unfilled_pages(inode, pages.clone(), false);
+                drop(self.pages.recall_pages(inode, pages, false));
             }
         }
     }
@@ -173,7 +173,7 @@ impl SizeCache {
             |place: Vec<u8>| is_a_wait_for_a_page(&place) && !place.starts_with(b"fuse_");
         while write.stage.get() != Stage::Copying
             || write.thread != filler
-                && !self.machine.glance(write.thread, "wchan").is_ok_and(is_early)
+                && !self.gateway.machine.glance(write.thread, "wchan").is_ok_and(is_early)
         {
             sleep(pause).await;
             pause = USUAL_WRITE.min(2 * pause);
@@ -185,26 +185,27 @@ impl<F: Operations> FileData<F> {
     /// For a change of no attribute. Returns those for its reply, unless no write follows.
     pub(crate) async fn begin_cached_write(&self, call: &Call) -> Outcome<Option<Attributes>> {
         let (inode, thread) = (call.inode, call.thread());
-        let Some(Plan { length, may_append }) = self.cache.callers.plan_behind(call).await? else {
+        let Some(Plan { length, may_append }) = self.gateway.callers.plan_behind(call).await?
+        else {
             return Ok(None);
         };
-        self.settle_claim_of_mappers(inode).await?;
+        self.files.settle_claim_of_mappers(inode).await?;
         self.drop_privileges(call).await?;
         let write = Rc::new(Write { thread, may_append, length, ..Write::default() });
         let attributes = self.hold_for(inode, &write).await?.attributes;
-        if may_append && !self.cache.ends().has_only(inode, attributes.size) {
+        if may_append && !self.sizes.ends().has_only(inode, attributes.size) {
             drop(write);
-            self.admit_shown(&attributes).await?;
-            self.cache.forget_old_ends(inode);
+            self.gate.admit_shown(&attributes).await?;
+            self.sizes.forget_old_ends(inode);
             return Err(Errno::EAGAIN.into());
         }
         write.size.set(attributes.size);
         // If the supervisor has failed this call, another may have the kernel's lock by now.
-        if Deadline::current().has_passed() || self.cache.cached_writes.has(inode) {
+        if Deadline::current().has_passed() || self.sizes.cached_writes.has(inode) {
             return Err(Errno::EIO.into());
         }
-        self.cache.cached_writes.0.borrow_mut().insert(inode, Rc::clone(&write));
-        let (cache, watched) = (Rc::clone(&self.cache), Rc::clone(&write));
+        self.sizes.cached_writes.0.borrow_mut().insert(inode, Rc::clone(&write));
+        let (cache, watched) = (Rc::clone(&self.sizes), Rc::clone(&write));
         // Nothing need show that the write is over.
         spawn(async move {
             let has_ended = || async {
@@ -219,9 +220,9 @@ impl<F: Operations> FileData<F> {
                 () = cache.queue_for_the_lock(inode) => cache.cached_writes.end(inode, &watched),
             }
         });
-        in_time(self.cache.recall_pages(inode, WHOLE_FILE, false)).await?;
+        in_time(self.pages.recall_pages(inode, WHOLE_FILE, false)).await?;
         // The copy makes new frames with no fill.
-        self.cache.note_frames_gone(inode);
+        self.pages.note_frames_gone(inode);
         Ok(Some(attributes))
     }
 
@@ -229,12 +230,12 @@ impl<F: Operations> FileData<F> {
         if let Some(hold) = write.hold() {
             return Ok(hold);
         }
-        let hold = Rc::new(self.filesystem.hold_size(inode, true).await?);
+        let hold = Rc::new(self.cx.filesystem.hold_size(inode, true).await?);
         if write.stage.get() != Stage::Over {
             let (kept, (sender, ended)) = (Rc::clone(&hold), oneshot::channel());
             let earlier = write.hold.replace(Some((Rc::downgrade(&hold), sender)));
             write.was_released.set(earlier.is_some());
-            self.parked.spawn(async move {
+            self.cx.parked.spawn(async move {
                 let _in_time = timeout(LONGEST_HOLD, ended).await;
                 drop(kept);
             });
@@ -247,33 +248,33 @@ impl<F: Operations> FileData<F> {
         let hold = self.hold_for(inode, write).await?;
         let is_misplaced = write.may_append
             && write.was_released.get()
-            && self.filesystem.attributes(inode).await?.value.size != write.size.get();
+            && self.cx.filesystem.attributes(inode).await?.value.size != write.size.get();
         if is_misplaced { Err(Errno::EIO.into()) } else { Ok(hold) }
     }
 
     /// For a fill. Its pages are locked, so no piece can be copied into them until it has been answered.
     pub(super) async fn wait_for_cached_write(&self, call: &Call) -> Outcome {
-        let Some(write) = self.cache.cached_writes.of(call.inode) else { return Ok(()) };
+        let Some(write) = self.sizes.cached_writes.of(call.inode) else { return Ok(()) };
         tokio::select! {
             biased;
-            landed = in_time(self.cache.outwait_copy(call.inode)) => Ok(landed?),
-            () = self.cache.see_blocked(&write, call.thread()) => {
+            landed = in_time(self.sizes.outwait_copy(call.inode)) => Ok(landed?),
+            () = self.sizes.see_blocked(&write, call.thread()) => {
                 self.hold_again(call.inode, &write).await.map(drop)
             }
         }
     }
 
     pub(crate) async fn write_through_cache(self: &Rc<Self>, call: &mut Call) -> Outcome {
-        let (inode, cache) = (call.inode, &self.cache);
+        let (inode, cache) = (call.inode, &self.sizes);
         let TransferIn { offset, length, .. } = call.request.peek()?;
         let (bytes, pages) =
             (offset..offset + u64::from(length), pages_under(offset, length.into()));
-        cache.note_unfilled_pages(inode, whole_pages(&bytes), true);
+        cache.pages.note_unfilled_pages(inode, whole_pages(&bytes), true);
         // Even one that was filled for this write may have been dropped, and made anew.
         self.retained().note_fill(inode, &whole_pages(&bytes));
         let last = pages.end - 1..pages.end;
-        let _recalls_go_round =
-            (!cache.may_be_dirty(inode, last.start)).then(|| cache.read_arrived(inode, last));
+        let _recalls_go_round = (!cache.pages.may_be_dirty(inode, last.start))
+            .then(|| cache.pages.read_arrived(inode, last));
         let write = cache.cached_writes.of(inode).filter(|it| it.thread == call.thread());
         let landed = match &write {
             Some(write) => self.land_piece(call, write, bytes, pages.clone()).await,
@@ -282,7 +283,7 @@ impl<F: Operations> FileData<F> {
         };
         if landed.is_err() {
             // The kernel marks a failed piece's pages as invalid, which would lose the stores in them.
-            let recalled = cache.recall_pages(inode, pages, false);
+            let recalled = cache.pages.recall_pages(inode, pages, false);
             let _the_writer_has_the_last = timeout(LONGEST_HOLD / 2, recalled).await;
         } else if let Some(write) = write.filter(|it| it.length == Some(it.landed_bytes.get())) {
             cache.cached_writes.end(inode, &write);
@@ -297,7 +298,7 @@ impl<F: Operations> FileData<F> {
         bytes: Range<u64>,
         pages: Range<u64>,
     ) -> Outcome {
-        let (inode, cache) = (call.inode, &self.cache);
+        let (inode, cache) = (call.inode, &self.sizes);
         write.stage.set(Stage::Landing);
         scopeguard::defer! {
             write.stage.update(|stage| if stage == Stage::Over { stage } else { Stage::Copying });
@@ -311,10 +312,11 @@ impl<F: Operations> FileData<F> {
         let doubtful = write.exposed_among(pages.start..pages.end - 1);
         let _hold = self.hold_again(inode, write).await?;
         write.was_released.set(false);
-        let earlier = cache.backlog.landed(inode, &pages);
+        let earlier = cache.pages.backlog.landed(inode, &pages);
         let listed = without(pages.clone(), &doubtful).into_iter();
-        let listed = Vec::from_iter(listed.map(|run| cache.backlog.add(inode, run)));
-        let recalls = doubtful.iter().map(|run| cache.recall_pages(inode, run.clone(), false));
+        let listed = Vec::from_iter(listed.map(|run| cache.pages.backlog.add(inode, run)));
+        let recalls =
+            doubtful.iter().map(|run| cache.pages.recall_pages(inode, run.clone(), false));
         in_time(join(earlier, join_all(recalls))).await?;
         let piece = &call.request.body[size_of::<TransferIn>()..];
         if doubtful
@@ -331,9 +333,9 @@ impl<F: Operations> FileData<F> {
         }
         let release = async {
             drop(listed);
-            cache.recall_pages(inode, whole_pages(&bytes), false).await;
+            cache.pages.recall_pages(inode, whole_pages(&bytes), false).await;
             if bytes.end > write.size.get() {
-                let recalled = cache.recall_short_catch(inode, write.size.get());
+                let recalled = cache.pages.recall_short_catch(inode, write.size.get());
                 let _the_writer_has_the_last = timeout(LONGEST_HOLD / 2, recalled).await;
             }
             write.size.update(|size| size.max(bytes.end));

@@ -148,7 +148,7 @@ async fn catch(file: &dyn OwnFile, pages: &Range<u64>, mut places: Places) -> io
 impl PageCache {
     /// Call before a file is extended in a way that leaves its last page cached, whose frame would be too short.
     pub(super) async fn recall_short_catch(&self, inode: InodeId, size: u64) {
-        if self.kernel.get().writes_from_copies {
+        if self.gateway.kernel.get().writes_from_copies {
             self.take_back_pages(inode, size / PAGE_BYTES..u64::MAX, Which::Writable).await;
         }
     }
@@ -156,7 +156,8 @@ impl PageCache {
     /// For an unanswered fill. Ends when a thread is about to wait for its pages, or has failed.
     pub(super) async fn begin_catch(&self, inode: InodeId, pages: Range<u64>) {
         let (is_ready, readiness) = oneshot::channel::<()>();
-        let places = self.retained.borrow_mut().catches.add(inode, pages.clone(), self.number());
+        let places =
+            self.retained.borrow_mut().catches.add(inode, pages.clone(), self.gateway.number());
         let cache = self.shared();
         spawn(async move {
             let work = async move |file: &dyn OwnFile| {
@@ -167,7 +168,7 @@ impl PageCache {
                 file.drop_refused_pages(pages.end).await
             };
             let _a_miss_shows_at_the_writeback =
-                cache.through_own_handle(inode, (Purpose::Probe, Lane::Call), work).await;
+                cache.gateway.through_own_handle(inode, (Purpose::Probe, Lane::Call), work).await;
         });
         let take_surplus = || self.retained.borrow_mut().catches.take_surplus();
         while let Some((inode, pages, number)) = take_surplus() {
@@ -184,7 +185,7 @@ impl PageCache {
     /// Call just before a fill is answered. The threads that wait for it in a fault are woken with ours, and
     /// could be quicker, so they are detained until the frames are caught.
     pub(super) async fn give_catch_a_start(&self, inode: InodeId, pages: &Range<u64>) {
-        let (machine, (release, released)) = (Rc::clone(&self.machine), oneshot::channel());
+        let (machine, (release, released)) = (Rc::clone(&self.gateway.machine), oneshot::channel());
         let hold = async move {
             if let Some(sleeper) =
                 released.await.ok().flatten().filter(Sleeper::is_worth_waiting_for)
@@ -202,13 +203,13 @@ impl PageCache {
         }
         let (users, mut detained) = (self.retained.borrow().users(inode), Detained::default());
         let detain = async {
-            let faulting = self.callers.those_in_a_fault(users).await;
-            self.callers.detain(&faulting, &mut detained).await;
+            let faulting = self.gateway.callers.those_in_a_fault(users).await;
+            self.gateway.callers.detain(&faulting, &mut detained).await;
             faulting.first().copied()
         };
         let Ok(Some(latest)) = timeout(LONGEST_LOOK, detain).await else { return };
         let caught = self.retained.borrow().catches.outwait_frames(inode, pages);
-        let machine = Rc::clone(&self.machine);
+        let machine = Rc::clone(&self.gateway.machine);
         spawn(async move {
             caught.await;
             let _filled_again = release.send(Sleeper::new(&*machine, latest));

@@ -82,40 +82,40 @@ async fn find_destination(look: &Look<'_>, device: u64) -> Option<Destination> {
 impl<F: Operations> FileData<F> {
     pub(crate) async fn read(self: &Rc<Self>, call: &mut Call) -> Outcome {
         let TransferIn { handle, offset, length, flags, .. } = call.request.take()?;
-        self.check_handle(handle).await?;
-        let _room = self.shares.admit_read(call.request.header.user, length).await?;
+        self.files.check_handle(handle).await?;
+        let _room = self.cx.shares.admit_read(call.request.header.user, length).await?;
         self.merge_late_stores(call.inode, offset..offset + u64::from(length)).await?;
         let pages = offset / PAGE_BYTES..(offset + u64::from(length)).div_ceil(PAGE_BYTES);
-        let kernel = self.cache.kernel.get();
+        let kernel = self.gateway.kernel.get();
         if !kernel.maps_direct_handles {
-            in_time(Box::pin(self.cache.outwait_copy(call.inode))).await?;
+            in_time(Box::pin(self.sizes.outwait_copy(call.inode))).await?;
             // Such a kernel writes nothing back for a direct read.
-            in_time(self.cache.recall_pages(call.inode, pages.clone(), true)).await?;
+            in_time(self.pages.recall_pages(call.inode, pages.clone(), true)).await?;
         }
-        in_time(self.cache.backlog.landed(call.inode, &pages)).await?;
+        in_time(self.pages.backlog.landed(call.inode, &pages)).await?;
         let data = match flags & libc::O_DIRECT as u32 {
-            0 => self.filesystem.read_and_keep(call.inode, offset, length).await?,
-            _ => Box::pin(self.filesystem.read(call.inode, offset, length)).await?,
+            0 => self.cx.filesystem.read_and_keep(call.inode, offset, length).await?,
+            _ => Box::pin(self.cx.filesystem.read(call.inode, offset, length)).await?,
         };
         if !data.is_empty() {
-            self.admit_read(call.inode, offset + data.len() as u64).await?;
+            self.gate.admit_read(call.inode, offset + data.len() as u64).await?;
         }
-        let began = self.handles.borrow().earliest_start(handle, call.thread());
+        let began = self.files.handles.borrow().earliest_start(handle, call.thread());
         let mut outcome = Ok(true);
         // A page can go before we have seen its copy.
-        let may_have_lost_a_page = self.handles.borrow().has_written_back_since(began)
-            || kernel.writes_from_copies && self.cache.at_risk.expects_stores();
+        let may_have_lost_a_page = self.files.handles.borrow().has_written_back_since(began)
+            || kernel.writes_from_copies && self.pages.at_risk.expects_stores();
         if may_have_lost_a_page && !data.is_empty() {
             outcome = Box::pin(self.write_to_mappings(call, (offset, &data), began)).await;
         }
         // The reply must follow in the same poll, so that no page can be written back in between.
-        self.handles.borrow_mut().note_read(handle, call.thread());
-        let refusals = self.cache.refused_reads.borrow_mut().remove(&handle).unwrap_or(0);
+        self.files.handles.borrow_mut().note_read(handle, call.thread());
+        let refusals = self.pages.refused_reads.borrow_mut().remove(&handle).unwrap_or(0);
         if !outcome? {
             if refusals == MOST_REFUSALS {
                 return Err(Errno::EBUSY.into());
             }
-            self.cache.refused_reads.borrow_mut().insert(handle, refusals + 1);
+            self.pages.refused_reads.borrow_mut().insert(handle, refusals + 1);
             return Err(Errno::EAGAIN.into());
         }
         call.reply(&*data)
@@ -123,7 +123,7 @@ impl<F: Operations> FileData<F> {
 
     /// Call when the supervisor has taken over.
     pub fn note_cover(&self) {
-        self.handles.borrow_mut().note_unseen_write_backs();
+        self.files.handles.borrow_mut().note_unseen_write_backs();
     }
 
     /// Each write recalls the pinned pages, so the kernel's own copy then changes nothing.
@@ -137,17 +137,23 @@ impl<F: Operations> FileData<F> {
         let bytes = offset..offset + data.len() as u64;
         let piece = Piece { direction: Direction::Read, bytes };
         let arguments = call.arguments(piece.direction).await?;
-        let device = self.cache.device.get();
+        let device = self.gateway.device.get();
         let find = async move |look: &Look| find_destination(look, device).await;
-        match self.cache.callers.look_into(call, arguments, piece, find).await?.ok_or(Errno::EIO)? {
+        match self
+            .gateway
+            .callers
+            .look_into(call, arguments, piece, find)
+            .await?
+            .ok_or(Errno::EIO)?
+        {
             Destination::Known(parts) => {
                 for Part { of_the_data, file, offset } in parts {
                     let bytes = offset..offset + of_the_data.len() as u64;
                     let (at, data) = (WriteAt::Within(offset), data.slice(of_the_data));
-                    self.filesystem.write(file, at, data, false).await?;
-                    self.cache.retained.borrow_mut().excuse(file, &bytes);
-                    self.cache.names.attributes_changed(file);
-                    self.handles.borrow_mut().losses.note_author(file, call.thread());
+                    self.cx.filesystem.write(file, at, data, false).await?;
+                    self.pages.retained.borrow_mut().excuse(file, &bytes);
+                    self.metadata.names.attributes_changed(file);
+                    self.files.handles.borrow_mut().losses.note_author(file, call.thread());
                 }
             }
             Destination::Unknown(files) => {
@@ -160,13 +166,13 @@ impl<F: Operations> FileData<F> {
     /// Whether a store that is made now, to any page that was pinned after `began`, is kept and seen at
     /// once. A page that the kernel has dropped by itself is merged by whoever next uses it.
     fn keeps_stores(&self, file: InodeId, began: u64) -> bool {
-        let (handles, retained) = (self.handles.borrow(), self.cache.retained.borrow());
+        let (handles, retained) = (self.files.handles.borrow(), self.pages.retained.borrow());
         !handles.was_written_back_since(file, began)
-            || !self.cache.kernel.get().writes_from_copies
+            || !self.gateway.kernel.get().writes_from_copies
                 && !handles.has_unretained_since(file, began)
                 && retained.is_undisturbed(file)
                 && retained
                     .frames_among(file, &WHOLE_FILE)
-                    .all(|it| self.cache.is_writable(file, it.page))
+                    .all(|it| self.pages.is_writable(file, it.page))
     }
 }

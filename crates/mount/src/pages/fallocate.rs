@@ -33,8 +33,8 @@ const DROPPED: &str = "cancelled_write_bytes:";
 impl<F: Operations> FileData<F> {
     pub(crate) async fn change_space(self: &Rc<Self>, call: &mut Call) -> Outcome {
         let AllocateIn { handle, offset, length, mode, .. } = call.request.take()?;
-        self.check_handle(handle).await?;
-        self.settle_claim(handle).await?;
+        self.files.check_handle(handle).await?;
+        self.files.settle_claim(handle).await?;
         let (inode, thread, bytes) = (call.inode, call.thread(), offset..offset + length);
         let keep_size = mode as i32 & libc::FALLOC_FL_KEEP_SIZE != 0;
         let change = match mode as i32 & !libc::FALLOC_FL_KEEP_SIZE {
@@ -48,20 +48,20 @@ impl<F: Operations> FileData<F> {
         let admit_size = async || match keep_size {
             true => Ok(()),
             false => {
-                in_time(self.cache.recall_short_catch(inode, self.cache.size_bounds(inode).floor))
+                in_time(self.pages.recall_short_catch(inode, self.sizes.size_bounds(inode).floor))
                     .await?;
-                self.admit_allocation(inode, bytes.end, thread).await
+                self.gate.admit_allocation(inode, bytes.end, thread).await
             }
         };
         let commit = async || match call.never_syncs {
-            true => self.filesystem.sync_all().await,
+            true => self.cx.filesystem.sync_all().await,
             false => Ok(()),
         };
         // A large allocation may take minutes, and the kernel lets no caller go before its answer.
         let hold = tokio::select! {
             biased;
-            hold = self.filesystem.change_space(inode, bytes.clone(), change) => hold?,
-            () = self.cache.callers.await_kill(thread) => return Err(Errno::EINTR.into()),
+            hold = self.cx.filesystem.change_space(inode, bytes.clone(), change) => hold?,
+            () = self.gateway.callers.await_kill(thread) => return Err(Errno::EINTR.into()),
         };
         let Some(hold) = hold else {
             commit().await?;
@@ -69,19 +69,20 @@ impl<F: Operations> FileData<F> {
             return call.reply(&());
         };
 
-        let earlier = self.cache.punch_of(inode);
+        let earlier = self.pages.punch_of(inode);
         in_time(OptionFuture::from(earlier.as_ref().map(|it| it.reach(Phase::Over)))).await?;
-        if !keep_size && self.cache.readers.borrow().has(inode) {
+        if !keep_size && self.sizes.readers.borrow().has(inode) {
             self.check_last_page(inode, bytes.end, hold.attributes.size).await?;
         }
-        let (cache, may_be_mapped) = (Rc::clone(&self.cache), self.fills_writable(inode));
-        let punch = cache.begin_punch(inode, &bytes, (hold.attributes.size, keep_size), thread);
-        let punch = scopeguard::guard(punch, move |punch| cache.end_punch(&punch));
-        in_time(self.cache.recall_pages(inode, punch.pages.clone(), false)).await?;
+        let (cache, may_be_mapped) = (Rc::clone(&self.sizes), self.gate.fills_writable(inode));
+        let punch =
+            cache.pages.begin_punch(inode, &bytes, (hold.attributes.size, keep_size), thread);
+        let punch = scopeguard::guard(punch, move |punch| cache.pages.end_punch(&punch));
+        in_time(self.pages.recall_pages(inode, punch.pages.clone(), false)).await?;
         let mut dropped = None;
         if may_be_mapped {
-            dropped = in_time(self.cache.callers.io_count(thread, DROPPED)).await?;
-            if self.handles.borrow().has_faulted(inode) {
+            dropped = in_time(self.gateway.callers.io_count(thread, DROPPED)).await?;
+            if self.files.handles.borrow().has_faulted(inode) {
                 sleep(USUAL_RETURN).await;
             }
             if punch.extends_from.is_some() && !punch.is_in_use.get() {
@@ -94,7 +95,7 @@ impl<F: Operations> FileData<F> {
         punch.owes_a_wipe.set(true);
         let (session, range) = (Rc::clone(self), bytes.clone());
         let mut clearing = Box::pin(async move {
-            let cleared = session.filesystem.clear(&hold, range, change).await;
+            let cleared = session.cx.filesystem.clear(&hold, range, change).await;
             (cleared, hold)
         });
         let hold = match in_time(&mut clearing).await {
@@ -102,43 +103,43 @@ impl<F: Operations> FileData<F> {
             // It goes on under its lock, so that nobody sees it half done.
             Err(late) => {
                 let (session, end) = (Rc::clone(self), bytes.end);
-                self.parked.spawn(async move {
+                self.cx.parked.spawn(async move {
                     let (cleared, hold) = clearing.await;
                     if cleared.is_ok() && !keep_size {
                         let _in_time =
-                            timeout(LONGEST_HOLD, session.cache.follow_size(inode, end)).await;
+                            timeout(LONGEST_HOLD, session.sizes.follow_size(inode, end)).await;
                     }
                     drop((punch, hold));
                 });
                 return Err(late.into());
             }
         };
-        debug_assert!(!self.cache.streams.borrow().has(inode), "a punch has been read ahead of");
+        debug_assert!(!self.pages.streams.borrow().has(inode), "a punch has been read ahead of");
         punch.enter(Phase::Held);
         commit().await?;
         admit_size().await?;
         punch.owes_a_wipe.set(false);
-        let wipe = self.cache.send_size(inode, thread, 0, Effect::Wipe);
-        let cache = Rc::clone(&self.cache);
+        let wipe = self.sizes.send_size(inode, thread, 0, Effect::Wipe);
+        let cache = Rc::clone(&self.sizes);
         let held = scopeguard::guard(Rc::clone(&punch), |punch| {
             if !punch.has_reached(Phase::Over) {
                 punch.enter(Phase::Released);
             }
         });
-        self.parked.spawn(async move {
+        self.cx.parked.spawn(async move {
             let _in_time = timeout(LONGEST_HOLD, held.reach(Phase::Over)).await;
-            drop(cache.recall_pages(inode, held.pages.clone(), false));
+            drop(cache.pages.recall_pages(inode, held.pages.clone(), false));
             drop((held, hold));
         });
         // This outlives a fencing, as the wipe can.
-        let (cache, handles) = (Rc::clone(&self.cache), Rc::clone(&self.handles));
+        let (cache, handles) = (Rc::clone(&self.sizes), Rc::clone(&self.files.handles));
         let session = Rc::downgrade(self);
         spawn(async move {
             cache.see_landed(inode, |it| it.number == wipe).await;
             let has_dropped_stores = async || {
-                let count = cache.callers.io_count(thread, DROPPED).await;
+                let count = cache.gateway.callers.io_count(thread, DROPPED).await;
                 match count.zip(dropped).and_then(|(after, before)| after.checked_sub(before)) {
-                    Some(bytes) => cache.may_have_wiped_later_stores(&punch, bytes).await,
+                    Some(bytes) => cache.pages.may_have_wiped_later_stores(&punch, bytes).await,
                     None => true,
                 }
             };
@@ -146,7 +147,7 @@ impl<F: Operations> FileData<F> {
             {
                 tracing::warn!(inode = inode.0, "a punch has wiped stores that raced with it");
                 handles.borrow_mut().note_loss(inode, Errno::EIO);
-                session.upgrade().inspect(|it| it.filesystem.record_loss(inode));
+                session.upgrade().inspect(|it| it.cx.filesystem.record_loss(inode));
             }
         });
         call.reply(&())
@@ -157,11 +158,11 @@ impl<F: Operations> FileData<F> {
     /// size, as during another node's truncate, that page would show zeros past the end.
     async fn check_last_page(&self, inode: InodeId, end: u64, size: u64) -> Outcome {
         let size = size.max(end);
-        let is_too_great = || self.cache.size_bounds(inode).ceiling > size;
+        let is_too_great = || self.sizes.size_bounds(inode).ceiling > size;
         if size < end.next_multiple_of(PAGE_BYTES) && is_too_great() {
-            let _the_ledger_has_it = in_time(self.cache.read_size(inode)).await?;
+            let _the_ledger_has_it = in_time(self.sizes.read_size(inode)).await?;
             if is_too_great() {
-                drop(self.cache.have_size_reviewed(inode));
+                drop(self.sizes.have_size_reviewed(inode));
                 return Err(Errno::EBUSY.into());
             }
         }
@@ -175,8 +176,8 @@ impl<F: Operations> FileData<F> {
         pages: &Range<u64>,
         thread: u32,
     ) -> Outcome<Option<Rc<Punch>>> {
-        let Some(punch) = self.cache.punch_over(inode, pages) else { return Ok(None) };
-        let may_be_a_fault = self.handles.borrow().can_map(handle);
+        let Some(punch) = self.pages.punch_over(inode, pages) else { return Ok(None) };
+        let may_be_a_fault = self.files.handles.borrow().can_map(handle);
         if may_be_a_fault {
             // The kernel also reads around a fault that is outside the range.
             if pages.end - pages.start > 1 {
@@ -186,7 +187,7 @@ impl<F: Operations> FileData<F> {
         }
         in_time(punch.reach(Phase::Held)).await?;
         // A newcomer's store to a whole page would be counted, so plain readers share one search.
-        let needs_a_search = self.fills_writable(inode)
+        let needs_a_search = self.gate.fills_writable(inode)
             && (may_be_a_fault
                 || punch.has_an_edge_among(pages)
                 || punch.has_all_mappers.get().is_none());
@@ -196,7 +197,7 @@ impl<F: Operations> FileData<F> {
         while punch.has_reached(Phase::Released)
             && in_time(timeout(USUAL_WIPE, punch.reach(Phase::Over))).await?.is_err()
         {
-            if self.cache.is_blocked_on_a_page(punch.thread).await {
+            if self.sizes.is_blocked_on_a_page(punch.thread).await {
                 // A mapper would be back after each detention, and hold the wipe up again.
                 if !may_be_a_fault && punch.may_be_late_for(pages) {
                     break;
@@ -214,11 +215,13 @@ impl<F: Operations> FileData<F> {
     /// For a zeroing whose new size will be seen before its wipe. A program that merely grows its file
     /// into pages that it has never used is left alone.
     async fn guard_extension(&self, inode: InodeId, punch: Rc<Punch>) {
-        if punch.whole.is_empty() || !self.handles.borrow().has_faulted_near(inode, &punch.whole) {
+        if punch.whole.is_empty()
+            || !self.files.handles.borrow().has_faulted_near(inode, &punch.whole)
+        {
             return;
         }
-        let (callers, mut detained) = (&self.cache.callers, Detained::default());
-        let range = (self.cache.device.get(), inode, &punch.pages);
+        let (callers, mut detained) = (&self.gateway.callers, Detained::default());
+        let range = (self.gateway.device.get(), inode, &punch.pages);
         if callers.detain_mappers(range, punch.thread, &mut detained).await {
             callers.enrol(&detained, punch.thread, &punch.stragglers).await;
             spawn(async move {
@@ -237,7 +240,7 @@ impl<F: Operations> FileData<F> {
         (thread, may_be_a_fault): (u32, bool),
         needs_a_search: bool,
     ) {
-        let (callers, mut detained) = (&self.cache.callers, Detained::default());
+        let (callers, mut detained) = (&self.gateway.callers, Detained::default());
         punch.passes.update(|passes| passes.saturating_add(1));
         // The search misses a mapping through an overlay. The puncher's next calls would add to its count.
         let asker = (may_be_a_fault || punch.passes.get() > MOST_PASSES).then_some(thread);
@@ -249,19 +252,19 @@ impl<F: Operations> FileData<F> {
         }
         callers.detain(&sleepers, &mut detained).await;
         if needs_a_search {
-            let range = (self.cache.device.get(), inode, &punch.pages);
+            let range = (self.gateway.device.get(), inode, &punch.pages);
             let has_all = callers.detain_mappers(range, punch.thread, &mut detained).await;
             if punch.extends_from.is_none() {
                 callers.enrol(&detained, punch.thread, &punch.stragglers).await;
             }
             punch.has_all_mappers.update(|had| Some(has_all && had != Some(false)));
         }
-        let cache = Rc::clone(&self.cache);
+        let cache = Rc::clone(&self.sizes);
         spawn(async move {
             // A puncher may be starved for long, and nobody can store to pages that have gone again.
             let pages_have_gone = async {
                 join(sleep(LONGEST_HOLD), punch.reach(Phase::Released)).await;
-                cache.recall_pages(inode, punch.pages.clone(), false).await;
+                cache.pages.recall_pages(inode, punch.pages.clone(), false).await;
             };
             tokio::select! {
                 biased;
@@ -274,7 +277,7 @@ impl<F: Operations> FileData<F> {
 
     /// Whether a punch lets these pages be handed out in this poll.
     pub(super) fn pass_punch(&self, inode: InodeId, pages: &Range<u64>, writable: bool) -> bool {
-        let Some(punch) = self.cache.punch_over(inode, pages) else { return true };
+        let Some(punch) = self.pages.punch_over(inode, pages) else { return true };
         let passes = punch.has_reached(Phase::Held)
             && (!punch.has_reached(Phase::Released) || punch.may_be_late_for(pages));
         if passes && writable {
@@ -292,8 +295,8 @@ impl<F: Operations> FileData<F> {
     /// from any file.
     pub(crate) async fn await_punches(&self, inode: Option<InodeId>) -> Result<(), Errno> {
         let mut punches = match inode {
-            Some(inode) => Vec::from_iter(self.cache.punch_of(inode)),
-            None => self.cache.all_punches(),
+            Some(inode) => Vec::from_iter(self.pages.punch_of(inode)),
+            None => self.pages.all_punches(),
         };
         punches.retain(|punch| punch.may_drop_stores.get() || punch.may_zero_stores());
         if !punches.is_empty() {

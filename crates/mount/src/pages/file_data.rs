@@ -1,4 +1,4 @@
-//! The storey of a session that serves the data of files.
+//! Serving the data of files.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -12,21 +12,40 @@ use nix::errno::Errno;
 use super::WHOLE_FILE;
 use super::late_stores::LateStores;
 use super::sizes::gate::SizeGate;
+use crate::admission::context::Context;
 use crate::admission::deadlines::in_time;
+use crate::barriers::gateway::Gateway;
 use crate::callers::call::{Call, Outcome};
-use crate::storeys::rests_on;
+use crate::handles::OpenFiles;
+use crate::metadata::MetadataCache;
+use crate::pages::cache::PageCache;
+use crate::pages::sizes::SizeCache;
 
 pub struct FileData<F> {
-    gate: Rc<SizeGate<F>>,
+    pub cx: Rc<Context<F>>,
+    pub gateway: Rc<Gateway>,
+    pub metadata: Rc<MetadataCache>,
+    pub pages: Rc<PageCache>,
+    pub sizes: Rc<SizeCache>,
+    pub files: Rc<OpenFiles<F>>,
+    pub gate: Rc<SizeGate<F>>,
     pub(super) late_stores: LateStores,
     pub(super) write_backs: Cell<usize>,
 }
 
-rests_on!(FileData<F>, gate: Rc<SizeGate<F>>);
-
 impl<F: Operations> FileData<F> {
     pub fn new(gate: Rc<SizeGate<F>>) -> Rc<Self> {
-        Rc::new(Self { gate, late_stores: LateStores::default(), write_backs: Cell::new(0) })
+        Rc::new(Self {
+            cx: Rc::clone(&gate.cx),
+            gateway: Rc::clone(&gate.gateway),
+            metadata: Rc::clone(&gate.metadata),
+            pages: Rc::clone(&gate.pages),
+            sizes: Rc::clone(&gate.sizes),
+            files: Rc::clone(&gate.files),
+            gate,
+            late_stores: LateStores::default(),
+            write_backs: Cell::new(0),
+        })
     }
 
     pub(crate) async fn make_durable(
@@ -35,18 +54,18 @@ impl<F: Operations> FileData<F> {
         sync: impl AsyncFnOnce(&F, InodeId) -> Result<()>,
     ) -> Outcome {
         self.await_punches(Some(inode)).await?;
-        in_time(self.cache.backlog.landed(inode, &WHOLE_FILE)).await?;
-        let commits = !self.filesystem.is_durable(inode);
-        let synced = sync(&self.filesystem, inode).await;
+        in_time(self.pages.backlog.landed(inode, &WHOLE_FILE)).await?;
+        let commits = !self.cx.filesystem.is_durable(inode);
+        let synced = sync(&self.cx.filesystem, inode).await;
         // The commit has covered other inodes too, such as the directory of a new file.
         if commits && synced.is_ok() {
-            self.cache.at_risk.review(|inode| self.filesystem.is_durable(inode));
+            self.pages.at_risk.review(|inode| self.cx.filesystem.is_durable(inode));
         }
         // A host's refusal of mapped pages is told to one sync, but they may be any handle's.
         if let Err(error) = &synced
             && !matches!(error, Error::Unavailable(_) | Error::Fenced | Error::Stale)
         {
-            self.handles.borrow_mut().note_loss(inode, Errno::from_raw(error.errno()));
+            self.files.handles.borrow_mut().note_loss(inode, Errno::from_raw(error.errno()));
         }
         Ok(synced?)
     }
@@ -59,9 +78,9 @@ impl<F: Operations> FileData<F> {
     ) -> Result<Attributes> {
         // Pages that landed later would stamp the file again.
         if changes.modified.is_some() {
-            Deadline::current().limit(self.cache.backlog.landed(inode, &WHOLE_FILE)).await?;
+            Deadline::current().limit(self.pages.backlog.landed(inode, &WHOLE_FILE)).await?;
         }
-        let changed = self.filesystem.set_attributes(caller, inode, changes).await;
+        let changed = self.cx.filesystem.set_attributes(caller, inode, changes).await;
         if changes.size.is_some()
             && let Err(
                 Error::Unavailable(_)
@@ -72,8 +91,8 @@ impl<F: Operations> FileData<F> {
         {
             // A file of many fragments is shortened in steps, so a truncate may fail after some
             // of them. The kernel takes a failure to mean that nothing has changed.
-            self.cache.names.attributes_changed(inode);
-            self.cache.recall_pages(inode, 0..u64::MAX, false).await;
+            self.metadata.names.attributes_changed(inode);
+            self.pages.recall_pages(inode, 0..u64::MAX, false).await;
         }
         Ok(changed?.value)
     }
@@ -82,13 +101,13 @@ impl<F: Operations> FileData<F> {
     pub(crate) async fn drop_privileges(&self, call: &Call) -> Result<()> {
         let changes = AttributeChanges { drop_privileges: true, ..AttributeChanges::default() };
         let drop_if_any = async |caller: &Credentials| {
-            let file = self.filesystem.protection(call.inode).await?;
+            let file = self.cx.filesystem.protection(call.inode).await?;
             if caller.may_change(&file.into(), changes)?.drop_privileges {
                 self.change_attributes(caller, call.inode, changes).await?;
-                self.cache.names.attributes_changed(call.inode);
+                self.metadata.names.attributes_changed(call.inode);
             }
             Ok(())
         };
-        self.on_behalf_of(call, &[], drop_if_any).await
+        self.cx.on_behalf_of(call, &[], drop_if_any).await
     }
 }

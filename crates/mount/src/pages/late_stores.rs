@@ -80,7 +80,7 @@ impl LateStores {
 
 impl<F: Operations> FileData<F> {
     pub(super) fn retained(&self) -> RefMut<'_, Retained> {
-        self.cache.retained.borrow_mut()
+        self.pages.retained.borrow_mut()
     }
 
     /// Call as pages come from the kernel. Returns those that need a frame, and [`Self::retain`].
@@ -106,7 +106,7 @@ impl<F: Operations> FileData<F> {
     pub(super) async fn retain(&self, wanted: Vec<FrameId>) {
         let Some((&first, last)) = wanted.first().zip(wanted.last()) else { return };
         let pages = first.page..last.page + 1;
-        if self.cache.kernel.get().writes_from_copies {
+        if self.gateway.kernel.get().writes_from_copies {
             Box::pin(self.attach_caught_frames(wanted)).await;
         }
         let frames_of_page =
@@ -134,7 +134,7 @@ impl<F: Operations> FileData<F> {
                 }
                 // A write has made the page, and covers all of it. A store that it overlaps counts as earlier.
                 Ok(None)
-                    if self.cache.cached_writes.has(id.inode)
+                    if self.sizes.cached_writes.has(id.inode)
                         && !self.retained().catches.has(id) =>
                 {
                     self.retained().attach(id, None);
@@ -163,7 +163,7 @@ impl<F: Operations> FileData<F> {
     /// they have room of their own, which no flood of other write-backs can take.
     async fn await_room(&self, inode: InodeId, pages: &Range<u64>) {
         let may_pass = async {
-            while !self.cache.is_being_recalled(inode, pages) || self.retained().is_overflowing() {
+            while !self.pages.is_being_recalled(inode, pages) || self.retained().is_overflowing() {
                 self.late_stores.search_ended.notified().await;
             }
         };
@@ -180,11 +180,11 @@ impl<F: Operations> FileData<F> {
         pages: Range<u64>,
     ) -> io::Result<Vec<Box<dyn Frame>>> {
         // No sync will succeed any more.
-        if self.closing.get() {
+        if self.cx.closing.get() {
             return Ok(Vec::new());
         }
         let find = async |file: &dyn OwnFile| file.frames(pages).await;
-        let found = self.cache.through_own_handle(inode, (Purpose::Probe, Lane::Retain), find);
+        let found = self.gateway.through_own_handle(inode, (Purpose::Probe, Lane::Retain), find);
         match in_time(found).await? {
             // The supervisor has answered in our place, and the pages have gone.
             Err(error) if matches!(error.raw_os_error(), Some(libc::EIO | libc::ESTALE)) => {
@@ -202,7 +202,7 @@ impl<F: Operations> FileData<F> {
     /// reported as a loss if it lasts until the next search.
     pub(super) fn attach_frame(&self, id: FrameId, frame: Option<Rc<dyn Frame>>) {
         if frame.is_none() {
-            self.handles.borrow_mut().note_unretained(id.inode);
+            self.files.handles.borrow_mut().note_unretained(id.inode);
             self.late_stores.unretained.borrow_mut().push(id);
             self.late_stores.want_a_search();
         }
@@ -212,7 +212,7 @@ impl<F: Operations> FileData<F> {
     /// For a file whose pages were dropped before they could be retained. A pin on one may have ended since.
     pub(super) async fn suspect_late_stores(&self, inode: InodeId) {
         let users = self.retained().users(inode);
-        if may_have_pinned(&self.cache.machine, self.cache.device.get(), users).await {
+        if may_have_pinned(&self.gateway.machine, self.gateway.device.get(), users).await {
             self.lose_late_stores(inode, "its page was dropped before it could be retained");
         }
     }
@@ -224,7 +224,7 @@ impl<F: Operations> FileData<F> {
             return Ok(false);
         }
         let locked = self.retained().number();
-        let turn = Box::pin(self.filesystem.attributes(inode)).await?.value.writers_turn;
+        let turn = Box::pin(self.cx.filesystem.attributes(inode)).await?.value.writers_turn;
         self.retained().note_return(inode, pages, locked, turn);
         Ok(true)
     }
@@ -238,7 +238,7 @@ impl<F: Operations> FileData<F> {
         parts: &mut [Bytes; 2],
     ) -> Outcome {
         // The wipe could take the store from the page, and leave it in the file.
-        if self.cache.punch_over(inode, pages).is_some() {
+        if self.pages.punch_over(inode, pages).is_some() {
             return Ok(());
         }
         let stores = self.retained().take_late_stores(inode, pages);
@@ -280,11 +280,11 @@ impl<F: Operations> FileData<F> {
             1..=COMPARED_AT_ONCE => return Box::pin(self.merge_pages(inode, pages)).await,
             _ => {}
         }
-        let (key, arrival) = ((inode, pages.clone()), self.cache.number());
+        let (key, arrival) = ((inode, pages.clone()), self.gateway.number());
         let turn = Rc::clone(self.late_stores.turns.borrow_mut().entry(key).or_default());
         let mut last_began = in_time(turn.lock()).await?;
         if *last_began <= arrival {
-            let began = self.cache.number();
+            let began = self.gateway.number();
             Box::pin(self.merge_pages(inode, pages)).await?;
             *last_began = began;
         }
@@ -310,7 +310,7 @@ impl<F: Operations> FileData<F> {
 
     async fn merge_frames(self: &Rc<Self>, inode: InodeId, frames: &[FrameId]) -> Outcome {
         let mut differences = self.find_differences(frames).await;
-        if !differences.is_empty() && !self.cache.kernel.get().writes_from_copies {
+        if !differences.is_empty() && !self.gateway.kernel.get().writes_from_copies {
             self.write_undisturbed_pages(inode, &mut differences).await?;
         }
         for _ in 0..MERGE_TRIES {
@@ -318,7 +318,7 @@ impl<F: Operations> FileData<F> {
                 break;
             }
             let pages = Vec::from_iter(differences.iter().map(|it| it.id.page));
-            if let Some(punch) = self.cache.punch_of(inode)
+            if let Some(punch) = self.pages.punch_of(inode)
                 && pages.iter().any(|page| punch.pages.contains(page))
             {
                 in_time(punch.reach(Phase::Over)).await?;
@@ -326,7 +326,7 @@ impl<F: Operations> FileData<F> {
             // A newer frame may be in the way. A page that stays has only had ordinary stores.
             let dropped = differences.iter().filter(|&&it| self.retained().awaits_a_merge(it));
             let recalls = dropped.map(|it| it.id.page..it.id.page + 1);
-            let recalls = recalls.map(|page| self.cache.recall_pages(inode, page, false));
+            let recalls = recalls.map(|page| self.pages.recall_pages(inode, page, false));
             in_time(join_all(Vec::from_iter(recalls))).await?;
             let touch = async move |file: &dyn OwnFile| {
                 for page in pages {
@@ -334,13 +334,16 @@ impl<F: Operations> FileData<F> {
                 }
                 Ok(())
             };
-            let touched =
-                in_time(self.cache.through_own_handle(inode, (Purpose::Merge, Lane::Call), touch));
+            let touched = in_time(self.gateway.through_own_handle(
+                inode,
+                (Purpose::Merge, Lane::Call),
+                touch,
+            ));
             if touched.await?.is_err() {
                 return self.rule_out_late_stores(&differences).await;
             }
             // No fill comes for a page that has been cut off.
-            let cut_off = self.cache.size_bounds(inode).ceiling.div_ceil(PAGE_BYTES)..u64::MAX;
+            let cut_off = self.sizes.size_bounds(inode).ceiling.div_ceil(PAGE_BYTES)..u64::MAX;
             differences.retain(|&it| self.retained().awaits_a_merge(it));
             for it in differences.extract_if(.., |it| cut_off.contains(&it.id.page)) {
                 self.retained().take_late_stores(inode, &(it.id.page..it.id.page + 1));
@@ -365,7 +368,7 @@ impl<F: Operations> FileData<F> {
             // A write-back that is on its way in could land after ours, with older bytes.
             let is_the_last = self.write_backs.get() == 0;
             let take = || self.retained().take_undisturbed(it.id, is_the_last);
-            match self.cache.is_writable(inode, page).then(take).flatten() {
+            match self.pages.is_writable(inode, page).then(take).flatten() {
                 Some(data) => {
                     self.store_page_later(inode, page, data).await?;
                     written.insert(page..page + 1);
@@ -373,7 +376,7 @@ impl<F: Operations> FileData<F> {
                 None => differences.push(it),
             }
         }
-        Ok(in_time(join_all(written.iter().map(|run| self.cache.backlog.landed(inode, run))))
+        Ok(in_time(join_all(written.iter().map(|run| self.pages.backlog.landed(inode, run))))
             .await
             .map(drop)?)
     }
@@ -381,7 +384,7 @@ impl<F: Operations> FileData<F> {
     /// For a file that we cannot open, as under a program's lease. A write-back ends the differences
     /// that ordinary stores have made.
     async fn rule_out_late_stores(&self, differences: &[Difference]) -> Outcome {
-        let recall = |id: FrameId| self.cache.recall_pages(id.inode, id.page..id.page + 1, false);
+        let recall = |id: FrameId| self.pages.recall_pages(id.inode, id.page..id.page + 1, false);
         for it in differences {
             in_time(recall(it.id)).await?;
             if self.retained().difference(it.id, &mut View::for_pages(&(0..1))).is_some() {
@@ -400,8 +403,8 @@ impl<F: Operations> FileData<F> {
 
     pub(super) fn lose_late_stores(&self, inode: InodeId, why: &str) {
         tracing::warn!(inode = inode.0, why, "a store to a pinned page of a mapping may be lost");
-        self.handles.borrow_mut().note_loss(inode, Errno::EIO);
-        self.filesystem.record_loss(inode);
+        self.files.handles.borrow_mut().note_loss(inode, Errno::EIO);
+        self.cx.filesystem.record_loss(inode);
     }
 
     /// Merges late stores that no call asks for, and lets go of the frames that can have no more.
@@ -423,12 +426,12 @@ impl<F: Operations> FileData<F> {
             let is_urgent = must_let_go || !self.late_stores.unretained.borrow().is_empty();
             let is_wanted = wants_a_search.get() || self.retained().has_older_than(SEARCH_AGE);
             // Until a search lets go of them, frames only take memory.
-            let rest = LOOKS_AT_A_THREAD * self.cache.machine.rest_between_searches();
+            let rest = LOOKS_AT_A_THREAD * self.gateway.machine.rest_between_searches();
             if is_urgent || is_wanted && searched.elapsed() >= rest {
                 wants_a_search.set(false);
                 let number = self.retained().begin_search();
                 let mut unretained = self.late_stores.unretained.take();
-                pins.search(&self.cache.machine, self.cache.device.get(), number).await;
+                pins.search(&self.gateway.machine, self.gateway.device.get(), number).await;
                 searched = now();
                 unretained.retain(|id| pins.transfer_since(id.inode, id.page).is_some());
                 for inode in BTreeSet::from_iter(unretained.iter().map(|id| id.inode)) {
@@ -440,7 +443,7 @@ impl<F: Operations> FileData<F> {
                 let counted = |inode| {
                     pins.counted_since().filter(|_| !must_let_go || pins.may_be_hidden_in(inode))
                 };
-                let unsearched = self.handles.borrow().mappable_by(pins.passed_over());
+                let unsearched = self.files.handles.borrow().mappable_by(pins.passed_over());
                 let incomplete = pins.incomplete_since();
                 may_give_up = incomplete.is_none_or(|it| number - it + 1 >= INCOMPLETE_SEARCHES);
                 self.retained().end_search(|inode, page| {
@@ -475,12 +478,12 @@ impl<F: Operations> FileData<F> {
 
     fn merge_in_the_background(self: &Rc<Self>, inode: InodeId, is_due: bool) {
         let unpinned = self.retained().unpinned(inode);
-        let has_work = (is_due || !unpinned.is_empty()) && !self.closing.get();
+        let has_work = (is_due || !unpinned.is_empty()) && !self.cx.closing.get();
         if !has_work || !self.late_stores.merging.borrow_mut().insert(inode) {
             return;
         }
         let session = Rc::clone(self);
-        self.start(None, async move {
+        self.cx.start(None, async move {
             if unpinned.is_empty() {
                 let frames = Vec::from_iter(session.retained().frames_left_behind(inode));
                 let _tried_again_later = session.merge_frames(inode, &frames).await;

@@ -30,7 +30,7 @@ impl<F: Operations> FileData<F> {
     /// The result must live until the piece is written, and then go to [`Self::note_piece`].
     pub(super) async fn admit_piece(&self, call: &Call, write: &Write) -> Outcome<Admitted> {
         let (inode, thread, length) = (call.inode, call.thread(), write.data.len() as u64);
-        let previous = self.handles.borrow_mut().replace_long_write(inode, None);
+        let previous = self.files.handles.borrow_mut().replace_long_write(inode, None);
         let previous = previous.filter(|it| (it.thread, it.next) == (thread, write.offset));
         if write.handle_appends
             || write.is_cached
@@ -38,7 +38,7 @@ impl<F: Operations> FileData<F> {
         {
             return Ok(None);
         }
-        let (next, stay) = (write.offset + length, self.filesystem.stay(inode));
+        let (next, stay) = (write.offset + length, self.cx.filesystem.stay(inode));
         // A keeper from before a fencing keeps nothing.
         if let Some(keeper) =
             previous.as_ref().filter(|it| it.stay == stay).and_then(LongWrite::keeper)
@@ -46,10 +46,10 @@ impl<F: Operations> FileData<F> {
             return Ok(previous.map(|it| (LongWrite { next, ..it }, Some(keeper))));
         }
         let piece = LongWrite { thread, next, stay, call_end: None, count: None, kept: None };
-        if length < FULL_PIECE_BYTES && self.filesystem.may_write_at_once(inode) {
+        if length < FULL_PIECE_BYTES && self.cx.filesystem.may_write_at_once(inode) {
             let Some(previous) = &previous else { return Ok(Some((piece, None))) };
-            let keeper = self.filesystem.keep_file(inode).await?;
-            if self.filesystem.stay(inode) == previous.stay {
+            let keeper = self.cx.filesystem.keep_file(inode).await?;
+            if self.cx.filesystem.stay(inode) == previous.stay {
                 return Ok(Some((LongWrite { stay: previous.stay, ..piece }, Some(keeper))));
             }
         }
@@ -64,11 +64,11 @@ impl<F: Operations> FileData<F> {
         previous: Option<LongWrite>,
     ) -> Outcome<Admitted> {
         // Without a look the call is still whole, though it is more often short.
-        let extent = self.cache.callers.extent_behind(call, write.piece()).await.unwrap_or(None);
+        let extent = self.gateway.callers.extent_behind(call, write.piece()).await.unwrap_or(None);
         // Another thread may have moved or replaced the descriptor.
         let extent = extent.filter(|whole| whole.start <= write.offset && piece.next <= whole.end);
         if extent.is_none() {
-            piece.count = in_time(self.cache.callers.io_count(piece.thread, WRITTEN)).await?;
+            piece.count = in_time(self.gateway.callers.io_count(piece.thread, WRITTEN)).await?;
         }
         let previous = previous.filter(|it| match &extent {
             Some(whole) => whole.start < write.offset,
@@ -83,8 +83,8 @@ impl<F: Operations> FileData<F> {
         if previous.is_none() && !piece.may_go_on(write.data.len()) {
             return Ok(None);
         }
-        let keeper = self.filesystem.keep_file(call.inode).await?;
-        piece.stay = self.filesystem.stay(call.inode);
+        let keeper = self.cx.filesystem.keep_file(call.inode).await?;
+        piece.stay = self.cx.filesystem.stay(call.inode);
         if previous.is_some_and(|it| it.stay != piece.stay) {
             return Err(Errno::EAGAIN.into());
         }
@@ -95,7 +95,7 @@ impl<F: Operations> FileData<F> {
     pub(super) fn keep_for_a_while(&self, keeper: Keeper) -> Kept {
         let kept = Kept::new(Some(keeper).into());
         let lapsing = Rc::downgrade(&kept);
-        self.parked.spawn(async move {
+        self.cx.parked.spawn(async move {
             sleep(LONGEST_KEEPING).await;
             lapsing.upgrade().inspect(|kept| drop(kept.take()));
         });
@@ -104,6 +104,6 @@ impl<F: Operations> FileData<F> {
 
     pub(super) fn note_piece(&self, call: &Call, write: &Write, admitted: Admitted) {
         let piece = admitted.map(|it| it.0).filter(|it| it.may_go_on(write.data.len()));
-        self.handles.borrow_mut().replace_long_write(call.inode, piece);
+        self.files.handles.borrow_mut().replace_long_write(call.inode, piece);
     }
 }

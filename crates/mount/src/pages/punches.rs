@@ -138,7 +138,7 @@ impl PageCache {
         // The kernel takes a failure to mean that nothing has changed, and waits for no older fill.
         if punch.owes_a_wipe.get() {
             self.unwiped_punches.update(|count| count + 1);
-            self.names.attributes_changed(punch.inode);
+            self.metadata.names.attributes_changed(punch.inode);
         }
         punch.enter(Phase::Over);
     }
@@ -151,8 +151,9 @@ impl PageCache {
         if dropped == 0 || !is_guarded() {
             return dropped > 0;
         }
-        let range = (self.device.get(), punch.inode, &punch.pages);
-        let earlier = self.callers.dirtied_only_by(&punch.stragglers, range, punch.thread).await;
+        let range = (self.gateway.device.get(), punch.inode, &punch.pages);
+        let earlier =
+            self.gateway.callers.dirtied_only_by(&punch.stragglers, range, punch.thread).await;
         !is_guarded() || earlier.is_none_or(|earlier| dropped > earlier)
     }
 

@@ -15,46 +15,46 @@ impl<F: Operations> FileData<F> {
     pub(crate) async fn settle_stores(self: &Rc<Self>, inode: InodeId) -> Outcome {
         self.await_punches(Some(inode)).await?;
         self.merge_late_stores(inode, WHOLE_FILE).await?;
-        Ok(in_time(self.cache.backlog.landed(inode, &WHOLE_FILE)).await?)
+        Ok(in_time(self.pages.backlog.landed(inode, &WHOLE_FILE)).await?)
     }
 
     pub(crate) async fn settle_all_stores(self: &Rc<Self>) -> Outcome {
         // Newer kernels only start their own writeback of a FUSE mount, and may skip pages.
-        in_time(self.cache.write_dirty_pages()).await?;
+        in_time(self.pages.write_dirty_pages()).await?;
         let files = self.retained().files();
         for inode in files {
             self.merge_late_stores(inode, WHOLE_FILE).await?;
         }
         self.await_punches(None).await?;
-        Ok(in_time(self.cache.backlog.all_landed()).await?)
+        Ok(in_time(self.pages.backlog.all_landed()).await?)
     }
 
     /// The file must not be freed under its backlog. No program waits for a release.
     pub(crate) async fn settle_for_release(self: &Rc<Self>, inode: InodeId, handle: u64) {
-        if self.handles.borrow().can_map(handle) {
-            self.cache.backlog.landed(inode, &WHOLE_FILE).await;
+        if self.files.handles.borrow().can_map(handle) {
+            self.pages.backlog.landed(inode, &WHOLE_FILE).await;
         }
-        if self.handles.borrow().file_mapped_only_by(handle).is_some() {
+        if self.files.handles.borrow().file_mapped_only_by(handle).is_some() {
             self.merge_for_the_last_time(inode).await;
-            self.cache.backlog.landed(inode, &WHOLE_FILE).await;
+            self.pages.backlog.landed(inode, &WHOLE_FILE).await;
         }
     }
 
     /// Call before the handle leaves the table.
     pub(crate) fn forget_pages_of(&self, handle: u64) {
-        self.cache.readers.borrow_mut().note_close(handle);
-        self.cache.refused_reads.borrow_mut().remove(&handle);
-        if let Some(unmappable) = self.handles.borrow().file_mapped_only_by(handle) {
+        self.sizes.readers.borrow_mut().note_close(handle);
+        self.pages.refused_reads.borrow_mut().remove(&handle);
+        if let Some(unmappable) = self.files.handles.borrow().file_mapped_only_by(handle) {
             self.retained().forget(unmappable);
-            self.cache.at_risk.expect_no_stores(unmappable);
-            self.filesystem.expect_no_stores(unmappable);
+            self.pages.at_risk.expect_no_stores(unmappable);
+            self.cx.filesystem.expect_no_stores(unmappable);
         }
     }
 
     pub(crate) fn review_mapped_files(&self) {
-        if self.closing.get() {
+        if self.cx.closing.get() {
             self.retained().keep_only_late_stores();
         }
-        self.cache.at_risk.review_stores(|inode| self.cache.may_have_unseen_stores(inode));
+        self.pages.at_risk.review_stores(|inode| self.pages.may_have_unseen_stores(inode));
     }
 }

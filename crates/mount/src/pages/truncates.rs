@@ -64,7 +64,7 @@ impl SizeCache {
         let thread = self.truncates.answered.borrow().get(&inode).copied();
         if let Some(thread) = thread.filter(|&thread| self.may_be_truncating(inode, thread)) {
             let mut watch = Watch::new(Caller { thread, inode, may_block: false }, now());
-            self.callers.await_run(&mut watch, |_| false).await;
+            self.gateway.callers.await_run(&mut watch, |_| false).await;
             self.truncates.answered.borrow_mut().remove(&inode);
         }
         turn
@@ -101,7 +101,7 @@ impl SizeCache {
                 break turn;
             }
         };
-        self.recall_pages(inode, 0..u64::MAX, true).await;
+        self.pages.recall_pages(inode, 0..u64::MAX, true).await;
         let (cache, (stands, ended)) = (self.shared(), oneshot::channel());
         self.truncates.notices.borrow_mut().insert(inode, (Notice { thread, _turn: turn }, stands));
         spawn(async move {
@@ -130,12 +130,13 @@ impl SizeCache {
     async fn see_abandoned(&self, inode: InodeId, thread: u32) {
         sleep(USUAL_NOTICE).await;
         let has_moved_on = async {
-            while !self.callers.is_at_rest(thread) {
+            while !self.gateway.callers.is_at_rest(thread) {
                 sleep(USUAL_NOTICE).await;
             }
             // It also rests while its truncate is on the way to us. Requests come in order.
             let nothing = async |_: &dyn OwnFile| Ok(());
-            let _has_been_answered = self.through_own_mount(inode, Purpose::Probe, nothing).await;
+            let _has_been_answered =
+                self.gateway.through_own_mount(inode, Purpose::Probe, nothing).await;
         };
         tokio::select! {
             biased;

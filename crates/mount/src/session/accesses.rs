@@ -24,7 +24,7 @@ impl<F: Operations> Session<F> {
         }
         let inode = call.inode;
         match self.records_opens.get().filter(|(_, asked)| asked.elapsed() < OPTIONS_LIFE) {
-            Some((true, _)) => self.filesystem.record_open(inode, open),
+            Some((true, _)) => self.cx.filesystem.record_open(inode, open),
             Some((false, _)) => {}
             None => {
                 let answer = call.machine.start(async |worker| worker.records_opens().await);
@@ -35,7 +35,7 @@ impl<F: Operations> Session<F> {
                     };
                     session.records_opens.set(Some((records, now())));
                     if records {
-                        session.filesystem.record_open(inode, open);
+                        session.cx.filesystem.record_open(inode, open);
                     }
                 });
             }

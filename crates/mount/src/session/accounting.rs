@@ -17,18 +17,18 @@ impl<F: Operations> Session<F> {
         };
         let load =
             Load { calls: 1, read_bytes: bytes(opcode::READ), written_bytes: bytes(opcode::WRITE) };
-        self.observer.note_call(header.opcode, inode, load);
-        if !self.observer.counts_programs() {
+        self.cx.observer.note_call(header.opcode, inode, load);
+        if !self.cx.observer.counts_programs() {
             return;
         }
         // The kernel sends these by itself. Each begins with its handle.
         let handle =
             request.peek().ok().filter(|_| request.is_write_back() || request.is_release());
-        let opener = handle.map(|handle| self.handles.borrow().opener_of(handle));
+        let opener = handle.map(|handle| self.files.handles.borrow().opener_of(handle));
         let (user, thread) = match opener {
             Some(Some(opener)) => (opener.account, opener.thread),
             Some(None) => return,
-            None => (self.cache.machine.account_of(header.user), header.thread),
+            None => (self.gateway.machine.account_of(header.user), header.thread),
         };
         let name = || {
             let [process] = status_of(thread, ["Tgid:"]).ok()?;
@@ -37,6 +37,6 @@ impl<F: Operations> Session<F> {
         let mut names = self.program_names.borrow_mut();
         let command =
             names.entry(thread).or_insert_with(|| name().unwrap_or(Program::ENDED.into()));
-        self.observer.note_program(Program { user, command: command.clone() }, load);
+        self.cx.observer.note_program(Program { user, command: command.clone() }, load);
     }
 }

@@ -67,16 +67,17 @@ impl<F: Operations> Session<F> {
         let inode = call.inode;
         let may_follow_a_mask = || {
             kind == Some(ListKind::Access)
-                && self.cache.protections.borrow().may_have_shown_a_mask(inode)
+                && self.metadata.protections.borrow().may_have_shown_a_mask(inode)
         };
         // Most of these requests end here, so they take no lock.
-        let lacks = |kind| self.cache.protections.borrow().is_sure_to_lack(call.inode, kind);
+        let lacks = |kind| self.metadata.protections.borrow().is_sure_to_lack(call.inode, kind);
         if kind.is_some_and(lacks) && !may_follow_a_mask() {
             return Err(Errno::ENODATA.into());
         }
-        let get = async |caller: &_| self.filesystem.extended_attribute(caller, inode, &name).await;
+        let get =
+            async |caller: &_| self.cx.filesystem.extended_attribute(caller, inode, &name).await;
         for _ in 0..MOST_TRIES {
-            match self.on_behalf_of(call, &[call.inode], &get).await {
+            match self.cx.on_behalf_of(call, &[call.inode], &get).await {
                 Err(Error::NoSuchAttribute) if may_follow_a_mask() => {}
                 value => return reply_within(call, room, &value?),
             }
@@ -92,16 +93,16 @@ impl<F: Operations> Session<F> {
     /// `None` if there is a real one again.
     async fn stand_in_for_list(&self, call: &Call) -> Outcome<Option<AccessList>> {
         let is_being_judged = call.is_being_judged().await;
-        let now = self.filesystem.protection(call.inode).await?;
+        let now = self.cx.filesystem.protection(call.inode).await?;
         if now.lists.has(ListKind::Access) {
             return Ok(None);
         }
         // What follows would make the kernel drop an install's reply.
-        while let Some(install) = self.cache.install_under_way(call.inode) {
+        while let Some(install) = self.metadata.install_under_way(call.inode) {
             in_time(install).await?;
         }
         // The kernel then keeps neither answer, each of which is wrong for the other kind of caller.
-        let _not_cached = self.cache.machine.invalidate_attributes(call.request.header.node);
+        let _not_cached = self.gateway.machine.invalidate_attributes(call.request.header.node);
         let entries = [Tag::Owner, Tag::OwningGroup, Tag::Others].map(|tag| (tag, None, 0));
         let list = AccessList::new(&entries).expect("it is well formed").under_mode(now.mode);
         if is_being_judged { Ok(Some(list)) } else { Err(Errno::ENODATA.into()) }
@@ -110,7 +111,7 @@ impl<F: Operations> Session<F> {
     pub(crate) async fn list_extended(&self, call: &mut Call) -> Outcome {
         let GetExtendedAttributeIn { room, .. } = call.request.take()?;
         let mut list = Vec::new();
-        for name in self.filesystem.extended_attribute_names(call.inode).await? {
+        for name in self.cx.filesystem.extended_attribute_names(call.inode).await? {
             if call.request.header.user == 0 || !name.starts_with(b"trusted.") {
                 list.extend_from_slice(&name);
                 list.push(0);
@@ -129,7 +130,8 @@ impl<F: Operations> Session<F> {
             _ => return Err(Errno::EINVAL.into()),
         };
         let set = async |caller: &_| {
-            self.filesystem
+            self.cx
+                .filesystem
                 .set_extended_attribute(caller, call.inode, &name, &call.request.body, mode)
                 .await
         };
@@ -139,14 +141,14 @@ impl<F: Operations> Session<F> {
 
     pub(crate) async fn remove_extended(self: &Rc<Self>, call: &mut Call) -> Outcome {
         if is_about_capabilities(call) {
-            self.merge_late_stores(call.inode, WHOLE_FILE).await?;
-            in_time(self.cache.give_notice(call.inode, call.thread())).await?;
-            self.deadlines.will_go_on(call.thread());
+            self.data.merge_late_stores(call.inode, WHOLE_FILE).await?;
+            in_time(self.sizes.give_notice(call.inode, call.thread())).await?;
+            self.cx.deadlines.will_go_on(call.thread());
         }
         // The kernel goes on with a truncate after this error, and after no other.
         let name = take_supported_name(call, Errno::EOPNOTSUPP)?;
         let remove = async |caller: &_| {
-            self.filesystem.remove_extended_attribute(caller, call.inode, &name).await
+            self.cx.filesystem.remove_extended_attribute(caller, call.inode, &name).await
         };
         self.change_extended(call, &name, remove).await?;
         call.reply(&())
@@ -159,13 +161,13 @@ impl<F: Operations> Session<F> {
         name: &[u8],
         change: impl AsyncFn(&Credentials) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        let outcome = self.on_behalf_of(call, &[call.inode], change).await;
+        let outcome = self.cx.on_behalf_of(call, &[call.inode], change).await;
         if ListKind::named(name).is_some() {
-            let now = Box::pin(self.filesystem.protection(call.inode)).await;
-            if !now.is_ok_and(|now| self.cache.protections.borrow().is_in_place(now)) {
-                self.cache.protections.borrow_mut().doubt(call.inode);
+            let now = Box::pin(self.cx.filesystem.protection(call.inode)).await;
+            if !now.is_ok_and(|now| self.metadata.protections.borrow().is_in_place(now)) {
+                self.metadata.protections.borrow_mut().doubt(call.inode);
             }
-            self.cache.names.attributes_changed(call.inode);
+            self.metadata.names.attributes_changed(call.inode);
         }
         outcome
     }

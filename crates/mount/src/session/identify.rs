@@ -29,13 +29,13 @@ static NAMING: AtomicUsize = AtomicUsize::new(0);
 pub fn identifier(own_mount: OwnMount, cache: Rc<KernelCache>) -> Identifier {
     Rc::new(move |Unknowns { inodes, threads }| {
         let nodes: Vec<_> =
-            inodes.iter().map(|&inode| (inode, cache.node_of(InodeId(inode)))).collect();
+            inodes.iter().map(|&inode| (inode, cache.gateway.node_of(InodeId(inode)))).collect();
         let own_mount = own_mount.clone();
         let paths = blocking::start(move || paths(&own_mount, &nodes));
         let processes = blocking::start(move || {
             threads.into_iter().map(|thread| (thread, process_of(thread))).collect()
         });
-        let root = (cache.root.get().0, "/".to_owned());
+        let root = (cache.gateway.root.get().0, "/".to_owned());
         join(timeout(PATIENCE, paths), timeout(PATIENCE, processes))
             .map(|(paths, processes)| Identities {
                 paths: paths.into_iter().flatten().chain([root]).collect(),

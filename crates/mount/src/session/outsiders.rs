@@ -43,16 +43,16 @@ impl<F: Operations> Session<F> {
                  machine's own namespace, or the program in the node's"
             );
         }
-        if opcode != opcode::LOOKUP || self.cache.machine.refusal_leaves_entry() {
+        if opcode != opcode::LOOKUP || self.gateway.machine.refusal_leaves_entry() {
             return call.fail(Errno::EACCES);
         }
         let (session, errand) = (Rc::clone(self), call.errand());
-        let timing = self.deadlines.start(&call.request, &errand);
-        self.start(Some((errand, timing)), async move {
+        let timing = self.cx.deadlines.start(&call.request, &errand);
+        self.cx.start(Some((errand, timing)), async move {
             // Any other error would make the kernel discard the entry, for those inside too.
             if session.may_have_entry(&mut call).await {
                 // So that the next try is refused in the usual way, before it gets this far.
-                let _not_cached = session.cache.machine.invalidate_attributes(node);
+                let _not_cached = session.gateway.machine.invalidate_attributes(node);
                 return call.fail(LEAVES_THE_ENTRY);
             }
             call.fail(Errno::EACCES);
@@ -62,8 +62,8 @@ impl<F: Operations> Session<F> {
     /// Whether a lookup may be the check of an entry that programs inside still have a use for.
     async fn may_have_entry(&self, call: &mut Call) -> bool {
         let Ok(name) = call.request.take_name() else { return false };
-        let Ok(found) = self.filesystem.resolve(call.inode, &name).await else { return true };
-        found.is_some_and(|inode| self.cache.protections.borrow().lookups(inode).is_some())
-            || self.threatens_entry(call, (call.inode, &name), None)
+        let Ok(found) = self.cx.filesystem.resolve(call.inode, &name).await else { return true };
+        found.is_some_and(|inode| self.metadata.protections.borrow().lookups(inode).is_some())
+            || self.paths.threatens_entry(call, (call.inode, &name), None)
     }
 }

@@ -18,8 +18,8 @@ use glockworks_fuse::request::Request;
 impl<F: Operations> Session<F> {
     /// Whether the request would change, open for writing or lock what is another side's.
     pub(super) fn crosses_sides(&self, request: &Request, changed: [Option<u64>; 2]) -> bool {
-        let (header, protections) = (&request.header, self.cache.protections.borrow());
-        let server = self.cache.callers.file_server.get();
+        let (header, protections) = (&request.header, self.metadata.protections.borrow());
+        let server = self.gateway.callers.file_server.get();
         if server.is_none() && protections.are_all_the_farms() {
             return false;
         }
@@ -37,18 +37,18 @@ impl<F: Operations> Session<F> {
             _ if request.opens_to_write() => [Some(header.node), None],
             _ => changed,
         };
-        let own = self.cache.callers.side();
-        named.into_iter().flatten().any(|node| protections.side(self.cache.inode_of(node)) != own)
+        let own = self.gateway.callers.side();
+        named.into_iter().flatten().any(|node| protections.side(self.gateway.inode_of(node)) != own)
     }
 
     /// An NFS server judges for its clients, and gives a user whom only the mask bars what others have.
     /// It opens a file to read its list, so it can serve nothing of one that it cannot open.
     pub(super) fn keep_narrow_mask_from_nfs(&self, call: &Call) -> Outcome {
-        if !self.cache.callers.is_nfs_server() {
+        if !self.gateway.callers.is_nfs_server() {
             return Ok(());
         }
         // The kernel has just checked these, as it does before any open.
-        let shown = self.cache.protections.borrow().get(call.inode);
+        let shown = self.metadata.protections.borrow().get(call.inode);
         match shown.is_some_and(|(it, _)| has_narrow_mask(it)) {
             true => Err(Errno::EACCES.into()),
             false => Ok(()),
@@ -57,21 +57,22 @@ impl<F: Operations> Session<F> {
 
     pub(super) async fn read_for_server(self: &Rc<Self>, call: &mut Call) -> Outcome {
         self.judge_as_an_open(call).await?;
-        self.read(call).await
+        self.data.read(call).await
     }
 
     pub(super) async fn write_for_server(self: &Rc<Self>, call: &mut Call) -> Outcome {
         self.judge_as_an_open(call).await?;
-        self.write(call).await
+        self.data.write(call).await
     }
 
     /// A server, or its client, keeps a handle and uses it for later opens of the same name.
     async fn judge_as_an_open(&self, call: &Call) -> Outcome {
-        let file = self.filesystem.attributes(call.inode).await?.value;
-        if file.links == 0 && Side::of_inode(file.mode, file.device) != self.cache.callers.side() {
+        let file = self.cx.filesystem.attributes(call.inode).await?.value;
+        if file.links == 0 && Side::of_inode(file.mode, file.device) != self.gateway.callers.side()
+        {
             return Err(Errno::ESTALE.into());
         }
-        if self.cache.callers.is_nfs_server() && has_narrow_mask((&file).into()) {
+        if self.gateway.callers.is_nfs_server() && has_narrow_mask((&file).into()) {
             return Err(Errno::EACCES.into());
         }
         Ok(())

@@ -32,39 +32,41 @@ async fn process_of(worker: &dyn Worker, thread: u32) -> Option<u32> {
 impl<F: Operations> Session<F> {
     pub(crate) async fn sync(self: &Rc<Self>, call: &mut Call) -> Outcome {
         let handle = call.request.take()?;
-        self.check_handle(handle).await?;
+        self.files.check_handle(handle).await?;
         self.try_to_acquit_predecessor().await;
         let is_of_a_file = call.request.header.opcode == opcode::FSYNC;
         if is_of_a_file {
-            Box::pin(self.filesystem.gather_stores(call.inode)).await?;
+            Box::pin(self.cx.filesystem.gather_stores(call.inode)).await?;
         }
-        self.merge_late_stores(call.inode, WHOLE_FILE).await?;
-        let synced = self.make_durable(call.inode, F::sync).await;
+        self.data.merge_late_stores(call.inode, WHOLE_FILE).await?;
+        let synced = self.data.make_durable(call.inode, F::sync).await;
         if is_of_a_file
-            && !self.filesystem.is_snapshot()
+            && !self.cx.filesystem.is_snapshot()
             && !matches!(synced, Err(Failure::Filesystem(Error::Unavailable(_) | Error::Fenced)))
         {
             Box::pin(self.read_record_of_losses(call, handle)).await?;
         }
         // Afterwards, since it may be another call that learns of a loss meanwhile.
         self.collect_losses();
-        self.handles.borrow_mut().report_loss(call.inode, handle, call.thread())?;
+        self.files.handles.borrow_mut().report_loss(call.inode, handle, call.thread())?;
         synced?;
         call.reply(&())
     }
 
     async fn read_record_of_losses(&self, call: &Call, handle: u64) -> Outcome {
-        let tally = self.filesystem.count_losses(call.inode).await?;
-        self.handles.borrow_mut().pass_over_own_deaths(call.inode, tally);
+        let tally = self.cx.filesystem.count_losses(call.inode).await?;
+        self.files.handles.borrow_mut().pass_over_own_deaths(call.inode, tally);
         let (counts, deaths) = (tally.counts, Loss::DEATHS);
         let mut kinds = vec![Loss::Dropped, Loss::NoSpace];
-        if deaths.iter().any(|&death| self.handles.borrow().is_news(call.inode, counts, death))
+        if deaths
+            .iter()
+            .any(|&death| self.files.handles.borrow().is_news(call.inode, counts, death))
             && !self.syncs_own_tile(call, handle).await
         {
             kinds.extend(deaths);
         }
-        self.handles.borrow_mut().note_recorded_losses(call.inode, counts, &kinds);
-        let known = self.handles.borrow().known_losses(call.inode);
+        self.files.handles.borrow_mut().note_recorded_losses(call.inode, counts, &kinds);
+        let known = self.files.handles.borrow().known_losses(call.inode);
         if known.has_more_than(tally.told) {
             self.spare_later_openers(call.inode, known).await;
         }
@@ -76,7 +78,7 @@ impl<F: Operations> Session<F> {
     /// call would have one crash end the job of every other tile of a frame.
     async fn syncs_own_tile(&self, call: &Call, handle: u64) -> bool {
         let Some(addresses) = call.addresses_of_msync().await else { return false };
-        let (thread, file) = (call.thread(), (self.cache.device.get(), call.inode));
+        let (thread, file) = (call.thread(), (self.gateway.device.get(), call.inode));
         let look = async move |worker: &dyn Worker| {
             let maps = worker.read_about_thread(thread, "maps").await.ok()?;
             let maps = String::from_utf8_lossy(&maps);
@@ -84,26 +86,27 @@ impl<F: Operations> Session<F> {
             let shared = regions.filter(|it| it.is_shared && (it.device, it.inode) == file);
             Some(RangeSet::from_iter(shared.filter_map(|it| it.pages_at(&addresses))))
         };
-        let pages = in_time(self.cache.machine.start_in(Lane::Memory, look)).await;
+        let pages = in_time(self.gateway.machine.start_in(Lane::Memory, look)).await;
         let Ok(Some(pages)) = pages else { return false };
-        let whole = 0..self.cache.size_bounds(call.inode).floor.div_ceil(PAGE_BYTES);
+        let whole = 0..self.sizes.size_bounds(call.inode).floor.div_ceil(PAGE_BYTES);
         !pages.is_empty()
             && pages.gaps(&whole).next().is_some()
-            && pages.iter().all(|run| self.handles.borrow().has_stored_to(handle, run))
+            && pages.iter().all(|run| self.files.handles.borrow().has_stored_to(handle, run))
     }
 
     /// For a truncate to nothing, as by a job that is run again. What was lost before would be gone anyway.
     pub(crate) fn note_emptied(self: &Rc<Self>, inode: InodeId) {
-        self.cache.at_risk.tell_publisher(inode);
-        let known = self.handles.borrow_mut().pass_over_earlier_losses(inode);
+        self.pages.at_risk.tell_publisher(inode);
+        let known = self.files.handles.borrow_mut().pass_over_earlier_losses(inode);
         if let Some(known) = known {
             let session = Rc::clone(self);
-            self.start(None, async move { session.spare_later_openers(inode, known).await });
+            self.cx.start(None, async move { session.spare_later_openers(inode, known).await });
         }
     }
 
     async fn spare_later_openers(&self, inode: InodeId, told: LossCounts) {
-        let _or_they_are_told_too = Box::pin(self.filesystem.note_losses_told(inode, told)).await;
+        let _or_they_are_told_too =
+            Box::pin(self.cx.filesystem.note_losses_told(inode, told)).await;
     }
 
     pub(crate) async fn sync_all(self: &Rc<Self>, call: &mut Call) -> Outcome {
@@ -115,33 +118,33 @@ impl<F: Operations> Session<F> {
 
     pub(crate) async fn commit_everything(self: &Rc<Self>) -> Outcome<Result<(), Error>> {
         self.try_to_acquit_predecessor().await;
-        self.settle_all_stores().await?;
-        let synced = self.filesystem.sync_all().await;
+        self.data.settle_all_stores().await?;
+        let synced = self.cx.filesystem.sync_all().await;
         self.collect_losses();
         Ok(synced)
     }
 
     /// For a rename or a link, which fail for a file that has lost a write.
     pub(crate) async fn publish(&self, call: &mut Call, trail: Option<Trail>) -> Outcome {
-        if self.cache.at_risk.owes_anybody() {
+        if self.pages.at_risk.owes_anybody() {
             self.try_to_acquit_predecessor().await;
             self.collect_losses();
         }
         match call.request.header.opcode {
-            opcode::LINK => Box::pin(self.link(call)).await,
-            _ => self.rename(call, trail).await,
+            opcode::LINK => Box::pin(self.names.link(call)).await,
+            _ => self.names.rename(call, trail).await,
         }
     }
 
     /// Whatever the last mount here had listed counts as lost. But if that was only detached, its node
     /// can be made to save it all.
     async fn try_to_acquit_predecessor(&self) {
-        let hopeful = self.handles.borrow().exposure.hopeful_predecessor();
+        let hopeful = self.files.handles.borrow().exposure.hopeful_predecessor();
         let Some((node, inodes)) = hopeful else { return };
         let is_saved = async |inode| {
-            self.filesystem.gather_stores(inode).await?;
-            self.filesystem.sync(inode).await?;
-            self.filesystem.count_losses(inode).await.map(|it| it.told == it.counts)
+            self.cx.filesystem.gather_stores(inode).await?;
+            self.cx.filesystem.sync(inode).await?;
+            self.cx.filesystem.count_losses(inode).await.map(|it| it.told == it.counts)
         };
         let trial = async {
             for some in inodes.chunks(SAVED_AT_ONCE) {
@@ -151,10 +154,10 @@ impl<F: Operations> Session<F> {
                     }
                 }
             }
-            Outcome::Ok(in_time(self.filesystem.is_answered_by(node)).await?)
+            Outcome::Ok(in_time(self.cx.filesystem.is_answered_by(node)).await?)
         };
         if let Ok(has_lived) = Box::pin(trial).await {
-            self.handles.borrow_mut().exposure.judge_predecessor(has_lived);
+            self.files.handles.borrow_mut().exposure.judge_predecessor(has_lived);
         }
     }
 
@@ -163,28 +166,30 @@ impl<F: Operations> Session<F> {
         // A record that came after this call's report would fail the next `syncfs` too.
         self.await_superblock().await?;
         if call.is_from_outside() {
-            self.handles.borrow().losses.latest()?;
+            self.files.handles.borrow().losses.latest()?;
         }
         // It would use up the error, and `sync; umount` would report nothing.
-        if self.handles.borrow().losses.has_any() && call.system_call().await? == SystemCall::Sync {
+        if self.files.handles.borrow().losses.has_any()
+            && call.system_call().await? == SystemCall::Sync
+        {
             return Ok(());
         }
         let (thread, mut owed_to_process) = (call.thread(), Ok(()));
-        if self.handles.borrow().losses.has_any() {
+        if self.files.handles.borrow().losses.has_any() {
             let look = async move |worker: &dyn Worker| {
                 process_of(worker, thread).await.zip(worker.processes().await.ok())
             };
             // Without a look there is no telling whether this process is owed the error.
             let (process, running) =
-                in_time(self.cache.machine.start(look)).await?.ok_or(Errno::EIO)?;
-            owed_to_process = self.handles.borrow_mut().losses.tell_process(process, running);
+                in_time(self.gateway.machine.start(look)).await?.ok_or(Errno::EIO)?;
+            owed_to_process = self.files.handles.borrow_mut().losses.tell_process(process, running);
         }
-        self.handles.borrow_mut().report_any_loss(thread).and(owed_to_process)?;
+        self.files.handles.borrow_mut().report_any_loss(thread).and(owed_to_process)?;
         Ok(synced?)
     }
 
     pub(crate) async fn await_superblock(&self) -> Outcome {
-        let recording = self.handles.borrow().superblock.recording();
+        let recording = self.files.handles.borrow().superblock.recording();
         if let Some(recording) = recording {
             in_time(recording).await?;
         }
@@ -201,10 +206,10 @@ impl<F: Operations> Session<F> {
             || matches!(call.request.header.opcode, opcode::WRITE | opcode::FALLOCATE);
         let publisher = changes_bytes.then_some(PUBLISHER);
         call.before_reply = Some(Box::new(move || {
-            for inode in changed.into_iter().flatten().map(|node| session.cache.inode_of(node)) {
-                if !session.filesystem.is_durable(inode) {
+            for inode in changed.into_iter().flatten().map(|node| session.gateway.inode_of(node)) {
+                if !session.cx.filesystem.is_durable(inode) {
                     for author in [thread].into_iter().chain(publisher) {
-                        session.cache.at_risk.add_author(inode, author).or(Err(Errno::EIO))?;
+                        session.pages.at_risk.add_author(inode, author).or(Err(Errno::EIO))?;
                     }
                 }
             }
@@ -215,28 +220,31 @@ impl<F: Operations> Session<F> {
     pub fn review_exposure(&self) {
         // First, since an inode whose pages were refused counts as durable.
         self.collect_losses();
-        self.review_mapped_files();
-        self.handles.borrow_mut().review_exposure(|inode| self.filesystem.is_durable(inode));
+        self.data.review_mapped_files();
+        self.files
+            .handles
+            .borrow_mut()
+            .review_exposure(|inode| self.cx.filesystem.is_durable(inode));
     }
 
     /// Call when a request has succeeded, with the nodes that it was to change.
     pub(crate) fn note_author(&self, changed: [Option<u64>; 2], thread: u32) {
         for node in changed.into_iter().flatten() {
-            self.handles.borrow_mut().losses.note_author(self.cache.inode_of(node), thread);
+            self.files.handles.borrow_mut().losses.note_author(self.gateway.inode_of(node), thread);
         }
     }
 
     /// Call when such a request has ended, since a touch may have come while it waited.
     pub(crate) fn note_more_than_a_touch(&self, changed: [Option<u64>; 2]) {
         for node in changed.into_iter().flatten() {
-            self.handles.borrow_mut().only_touched.remove(&self.cache.inode_of(node));
+            self.files.handles.borrow_mut().only_touched.remove(&self.gateway.inode_of(node));
         }
     }
 
     /// Takes over what the file system knows to be lost, which must outlive this incarnation.
     /// It also drops what a detached predecessor has saved after all.
     pub fn collect_losses(&self) {
-        let mut handles = self.handles.borrow_mut();
+        let mut handles = self.files.handles.borrow_mut();
         if handles.exposure.take_acquittal() {
             handles
                 .losses
@@ -244,7 +252,7 @@ impl<F: Operations> Session<F> {
                 .into_iter()
                 .for_each(|it| handles.exposure.note_told(it, None));
         }
-        for (inode, error) in self.filesystem.take_losses() {
+        for (inode, error) in self.cx.filesystem.take_losses() {
             handles.note_loss(inode, Errno::from_raw(error.errno()));
             if error == Error::Fenced {
                 handles.note_fenced_with_changes(inode);

@@ -46,9 +46,9 @@ impl SizeCache {
         if !self.ends().needs_the_lock(inode, bounds) || !self.ends().being_locked.insert(inode) {
             return;
         }
-        let (own, file) = (self.own_calls.clone(), (inode, self.node_of(inode)));
+        let (own, file) = (self.gateway.own_calls.clone(), (inode, self.gateway.node_of(inode)));
         let (running, runner) = oneshot::channel();
-        let touched = self.machine.start(async move |worker| {
+        let touched = self.gateway.machine.start(async move |worker| {
             let _nobody_waits = running.send(worker.thread());
             let touch = async |file: &dyn OwnFile| file.touch().await;
             let _is_refused = own.make(worker, file, (Purpose::Probe, libc::O_PATH), touch).await;
@@ -63,7 +63,7 @@ impl SizeCache {
             let Ok(thread) = runner.await else { return };
             let look = async move |worker: &dyn Worker| waits_for_a_lock(worker, thread).await;
             sleep(LOOK_INTERVAL).await;
-            while !self.machine.start_in(Lane::Look, look).await {
+            while !self.gateway.machine.start_in(Lane::Look, look).await {
                 sleep(LOOK_INTERVAL).await;
             }
         };

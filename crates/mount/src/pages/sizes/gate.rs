@@ -26,12 +26,15 @@ use nix::errno::Errno;
 
 use super::SizeCache;
 use super::{Bounds, Effect, Pending};
+use crate::admission::context::Context;
 use crate::admission::deadlines::in_time;
+use crate::barriers::gateway::Gateway;
 use crate::barriers::own_calls::Purpose;
 use crate::callers::call::Outcome;
 use crate::handles::OpenFiles;
 use crate::handles::table::Access;
-use crate::storeys::rests_on;
+use crate::metadata::MetadataCache;
+use crate::pages::cache::PageCache;
 use glockworks_fuse::inodes::has_type;
 use glockworks_machine::OwnFile;
 
@@ -58,17 +61,26 @@ fn comes_unlocked(pending: &Pending) -> bool {
     matches!(pending.effect, Effect::OwnRaise | Effect::OwnCut | Effect::Create)
 }
 
-/// The storey of a session through which every size passes.
+/// Every size passes through here on its way to the kernel.
 pub struct SizeGate<F> {
-    files: Rc<OpenFiles<F>>,
-    pub cache: Rc<SizeCache>,
+    pub cx: Rc<Context<F>>,
+    pub gateway: Rc<Gateway>,
+    pub metadata: Rc<MetadataCache>,
+    pub pages: Rc<PageCache>,
+    pub sizes: Rc<SizeCache>,
+    pub files: Rc<OpenFiles<F>>,
 }
 
-rests_on!(SizeGate<F>, files: Rc<OpenFiles<F>>);
-
 impl<F: Operations> SizeGate<F> {
-    pub fn new(files: Rc<OpenFiles<F>>, cache: &Rc<SizeCache>) -> Rc<Self> {
-        Rc::new(Self { files, cache: Rc::clone(cache) })
+    pub fn new(files: Rc<OpenFiles<F>>, sizes: Rc<SizeCache>) -> Rc<Self> {
+        Rc::new(Self {
+            cx: Rc::clone(&files.cx),
+            gateway: Rc::clone(&sizes.gateway),
+            metadata: Rc::clone(&sizes.metadata),
+            pages: Rc::clone(&sizes.pages),
+            sizes,
+            files,
+        })
     }
 
     /// Whether the kernel would throw a hot file's pages away for the sake of these attributes. It
@@ -76,12 +88,12 @@ impl<F: Operations> SizeGate<F> {
     /// that keep asking could then take every page away before the fault that it was for has ended.
     pub(crate) fn would_drop_pages(&self, attributes: &Cacheable<Attributes>) -> bool {
         let inode = attributes.value.inode;
-        attributes.keep_for.is_zero() && (self.fills_writable(inode) || self.cache.has_pages(inode))
+        attributes.keep_for.is_zero() && (self.fills_writable(inode) || self.pages.has_pages(inode))
     }
 
     /// Any page in the kernel can be changed through a mapping, however it was filled.
     pub(crate) fn fills_writable(&self, inode: InodeId) -> bool {
-        self.handles.borrow().is_mappable(inode)
+        self.files.handles.borrow().is_mappable(inode)
     }
 
     /// For a reply whose size nobody is shown: that to a lookup. It must not wait, so it puts in
@@ -91,11 +103,11 @@ impl<F: Operations> SizeGate<F> {
         if !is_regular(attributes) {
             return;
         }
-        if !self.cache.knows_size(inode) {
-            self.cache.introduce_size(inode, size);
+        if !self.sizes.knows_size(inode) {
+            self.sizes.introduce_size(inode, size);
         }
         // The kernel may have dropped the inode just now, and would then take any size.
-        attributes.size = self.cache.size_bounds(inode).floor;
+        attributes.size = self.sizes.size_bounds(inode).floor;
         self.drop_unless_exact(attributes);
     }
 
@@ -105,8 +117,8 @@ impl<F: Operations> SizeGate<F> {
     pub(crate) async fn admit_open(&self, inode: InodeId, access: Access, size: u64) -> Outcome {
         self.raise_for_a_caller(inode, size).await?;
         // The kernel would place an append at a hidden end.
-        if access != Access::Read && self.cache.may_hide_end(inode, size) {
-            let attributes = Box::pin(self.filesystem.attributes(inode)).await?.value;
+        if access != Access::Read && self.sizes.may_hide_end(inode, size) {
+            let attributes = Box::pin(self.cx.filesystem.attributes(inode)).await?.value;
             Box::pin(self.admit_shown(&attributes)).await?;
         }
         let is_in_the_way = |it: &Pending| {
@@ -115,14 +127,14 @@ impl<F: Operations> SizeGate<F> {
                     && access == Access::Both
                     && !self.fills_writable(inode)
         };
-        Ok(in_time(self.cache.see_landed(inode, is_in_the_way)).await?)
+        Ok(in_time(self.sizes.see_landed(inode, is_in_the_way)).await?)
     }
 
     /// Such a caller may see a `fallocate`'s growth before that has recalled the old last page.
     async fn raise_for_a_caller(&self, inode: InodeId, size: u64) -> Result<(), Errno> {
-        let floor = self.cache.size_bounds(inode).floor;
+        let floor = self.sizes.size_bounds(inode).floor;
         if floor < size {
-            in_time(Box::pin(self.cache.recall_short_catch(inode, floor))).await?;
+            in_time(Box::pin(self.pages.recall_short_catch(inode, floor))).await?;
         }
         self.raise_size(inode, size).await
     }
@@ -134,33 +146,33 @@ impl<F: Operations> SizeGate<F> {
         inode: InodeId,
         thread: u32,
     ) -> Outcome<Option<Attributes>> {
-        let mut attributes = self.filesystem.attributes(inode).await?.value;
-        if !self.cache.knows_size(inode) {
+        let mut attributes = self.cx.filesystem.attributes(inode).await?.value;
+        if !self.sizes.knows_size(inode) {
             self.admit_new(&attributes, thread);
             return Ok(Some(attributes));
         }
-        self.show(&attributes);
+        self.metadata.show(&attributes);
         self.admit_shown(&attributes).await?;
-        in_time(self.cache.recall_read_only_pages(inode)).await?;
-        in_time(self.cache.see_landed(inode, |_| true)).await?;
-        if !self.cache.knows_size(inode) {
-            self.cache.introduce_size(inode, attributes.size);
+        in_time(self.pages.recall_read_only_pages(inode)).await?;
+        in_time(self.sizes.see_landed(inode, |_| true)).await?;
+        if !self.sizes.knows_size(inode) {
+            self.sizes.introduce_size(inode, attributes.size);
         }
-        let Bounds { floor, ceiling } = self.cache.size_bounds(inode);
-        if floor != ceiling || self.handles.borrow().is_open(inode) {
+        let Bounds { floor, ceiling } = self.sizes.size_bounds(inode);
+        if floor != ceiling || self.files.handles.borrow().is_open(inode) {
             return Ok(None);
         }
         attributes.size = floor;
-        self.take_newest_protection(&mut attributes);
-        self.cache.send_size(inode, thread, floor, Effect::Create);
+        self.metadata.take_newest_protection(&mut attributes);
+        self.sizes.send_size(inode, thread, floor, Effect::Create);
         Ok(Some(attributes))
     }
 
     /// For the reply that makes a file, which the kernel cannot have yet.
     pub(crate) fn admit_new(&self, attributes: &Attributes, thread: u32) {
         if is_regular(attributes) {
-            self.cache.introduce_size(attributes.inode, attributes.size);
-            self.cache.send_size(attributes.inode, thread, attributes.size, Effect::Create);
+            self.sizes.introduce_size(attributes.inode, attributes.size);
+            self.sizes.send_size(attributes.inode, thread, attributes.size, Effect::Create);
         }
     }
 
@@ -168,7 +180,7 @@ impl<F: Operations> SizeGate<F> {
     /// whether the attributes may be kept.
     pub(crate) async fn admit_shown(&self, attributes: &Attributes) -> Outcome<bool> {
         let (inode, mut size) = (attributes.inode, attributes.size);
-        let is_hidden = |size| self.cache.may_hide_end(inode, size);
+        let is_hidden = |size| self.sizes.may_hide_end(inode, size);
         if !is_regular(attributes) || self.may_install(attributes) && !is_hidden(size) {
             return Ok(true);
         }
@@ -176,8 +188,8 @@ impl<F: Operations> SizeGate<F> {
         let mut rounds = 0;
         loop {
             if is_hidden(size) {
-                in_time(self.cache.link.caught_up()).await?;
-            } else if rounds >= ROUNDS_TO_FOLLOW || self.cache.size_bounds(inode).ceiling <= size {
+                in_time(self.gateway.link.caught_up()).await?;
+            } else if rounds >= ROUNDS_TO_FOLLOW || self.sizes.size_bounds(inode).ceiling <= size {
                 self.raise_for_a_caller(inode, size).await?;
                 if !is_hidden(size) {
                     break;
@@ -185,7 +197,7 @@ impl<F: Operations> SizeGate<F> {
             }
             rounds += 1;
             in_time(Box::pin(self.lower_size(inode, size))).await??;
-            size = self.filesystem.attributes(inode).await?.value.size;
+            size = self.cx.filesystem.attributes(inode).await?.value.size;
         }
         self.drop_unless_exact(attributes);
         Ok(false)
@@ -199,17 +211,18 @@ impl<F: Operations> SizeGate<F> {
     pub(crate) async fn admit_hot(&self, attributes: &Attributes, seeker: Option<u32>) -> Outcome {
         let (inode, mut patience) = (attributes.inode, FIRST_PATIENCE_OF_A_SEEK);
         let Some(thread) = seeker else {
-            if !self.filesystem.is_size_everywhere(inode, attributes.size) {
-                Box::pin(self.filesystem.await_watchers(inode, attributes.size)).await?;
+            if !self.cx.filesystem.is_size_everywhere(inode, attributes.size) {
+                Box::pin(self.cx.filesystem.await_watchers(inode, attributes.size)).await?;
                 self.drop_unless_exact(attributes);
             }
             return Ok(());
         };
         loop {
-            let size = self.cache.size_bounds(inode).ceiling;
-            if !self.filesystem.is_size_everywhere(inode, size) {
+            let size = self.sizes.size_bounds(inode).ceiling;
+            if !self.cx.filesystem.is_size_everywhere(inode, size) {
                 let held = self.enter_for_a_while(inode, size, Effect::Seek);
-                let told = timeout(patience, Box::pin(self.filesystem.await_watchers(inode, size)));
+                let told =
+                    timeout(patience, Box::pin(self.cx.filesystem.await_watchers(inode, size)));
                 let Ok(told) = told.await else {
                     patience *= 2;
                     drop(held);
@@ -219,7 +232,7 @@ impl<F: Operations> SizeGate<F> {
                 told?;
                 self.drop_unless_exact(attributes);
             }
-            self.cache.send_size(inode, thread, size, Effect::Seek);
+            self.sizes.send_size(inode, thread, size, Effect::Seek);
             return Ok(());
         }
     }
@@ -228,21 +241,21 @@ impl<F: Operations> SizeGate<F> {
     /// the size to give. The reply must follow in the same poll.
     pub(crate) async fn admit_imposed(&self, attributes: &mut Attributes, thread: u32) -> Outcome {
         if is_regular(attributes) {
-            self.show(attributes);
+            self.metadata.show(attributes);
             self.impose_size(attributes, thread).await?;
-            self.take_newest_protection(attributes);
+            self.metadata.take_newest_protection(attributes);
         }
         Ok(())
     }
 
     async fn impose_size(&self, attributes: &mut Attributes, thread: u32) -> Outcome {
         let inode = attributes.inode;
-        if self.cache.size_bounds(inode).ceiling > attributes.size {
+        if self.sizes.size_bounds(inode).ceiling > attributes.size {
             let hold = self.hold_size(inode).await?;
             attributes.size = hold.attributes.size;
-            in_time(self.cache.see_landed(inode, comes_unlocked)).await?;
-            if self.cache.size_bounds(inode).ceiling > attributes.size {
-                let cut = self.cache.send_size(inode, thread, attributes.size, Effect::Cut);
+            in_time(self.sizes.see_landed(inode, comes_unlocked)).await?;
+            if self.sizes.size_bounds(inode).ceiling > attributes.size {
+                let cut = self.sizes.send_size(inode, thread, attributes.size, Effect::Cut);
                 self.keep_through_cut(inode, hold, cut);
                 return Ok(());
             }
@@ -255,11 +268,11 @@ impl<F: Operations> SizeGate<F> {
     /// kernel's lock on the file, is done. Returns that size. The reply must follow in the same poll.
     async fn keep_size(&self, inode: InodeId, least: u64, thread: u32) -> Outcome<u64> {
         loop {
-            self.raise_size(inode, least.max(self.cache.size_bounds(inode).ceiling)).await?;
-            in_time(self.cache.see_landed(inode, comes_unlocked)).await?;
-            let Bounds { floor, ceiling } = self.cache.size_bounds(inode);
+            self.raise_size(inode, least.max(self.sizes.size_bounds(inode).ceiling)).await?;
+            in_time(self.sizes.see_landed(inode, comes_unlocked)).await?;
+            let Bounds { floor, ceiling } = self.sizes.size_bounds(inode);
             if floor == ceiling && floor >= least {
-                self.cache.send_size(inode, thread, floor, Effect::Keep);
+                self.sizes.send_size(inode, thread, floor, Effect::Keep);
                 return Ok(floor);
             }
         }
@@ -273,7 +286,7 @@ impl<F: Operations> SizeGate<F> {
 
     /// For the reply to a write, after which the kernel's size is at least `end`.
     pub(crate) fn admit_extension(&self, inode: InodeId, end: u64, thread: u32) {
-        self.cache.send_size(inode, thread, end, Effect::Extend);
+        self.sizes.send_size(inode, thread, end, Effect::Extend);
     }
 
     /// Stands in for [`Self::admit_extension`] while a write that is done waits to be answered.
@@ -282,19 +295,19 @@ impl<F: Operations> SizeGate<F> {
     }
 
     fn enter_for_a_while(&self, inode: InodeId, size: u64, effect: Effect) -> impl Drop {
-        let number = self.cache.send_size(inode, 0, size, effect);
-        scopeguard::guard((), move |()| self.cache.land(inode, |it| it.number == number))
+        let number = self.sizes.send_size(inode, 0, size, effect);
+        scopeguard::guard((), move |()| self.sizes.land(inode, |it| it.number == number))
     }
 
     /// For an append that has made the file end at `end`, and that the kernel takes to go further.
     /// It counts on from its own size, so steady appends would keep that too great. Only a call that
     /// gets between them for its lock can put it right.
     pub(crate) async fn correct_append(&self, inode: InodeId, end: u64) -> Result<(), Errno> {
-        if !self.cache.own_calls.is_refreshing(inode) {
+        if !self.gateway.own_calls.is_refreshing(inode) {
             let touch = async |file: &dyn OwnFile| file.touch().await;
-            drop(self.cache.through_own_mount(inode, Purpose::Refresh, touch));
+            drop(self.gateway.through_own_mount(inode, Purpose::Refresh, touch));
         }
-        in_time(self.cache.recall_pages(inode, end / PAGE_BYTES..u64::MAX, false)).await
+        in_time(self.pages.recall_pages(inode, end / PAGE_BYTES..u64::MAX, false)).await
     }
 
     /// For a fill that has found the file to end short of the kernel's size. The pages must be read
@@ -309,14 +322,14 @@ impl<F: Operations> SizeGate<F> {
         pages: &Range<u64>,
         passed: &mut Vec<u64>,
     ) -> Outcome {
-        let size = self.filesystem.attributes(inode).await?.value.size;
-        if self.cache.ceiling_without(inode, passed) <= size {
+        let size = self.cx.filesystem.attributes(inode).await?.value.size;
+        if self.sizes.ceiling_without(inode, passed) <= size {
             return Ok(());
         }
         let is_raising =
             |it: &Pending| it.effect.raises() && !it.effect.extends() && it.size > size;
-        self.await_raise(inode, self.cache.see_landed(inode, is_raising)).await?;
-        while let Some(write) = self.cache.find_pending(inode, |it| {
+        self.await_raise(inode, self.sizes.see_landed(inode, is_raising)).await?;
+        while let Some(write) = self.sizes.find_pending(inode, |it| {
             it.effect.extends() && it.size > size && !passed.contains(&it.number)
         }) {
             if !in_time(self.lands_by_itself(inode, pages, write)).await? {
@@ -324,10 +337,10 @@ impl<F: Operations> SizeGate<F> {
                     return Err(Error::OnePageAtATime.into());
                 }
                 passed.push(write.number);
-                let cache = Rc::clone(&self.cache);
-                self.parked.spawn(async move {
+                let cache = Rc::clone(&self.sizes);
+                self.cx.parked.spawn(async move {
                     cache.see_landed(inode, |it| it.number == write.number).await;
-                    cache.recall_pages(inode, size / PAGE_BYTES..u64::MAX, false).await;
+                    cache.pages.recall_pages(inode, size / PAGE_BYTES..u64::MAX, false).await;
                 });
             }
         }
@@ -339,9 +352,9 @@ impl<F: Operations> SizeGate<F> {
     async fn lands_by_itself(&self, inode: InodeId, pages: &Range<u64>, write: Pending) -> bool {
         let is_in_its_way = pages.contains(&((write.size - 1) / PAGE_BYTES));
         let interval = if is_in_its_way { LOOK_INTERVAL } else { DEADLOCK_INTERVAL };
-        let landed = || self.cache.see_landed(inode, |it| it.number == write.number);
+        let landed = || self.sizes.see_landed(inode, |it| it.number == write.number);
         while timeout(interval, landed()).await.is_err() {
-            if self.cache.is_blocked_on_a_page(write.thread).await {
+            if self.sizes.is_blocked_on_a_page(write.thread).await {
                 return false;
             }
         }
@@ -351,7 +364,7 @@ impl<F: Operations> SizeGate<F> {
     /// For a fill of whole pages that reach past the kernel's size, and so do not show how far the
     /// file goes. The pages must be read again afterwards.
     pub(crate) async fn raise_for_fill(&self, inode: InodeId) -> Outcome {
-        let size = self.filesystem.attributes(inode).await?.value.size;
+        let size = self.cx.filesystem.attributes(inode).await?.value.size;
         self.await_raise(inode, self.raise_size(inode, size)).await
     }
 
@@ -365,10 +378,10 @@ impl<F: Operations> SizeGate<F> {
                     it.effect == Effect::OwnRaise && it.size > cut.size
                 };
                 let is_in_the_way = |cut: &Pending| {
-                    cut.effect.cuts() && self.cache.is_pending(inode, |it| holds_back(cut, it))
+                    cut.effect.cuts() && self.sizes.is_pending(inode, |it| holds_back(cut, it))
                 };
-                if let Some(cut) = self.cache.find_pending(inode, is_in_the_way)
-                    && (cut.thread == 0 || self.cache.is_blocked_on_a_page(cut.thread).await)
+                if let Some(cut) = self.sizes.find_pending(inode, is_in_the_way)
+                    && (cut.thread == 0 || self.sizes.is_blocked_on_a_page(cut.thread).await)
                 {
                     tracing::warn!(
                         inode = inode.0,
@@ -388,20 +401,20 @@ impl<F: Operations> SizeGate<F> {
     /// Call when the supervisor has handed the mount back, before any call goes on.
     pub fn note_hidden_ends(self: &Rc<Self>) {
         let mut only_read = Vec::new();
-        for (node, size) in self.cache.link.take_hidden() {
-            let inode = self.cache.inode_of(node);
-            self.cache.note_hidden_end(inode, size);
-            if self.handles.borrow().is_writable(inode) {
+        for (node, size) in self.gateway.link.take_hidden() {
+            let inode = self.gateway.inode_of(node);
+            self.sizes.note_hidden_end(inode, size);
+            if self.files.handles.borrow().is_writable(inode) {
                 let session = Rc::clone(self);
-                self.start(None, async move { _ = session.show_end(inode).await });
+                self.cx.start(None, async move { _ = session.show_end(inode).await });
             } else {
                 only_read.push(inode);
             }
         }
         // We hear of no growth behind a hidden end, and `FIONREAD` would miss it. Only that call
         // is misled, so these take turns.
-        let cache = Rc::clone(&self.cache);
-        self.parked.spawn(async move {
+        let cache = Rc::clone(&self.sizes);
+        self.cx.parked.spawn(async move {
             for some in only_read.chunks(SHOWN_AT_ONCE) {
                 join_all(some.iter().map(|&inode| cache.have_size_reviewed(inode))).await;
             }
@@ -411,11 +424,11 @@ impl<F: Operations> SizeGate<F> {
     /// Lets the file system have a watched file's size put right, as after another node's truncate.
     pub fn take_size_reviews(self: &Rc<Self>) {
         let session = Rc::downgrade(self);
-        self.cache.set_size_reviewer(Box::new(move |inode, done| {
-            if let Some(session) = session.upgrade().filter(|it| !it.closing.get()) {
-                Rc::clone(&session).start(None, async move {
+        self.sizes.set_size_reviewer(Box::new(move |inode, done| {
+            if let Some(session) = session.upgrade().filter(|it| !it.cx.closing.get()) {
+                Rc::clone(&session).cx.start(None, async move {
                     let _the_next_stat_tries_again = session.review_size(inode).await;
-                    session.cache.retire_old_ends(inode).await;
+                    session.sizes.retire_old_ends(inode).await;
                     drop(done);
                 });
             }
@@ -424,8 +437,8 @@ impl<F: Operations> SizeGate<F> {
 
     async fn review_size(&self, inode: InodeId) -> Outcome<u64> {
         // A write that has been answered would bring the old size back when its caller runs.
-        if let Some(write) = self.cache.find_pending(inode, |it| it.effect.extends()) {
-            in_time(self.cache.see_landed(inode, |it| it.number == write.number)).await?;
+        if let Some(write) = self.sizes.find_pending(inode, |it| it.effect.extends()) {
+            in_time(self.sizes.see_landed(inode, |it| it.number == write.number)).await?;
         }
         self.show_end(inode).await
     }
@@ -433,8 +446,8 @@ impl<F: Operations> SizeGate<F> {
     /// Gives the kernel the file's true size, and returns that. The kernel places appends by its
     /// own size, and judges them by it against `RLIMIT_FSIZE`, without a request.
     pub(crate) async fn show_end(&self, inode: InodeId) -> Outcome<u64> {
-        in_time(self.cache.link.caught_up()).await?;
-        let attributes = Box::pin(self.filesystem.attributes(inode)).await?.value;
+        in_time(self.gateway.link.caught_up()).await?;
+        let attributes = Box::pin(self.cx.filesystem.attributes(inode)).await?.value;
         Box::pin(self.admit_shown(&attributes)).await?;
         Ok(attributes.size)
     }
@@ -442,16 +455,16 @@ impl<F: Operations> SizeGate<F> {
     /// For a direct read that has shown the file to reach `end`. A write on this node may have put
     /// those bytes there, and the kernel takes in its size only when the writer next runs.
     pub(crate) async fn admit_read(&self, inode: InodeId, end: u64) -> Outcome {
-        if end > self.cache.size_bounds(inode).floor {
-            let size = Box::pin(self.filesystem.attributes(inode)).await?.value.size;
+        if end > self.sizes.size_bounds(inode).floor {
+            let size = Box::pin(self.cx.filesystem.attributes(inode)).await?.value.size;
             self.raise_size(inode, size).await?;
         }
         Ok(())
     }
 
     async fn raise_size(&self, inode: InodeId, size: u64) -> Result<(), Errno> {
-        if self.cache.size_bounds(inode).floor < size {
-            in_time(self.cache.raise_size(inode, size)).await?;
+        if self.sizes.size_bounds(inode).floor < size {
+            in_time(self.sizes.raise_size(inode, size)).await?;
         }
         Ok(())
     }
@@ -464,14 +477,14 @@ impl<F: Operations> SizeGate<F> {
         };
         let (mut awaited, mut looks) = (None, 0);
         loop {
-            let kept = self.cache.read_size(inode).await.map_err(|error| {
+            let kept = self.sizes.read_size(inode).await.map_err(|error| {
                 tracing::warn!(inode = inode.0, %error, "cannot read the kernel's size of a file");
                 Errno::EIO
             })?;
-            let is_over = |cut| !self.cache.is_pending(inode, |it| it.number == cut);
+            let is_over = |cut| !self.sizes.is_pending(inode, |it| it.number == cut);
             if kept <= size || awaited.is_some_and(is_over) {
                 // A writer that has fallen silent would keep the ceiling up, and every reply dropped.
-                self.cache.chase(inode, |it| it.effect.extends() && it.size > size);
+                self.sizes.chase(inode, |it| it.effect.extends() && it.size > size);
                 return Ok(());
             }
             // An earlier write can raise the size again, while our cut waits for our caller's page.
@@ -480,22 +493,22 @@ impl<F: Operations> SizeGate<F> {
                 it.effect == Effect::Cut && !it.may_be_undone
                     || it.effect.cuts() && looks < LOOKS_FOR_A_CUT
             };
-            if let Some(cut) = self.cache.find_pending(inode, is_enough) {
+            if let Some(cut) = self.sizes.find_pending(inode, is_enough) {
                 (size, awaited) = (size.max(cut.size), Some(cut.number));
-                let landed = self.cache.see_landed(inode, |it| it.number == cut.number);
+                let landed = self.sizes.see_landed(inode, |it| it.number == cut.number);
                 let _look_again = timeout(LOOK_INTERVAL, landed).await;
                 continue;
             }
-            self.cache.see_landed(inode, is_in_the_way).await;
+            self.sizes.see_landed(inode, is_in_the_way).await;
             // The cut must not wait for fills that the notice of a truncate is holding back.
-            let _turn = self.cache.turn_to_fill(inode).await;
+            let _turn = self.sizes.turn_to_fill(inode).await;
             let hold = self.hold_size(inode).await?;
             size = size.max(hold.attributes.size);
-            if self.cache.size_bounds(inode).ceiling <= size {
+            if self.sizes.size_bounds(inode).ceiling <= size {
                 return Ok(());
             }
-            if !self.cache.is_pending(inode, |it| is_in_the_way(it) || is_enough(it)) {
-                let cut = self.cache.start_lowering(hold.attributes);
+            if !self.sizes.is_pending(inode, |it| is_in_the_way(it) || is_enough(it)) {
+                let cut = self.sizes.start_lowering(hold.attributes);
                 self.keep_through_cut(inode, hold, cut);
                 (awaited, looks) = (Some(cut), 0);
             }
@@ -505,7 +518,7 @@ impl<F: Operations> SizeGate<F> {
     async fn hold_size(&self, inode: InodeId) -> Outcome<SizeHold> {
         loop {
             let writable = self.fills_writable(inode);
-            let hold = self.filesystem.hold_size(inode, writable).await?;
+            let hold = self.cx.filesystem.hold_size(inode, writable).await?;
             if writable || !self.fills_writable(inode) {
                 return Ok(hold);
             }
@@ -513,8 +526,8 @@ impl<F: Operations> SizeGate<F> {
     }
 
     fn keep_through_cut(&self, inode: InodeId, hold: SizeHold, cut: u64) {
-        let cache = Rc::clone(&self.cache);
-        self.parked.spawn(async move {
+        let cache = Rc::clone(&self.sizes);
+        self.cx.parked.spawn(async move {
             let _in_time =
                 timeout(LONGEST_HOLD, cache.see_landed(inode, |it| it.number == cut)).await;
             drop(hold);
@@ -523,14 +536,14 @@ impl<F: Operations> SizeGate<F> {
 
     /// Whether the kernel has this very size.
     fn may_install(&self, &Attributes { inode, size, .. }: &Attributes) -> bool {
-        self.cache.size_bounds(inode) == Bounds::exactly(size)
+        self.sizes.size_bounds(inode) == Bounds::exactly(size)
     }
 
     /// Makes the kernel drop the reply, unless it has that size already.
     fn drop_unless_exact(&self, attributes: &Attributes) {
         if !self.may_install(attributes) {
-            let node = self.cache.node_of(attributes.inode);
-            let _not_cached = self.cache.machine.invalidate_attributes(node);
+            let node = self.gateway.node_of(attributes.inode);
+            let _not_cached = self.gateway.machine.invalidate_attributes(node);
         }
     }
 }

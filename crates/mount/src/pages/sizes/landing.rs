@@ -30,11 +30,11 @@ impl SizeCache {
         if request.is_write_back() || code == opcode::RELEASE {
             return;
         }
-        let awaited = self.sizes.ledger.borrow().file_awaited_by(thread);
+        let awaited = self.ledger.borrow().file_awaited_by(thread);
         if let Some(file) = awaited {
             // One `write` can be several requests, and can fault. It extends the file at its end.
             if matches!(code, opcode::READ | opcode::WRITE) {
-                self.sizes.ledger.borrow_mut().doubt_extension(file, |it| it.thread == thread);
+                self.ledger.borrow_mut().doubt_extension(file, |it| it.thread == thread);
             }
             // A read ahead can be from before the call.
             let may_be_early = request.may_be_in_background();
@@ -61,21 +61,20 @@ impl SizeCache {
     pub async fn see_landed(&self, inode: InodeId, which: impl Fn(&Pending) -> bool) {
         while self.is_pending(inode, &which) {
             self.chase(inode, &which);
-            self.sizes.changed.notified().await;
+            self.changed.notified().await;
         }
     }
 
     /// Starts finding out when the chosen sizes land.
     pub fn chase(&self, inode: InodeId, which: impl Fn(&Pending) -> bool) {
-        let chased =
-            self.sizes.ledger.borrow_mut().chase(inode, |it| it.is_a_callers() && which(it));
+        let chased = self.ledger.borrow_mut().chase(inode, |it| it.is_a_callers() && which(it));
         for entry in chased {
             let cache = self.shared();
             spawn(async move {
                 let is_it = |it: &Pending| it.number == entry.number;
                 let has_landed = async || {
                     while cache.is_pending(inode, is_it) {
-                        cache.sizes.changed.notified().await;
+                        cache.changed.notified().await;
                     }
                 };
                 // Nothing need follow a seek, and every append to a hot file waits meanwhile.
@@ -89,7 +88,7 @@ impl SizeCache {
                     () = has_landed() => {}
                     () = cache.pass_the_lock(inode, entry) => {}
                     () = cache.see_run(inode, entry) => {
-                        cache.sizes.ledger.borrow_mut().doubt_extension(inode, is_it);
+                        cache.ledger.borrow_mut().doubt_extension(inode, is_it);
                     }
                 }
                 cache.land(inode, is_it);
@@ -109,7 +108,7 @@ impl SizeCache {
     pub(crate) async fn queue_for_the_lock(&self, inode: InodeId) {
         loop {
             let touch = async |file: &dyn OwnFile| file.touch().await;
-            let touched = self.through_own_mount(inode, Purpose::Probe, touch).await;
+            let touched = self.gateway.through_own_mount(inode, Purpose::Probe, touch).await;
             if let Some(libc::ESTALE | libc::EROFS) = touched.err().and_then(|it| it.raw_os_error())
             {
                 return;
@@ -122,7 +121,7 @@ impl SizeCache {
         let Pending { thread, effect, .. } = entry;
         if matches!(effect, Effect::Cut | Effect::Wipe) {
             // It can be busy or blocked long before it is done, but it will not rest.
-            while !self.callers.is_at_rest(thread) {
+            while !self.gateway.callers.is_at_rest(thread) {
                 sleep(USUAL_SILENCE).await;
             }
             return;
@@ -133,10 +132,10 @@ impl SizeCache {
         }
         let mut watch = Watch::new(caller, now());
         // A write may wait for pages that it must drop before it extends the size.
-        while self.callers.await_run(&mut watch, |_| false).await
+        while self.gateway.callers.await_run(&mut watch, |_| false).await
             && effect.extends()
             && (self.is_blocked_on_a_page(thread).await
-                || !self.callers.await_run(&mut watch, |_| true).await)
+                || !self.gateway.callers.await_run(&mut watch, |_| true).await)
         {
             sleep(USUAL_SILENCE).await;
         }

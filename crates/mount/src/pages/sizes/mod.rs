@@ -41,10 +41,11 @@ use self::watches::{Reviewer, Watched};
 use super::cache::PageCache;
 use super::cached_writes::CachedWrites;
 use super::truncates::Truncates;
+use crate::barriers::gateway::Gateway;
 use crate::barriers::own_calls::Purpose;
 use crate::callers::glances::is_seen_in;
 use crate::callers::watches::waits_for_a_page;
-use crate::storeys::rests_on;
+use crate::metadata::MetadataCache;
 use glockworks_machine::OwnFile;
 use glockworks_machine::linux::blocking::Lane;
 
@@ -54,8 +55,14 @@ const LOOKS_AT_A_TIME: usize = 200;
 /// The hold on the file's size keeps out nearly all that gets a reply dropped.
 const TRIES_TO_LOWER: usize = 3;
 
-#[derive(Default)]
-pub struct Sizes {
+/// The sizes that the kernel may have for its files.
+pub struct SizeCache {
+    pub gateway: Rc<Gateway>,
+    pub metadata: Rc<MetadataCache>,
+    pub pages: Rc<PageCache>,
+    this: Weak<Self>,
+    pub(super) truncates: Truncates,
+    pub cached_writes: CachedWrites,
     ledger: RefCell<Ledger>,
     ends: RefCell<Ends>,
     /// Something has landed, or has been sent.
@@ -65,29 +72,28 @@ pub struct Sizes {
     last_hidden_end: Cell<Option<Instant>>,
     /// The session has let go of handles that the kernel may still have.
     pub has_lost_count: Cell<bool>,
-}
-
-/// The storey of [`crate::cache::KernelCache`] that knows the sizes of files.
-pub struct SizeCache {
-    pages: Rc<PageCache>,
-    this: Weak<Self>,
-    pub(super) truncates: Truncates,
-    pub cached_writes: CachedWrites,
-    pub sizes: Sizes,
     pub readers: RefCell<Readers>,
 }
 
-rests_on!(SizeCache, pages: Rc<PageCache>);
-
 impl SizeCache {
     pub fn new(pages: Rc<PageCache>) -> Rc<Self> {
-        let (truncates, cached_writes, sizes, readers) = Default::default();
+        let (truncates, cached_writes, readers) = Default::default();
+        let (ledger, ends, changed, watched, reviewer, last_hidden_end, has_lost_count) =
+            Default::default();
         Rc::new_cyclic(|this| Self {
+            gateway: Rc::clone(&pages.gateway),
+            metadata: Rc::clone(&pages.metadata),
             pages,
             this: Weak::clone(this),
             truncates,
             cached_writes,
-            sizes,
+            ledger,
+            ends,
+            changed,
+            watched,
+            reviewer,
+            last_hidden_end,
+            has_lost_count,
             readers,
         })
     }
@@ -102,35 +108,35 @@ impl SizeCache {
     }
 
     pub fn knows_size(&self, inode: InodeId) -> bool {
-        self.sizes.ledger.borrow().knows(inode)
+        self.ledger.borrow().knows(inode)
     }
 
     pub fn introduce_size(&self, inode: InodeId, size: u64) {
-        self.sizes.ledger.borrow_mut().introduce(inode, size);
+        self.ledger.borrow_mut().introduce(inode, size);
         self.publish_size(inode);
     }
 
     pub(crate) fn forget_size(&self, inode: InodeId) {
-        self.sizes.ledger.borrow_mut().forget(inode);
+        self.ledger.borrow_mut().forget(inode);
         self.ends().forget(inode);
-        self.sizes.changed.notify_waiters();
+        self.changed.notify_waiters();
     }
 
     pub fn size_bounds(&self, inode: InodeId) -> Bounds {
-        self.sizes.ledger.borrow().bounds(inode)
+        self.ledger.borrow().bounds(inode)
     }
 
     pub fn ends(&self) -> RefMut<'_, Ends> {
-        self.sizes.ends.borrow_mut()
+        self.ends.borrow_mut()
     }
 
     /// Call while a holder of the kernel's lock on the file is waiting for our answer.
     pub fn forget_old_ends(&self, inode: InodeId) {
-        self.ends().narrow(&self.sizes.ledger.borrow(), inode, 0);
+        self.ends().narrow(&self.ledger.borrow(), inode, 0);
     }
 
     pub fn ceiling_without(&self, inode: InodeId, numbers: &[u64]) -> u64 {
-        self.sizes.ledger.borrow().ceiling_without(inode, numbers)
+        self.ledger.borrow().ceiling_without(inode, numbers)
     }
 
     pub fn find_pending(
@@ -138,7 +144,7 @@ impl SizeCache {
         inode: InodeId,
         which: impl Fn(&Pending) -> bool,
     ) -> Option<Pending> {
-        self.sizes.ledger.borrow().pending(inode).iter().copied().find(which)
+        self.ledger.borrow().pending(inode).iter().copied().find(which)
     }
 
     pub fn is_pending(&self, inode: InodeId, which: impl Fn(&Pending) -> bool) -> bool {
@@ -147,10 +153,10 @@ impl SizeCache {
 
     /// Call in the same poll as a reply to `thread` that has this effect. Returns its number.
     pub fn send_size(&self, inode: InodeId, thread: u32, size: u64, effect: Effect) -> u64 {
-        let number = self.sizes.ledger.borrow_mut().send(inode, thread, size, effect);
-        self.ends().note(&self.sizes.ledger.borrow(), inode, size, effect);
+        let number = self.ledger.borrow_mut().send(inode, thread, size, effect);
+        self.ends().note(&self.ledger.borrow(), inode, size, effect);
         self.publish_size(inode);
-        self.sizes.changed.notify_waiters();
+        self.changed.notify_waiters();
         if effect.cuts() {
             self.readers.borrow_mut().note_last_page(inode, size);
         }
@@ -162,14 +168,14 @@ impl SizeCache {
     pub fn admit_check(&self, file: &Attributes, thread: u32) -> bool {
         // If the file has shrunk, this is the last chance to lower the size before it is opened.
         self.size_bounds(file.inode).ceiling <= file.size
-            && self.protections.borrow().is_in_place(file.into())
-            && is_seen_in(&*self.machine, thread, "fuse_permission")
-            && self.machine.invalidate_attributes(self.node_of(file.inode)).is_ok()
+            && self.metadata.protections.borrow().is_in_place(file.into())
+            && is_seen_in(&*self.gateway.machine, thread, "fuse_permission")
+            && self.gateway.machine.invalidate_attributes(self.gateway.node_of(file.inode)).is_ok()
     }
 
     /// Call before handing out a page that ends short of the kernel's size.
     pub fn note_short_page(&self, inode: InodeId, end: u64) {
-        self.sizes.ledger.borrow_mut().note_short_page(inode, end);
+        self.ledger.borrow_mut().note_short_page(inode, end);
     }
 
     /// Raises the kernel's size to at least `size`, once nothing can take it back below that. It
@@ -177,7 +183,8 @@ impl SizeCache {
     pub fn raise_size(&self, inode: InodeId, size: u64) -> LocalBoxFuture<'static, ()> {
         let number = self.send_size(inode, 0, size, Effect::OwnRaise);
         if self.can_raise_at_once(inode, size) {
-            let _not_cached = self.machine.raise_size_of_unopened(self.node_of(inode), size);
+            let _not_cached =
+                self.gateway.machine.raise_size_of_unopened(self.gateway.node_of(inode), size);
             self.land(inode, |it| it.number == number);
             return ready(()).boxed_local();
         }
@@ -201,11 +208,11 @@ impl SizeCache {
                 || it.effect.cuts()
                 || it.effect == Effect::Wipe
         };
-        !(self.sizes.has_handles(inode)
-            || self.has_pages(inode)
+        !(self.has_handles(inode)
+            || self.pages.has_pages(inode)
             || self.is_pending(inode, is_in_the_way)
-            || self.own_calls.is_using(inode)
-            || self.sizes.has_lost_count.get())
+            || self.gateway.own_calls.is_using(inode)
+            || self.has_lost_count.get())
     }
 
     /// Starts a `stat` of our own, which lowers the kernel's size to that in `attributes` and cuts
@@ -223,7 +230,7 @@ impl SizeCache {
             }
             file.cached_size().await
         };
-        let lowered = self.through_own_mount(inode, Purpose::Lower(attributes), lower);
+        let lowered = self.gateway.through_own_mount(inode, Purpose::Lower(attributes), lower);
         let cache = self.shared();
         spawn(async move {
             let kept = lowered.await.ok();
@@ -237,7 +244,7 @@ impl SizeCache {
     pub fn read_size(&self, inode: InodeId) -> impl Future<Output = io::Result<u64>> + use<> {
         let look = self.send_size(inode, 0, 0, Effect::OwnLook);
         let read = async |file: &dyn OwnFile| file.cached_size().await;
-        let read = self.through_own_mount(inode, Purpose::Probe, read);
+        let read = self.gateway.through_own_mount(inode, Purpose::Probe, read);
         let (cache, (done, outcome)) = (self.shared(), oneshot::channel());
         spawn(async move {
             let size = read.await;
@@ -249,27 +256,28 @@ impl SizeCache {
 
     /// Whether `thread` waits for a page, which may be one whose read we have not answered.
     pub async fn is_blocked_on_a_page(&self, thread: u32) -> bool {
-        self.machine
+        self.gateway
+            .machine
             .start_in(Lane::Look, async move |worker| waits_for_a_page(worker, thread).await)
             .await
     }
 
     /// The notification raises the size first, and may then block on a page that is waiting for it.
     async fn notify_size(&self, inode: InodeId, size: u64) {
-        let (node, (running, runner)) = (self.node_of(inode), oneshot::channel());
-        let notified = self.machine.start_in(Lane::Recall, async move |worker| {
+        let (node, (running, runner)) = (self.gateway.node_of(inode), oneshot::channel());
+        let notified = self.gateway.machine.start_in(Lane::Recall, async move |worker| {
             let _nobody_waits = running.send(worker.thread());
             let _not_cached = worker.raise_size(node, size).await;
         });
         let is_blocked = async {
-            if !self.has_unanswered_reads(inode) {
+            if !self.pages.has_unanswered_reads(inode) {
                 sleep(Duration::from_millis(1)).await;
             }
             let Ok(thread) = runner.await else { return };
             let (_still_wanted, wanted) = tokio::sync::watch::channel(());
             loop {
                 let wanted = wanted.clone();
-                let look = self.machine.start(async move |worker| {
+                let look = self.gateway.machine.start(async move |worker| {
                     for _ in (0..LOOKS_AT_A_TIME).take_while(|_| wanted.has_changed().is_ok()) {
                         if waits_for_a_page(worker, thread).await {
                             return true;
@@ -291,14 +299,14 @@ impl SizeCache {
     }
 
     fn end_look(&self, inode: InodeId, look: u64, size: Option<u64>) {
-        self.sizes.ledger.borrow_mut().saw(inode, look, size);
-        self.sizes.changed.notify_waiters();
+        self.ledger.borrow_mut().saw(inode, look, size);
+        self.changed.notify_waiters();
     }
 
     /// The kernel is done with the chosen sizes.
     pub fn land(&self, inode: InodeId, which: impl Fn(&Pending) -> bool) {
-        if self.sizes.ledger.borrow_mut().land_all(inode, which) {
-            self.sizes.changed.notify_waiters();
+        if self.ledger.borrow_mut().land_all(inode, which) {
+            self.changed.notify_waiters();
         }
     }
 }

@@ -101,7 +101,7 @@ impl SizeCache {
         let mut readers = self.readers.borrow_mut();
         let first = || {
             let bounds = self.size_bounds(inode);
-            let ends = self.has_pages(inode).then_some(bounds.floor..=bounds.ceiling);
+            let ends = self.pages.has_pages(inode).then_some(bounds.floor..=bounds.ceiling);
             ReadFile { ends, ..ReadFile::default() }
         };
         readers.files.entry(inode).or_insert_with(first).handles += 1;
@@ -164,8 +164,8 @@ impl SizeCache {
             }
             awake
         };
-        let mut awake = self.machine.start_in(Lane::Look, find_awake).await;
-        awake.retain(|&thread| !self.machine.is_our_thread(thread));
+        let mut awake = self.gateway.machine.start_in(Lane::Look, find_awake).await;
+        awake.retain(|&thread| !self.gateway.machine.is_our_thread(thread));
         join_all(awake.into_iter().map(|thread| self.outwait(Caller { thread, ..caller }))).await;
     }
 
@@ -194,7 +194,7 @@ impl SizeCache {
                 let _turn = turn;
                 is_outside_any_read(worker, thread).await
             };
-            if self.machine.start(look).await {
+            if self.gateway.machine.start(look).await {
                 return;
             }
         }
@@ -205,10 +205,10 @@ impl SizeCache {
         let began = now();
         let mut reader = Reader { watch: Watch::new(caller, began), times: Vec::new() };
         let lend = async move |worker: &dyn Worker| worker.lend_a_processor(caller.thread).await;
-        while !reader.has_run(&*self.machine) {
+        while !reader.has_run(&*self.gateway.machine) {
             sleep(PAUSE).await;
             if began.elapsed() >= USUAL_WAIT {
-                self.machine.start_in(Lane::Look, lend).await;
+                self.gateway.machine.start_in(Lane::Look, lend).await;
             }
         }
     }

@@ -18,7 +18,6 @@ use glockworks_runtime::{now, timeout};
 use tokio::sync::oneshot;
 
 use super::SizeCache;
-use super::Sizes;
 use glockworks_supervisor::{HIDDEN_END, Listing};
 
 /// The node that has shortened the file is waiting meanwhile.
@@ -53,12 +52,12 @@ impl SizeWatch {
     pub fn hand_over(mut self) -> Self {
         self.is_handed_over = true;
         let count = |file: &mut Watched| file.handed_over += 1;
-        self.cache.sizes.watched.borrow_mut().entry(self.inode).and_modify(count);
+        self.cache.watched.borrow_mut().entry(self.inode).and_modify(count);
         self
     }
 }
 
-impl Sizes {
+impl SizeCache {
     pub fn interest(&self, inode: InodeId) -> Interest {
         match self.watched.borrow().get(&inode) {
             None => Interest::Nothing,
@@ -74,7 +73,7 @@ impl Sizes {
 
 impl Drop for SizeWatch {
     fn drop(&mut self) {
-        if let Entry::Occupied(mut file) = self.cache.sizes.watched.borrow_mut().entry(self.inode) {
+        if let Entry::Occupied(mut file) = self.cache.watched.borrow_mut().entry(self.inode) {
             file.get_mut().watches -= 1;
             file.get_mut().appenders -= usize::from(self.only_appends);
             file.get_mut().handed_over -= usize::from(self.is_handed_over);
@@ -88,13 +87,13 @@ impl Drop for SizeWatch {
 impl SizeCache {
     /// Call before the file is opened, or in the same poll as its creation.
     pub fn watch_size(&self, inode: InodeId, can_read: bool, appends: bool) -> SizeWatch {
-        let mut watched = self.sizes.watched.borrow_mut();
+        let mut watched = self.watched.borrow_mut();
         let file = watched.entry(inode).or_default();
         let only_appends = appends && !can_read;
         file.watches += 1;
         file.appenders += usize::from(only_appends);
         let list =
-            || Rc::new(self.link.list_watched(inode.0, self.sizes.ledger.borrow().latest(inode)));
+            || Rc::new(self.gateway.link.list_watched(inode.0, self.ledger.borrow().latest(inode)));
         let listing = can_read.then(|| file.listing.upgrade().unwrap_or_else(list));
         listing.iter().for_each(|listing| file.listing = Rc::downgrade(listing));
         SizeWatch {
@@ -108,10 +107,10 @@ impl SizeCache {
 
     /// Tells the supervisor, which keeps part of the size when it hides the end.
     pub(super) fn publish_size(&self, inode: InodeId) {
-        if let Some(file) = self.sizes.watched.borrow().get(&inode)
+        if let Some(file) = self.watched.borrow().get(&inode)
             && let Some(listing) = file.listing.upgrade()
         {
-            listing.set_size(self.sizes.ledger.borrow().latest(inode));
+            listing.set_size(self.ledger.borrow().latest(inode));
         }
     }
 
@@ -125,14 +124,14 @@ impl SizeCache {
 
     /// A review needs the file system, which only a session has.
     pub fn set_size_reviewer(&self, reviewer: Reviewer) {
-        self.sizes.reviewer.replace(Some(reviewer));
+        self.reviewer.replace(Some(reviewer));
     }
 
     /// The review goes on if it takes too long.
     pub(crate) fn have_size_reviewed(&self, inode: InodeId) -> LocalBoxFuture<'static, ()> {
         let (done, review) = oneshot::channel();
-        if let Some(start) = &*self.sizes.reviewer.borrow()
-            && self.sizes.interest(inode) > Interest::Nothing
+        if let Some(start) = &*self.reviewer.borrow()
+            && self.interest(inode) > Interest::Nothing
         {
             start(inode, done);
         }
@@ -146,12 +145,12 @@ impl SizeCache {
         if !self.knows_size(inode) {
             return;
         }
-        self.sizes.last_hidden_end.set(Some(now()));
-        self.sizes.ledger.borrow_mut().overtake(inode, size);
+        self.last_hidden_end.set(Some(now()));
+        self.ledger.borrow_mut().overtake(inode, size);
         // A raise would wait for the cut, the cut for a page, and that page's fill for the raise.
         if self.is_pending(inode, |it| it.effect.cuts()) {
-            self.sizes.ledger.borrow_mut().note_raise_beside_cuts(inode, size);
-            self.sizes.changed.notify_waiters();
+            self.ledger.borrow_mut().note_raise_beside_cuts(inode, size);
+            self.changed.notify_waiters();
         } else {
             drop(self.raise_size(inode, size));
         }
@@ -159,7 +158,7 @@ impl SizeCache {
 
     /// Whether a call that is under way can have met the hidden end of some file.
     pub fn has_just_hidden_an_end(&self) -> bool {
-        self.sizes.last_hidden_end.get().is_some_and(|it| it.elapsed() < Deadline::LIMIT)
+        self.last_hidden_end.get().is_some_and(|it| it.elapsed() < Deadline::LIMIT)
     }
 
     /// Whether the kernel may have [`HIDDEN_END`] for the size of a file that is shorter.
@@ -167,7 +166,7 @@ impl SizeCache {
         let ceiling = self.size_bounds(inode).ceiling;
         let is_listed = |file: &Watched| file.listing.strong_count() > 0;
         size < HIDDEN_END && (HIDDEN_END..u64::MAX).contains(&ceiling)
-            || self.sizes.watched.borrow().get(&inode).is_some_and(is_listed)
-                && !self.link.has_caught_up()
+            || self.watched.borrow().get(&inode).is_some_and(is_listed)
+                && !self.gateway.link.has_caught_up()
     }
 }
