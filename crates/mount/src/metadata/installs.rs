@@ -22,7 +22,7 @@ use glockworks_runtime::{now, sleep, spawn};
 
 use super::MetadataCache;
 use crate::barriers::own_calls::Purpose;
-use crate::machine::OwnFile;
+use glockworks_machine::OwnFile;
 
 /// Only a program that keeps changing the inode on this node can have every reply dropped.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -91,7 +91,7 @@ impl MetadataCache {
                 file.fresh_size().await?;
                 Ok(Protection { inode, lists, ..file.cached_protection().await? })
             };
-            let asked = self.through_own_mount(inode, Purpose::Refresh, ask).await;
+            let asked = self.gateway.through_own_mount(inode, Purpose::Refresh, ask).await;
             (last_ended, spent) = (Some(now()), spent + began.elapsed().min(LONGEST_TRY));
             match asked {
                 Ok(kept) if self.protections.borrow_mut().end_install(kept) => break,

@@ -1,4 +1,4 @@
-//! Answering the [bell](crate::linux::bell), which stands in for `SYNCFS` but names no caller.
+//! Answering the [bell](glockworks_machine::linux::bell), which stands in for `SYNCFS` but names no caller.
 //!
 //! The kernel tells each open handle of an alarm once. A process is owed the error through any handle, so
 //! after a loss the callers are [searched for](syncers), and the alarm sounds again for each that is owed it.
@@ -11,9 +11,9 @@ use nix::errno::Errno;
 
 use super::syncers;
 use crate::admission::deadlines::in_time;
-use crate::linux::bell::{Ring, Rings};
-use crate::machine::Worker;
 use crate::session::Session;
+use glockworks_machine::Worker;
+use glockworks_machine::linux::bell::{Ring, Rings};
 
 pub async fn answer<F: Operations>(session: &Rc<Session<F>>, rings: Option<&Rings>) -> Infallible {
     while let Some(rings) = rings
@@ -28,19 +28,19 @@ pub async fn answer<F: Operations>(session: &Rc<Session<F>>, rings: Option<&Ring
 
 async fn judge<F: Operations>(session: &Rc<Session<F>>, ring: &Ring) -> Result<u64, Errno> {
     let Ok(Ok(())) = session.commit_everything().await else { return Err(Errno::EIO) };
-    let alarms = || session.handles.borrow().losses.alarms();
+    let alarms = || session.files.handles.borrow().losses.alarms();
     // Whoever unmounts has had the error, so the next mount need not inherit it.
     if ring.sounded == Some(alarms()) {
-        let _was_reported = session.handles.borrow_mut().report_any_loss(0);
-    } else if session.handles.borrow().losses.has_any() {
-        let device = session.cache.device.get();
+        let _was_reported = session.files.handles.borrow_mut().report_any_loss(0);
+    } else if session.files.handles.borrow().losses.has_any() {
+        let device = session.gateway.device.get();
         let search = async move |worker: &dyn Worker| {
             let running = worker.processes().await.ok()?;
             Some((syncers::among(worker, &running, device).await.ok()?, running))
         };
-        let found = in_time(session.cache.machine.start(search)).await;
+        let found = in_time(session.gateway.machine.start(search)).await;
         let (syncers, running) = found.ok().flatten().ok_or(Errno::EIO)?;
-        let mut handles = session.handles.borrow_mut();
+        let mut handles = session.files.handles.borrow_mut();
         for syncer in syncers {
             let owed_to_process = handles.losses.tell_process(syncer.process, running.clone());
             if handles.report_any_loss(syncer.thread).and(owed_to_process).is_err() {

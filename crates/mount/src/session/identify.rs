@@ -16,8 +16,8 @@ use glockworks_fs::interface::InodeId;
 use glockworks_runtime::timeout;
 
 use crate::cache::KernelCache;
-use crate::linux::own_mount::{OwnMount, Root};
-use crate::linux::{blocking, procfs};
+use glockworks_machine::linux::own_mount::{OwnMount, Root};
+use glockworks_machine::linux::{blocking, procfs};
 
 /// Opening the mount is a call like any other, and waits if the root's lock or the disk is stuck.
 const PATIENCE: Duration = Duration::from_millis(600);
@@ -29,13 +29,13 @@ static NAMING: AtomicUsize = AtomicUsize::new(0);
 pub fn identifier(own_mount: OwnMount, cache: Rc<KernelCache>) -> Identifier {
     Rc::new(move |Unknowns { inodes, threads }| {
         let nodes: Vec<_> =
-            inodes.iter().map(|&inode| (inode, cache.node_of(InodeId(inode)))).collect();
+            inodes.iter().map(|&inode| (inode, cache.gateway.node_of(InodeId(inode)))).collect();
         let own_mount = own_mount.clone();
         let paths = blocking::start(move || paths(&own_mount, &nodes));
         let processes = blocking::start(move || {
             threads.into_iter().map(|thread| (thread, process_of(thread))).collect()
         });
-        let root = (cache.root.get().0, "/".to_owned());
+        let root = (cache.gateway.root.get().0, "/".to_owned());
         join(timeout(PATIENCE, paths), timeout(PATIENCE, processes))
             .map(|(paths, processes)| Identities {
                 paths: paths.into_iter().flatten().chain([root]).collect(),
