@@ -712,6 +712,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [The daemon guessed for callers that it could not see](bugs/outsiders-are-refused.md)
 - [A dead mount's locks move while a program reads it through an overlay](bugs/overlay-reader-is-not-seen.md)
 - [Through a container's overlay, a file whose mode was changed on that node gives `EACCES`](bugs/overlay-refuses-changed-file.md)
+- [Overwrites fill the store's host before anybody knows of a snapshot](bugs/overwrites-outrun-snapshot.md)
 - [A `syncfs` waited for a punch that could be waiting for it](bugs/own-calls-wait-for-syncfs.md)
 - [A node whose flushes alone stalled was never fenced](bugs/own-flushes-stall.md)
 - [A daemon's own stall hid a long queue, and calls outlasted 30 s](bugs/own-stall-hides-long-queue.md)
