@@ -1,24 +1,29 @@
 //! What it costs a node to read files that another has made, and that it never reads old ones.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures::future::join_all;
+use futures::join;
 use glockworks_fs::interface::InodeId;
 use glockworks_sim::devices::Host;
+use glockworks_sim::farm::Fault;
 use glockworks_sim::files::Simulation;
 use glockworks_sim::files::call::{Call, Name};
+use glockworks_sim::world::world;
 
 use crate::stage::{Node, ROOMY, bytes, seconds, tell, tell_once};
 
 const FILES: usize = 64;
 
 /// A directory, and its files, which are named by their numbers.
-async fn make_library(writer: &Node) -> (InodeId, Vec<InodeId>) {
-    let (directory, mut files) = (writer.make_directory("library").await, Vec::new());
+async fn make_library(writer: &Node, name: impl ToString) -> (InodeId, Vec<InodeId>) {
+    let (directory, mut files) = (writer.make_directory(name).await, Vec::new());
     for number in 0..FILES {
         files.push(writer.create(directory, number).await);
     }
-    seconds(2).await;
+    writer.does(Call::Sync(directory)).await;
+    seconds(3).await;
     (directory, files)
 }
 
@@ -75,7 +80,7 @@ fn files_that_grow_side_by_side_keep_their_sums_in_their_inodes() {
 #[test]
 fn neighbouring_inodes_that_no_master_has_are_read_together() {
     tell_once(ROOMY, async |simulation, [a, _, _]| {
-        let (directory, files) = make_library(&a).await;
+        let (directory, files) = make_library(&a, "library").await;
         let a = restart(simulation).await;
         let before = simulation.farm.disk.reads();
         for number in 0..FILES {
@@ -91,7 +96,7 @@ fn neighbouring_inodes_that_no_master_has_are_read_together() {
 #[test]
 fn a_guess_that_was_never_used_shows_nothing_old() {
     tell(ROOMY, async |_, [a, b, c]| {
-        let (directory, files) = make_library(&a).await;
+        let (directory, files) = make_library(&a, "library").await;
         for reader in [&b, &c] {
             browse(reader, directory).await;
         }
@@ -101,6 +106,37 @@ fn a_guess_that_was_never_used_shows_nothing_old() {
             }
             for &file in &files {
                 assert_eq!(size(&c, file).await, length);
+            }
+        }
+    });
+}
+
+#[test]
+fn nor_does_one_that_is_on_its_way_when_its_writer_its_master_or_a_reader_fails() {
+    tell(ROOMY, async |simulation, _| {
+        let node = async |index| Node::on(simulation, Host::Node(index)).await;
+        let (writer, reader, master) = (Host::Node(0), Host::Node(1), Host::Master(0));
+        let faults = [writer, reader, master].map(Fault::Kill);
+        for (round, fault) in
+            faults.into_iter().chain([Fault::ResetConnections(master)]).enumerate()
+        {
+            let (a, b, c) = (node(0).await, node(1).await, node(2).await);
+            let (directory, files) = make_library(&a, round).await;
+            let look = async |reader: &Node| {
+                for number in 0..FILES / 2 {
+                    let name = Name::new(directory, number.to_string());
+                    let _may_be_cut_short = reader.mount.call(Call::Lookup(name)).await;
+                }
+            };
+            let trouble = async {
+                world().sleep(world().dice.delay(Duration::from_millis(20))).await;
+                simulation.farm.suffer(fault, Duration::from_secs(2)).await;
+            };
+            join!(look(&b), look(&c), trouble);
+            let (a, b, c) = (node(0).await, node(1).await, node(2).await);
+            for &file in &files {
+                a.does(Call::Truncate(file, 5)).await;
+                assert_eq!((size(&b, file).await, size(&c, file).await), (5, 5));
             }
         }
     });
