@@ -143,6 +143,10 @@ impl Pool {
             (code, answer)
         };
         checked(code)?;
+        // Ceph 18.2.0 to 18.2.4 can give a pool's score for reads as such a word, which is no JSON.
+        let answer = ["inf", "-inf", "nan", "-nan"]
+            .iter()
+            .fold(answer, |text, word| text.replace(&format!("\":{word}"), "\":null"));
         Ok(serde_json::from_str(if answer.trim().is_empty() { "null" } else { &answer })?)
     }
 

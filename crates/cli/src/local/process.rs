@@ -41,19 +41,26 @@ impl Process {
     }
 
     /// Starts `command` in a session of its own, so that it survives the terminal.
+    pub fn detach(command: Command, log: File) -> io::Result<Self> {
+        Self::start(command, log, true)
+    }
+
+    /// The same, but it may stay in this process's session and group.
     #[allow(unsafe_code)]
-    pub fn detach(mut command: Command, log: File) -> io::Result<Self> {
+    pub fn start(mut command: Command, log: File, leaves_session: bool) -> io::Result<Self> {
         command.current_dir("/").stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         // SAFETY: between fork and exec this makes two system calls and allocates nothing.
         unsafe {
-            command.pre_exec(|| {
+            command.pre_exec(move || {
                 system::raise_priority();
-                Ok(setsid().map(drop)?)
+                Ok(leaves_session.then(setsid).transpose().map(drop)?)
             })
         };
         let pid = command.spawn()?.id();
         // Where the kernel shares the CPUs between sessions first, only this priority counts.
-        fs::write(format!("/proc/{pid}/autogroup"), system::DAEMON_NICENESS.to_string()).ok();
+        if leaves_session {
+            fs::write(format!("/proc/{pid}/autogroup"), system::DAEMON_NICENESS.to_string()).ok();
+        }
         Self::identify(pid)
     }
 

@@ -217,8 +217,12 @@ impl Guard {
         let own = self.key().unwrap_or(PARKED);
         if let Some(reservations) = self.reservations()? {
             self.keep_reserved(reservations, own)?;
-            self.remove(reservations, own, victim, true)?;
-            if own != PARKED {
+            let keys = reservations.keys()?;
+            if keys.contains(&victim) || !keys.contains(&own) {
+                self.remove(reservations, own, victim, true)?;
+            }
+            // A preempt that conflicts is tried on every path, and one of those may be silent.
+            if own != PARKED && reservations.keys()?.contains(&PARKED) {
                 self.remove(reservations, own, PARKED, false)?;
             }
         }

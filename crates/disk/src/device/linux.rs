@@ -61,7 +61,11 @@ fn find_reservations(
     if description.join("partition").exists() {
         Err("it is a partition, and reservations cover only whole devices")
     } else if let Some(mapping) = attribute(description, "dm/uuid") {
+        let is_nvme = |path: fs::DirEntry| path.path().join("nsid").exists();
+        let has_nvme =
+            fs::read_dir(description.join("slaves")).into_iter().flatten().flatten().any(is_nvme);
         match mapping.starts_with("mpath-") {
+            true if has_nvme => Err("its paths are NVMe; use the kernel's own multipath for those"),
             true => Ok(Box::new(Scsi::Multipath {
                 folder: description.join("slaves"),
                 favourite: 0.into(),

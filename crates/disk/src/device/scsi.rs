@@ -53,18 +53,33 @@ pub enum Scsi {
     },
 }
 
-impl Scsi {
-    fn paths(&self) -> Result<Vec<File>, Fault> {
+/// One way to the device. To open it waits while Linux recovers its adapter, so that is put off.
+enum Way {
+    Open(File),
+    Named(PathBuf),
+}
+
+impl Way {
+    fn open(&self) -> Result<File, Fault> {
         match self {
-            Self::Single(device) => Ok(vec![device.try_clone()?]),
+            Self::Open(device) => Ok(device.try_clone()?),
+            Self::Named(path) => File::open(path).map_err(|error| Fault::Away(error.to_string())),
+        }
+    }
+}
+
+impl Scsi {
+    fn paths(&self) -> Result<Vec<Way>, Fault> {
+        match self {
+            Self::Single(device) => Ok(vec![Way::Open(device.try_clone()?)]),
             Self::Multipath { folder, favourite } => {
                 let is_up = |path: &fs::DirEntry| {
                     attribute(&path.path(), "device/state").as_deref() == Some("running")
                 };
-                let open =
-                    |path: fs::DirEntry| File::open(Path::new("/dev").join(path.file_name()));
+                let name =
+                    |path: fs::DirEntry| Way::Named(Path::new("/dev").join(path.file_name()));
                 let mut paths =
-                    Vec::from_iter(fs::read_dir(folder)?.flatten().filter(is_up).flat_map(open));
+                    Vec::from_iter(fs::read_dir(folder)?.flatten().filter(is_up).map(name));
                 let favourite = favourite.load(Relaxed);
                 paths.sort_by_cached_key(|path| number_of(path) != favourite);
                 Ok(paths)
@@ -76,7 +91,7 @@ impl Scsi {
     fn on_any_path<T>(&self, send: impl Fn(&File) -> Result<T, Fault>) -> Result<T, Fault> {
         let mut fault = no_path();
         for path in self.paths()? {
-            match send(&path) {
+            match path.open().and_then(|path| send(&path)) {
                 Ok(answer) => return Ok(answer),
                 Err(other) => fault = more_telling(fault, other),
             }
@@ -87,7 +102,7 @@ impl Scsi {
     fn on_every_path(&self, send: impl Fn(&File) -> Result<(), Fault>) -> Result<(), Fault> {
         let mut outcome = Err(no_path());
         for path in self.paths()? {
-            match send(&path) {
+            match path.open().and_then(|path| send(&path)) {
                 Ok(()) => outcome = Ok(()),
                 Err(fault @ (Fault::Away(_) | Fault::Conflict)) => outcome = outcome.or(Err(fault)),
                 Err(fault) => return Err(fault),
@@ -106,7 +121,7 @@ impl Scsi {
         match self {
             Self::Single(device) => ask(device),
             Self::Multipath { favourite, .. } => {
-                let (path, answer) = first_answer(self.paths()?, ask)?;
+                let (path, answer) = first_answer(self.paths()?, move |way| ask(&way.open()?))?;
                 favourite.store(number_of(&path), Relaxed);
                 Ok(answer)
             }
@@ -114,7 +129,8 @@ impl Scsi {
     }
 }
 
-fn number_of(path: &File) -> u64 {
+fn number_of(way: &Way) -> u64 {
+    let Way::Named(path) = way else { return 0 };
     path.metadata().map_or(0, |found| found.rdev())
 }
 
@@ -260,6 +276,7 @@ impl Answer {
         const ILLEGAL_REQUEST: u8 = 5;
         const UNIT_ATTENTION: u8 = 6;
         const ABORTED_COMMAND: u8 = 0xb;
+        const NO_SUCH_UNIT: u8 = 0x25;
         const OUT_OF_RESOURCES: u8 = 0x55;
 
         let Self { status, transport_status, sense } = *self;
@@ -273,6 +290,8 @@ impl Answer {
             (CHECK_CONDITION, RECOVERED_ERROR) => Ok(()),
             (CHECK_CONDITION, UNIT_ATTENTION) => return None,
             (CHECK_CONDITION, NOT_READY | ABORTED_COMMAND) => Err(Fault::Away(told)),
+            // The array has taken the volume from this path. Linux keeps it "running".
+            (CHECK_CONDITION, ILLEGAL_REQUEST) if code == NO_SUCH_UNIT => Err(Fault::Away(told)),
             (CHECK_CONDITION, ILLEGAL_REQUEST) if code == OUT_OF_RESOURCES => {
                 Err(Fault::Failed(format!("it has no room for another registration ({told})")))
             }
@@ -359,5 +378,16 @@ mod tests {
         };
         assert!(matches!(first_answer(vec![0, 1, 3], ask), Ok((3, "keys"))));
         assert!(matches!(first_answer(vec![1, 2], ask), Err(Fault::Conflict)));
+    }
+
+    #[test]
+    fn a_path_that_has_lost_the_volume_is_away() {
+        let refusal = |code| {
+            let mut sense = [0; 32];
+            (sense[0], sense[2], sense[12]) = (0x70, 5, code);
+            Answer { status: 2, transport_status: 0, sense }.outcome()
+        };
+        assert!(matches!(refusal(0x25), Some(Err(Fault::Away(_)))));
+        assert!(matches!(refusal(0x20), Some(Err(Fault::Unsupported(_)))));
     }
 }

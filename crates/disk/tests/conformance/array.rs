@@ -25,6 +25,8 @@ pub struct State {
     pub down: BTreeSet<Path>,
     /// Whether it lacks both persistence and the abort.
     pub is_weak: bool,
+    /// The victim of each preempt that it has been sent.
+    pub preempted: Vec<Key>,
     claimed: BTreeSet<usize>,
 }
 
@@ -202,6 +204,7 @@ impl Reservations for Adapter {
             return Err(Fault::Unsupported("no such command".to_owned()));
         }
         let (mut state, paths) = self.reach_as(own)?;
+        state.preempted.push(victim);
         if !state.registrations.values().any(|&key| key == victim) {
             return Err(Fault::Conflict);
         }

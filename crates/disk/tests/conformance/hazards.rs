@@ -76,6 +76,19 @@ fn a_preempt_restores_a_reservation_that_somebody_released() {
     });
 }
 
+/// A preempt that finds no victim is tried on every path, and would wait for a silent one.
+#[test]
+fn only_keys_that_the_device_has_are_preempted() {
+    run(async {
+        let array = Array::new(Fencing::Reservations);
+        let (_victim, survivor) = (array.join(0, 1).await, array.join(1, 2).await);
+        for _ in 0..2 {
+            survivor.preempt(Key(1)).await.unwrap();
+        }
+        assert_eq!(array.state().preempted, [Key(1)]);
+    });
+}
+
 #[test]
 fn the_reservation_stands_when_the_machine_that_made_it_is_retired() {
     run(async {
