@@ -271,6 +271,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A node stops if its supervisor dies while it has no lease](bugs/busy-supervisor-is-not-replaced.md)
 - [A saturated farm of 96 nodes went on giving `EIO` after a fault had ended](bugs/crowded-farm-stays-jammed.md)
 - [Calls give `EIO`](bugs/dead-master-stays-without-etcd.md)
+- [etcd cannot use an address that moves with its role](bugs/etcd-refuses-second-address.md)
 - [A node can stand still, and be fenced](bugs/event-loop-waits-for-starved-program.md)
 - [Calls have taken up to 35 s while some node could not be fenced](bugs/excused-waits-over-30-s.md)
 - [One failure has cost other nodes 12.6 s, and 22.5 s on a SAN](bugs/failure-costs-over-ten-seconds.md)
@@ -341,6 +342,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [An unused `O_RDWR` handle keeps a file from being cached on two nodes](bugs/idle-writer-empties-readers-caches.md)
 - [After a killed copy, a new NBD reader is refused](bugs/killed-copy-refuses-next-reader.md)
 - [A lost lock kills processes that never worked under it](bugs/lost-lock-kills-bystanders.md)
+- [A container cannot have the volume with mapped ids](bugs/mapped-ids-are-refused.md)
 - [A former holder is killed with a lock's holders, after all of its node's processes were](bugs/massacre-kills-former-holders.md)
 - [A directory's move gives `ESTALE` beside a cut](bugs/move-beside-cut-gives-estale.md)
 - [A mount by NFS 4.2 is refused](bugs/nfs-4-2-is-refused.md)
@@ -369,6 +371,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [SQLite's WAL mode is refused to a second node](bugs/sqlite-wal-is-refused.md)
 - [A mapper was killed though its last store survived](bugs/surviving-stores-kill-mapper.md)
 - [`msync` gives `EIO` though nothing is lost](bugs/suspect-flood-fails-sync.md)
+- [The trial passes on a machine that forbids `ptrace`](bugs/trial-passes-without-ptrace.md)
 - [The handle of a file that a crash undid can give `EIO` for `ESTALE`](bugs/undone-files-handle-gives-eio.md)
 - [The simulator has seen refusals that no order of calls explains](bugs/unexplained-refusals.md)
 - [A range of user numbers that a node does not know of can deny everybody record locks](bugs/unknown-user-numbers-deny-locks.md)
@@ -385,6 +388,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A long append was torn after one that had ended early](bugs/append-after-a-fault-is-torn.md)
 - [The file position was wrong after an append](bugs/append-position-is-wrong.md): the file position was wrong after an append that followed another node's
 - [The audit blamed an `msync` that reported a death late](bugs/audit-blames-late-report.md): the audit's own mistake
+- [No automounter could mount the volume](bugs/automount-waits-for-itself.md)
 - [Every second backup of the files to XFS has no access control lists](bugs/backup-drops-access-lists.md)
 - [A backup of the files misses renames among files of one size and time](bugs/backup-keeps-renamed-files-old-bytes.md)
 - [A bad sector in a free slot kept nodes from working](bugs/bad-free-slot-blocks-mounts.md)
@@ -524,6 +528,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A pause that fenced nobody failed a read](bugs/frozen-read-is-failed.md)
 - [A store whose disk had stopped got the one busy node fenced](bugs/frozen-store-disk-fences-writer.md)
 - [`fsck` checked an old copy of the store's folder, and called the volume clean](bugs/fsck-checks-leftover-store.md)
+- [A node from fstab could not find its fence agent](bugs/fstab-mount-finds-no-agent.md)
 - [`fsync` succeeded for a file whose changes a crashed node had lost](bugs/fsync-hides-crash.md)
 - [`fsync` succeeded for a file whose mapped stores a crashed node had lost](bugs/fsync-hides-lost-store.md)
 - [On a full volume, `fsync` gave 0 though another node's stores were refused](bugs/fsync-hides-other-nodes-refused-store.md)
@@ -655,6 +660,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`mkdir` of a name that existed gave `ESTALE`](bugs/mkdir-gives-estale.md)
 - [An `mmap` that deadlocked with a write](bugs/mmap-beside-write-deadlocks.md)
 - [A node mounted another farm's disk](bugs/mount-of-other-farms-disk.md)
+- [The mount unit's `CPUWeight` did not count](bugs/mount-units-weight-does-not-count.md)
 - [A directory's file handle can give `ESTALE` while another node renames it](bugs/moving-directorys-handle-is-stale.md)
 - [After a crash a neighbour's `fsync` took the one error, and the author's gave 0](bugs/neighbour-uses-up-crash-error.md)
 - [`up` never mounts again after its container is replaced](bugs/new-container-waits-for-proof.md)
@@ -676,6 +682,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [With no fence agent, a failed machine can show old data](bugs/no-fence-agent.md)
 - [Some calls gave false errors on a kernel that shows no stacks](bugs/no-stacks-give-false-errors.md)
 - [A short pause while the disk's flushes stalled got a node fenced](bugs/notice-in-a-stall-fences-node.md)
+- [`format` waited for good on dm-multipath over NVMe](bugs/nvme-multipath-waits-for-good.md)
 - [A lock that outlived its close when a node was slow](bugs/ofd-lock-outlives-close.md)
 - [A slightly old copy of the store can be believed, and the right disk then refused](bugs/old-copy-displaces-right-disk.md)
 - [Debian 12's own NFS-Ganesha lets a barred user read](bugs/old-ganesha-ignores-lists.md)
@@ -755,6 +762,8 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A file's readers passed its host lock round for ever, and were fenced](bugs/readers-pass-host-lock-round.md)
 - [An old copy of the disk is believed](bugs/recent-copy-of-disk-believed.md)
 - [A tool that reconnects across a whole mount makes a damaged copy](bugs/reconnecting-copy-is-damaged.md)
+- [A path that carried nothing got a healthy node fenced](bugs/recovering-path-fences-node.md)
+- [Ceph 18.2.0 to 18.2.4 could keep every node out](bugs/reef-score-stops-join.md)
 - [A zeroing that is refused has still extended the file](bugs/refused-zeroing-grows-file.md)
 - [Growing a restored volume brought back the groups that it had abandoned](bugs/regrown-volume-revives-groups.md)
 - [A second mount spared its machine the fence agent by joining again](bugs/rejoined-sibling-spares-agent.md)
@@ -822,6 +831,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A signal at the end of a long wait for a lock gave `ENOLCK`](bugs/signal-at-grant-gives-enolck.md)
 - [Damage that a SAN did not report was believed](bugs/silent-damage-is-believed.md)
 - [A free lock gives `EINTR` while its master is silent](bugs/silent-master-gives-eintr.md)
+- [A silent path slowed every fencing](bugs/silent-path-delays-fencing.md)
 - [A slow data connection, a slow path and a slightly slow master were all kept](bugs/slow-data-connection-is-kept.md)
 - [On a slow disk, what a dead node deleted is not freed](bugs/slow-discards-keep-a-left-nodes-space.md)
 - [A rename, write or truncate outlasted 30 s on a slow disk](bugs/slow-disk-outlasts-deadline.md)
@@ -940,6 +950,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [An unlock after an append freed the wrong bytes, and two nodes held one range](bugs/unlock-after-append-frees-wrong-bytes.md)
 - [An unlock after an append and a relative seek freed the wrong bytes](bugs/unlock-after-relative-seek-frees-wrong-bytes.md)
 - [An unlock that a fencing cut short did not give the lock up](bugs/unlock-at-fencing-stays-lost.md)
+- [One path without the volume kept a node out](bugs/unmapped-path-stops-join.md)
 - [An unmount left a few blocks waiting to be freed](bugs/unmount-leaves-blocks-pending.md)
 - [After an unmount while etcd is away, `rmdir` and `chown` give `EIO` on other nodes](bugs/unmount-without-etcd-fails-rmdir.md)
 - [A reader's unmount while etcd is away freezes a shared log](bugs/unmount-without-etcd-freezes-log.md)
