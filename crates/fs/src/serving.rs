@@ -17,74 +17,74 @@ fn encode(answer: &impl Serialize) -> Bytes {
     postcard::to_stdvec(answer).expect("an answer can always be encoded").into()
 }
 
-pub(crate) fn start_serving(node: &Rc<Reaper>) {
-    let (member, node) = (&node.member, Rc::downgrade(node));
+pub(crate) fn start_serving(reaper: &Rc<Reaper>) {
+    let (member, reaper) = (&reaper.node.member, Rc::downgrade(reaper));
     member.serve(Rc::new(move |caller, request: Bytes| {
-        let node = node.upgrade();
+        let reaper = reaper.upgrade();
         async move {
-            let reply: Reply = match (node, postcard::from_bytes::<Message<Work>>(&request)) {
-                (Some(node), Ok(message)) if !message.is_well_formed(&node.geometry) => {
+            let reply: Reply = match (reaper, postcard::from_bytes::<Message<Work>>(&request)) {
+                (Some(reaper), Ok(message)) if !message.is_well_formed(&reaper.node.geometry) => {
                     Err(Error::Invalid.into())
                 }
-                (Some(node), Ok(Message::Call(call))) => node.serve(caller, &call).await,
-                (Some(node), Ok(Message::Moving { from, to })) => {
-                    let receipt = node.upper.directory_will_move(from, to);
+                (Some(reaper), Ok(Message::Call(call))) => reaper.hosts.serve(caller, &call).await,
+                (Some(reaper), Ok(Message::Moving { from, to })) => {
+                    let receipt = reaper.locks.upper.directory_will_move(from, to);
                     return postcard::to_stdvec(&receipt).unwrap_or_default().into();
                 }
-                (Some(node), Ok(Message::HeardInTime { directory, receipt })) => {
-                    node.follow_move(directory, receipt).await;
+                (Some(reaper), Ok(Message::HeardInTime { directory, receipt })) => {
+                    reaper.peers.follow_move(directory, receipt).await;
                     return Bytes::new();
                 }
-                (Some(node), Ok(Message::Removing(directory))) => {
-                    node.upper.directory_may_be_removed(directory);
+                (Some(reaper), Ok(Message::Removing(directory))) => {
+                    reaper.locks.upper.directory_may_be_removed(directory);
                     return Bytes::new();
                 }
-                (Some(node), Ok(Message::Removed(directory))) => {
-                    node.hear_of_removal(directory).await;
+                (Some(reaper), Ok(Message::Removed(directory))) => {
+                    reaper.peers.hear_of_removal(directory).await;
                     return Bytes::new();
                 }
-                (Some(node), Ok(Message::ProtectionChanged(inode))) => {
-                    node.give_up_if_hung(node.upper.renew_protection(inode)).await;
+                (Some(reaper), Ok(Message::ProtectionChanged(inode))) => {
+                    reaper.locks.give_up_if_hung(reaper.locks.upper.renew_protection(inode)).await;
                     return Bytes::new();
                 }
-                (Some(node), Ok(Message::Grown(growth))) => {
-                    return encode(&node.follow_growth(caller, growth).await);
+                (Some(reaper), Ok(Message::Grown(growth))) => {
+                    return encode(&reaper.sizes.follow_growth(caller, growth).await);
                 }
-                (Some(node), Ok(Message::Unwatched { inode, tenure, word })) => {
-                    node.hear_of_close((caller, word), inode, tenure);
+                (Some(reaper), Ok(Message::Unwatched { inode, tenure, word })) => {
+                    reaper.sizes.hear_of_close((caller, word), inode, tenure);
                     return Bytes::new();
                 }
-                (Some(node), Ok(Message::ReportTail(inode))) => {
-                    return encode(&node.report_tail(inode));
+                (Some(reaper), Ok(Message::ReportTail(inode))) => {
+                    return encode(&reaper.hosts.report_tail(inode));
                 }
-                (Some(node), Ok(Message::Durable { inode, series, size })) => {
-                    node.hear_of_commit(inode, series, size);
+                (Some(reaper), Ok(Message::Durable { inode, series, size })) => {
+                    reaper.hosts.hear_of_commit(inode, series, size);
                     return Bytes::new();
                 }
-                (Some(node), Ok(Message::Shrunk(inode))) => {
-                    node.upper.review_size(inode).await;
-                    return encode(&node.upper.is_watching(inode));
+                (Some(reaper), Ok(Message::Shrunk(inode))) => {
+                    reaper.locks.upper.review_size(inode).await;
+                    return encode(&reaper.locks.upper.is_watching(inode));
                 }
-                (Some(node), Ok(Message::SendStores(inode))) => {
-                    return encode(&node.send_stores(inode).await);
+                (Some(reaper), Ok(Message::SendStores(inode))) => {
+                    return encode(&reaper.hosts.send_stores(inode).await);
                 }
-                (Some(node), Ok(Message::ReportStores(inode))) => {
-                    return encode(&node.upper.may_store(inode));
+                (Some(reaper), Ok(Message::ReportStores(inode))) => {
+                    return encode(&reaper.locks.upper.may_store(inode));
                 }
-                (Some(node), Ok(Message::ReportCloses(target))) => {
-                    node.report_closes(target).await;
+                (Some(reaper), Ok(Message::ReportCloses(target))) => {
+                    reaper.peers.report_closes(target).await;
                     return Bytes::new();
                 }
-                (Some(node), Ok(Message::Count(orphans))) => {
-                    return encode(&node.answer_census(orphans).await);
+                (Some(reaper), Ok(Message::Count(orphans))) => {
+                    return encode(&reaper.answer_census(orphans).await);
                 }
-                (Some(node), Ok(Message::Recall(recall))) => {
+                (Some(reaper), Ok(Message::Recall(recall))) => {
                     return encode(
-                        &Box::pin(node.claims.recaller.answer(&node.hosts, recall)).await,
+                        &Box::pin(reaper.hosts.claims.recaller.answer(&reaper.hosts, recall)).await,
                     );
                 }
-                (Some(node), Ok(Message::ReadChunk(inode, bytes))) => {
-                    return encode(&Box::pin(node.read_as_home(inode, bytes)).await);
+                (Some(reaper), Ok(Message::ReadChunk(inode, bytes))) => {
+                    return encode(&Box::pin(reaper.peers.read_as_home(inode, bytes)).await);
                 }
                 (None, _) => Err(Setback::NotHost),
                 (_, Err(_)) => Err(Error::Invalid.into()),

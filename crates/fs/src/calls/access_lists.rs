@@ -44,11 +44,11 @@ impl Calls {
         kind: ListKind,
     ) -> Attempt<AccessList> {
         let work = Work::ExtendedAttribute(Bytes::from_static(kind.name()));
-        let list = match self.perform(state, work).await {
+        let list = match self.hosts.perform(state, work).await {
             Err(Setback::Failed(Error::NoSuchAttribute)) => None,
             outcome => AccessList::decode(&answer!(Bytes, outcome?)),
         };
-        let place = self.geometry.inode_place(state.id.0);
+        let place = self.node.geometry.inode_place(state.id.0);
         list.ok_or_else(|| place.damage("has lost an access control list").into())
     }
 
@@ -58,7 +58,7 @@ impl Calls {
         inode: InodeId,
         kind: ListKind,
     ) -> Attempt<Bytes> {
-        let held = self.lock(inode, Mode::Shared).await?;
+        let held = self.locks.lock(inode, Mode::Shared).await?;
         let file = self.protection(&held).await?;
         let list = self.stored_list(&held, &file, kind).await?.ok_or(Error::NoSuchAttribute)?;
         Ok(Bytes::from(match kind {
@@ -77,10 +77,10 @@ impl Calls {
     ) -> Attempt<Untold> {
         let list =
             value.map(|value| AccessList::decode(value).ok_or(Error::Invalid)).transpose()?;
-        let held = self.lock_exactly(inode, Mode::Exclusive).await?;
+        let held = self.locks.lock_exactly(inode, Mode::Exclusive).await?;
         let before = self.protection(&held).await?;
         let lasting_bits = caller.may_set_list(&before)?;
-        let after = self.transact(|change| {
+        let after = self.node.transact(|change| {
             if !kind.suits(&require_sure(change, inode)?) && list.is_some() {
                 return Err(Error::Denied.into());
             }

@@ -38,24 +38,24 @@ pub(crate) enum Audience {
 
 /// A change stands even if its call then runs out of time, so its audience is told when this is dropped.
 pub(crate) struct Untold {
-    node: Rc<Calls>,
+    calls: Rc<Calls>,
     inode: InodeId,
     pub(crate) audience: Audience,
 }
 
 impl Untold {
-    pub(super) fn new(node: &Rc<Calls>, inode: InodeId, audience: Audience) -> Self {
+    pub(super) fn new(calls: &Rc<Calls>, inode: InodeId, audience: Audience) -> Self {
         // The call will not return for a while, and this node's kernel must not go on by the old rights.
         if matches!(audience, Audience::Everybody) {
-            node.upper.refresh_attributes(inode);
+            calls.locks.upper.refresh_attributes(inode);
         }
-        Self { node: Rc::clone(node), inode, audience }
+        Self { calls: Rc::clone(calls), inode, audience }
     }
 
     /// Call with no lock held.
     pub(crate) async fn tell(mut self) -> Result<()> {
-        let Self { node, inode, audience } = &self;
-        node.call(async || node.announce(*inode, audience).await).await?;
+        let Self { calls, inode, audience } = &self;
+        calls.node.call(async || calls.announce(*inode, audience).await).await?;
         self.audience = Audience::Nobody;
         Ok(())
     }
@@ -63,28 +63,31 @@ impl Untold {
 
 impl Drop for Untold {
     fn drop(&mut self) {
-        let (node, inode) = (Rc::clone(&self.node), self.inode);
+        let (node, inode) = (Rc::clone(&self.calls), self.inode);
         match std::mem::replace(&mut self.audience, Audience::Nobody) {
             Audience::Nobody => {}
-            audience => {
-                self.node.tasks.spawn(async move { _ = node.announce(inode, &audience).await })
-            }
+            audience => self
+                .calls
+                .node
+                .tasks
+                .spawn(async move { _ = node.announce(inode, &audience).await }),
         }
     }
 }
 
 impl Calls {
     pub(crate) fn outline(self: &Rc<Self>, directory: InodeId) -> Option<Attributes> {
-        let deferred = self.inodes.get(directory)?.deferred()?;
+        let deferred = self.locks.inodes.get(directory)?.deferred()?;
         let seen = deferred.last_seen.of_directory();
-        let seen = seen.filter(|_| !self.member.lease_left().is_zero())?;
+        let seen = seen.filter(|_| !self.node.member.lease_left().is_zero())?;
         // The caller may have the kernel's lock on the directory, and must not wait.
         if deferred.described_at.get().elapsed() >= OUTLINE_LIFE {
             deferred.described_at.set(glockworks_runtime::now());
-            let node = Rc::clone(self);
-            self.tasks.spawn(async move {
-                let renew = node
-                    .call(async || node.sketch(&*node.lock(directory, Mode::Shared).await?).await);
+            let this = Rc::clone(self);
+            self.node.tasks.spawn(async move {
+                let renew = this.node.call(async || {
+                    this.hosts.sketch(&*this.locks.lock(directory, Mode::Shared).await?).await
+                });
                 let _only_for_the_future = timeout(GUESS_PATIENCE, renew).await;
             });
         }
@@ -92,8 +95,8 @@ impl Calls {
     }
 
     pub(crate) fn outline_of_file(&self, file: InodeId) -> Option<Attributes> {
-        let seen = self.inodes.get(file)?.deferred()?.last_seen.of_plain_file();
-        seen.filter(|_| !self.member.lease_left().is_zero())
+        let seen = self.locks.inodes.get(file)?.deferred()?.last_seen.of_plain_file();
+        seen.filter(|_| !self.node.member.lease_left().is_zero())
     }
 
     pub(crate) async fn attributes(
@@ -101,10 +104,14 @@ impl Calls {
         inode: InodeId,
     ) -> Attempt<Cacheable<Attributes>> {
         let describe = async |held: &Held| {
-            let attributes = self.describe(held).await?;
-            Ok(self.cacheable(held, attributes))
+            let attributes = self.hosts.describe(held).await?;
+            Ok(self.locks.cacheable(held, attributes))
         };
-        match self.unless_size_is_held(inode, Mode::Shared, self.lock(inode, Mode::Shared)).await {
+        match self
+            .locks
+            .unless_size_is_held(inode, Mode::Shared, self.locks.lock(inode, Mode::Shared))
+            .await
+        {
             Ok(held) => describe(&held?).await,
             Err(lent) => describe(&lent).await,
         }
@@ -118,7 +125,7 @@ impl Calls {
     ) -> Attempt<(Cacheable<Attributes>, Untold)> {
         let untold = |audience| Untold::new(self, inode, audience);
         let resizes = asked.size.is_some();
-        let mut held = self.lock(inode, Mode::Exclusive).await?;
+        let mut held = self.locks.lock(inode, Mode::Exclusive).await?;
         let mut before = self.permissions(caller, &held.state).await?;
         let mut changes = caller.may_change(&before, asked)?;
         if held.state.is_deferred() {
@@ -130,33 +137,36 @@ impl Calls {
                     if let Some(deferred) = held.state.deferred() {
                         attributes = deferred.last_seen.note(attributes);
                     }
-                    return Ok((self.cacheable(&held.state, attributes), untold(Audience::Nobody)));
+                    return Ok((
+                        self.locks.cacheable(&held.state, attributes),
+                        untold(Audience::Nobody),
+                    ));
                 }
             }
             drop(held);
-            held = self.lock_exactly(inode, Mode::Exclusive).await?;
+            held = self.locks.lock_exactly(inode, Mode::Exclusive).await?;
             before = self.permissions(caller, &held.state).await?;
             changes = caller.may_change(&before, asked)?;
         }
         if sets_a_date(&changes) && !resizes {
-            self.recall_pages(&held.state, ALL_PAGES, true).await;
+            self.locks.recall_pages(&held.state, ALL_PAGES, true).await;
         }
         if let Some(size) = changes.size {
             // A kernel drops every page as it takes a smaller size, and shows no progress meanwhile.
-            if size < self.size_in_this_tenure(&held).await? {
-                self.prepare_to_change(&held, ALL_PAGES).await?;
+            if size < self.hosts.size_in_this_tenure(&held).await? {
+                self.hosts.prepare_to_change(&held, ALL_PAGES).await?;
             }
-            self.upper.bytes_will_change(inode, size..u64::MAX);
+            self.locks.upper.bytes_will_change(inode, size..u64::MAX);
         }
-        let changed = self.transact_resizing(&held.state, |change| {
+        let changed = self.hosts.transact_resizing(&held.state, |change| {
             let old_size = change.inode(inode)?.size.get();
             apply(change, inode, &changes)?;
             Ok((old_size, attributes_of(&change.inode(inode)?)))
         });
         let (old_size, attributes) = changed.await?;
         self.note_swept(inode);
-        let mut watchers = self.watchers(&held.state).members();
-        watchers.retain(|&watcher| watcher != self.member.incarnation());
+        let mut watchers = self.sizes.watchers(&held.state).members();
+        watchers.retain(|&watcher| watcher != self.node.member.incarnation());
         // A truncate can only clear set-id bits, and must not wait for every node.
         let is_news =
             !resizes && !held.state.only_here.get() && before.must_announce(&(&attributes).into());
@@ -169,15 +179,15 @@ impl Calls {
         };
         let untold = untold(audience);
         self.commit_for(caller).await?;
-        Ok((self.cacheable(&held.state, attributes), untold))
+        Ok((self.locks.cacheable(&held.state, attributes), untold))
     }
 
     /// Call with no lock held.
     pub(crate) async fn announce(&self, inode: InodeId, audience: &Audience) -> Attempt<()> {
         match audience {
             Audience::Nobody => Ok(()),
-            Audience::Watchers(watchers) => self.announce_shrink(inode, watchers).await,
-            Audience::Everybody => self.announce_protection(inode).await,
+            Audience::Watchers(watchers) => self.sizes.announce_shrink(inode, watchers).await,
+            Audience::Everybody => self.peers.announce_protection(inode).await,
         }
     }
 
@@ -189,9 +199,9 @@ impl Calls {
         let mut last_page: Option<u64> = None;
         loop {
             let pages = last_page.map_or(0..0, |page| page..page + 1);
-            let _pages = self.lock_pages(state, pages, Mode::Exclusive).await?;
+            let _pages = self.hosts.lock_pages(state, pages, Mode::Exclusive).await?;
             let work = |serial| Work::SetAttributes { changes, last_page, serial };
-            match self.perform_once(state, work).await {
+            match self.hosts.perform_once(state, work).await {
                 Err(Setback::EndsIn(page)) => last_page = Some(page),
                 outcome => return Ok(answer!(Description, outcome?)),
             }
@@ -199,12 +209,15 @@ impl Calls {
     }
 
     pub(crate) async fn read_link(self: &Rc<Self>, inode: InodeId) -> Attempt<Bytes> {
-        let _held = self.lock_exactly(inode, Mode::Shared).await?;
-        self.inspect(View::Current, |reading| match reading.inode(inode)?.file_type() {
-            Some(FileType::SymbolicLink) => Ok(inline::read(reading, reading.tree(inode))?.into()),
-            _ => Err(Error::Invalid.into()),
-        })
-        .await
+        let _held = self.locks.lock_exactly(inode, Mode::Shared).await?;
+        self.node
+            .inspect(View::Current, |reading| match reading.inode(inode)?.file_type() {
+                Some(FileType::SymbolicLink) => {
+                    Ok(inline::read(reading, reading.tree(inode))?.into())
+                }
+                _ => Err(Error::Invalid.into()),
+            })
+            .await
     }
 
     pub(crate) async fn extended_attribute(
@@ -213,10 +226,10 @@ impl Calls {
         inode: InodeId,
         name: &[u8],
     ) -> Attempt<Bytes> {
-        let held = self.lock(inode, Mode::Shared).await?;
+        let held = self.locks.lock(inode, Mode::Shared).await?;
         self.check(caller, &held, |it, file| it.may_use_extended(file, name, Rights::READ)).await?;
         let work = Work::ExtendedAttribute(Bytes::copy_from_slice(name));
-        Ok(answer!(Bytes, self.perform(&held, work).await?))
+        Ok(answer!(Bytes, self.hosts.perform(&held, work).await?))
     }
 
     /// Stops early if there are more than Linux can list, since the caller will refuse them anyway.
@@ -226,9 +239,9 @@ impl Calls {
     ) -> Attempt<Vec<Bytes>> {
         let (mut names, mut listed_bytes, mut next) = (Vec::new(), 0, Some(0));
         while let Some(position) = next.filter(|_| listed_bytes <= NAME_LIST_BYTES_MAX) {
-            let held = self.lock(inode, Mode::Shared).await?;
+            let held = self.locks.lock(inode, Mode::Shared).await?;
             let (work, found) = (Work::ExtendedAttributeNames { position }, names.len());
-            let (more, following) = answer!(Names, self.perform(&held, work).await?);
+            let (more, following) = answer!(Names, self.hosts.perform(&held, work).await?);
             names.extend(more);
             // Ordinary users are not shown trusted names, so those must not crowd out the rest.
             let shown = names[found..].iter().filter(|name| !name.starts_with(b"trusted."));
@@ -252,26 +265,30 @@ impl Calls {
         if name.is_empty() || name.len() > NAME_BYTES_MAX || too_long {
             return Err(Error::Invalid.into());
         }
-        let held = self.lock_exactly(inode, Mode::Exclusive).await?;
+        let held = self.locks.lock_exactly(inode, Mode::Exclusive).await?;
         self.check(caller, &held, |it, file| it.may_use_extended(file, name, Rights::WRITE))
             .await?;
-        self.transact(|change| {
-            change.inode(inode)?;
-            let tree = change.tree(inode);
-            match (extended_attributes::contains(change, tree, name)?, mode, value) {
-                (true, ExtendedAttributeMode::CreateOnly, _) => return Err(Error::Exists.into()),
-                (false, ExtendedAttributeMode::ReplaceOnly, _) | (false, _, None) => {
-                    return Err(Error::NoSuchAttribute.into());
+        self.node
+            .transact(|change| {
+                change.inode(inode)?;
+                let tree = change.tree(inode);
+                match (extended_attributes::contains(change, tree, name)?, mode, value) {
+                    (true, ExtendedAttributeMode::CreateOnly, _) => {
+                        return Err(Error::Exists.into());
+                    }
+                    (false, ExtendedAttributeMode::ReplaceOnly, _) | (false, _, None) => {
+                        return Err(Error::NoSuchAttribute.into());
+                    }
+                    (true, _, None) => _ = extended_attributes::remove(change, tree, name)?,
+                    (_, _, Some(value)) => {
+                        extended_attributes::set(change, tree, name, value)?
+                            .or(Err(Error::NoSpace))?;
+                    }
                 }
-                (true, _, None) => _ = extended_attributes::remove(change, tree, name)?,
-                (_, _, Some(value)) => {
-                    extended_attributes::set(change, tree, name, value)?.or(Err(Error::NoSpace))?;
-                }
-            }
-            change.inode_mut(inode)?.changed = now();
-            Ok(())
-        })
-        .await?;
+                change.inode_mut(inode)?.changed = now();
+                Ok(())
+            })
+            .await?;
         self.commit_for(caller).await
     }
 
@@ -281,12 +298,12 @@ impl Calls {
         writable: bool,
     ) -> Attempt<SizeHold> {
         let mode = if writable { Mode::Exclusive } else { Mode::Shared };
-        let acquire = self.acquire_inode(inode, patient(mode));
-        let held = match self.unless_size_is_held(inode, mode, acquire).await {
+        let acquire = self.locks.acquire_inode(inode, patient(mode));
+        let held = match self.locks.unless_size_is_held(inode, mode, acquire).await {
             Ok(held) => Rc::new(held?),
             Err(lent) => lent,
         };
-        let attributes = self.describe(&held).await?;
-        Ok(self.lend(held, mode, attributes))
+        let attributes = self.hosts.describe(&held).await?;
+        Ok(self.locks.lend(held, mode, attributes))
     }
 }

@@ -36,9 +36,11 @@ impl Calls {
         state: &InodeState,
     ) -> Attempt<Attributes> {
         Ok(match state.deferred().map(|deferred| deferred.last_seen.get()) {
-            None => attributes_of(&self.inspect(View::Current, |at| at.inode(state.id)).await?),
+            None => {
+                attributes_of(&self.node.inspect(View::Current, |at| at.inode(state.id)).await?)
+            }
             Some(Some(seen)) => seen,
-            Some(None) => Box::pin(self.sketch(state)).await?,
+            Some(None) => Box::pin(self.hosts.sketch(state)).await?,
         })
     }
 
@@ -59,7 +61,7 @@ impl Calls {
     /// Call after a change, while its locks are still held, so that the answer stays true.
     pub(crate) async fn commit_for(&self, caller: &Credentials) -> Attempt<()> {
         if caller.never_syncs {
-            Box::pin(self.storage.commit_all()).await?;
+            Box::pin(self.node.storage.commit_all()).await?;
         }
         Ok(())
     }

@@ -126,18 +126,20 @@ impl Calls {
 
     /// A guess must not push what is really in use out of the cache.
     fn furthest_ahead(&self) -> usize {
-        FURTHEST_AHEAD.min(self.settings.cached_locks() / 16)
+        FURTHEST_AHEAD.min(self.node.settings.cached_locks() / 16)
     }
 
     fn lock_ahead(self: &Rc<Self>, inodes: Option<Vec<InodeId>>) {
-        let is_here = |inode| self.inodes.get(inode).is_some_and(|it| it.mode() == Mode::Exclusive);
+        let is_here =
+            |inode| self.locks.inodes.get(inode).is_some_and(|it| it.mode() == Mode::Exclusive);
         for inode in inodes.into_iter().flatten().filter(|&inode| !is_here(inode)) {
-            let node = Rc::clone(self);
-            self.tasks.spawn(async move {
-                if let Ok(held) = node.lock(inode, Mode::Exclusive).await
+            let this = Rc::clone(self);
+            self.node.tasks.spawn(async move {
+                if let Ok(held) = this.locks.lock(inode, Mode::Exclusive).await
                     && !held.is_deferred()
                 {
-                    let _only_a_guess = node.inspect(View::Current, |at| at.inode(inode)).await;
+                    let _only_a_guess =
+                        this.node.inspect(View::Current, |at| at.inode(inode)).await;
                 }
             });
         }

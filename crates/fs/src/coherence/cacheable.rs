@@ -15,7 +15,7 @@ impl Locks {
     pub(crate) fn cacheable<T>(&self, state: &InodeState, value: T) -> Cacheable<T> {
         let caching = matches!(state.mode(), Mode::Shared | Mode::Exclusive);
         let keep_for = if caching && !state.is_demoting() {
-            self.member.lease_left().saturating_sub(LEASE_MARGIN)
+            self.node.member.lease_left().saturating_sub(LEASE_MARGIN)
         } else {
             Duration::ZERO
         };

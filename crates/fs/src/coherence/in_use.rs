@@ -66,9 +66,9 @@ impl Locks {
         is_needed: impl Fn() -> bool,
     ) -> Result<()> {
         while place.borrow().is_none() && is_needed() {
-            match self.member.acquire(lock, patient(Mode::Shared)).await {
+            match self.node.member.acquire(lock, patient(Mode::Shared)).await {
                 Ok(holder) if is_needed() => _ = place.replace(Some(holder)),
-                Ok(_) => drop(self.member.release(lock)),
+                Ok(_) => drop(self.node.member.release(lock)),
                 Err(LockError::Fenced) => return Err(LockError::Fenced.into()),
                 Err(_) => sleep(RETRY_PAUSE).await,
             }

@@ -76,6 +76,6 @@ impl Locks {
     }
 
     fn is_wanted_elsewhere(&self, state: &InodeState) -> bool {
-        self.member.is_called_back(lock_of(Kind::Inode, state.id))
+        self.node.member.is_called_back(lock_of(Kind::Inode, state.id))
     }
 }

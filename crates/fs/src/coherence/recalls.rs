@@ -84,7 +84,8 @@ impl Locks {
     /// Whatever else the node is waiting for, it cannot give up a lock without its threads. But
     /// while it has no disk they may all be waiting for that.
     pub(crate) async fn call_roll_during_callbacks(self: Rc<Self>) {
-        let awaited = || self.member.oldest_callback().filter(|_| !self.member.is_without_disk());
+        let awaited =
+            || self.node.member.oldest_callback().filter(|_| !self.node.member.is_without_disk());
         loop {
             beat(BEAT).await;
             let Some(since) = awaited() else { continue };
@@ -103,7 +104,7 @@ impl Locks {
         let watch = async {
             while self.answers_roll_call().await {}
             self.recalls.missed_roll_call.set(true);
-            self.member.give_up("its threads have hung, and another node is waiting for them");
+            self.node.member.give_up("its threads have hung, and another node is waiting for them");
             std::future::pending().await
         };
         tokio::select! {

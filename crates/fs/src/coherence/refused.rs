@@ -20,12 +20,12 @@ pub(crate) struct RefusedPages {
 
 impl Locks {
     pub(crate) fn note_refused_pages(self: &Rc<Self>, state: &Rc<InodeState>, pages: Range<u64>) {
-        let number = self.next_number();
+        let number = self.node.next_number();
         state.refused.pages.borrow_mut().extend(pages.map(|page| (page, number)));
         if !state.refused.is_dropping.replace(true) {
             // Not here, because the kernel holds on to the pages until their write is answered.
             let (node, state) = (Rc::clone(self), Rc::clone(state));
-            self.tasks.spawn(async move {
+            self.node.tasks.spawn(async move {
                 while !state.refused.pages.borrow().is_empty() {
                     node.drop_refused_pages(&state, ALL_PAGES).await;
                 }
@@ -39,7 +39,7 @@ impl Locks {
         let refused = &state.refused.pages;
         let pages = Vec::from_iter(refused.borrow().range(within).map(|(&page, _)| page));
         for run in pages.chunk_by(|page, next| page + 1 == *next) {
-            let (run, began) = (run[0]..run[run.len() - 1] + 1, self.next_number());
+            let (run, began) = (run[0]..run[run.len() - 1] + 1, self.node.next_number());
             self.recall_pages(state, run.clone(), false).await;
             refused.borrow_mut().extract_if(run, |_, number| *number < began).for_each(drop);
         }

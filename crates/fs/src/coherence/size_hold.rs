@@ -62,7 +62,7 @@ impl Locks {
     }
 
     pub(crate) fn lend(&self, held: Rc<Held>, mode: Mode, attributes: Attributes) -> SizeHold {
-        let number = self.next_number();
+        let number = self.node.next_number();
         held.size_holds.held.borrow_mut().push((number, Rc::clone(&held), mode));
         held.size_holds.began.raise();
         SizeHold { attributes, lock: Box::new(Lent(held, number)) }

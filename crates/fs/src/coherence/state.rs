@@ -214,12 +214,12 @@ impl Locks {
                 if std::mem::replace(&mut progress, latest) < latest {
                     self.recalls.note_progress(inode);
                     for lock in locks {
-                        self.member.note_progress(lock, self.next_number());
+                        self.node.member.note_progress(lock, self.node.next_number());
                     }
                 }
             }
         };
-        self.recalls.watch((inode, self.next_number()), follow).await;
+        self.recalls.watch((inode, self.node.next_number()), follow).await;
     }
 
     /// Meets [`crate::volume::Want::NewVersion`]. Nobody starts a file while it is being written, so
@@ -229,8 +229,10 @@ impl Locks {
         if state.as_ref().is_some_and(|it| it.only_here.get() || it.has_unseen_version.get()) {
             return Ok(());
         }
-        self.transact(|change| change.inode_mut(inode).map(Inode::raise_contents_version)).await?;
-        self.storage.commit(Owner::Inode(inode)).await?;
+        self.node
+            .transact(|change| change.inode_mut(inode).map(Inode::raise_contents_version))
+            .await?;
+        self.node.storage.commit(Owner::Inode(inode)).await?;
         state.inspect(|it| it.has_unseen_version.set(true));
         Ok(())
     }

@@ -51,19 +51,21 @@ impl Hosts {
     /// the file hot again, at the cost of all its pages.
     pub(super) fn end_deferral(self: &Rc<Self>, state: &InodeState, activity: &Activity) {
         let lone = activity.lone.get().filter(|it| it.1.elapsed() >= HOT_WINDOW).map(|it| it.0);
-        let storers = self.watchers(state).storers.borrow().clone();
+        let storers = self.sizes.watchers(state).storers.borrow().clone();
         let storers = storers.into_iter().filter(move |&(it, word)| word > 0 && Some(it) != lone);
-        let (node, inode) = (Rc::clone(self), state.id);
-        self.tasks.spawn(async move {
-            let ask = async |(to, _)| match to == node.member.incarnation() {
-                true => node.upper.may_store(inode),
-                false => node.tell(to, inode, Message::ReportStores(inode)).await == Some(true),
+        let (this, inode) = (Rc::clone(self), state.id);
+        self.node.tasks.spawn(async move {
+            let ask = async |(to, _)| match to == this.node.member.incarnation() {
+                true => this.locks.upper.may_store(inode),
+                false => {
+                    this.peers.tell(to, inode, Message::ReportStores(inode)).await == Some(true)
+                }
             };
             if join_all(storers.map(ask)).await.contains(&true) {
                 return;
             }
             let request = patient(Mode::Shared).with_deferral(Deferral::Cool);
-            drop(node.acquire_inode(inode, request).await);
+            drop(this.locks.acquire_inode(inode, request).await);
         });
     }
 }

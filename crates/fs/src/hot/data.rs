@@ -26,8 +26,8 @@ impl Site<'_> {
     /// Locks pages for another node's read or append, with nothing of theirs left above.
     async fn take_pages(&self, pages: Range<u64>, mode: Mode) -> Attempt<Vec<Holder>> {
         let take = async {
-            let holders = self.node.lock_pages(self.state, pages.clone(), mode).await?;
-            self.node.recall_pages(self.state, pages, mode == Mode::Shared).await;
+            let holders = self.hosts.lock_pages(self.state, pages.clone(), mode).await?;
+            self.hosts.locks.recall_pages(self.state, pages, mode == Mode::Shared).await;
             if let Some(deferred) = self.deferred() {
                 deferred.outbox.drain().await;
             }
@@ -68,7 +68,7 @@ impl Site<'_> {
                 last_page: None,
                 drop_privileges: drop_privileges || followers.iter().any(|it| it.drop_privileges),
             };
-            self.node.upper.bytes_will_change(inode, segment.bytes());
+            self.hosts.locks.upper.bytes_will_change(inode, segment.bytes());
             let append = |change: &mut Transaction| {
                 if change.inode(inode)?.size != offset {
                     return Err(Setback::Changed.into());
@@ -80,7 +80,7 @@ impl Site<'_> {
                 // The bytes have their room, so the host's receipt must not fail for lack of it.
                 change.may_use_reserve = true;
                 for (it, at) in followers.iter().rev().zip(offsets_before(own_offset, &followers)) {
-                    if !self.node.member.is_member(it.caller)
+                    if !self.hosts.node.member.is_member(it.caller)
                         || now() >= it.until
                         || it.serial.result(change, inode, it.caller)?.is_some()
                     {
@@ -103,7 +103,7 @@ impl Site<'_> {
                     self.followers.set(if is_new { followers } else { Vec::new() });
                     let ahead = pages.end.next_multiple_of(APPEND_LOCKS_AHEAD);
                     if ahead > offset.div_ceil(PAGE_BYTES).next_multiple_of(APPEND_LOCKS_AHEAD) {
-                        self.node
+                        self.hosts
                             .prefetch_page_locks(self.state, pages.end..ahead + APPEND_LOCKS_AHEAD);
                     }
                     return outcome;
@@ -146,7 +146,7 @@ impl Site<'_> {
     /// A host's caller will read these pages from the disk, so they must be there. But a hot file
     /// nearly always has a commit under way, and that is mostly of other pages.
     pub(super) async fn locate(&self, pages: &Range<u64>) -> Attempt<Layout> {
-        let (storage, inode) = (&self.node.storage, self.inode());
+        let (storage, inode) = (&self.hosts.node.storage, self.inode());
         let locate = |at: &mut Transaction| Ok(locate(at, inode, pages.clone())?.cut_to(pages));
         if self.deferred().is_none() {
             return self.inspect(View::Current, locate).await;
@@ -162,7 +162,7 @@ impl Site<'_> {
     }
 
     pub(super) async fn read(&self, offset: u64, length: u32) -> Attempt<Bytes> {
-        let (node, inode) = (self.node, self.inode());
+        let (this, inode) = (self.hosts, self.inode());
         let size = self.inspect(View::Current, |at| regular_file(at, inode)).await?.size.get();
         let length = size.saturating_sub(offset).min(length.into());
         let pages = pages_of(offset, length as usize);
@@ -171,7 +171,7 @@ impl Site<'_> {
         }
         let _pages = self.take_pages(pages.clone(), Mode::Shared).await?;
         let layout = self.inspect(View::Current, |at| locate(at, inode, pages.clone())).await?;
-        match node.storage.fetch(inode, layout, offset, length).await {
+        match this.node.storage.fetch(inode, layout, offset, length).await {
             Err(Error::DamagedData { .. }) => Box::pin(self.read_exactly(offset, length)).await,
             fetched => Ok(fetched?),
         }
@@ -184,7 +184,7 @@ impl Site<'_> {
         let _pass = self.enter()?;
         let (inode, pages) = (self.inode(), pages_of(offset, length as usize));
         let layout = self.inspect(View::Current, |at| locate(at, inode, pages.clone())).await?;
-        let storage = &self.node.storage;
+        let storage = &self.hosts.node.storage;
         Ok(storage.without_overwrites(storage.fetch(inode, layout, offset, length)).await?)
     }
 }

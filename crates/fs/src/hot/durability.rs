@@ -58,22 +58,22 @@ impl Hosts {
     }
 
     pub(crate) fn is_durable(&self, inode: InodeId) -> bool {
-        if !self.storage.is_durable(self.claims.senders.commit_of(inode)) {
+        if !self.node.storage.is_durable(self.claims.senders.commit_of(inode)) {
             return false;
         }
-        match self.inodes.get(inode).and_then(|state| state.deferred()) {
+        match self.locks.inodes.get(inode).and_then(|state| state.deferred()) {
             // If this node is the host, its journal holds nothing else that it has answered.
             Some(deferred) => {
                 deferred.outbox.is_empty()
-                    && !deferred.tails.kept.borrow().has_any_of(self.member.incarnation())
+                    && !deferred.tails.kept.borrow().has_any_of(self.node.member.incarnation())
             }
-            None => !self.storage.has_something_to_lose(Owner::Inode(inode)),
+            None => !self.node.storage.has_something_to_lose(Owner::Inode(inode)),
         }
     }
 
     pub(crate) fn tell_if_durable(&self, inode: InodeId) {
         if self.is_durable(inode) && !self.refusals.unreported.borrow().contains_key(&inode) {
-            self.upper.note_durable(inode);
+            self.locks.upper.note_durable(inode);
         }
     }
 }

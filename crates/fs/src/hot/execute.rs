@@ -28,7 +28,7 @@ const SOONEST_FAILURE: Duration = Duration::from_millis(500);
 
 /// Where work is being done, and for whom.
 pub(crate) struct Site<'a> {
-    pub(crate) node: &'a Rc<Hosts>,
+    pub(crate) hosts: &'a Rc<Hosts>,
     pub(crate) state: &'a InodeState,
     hosting: Option<(&'a Deferred, Tenure)>,
     pub(super) caller: Incarnation,
@@ -71,11 +71,11 @@ impl Serial {
 }
 
 impl<'a> Site<'a> {
-    pub(super) fn local(node: &'a Rc<Hosts>, state: &'a InodeState) -> Self {
-        let caller = node.member.incarnation();
+    pub(super) fn local(hosts: &'a Rc<Hosts>, state: &'a InodeState) -> Self {
+        let caller = hosts.node.member.incarnation();
         let (stay, size_shown, rests_on, followers) = Default::default();
         Self {
-            node,
+            hosts,
             state,
             hosting: None,
             caller,
@@ -88,7 +88,7 @@ impl<'a> Site<'a> {
     }
 
     pub(super) fn hosted(
-        node: &'a Rc<Hosts>,
+        hosts: &'a Rc<Hosts>,
         state: &'a InodeState,
         deferred: &'a Deferred,
         tenure: Tenure,
@@ -96,7 +96,7 @@ impl<'a> Site<'a> {
         stay: Option<Pass>,
     ) -> Self {
         let (hosting, stay) = (Some((deferred, tenure)), RefCell::new(stay));
-        Self { hosting, caller, until, stay, ..Self::local(node, state) }
+        Self { hosting, caller, until, stay, ..Self::local(hosts, state) }
     }
 
     /// Waits for something that may itself need a host. Work that was keeping the host lock lets
@@ -109,7 +109,7 @@ impl<'a> Site<'a> {
         let was_staying = self.stay.take().is_some();
         let output = wait.await;
         if let Some(deferred) = self.deferred().filter(|_| was_staying) {
-            let pass = Box::pin(self.node.become_host(self.inode(), deferred)).await?;
+            let pass = Box::pin(self.hosts.become_host(self.inode(), deferred)).await?;
             self.stay.replace(Some(pass));
         }
         Ok(output)
@@ -162,9 +162,9 @@ impl<'a> Site<'a> {
                 Ok(Answer::Done)
             }
             Work::Gather => {
-                let watchers = self.enter().map(|_pass| self.node.watchers(self.state))?;
+                let watchers = self.enter().map(|_pass| self.hosts.sizes.watchers(self.state))?;
                 self.stay.take();
-                Box::pin(self.node.call_storers(self.inode(), &watchers)).await;
+                Box::pin(self.hosts.call_storers(self.inode(), &watchers)).await;
                 Ok(Answer::Done)
             }
             Work::AwaitWatchers(size) => {
@@ -195,11 +195,11 @@ impl<'a> Site<'a> {
         name: &Bytes,
         current: Option<Child>,
     ) -> Attempt<Answer> {
-        let (inode, roster_epoch) = (self.state.id, self.node.member.view().roster_epoch);
+        let (inode, roster_epoch) = (self.state.id, self.hosts.node.member.view().roster_epoch);
         let durable =
             self.inspect(View::Durable, |at| entries::find_stored(at, inode, name)).await?;
         if current != durable {
-            self.node.storage.commit(Owner::Inode(inode)).await?;
+            self.hosts.node.storage.commit(Owner::Inode(inode)).await?;
         }
         if let (Some(deferred), Some(child)) = (self.deferred(), current)
             && child.file_type == libc::S_IFREG
@@ -220,7 +220,7 @@ impl<'a> Site<'a> {
                 Answer::Description(attributes::describe(at, inode)?)
             }
             Work::Meet(number) => {
-                let is_a_log = self.node.watchers(self.state).is_of_a_log();
+                let is_a_log = self.hosts.sizes.watchers(self.state).is_of_a_log();
                 let interest = if is_a_log { Interest::Appends } else { Interest::Everything };
                 self.watch(at, Word { interest, number: *number })?
             }
@@ -286,7 +286,7 @@ impl<'a> Site<'a> {
         };
         let size = tail.as_ref().and_then(|it| it.end()).unwrap_or(file.size);
         self.state.has_unseen_version.set(false);
-        self.node.watchers(self.state).join(self.caller, word, size);
+        self.hosts.sizes.watchers(self.state).join(self.caller, word, size);
         Ok(tail.map_or(Answer::Met((file, word.interest)), |it| Answer::EarlyMet(file, it)))
     }
 
@@ -320,7 +320,7 @@ impl<'a> Site<'a> {
         mut body: impl FnMut(&mut Transaction) -> Step<T>,
     ) -> Attempt<T> {
         let _pass = self.enter()?;
-        let done = self.node.inspect(view, |at| Ok((body(at)?, self.hosted_size(at)?))).await;
+        let done = self.hosts.node.inspect(view, |at| Ok((body(at)?, self.hosted_size(at)?))).await;
         if view == View::Current {
             self.rest_on_all_changes();
         }
@@ -332,22 +332,22 @@ impl<'a> Site<'a> {
         mut body: impl FnMut(&mut Transaction) -> Step<T>,
     ) -> Attempt<T> {
         if self.hosting.is_none() {
-            return self.node.transact_resizing(self.state, body).await;
+            return self.hosts.transact_resizing(self.state, body).await;
         }
         let _pass = self.enter()?;
         let checked = |change: &mut Transaction| {
             // The locks that a dead caller relied on may be another node's by now.
-            if !self.node.member.is_member(self.caller) {
+            if !self.hosts.node.member.is_member(self.caller) {
                 return Err(Error::Fenced.into());
             }
             if self.until.is_some_and(|until| now() >= until) {
                 return Err(Setback::NotHost.into());
             }
-            let view = self.node.member.view();
+            let view = self.hosts.node.member.view();
             change.author = view.members.get(&self.caller).and_then(|it| it.slot);
             Ok((body(change)?, self.hosted_size(change)?))
         };
-        let done = self.node.transact(checked).await;
+        let done = self.hosts.node.transact(checked).await;
         self.rest_on_all_changes();
         self.note_doubt();
         Ok(self.note_size(done?))
@@ -357,7 +357,7 @@ impl<'a> Site<'a> {
         let Some(deferred) = self.deferred() else { return };
         let (commit, mut in_doubt) = (self.rests_on.get(), deferred.in_doubt.borrow_mut());
         let from = self.until.unwrap_or(Deadline::current().end()).min(now() + SOONEST_FAILURE);
-        in_doubt.retain(|it| !self.node.storage.is_durable(it.0));
+        in_doubt.retain(|it| !self.hosts.node.storage.is_durable(it.0));
         match in_doubt.last_mut().filter(|it| it.0 == commit) {
             Some(same) => same.1 = same.1.min(from),
             None => in_doubt.push((commit, from)),
@@ -366,13 +366,14 @@ impl<'a> Site<'a> {
 
     /// Whoever looks after a call has failed must see its change, or never see it.
     fn may_have_a_failed_change(&self) -> bool {
-        let is_overdue = |it: &(u64, Instant)| now() >= it.1 && !self.node.storage.is_durable(it.0);
+        let is_overdue =
+            |it: &(u64, Instant)| now() >= it.1 && !self.hosts.node.storage.is_durable(it.0);
         self.deferred().is_some_and(|it| it.in_doubt.borrow().iter().any(is_overdue))
     }
 
     fn rest_on_all_changes(&self) {
         if self.hosting.is_some() {
-            self.rests_on.set(self.node.storage.last_commit(Owner::Inode(self.inode())));
+            self.rests_on.set(self.hosts.node.storage.last_commit(Owner::Inode(self.inode())));
         }
     }
 
@@ -384,7 +385,7 @@ impl<'a> Site<'a> {
 
     fn note_size<T>(&self, (output, size): (T, Option<u64>)) -> T {
         if let Some(size) = size {
-            let watchers = self.node.watchers(self.state);
+            let watchers = self.hosts.sizes.watchers(self.state);
             watchers.note_size(size);
             self.size_shown.set(Some((watchers, size)));
         }

@@ -13,7 +13,7 @@ use crate::volume::entries::Child;
 impl Hosts {
     pub(crate) fn known_child(&self, parent: &InodeState, name: &[u8]) -> Option<Child> {
         let inode = *parent.deferred()?.name_hints.borrow().get(name)?;
-        match &*self.inodes.get(inode)?.name.known.borrow() {
+        match &*self.locks.inodes.get(inode)?.name.known.borrow() {
             Some((directory, known, child)) if *directory == parent.id && known == name => {
                 Some(*child)
             }
@@ -23,7 +23,7 @@ impl Hosts {
 
     /// The caller holds the child's lock, and has held it since it learnt the name.
     pub(crate) fn remember_name(&self, parent: &InodeState, name: &[u8], child: Child) {
-        let (Some(deferred), Some(state)) = (parent.deferred(), self.inodes.get(child.inode))
+        let (Some(deferred), Some(state)) = (parent.deferred(), self.locks.inodes.get(child.inode))
         else {
             return;
         };
@@ -40,7 +40,8 @@ impl Hosts {
 
     fn drop_hint(&self, state: &InodeState) {
         if let Some((parent, name, _)) = &*state.name.known.borrow()
-            && let Some(deferred) = self.inodes.get(*parent).and_then(|parent| parent.deferred())
+            && let Some(deferred) =
+                self.locks.inodes.get(*parent).and_then(|parent| parent.deferred())
         {
             deferred.name_hints.borrow_mut().remove(name);
         }

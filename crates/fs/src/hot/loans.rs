@@ -115,7 +115,7 @@ impl Hosts {
         first: u64,
         data: &Bytes,
     ) -> Attempt<()> {
-        let has_older_host = state.is_deferred() && self.member.view().level < LEVEL_OF_0_6;
+        let has_older_host = state.is_deferred() && self.node.member.view().level < LEVEL_OF_0_6;
         if has_older_host || !may_lack_a_block(first, data) {
             return Ok(());
         }
@@ -125,19 +125,19 @@ impl Hosts {
         }
         self.keep_within_allowance().await;
         if self.loans.bytes() > LEAST_ALLOWANCE_BYTES && !self.loans.is_under_review.replace(true) {
-            self.tasks.spawn(Rc::clone(self).review_loans());
+            self.node.tasks.spawn(Rc::clone(self).review_loans());
         }
-        self.confirm_lease().await;
+        self.node.confirm_lease().await;
         Ok(())
     }
 
     async fn keep_within_allowance(self: &Rc<Self>) {
         let mut allowance =
-            MOST_LENT_BYTES.min(self.storage.latest_geometry().volume_bytes() / LARGEST_SHARE);
+            MOST_LENT_BYTES.min(self.node.storage.latest_geometry().volume_bytes() / LARGEST_SHARE);
         if self.loans.bytes() > LEAST_ALLOWANCE_BYTES
-            && let Ok(usage) = self.usage_given(&Counts::new(), |_| Ok((0, 0))).await
+            && let Ok(usage) = self.node.usage_given(&Counts::new(), |_| Ok((0, 0))).await
         {
-            let part = usage.free_bytes / (4 * self.member.view().members.len().max(1) as u64);
+            let part = usage.free_bytes / (4 * self.node.member.view().members.len().max(1) as u64);
             allowance = allowance.min(part.max(LEAST_ALLOWANCE_BYTES));
         }
         if self.loans.bytes() > allowance {
@@ -158,7 +158,7 @@ impl Hosts {
     pub(crate) fn call_in_loans(&self) -> impl Future + use<> {
         let files = Vec::from_iter(self.loans.files.borrow().keys().copied());
         join_all(Vec::from_iter(
-            files.iter().map(|&it| self.member.release(lock_of(Kind::Inode, it))),
+            files.iter().map(|&it| self.node.member.release(lock_of(Kind::Inode, it))),
         ))
     }
 
@@ -176,11 +176,13 @@ impl Hosts {
         let _under_way = (!runs.is_empty()).then(|| Rc::clone(&self.loans.repayments));
         for runs in runs.chunks(MOST_RUNS) {
             let repay = async || self.perform(state, Work::Repay(runs.to_vec())).await;
-            if Box::pin(self.call_patiently(repay)).await.is_err() {
+            if Box::pin(self.node.call_patiently(repay)).await.is_err() {
                 // The file keeps the rest, as after a crash.
                 return;
             }
-            self.member.note_progress(lock_of(Kind::Inode, state.id), runs[0].start * PAGE_BYTES);
+            self.node
+                .member
+                .note_progress(lock_of(Kind::Inode, state.id), runs[0].start * PAGE_BYTES);
         }
     }
 }

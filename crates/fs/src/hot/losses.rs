@@ -57,14 +57,14 @@ struct Exposure {
 
 impl Hosts {
     pub(super) fn keeps_records(&self) -> bool {
-        self.member.view().level >= LEVEL_OF_0_6
+        self.node.member.view().level >= LEVEL_OF_0_6
     }
 
     /// A node that is fenced loses its watches, but not its handles.
     fn may_be_open_elsewhere(&self, state: &InodeState) -> bool {
         state.is_deferred()
-            || !self.member.watchers(lock_of(Kind::Inode, state.id)).is_empty()
-            || !state.only_here.get() && self.member.view().has_absentees()
+            || !self.node.member.watchers(lock_of(Kind::Inode, state.id)).is_empty()
+            || !state.only_here.get() && self.node.member.view().has_absentees()
     }
 
     pub(crate) fn is_exposed(&self, state: &InodeState) -> bool {
@@ -83,7 +83,7 @@ impl Hosts {
     }
 
     pub(crate) async fn expect_stores(self: &Rc<Self>, inode: InodeId) -> Attempt<()> {
-        let held = self.lock(inode, Mode::Shared).await?;
+        let held = self.locks.lock(inode, Mode::Shared).await?;
         match held.mode() {
             Mode::Exclusive | Mode::Deferred => self.expose_stores(&held).await,
             Mode::Shared | Mode::Unlocked => Ok(()),
@@ -92,30 +92,33 @@ impl Hosts {
 
     /// The file's writable pages stay cached, and would keep this node in the record.
     pub(crate) fn expect_no_stores(self: &Rc<Self>, inode: InodeId) {
-        if let Some(state) = self.inodes.get(inode).filter(|it| it.mode() == Mode::Exclusive)
+        if let Some(state) = self.locks.inodes.get(inode).filter(|it| it.mode() == Mode::Exclusive)
             && let Some(exposure) = state.notes_of_mode.find::<Exposure>()
             && exposure.entered.get() == Unsaved::Stores
         {
             exposure.entered.set(Unsaved::Writes);
             let node = Rc::clone(self);
-            self.tasks.spawn(async move { node.try_to_withdraw(&state, &exposure).await });
+            self.node.tasks.spawn(async move { node.try_to_withdraw(&state, &exposure).await });
         }
     }
 
     /// Pages that were handed out below the level that has records are in none, and need no fill.
     pub(crate) async fn recall_unrecorded_pages(self: Rc<Self>) {
         if !self.keeps_records() {
-            self.member.await_level(LEVEL_OF_0_6).await;
+            self.node.member.await_level(LEVEL_OF_0_6).await;
             let recall = async |state: Rc<InodeState>| {
                 // A fill that is under way may hand out more.
-                while self.upper.may_store(state.id) && self.must_expose(&state, Unsaved::Stores) {
-                    self.recall_pages(&state, ALL_PAGES, true).await;
+                while self.locks.upper.may_store(state.id)
+                    && self.must_expose(&state, Unsaved::Stores)
+                {
+                    self.locks.recall_pages(&state, ALL_PAGES, true).await;
                     sleep(RETRY_PAUSE).await;
                 }
             };
-            let mapped = self.inodes.all().into_iter().filter(|it| self.upper.may_store(it.id));
+            let mapped =
+                self.locks.inodes.all().into_iter().filter(|it| self.locks.upper.may_store(it.id));
             stream::iter(Vec::from_iter(mapped)).for_each_concurrent(RECALLS_AT_ONCE, recall).await;
-            let _fenced = self.storage.commit_all().await;
+            let _fenced = self.node.storage.commit_all().await;
         }
     }
 
@@ -151,8 +154,8 @@ impl Hosts {
         if exposure.entered.get() < unsaved {
             exposure.may_be_entered.set(true);
             if !exposure.is_under_review.replace(true) {
-                let state = self.inodes.get_or_insert(state.id);
-                self.tasks.spawn(Rc::clone(self).review(state, Rc::clone(&exposure)));
+                let state = self.locks.inodes.get_or_insert(state.id);
+                self.node.tasks.spawn(Rc::clone(self).review(state, Rc::clone(&exposure)));
             }
             Box::pin(self.declare(state, &exposure, unsaved, LossCounts::default())).await?;
             exposure.entered.set(unsaved);
@@ -175,7 +178,7 @@ impl Hosts {
 
     async fn try_to_withdraw(self: &Rc<Self>, state: &InodeState, exposure: &Exposure) {
         let withdraw = async || self.update_entry(state, exposure, false).await;
-        let _is_tried_again = Box::pin(self.call_patiently(withdraw)).await;
+        let _is_tried_again = Box::pin(self.node.call_patiently(withdraw)).await;
     }
 
     /// Takes this node out of the record unless it may still store, and enters its losses. It needs
@@ -207,7 +210,7 @@ impl Hosts {
         attempt: impl AsyncFn() -> Attempt<()>,
     ) -> Result<()> {
         loop {
-            match self.call_patiently(&attempt).await {
+            match self.node.call_patiently(&attempt).await {
                 Err(Error::Unavailable(_)) => sleep(RETRY_PAUSE).await,
                 outcome => return outcome,
             }
@@ -226,7 +229,7 @@ impl Hosts {
         }
         let stays = !is_leaving
             && exposure.entered.get() == Unsaved::Stores
-            && (self.upper.may_store(state.id)
+            && (self.locks.upper.may_store(state.id)
                 || state.deferred().is_some_and(|it| !it.outbox.is_empty()));
         if !stays {
             exposure.entered.set(Unsaved::Nothing);
@@ -251,7 +254,7 @@ impl Hosts {
         unsaved: Unsaved,
         told: LossCounts,
     ) -> Attempt<()> {
-        let (inode, own) = (state.id, self.member.incarnation());
+        let (inode, own) = (state.id, self.node.member.incarnation());
         let unrecorded = self.refusals.unrecorded(inode);
         let (loss, may_use_reserve) =
             (unrecorded.map(|it| it.0), exposure.share_of_reserve.borrow().is_some());
@@ -259,9 +262,10 @@ impl Hosts {
         if state.is_deferred() {
             self.ask_for_counts(state, exposure, Work::Declare(statement)).await?;
         } else {
-            self.transact(|change| enter(change, inode, (own, statement), Reader::Holder(own)))
+            self.node
+                .transact(|change| enter(change, inode, (own, statement), Reader::Holder(own)))
                 .await?;
-            self.storage.commit(Owner::Inode(inode)).await?;
+            self.node.storage.commit(Owner::Inode(inode)).await?;
         }
         self.refusals.note_recorded(inode, unrecorded);
         Ok(())
@@ -272,7 +276,7 @@ impl Hosts {
         inode: InodeId,
         told: LossCounts,
     ) -> Attempt<()> {
-        let held = self.lock(inode, Mode::Exclusive).await?;
+        let held = self.locks.lock(inode, Mode::Exclusive).await?;
         let exposure = held.notes_of_mode.get::<Exposure>();
         let _alone = exposure.changing.lock().await;
         self.declare(&held, &exposure, exposure.entered.get(), told).await
@@ -284,7 +288,7 @@ impl Hosts {
         exposure: &Exposure,
         work: Work,
     ) -> Attempt<LossTally> {
-        let roster = self.member.view().roster_epoch;
+        let roster = self.node.member.view().roster_epoch;
         let counts = answer!(Losses, self.perform(state, work).await?);
         exposure.counts.set(Some((roster, counts)));
         Ok(counts)
@@ -292,10 +296,11 @@ impl Hosts {
 
     /// For a change that this node has answered for, and has now dropped.
     pub(crate) fn record_loss(self: &Rc<Self>, inode: InodeId, loss: Loss) {
-        if self.keeps_records() && self.refusals.note_unrecorded(inode, (loss, self.next_number()))
+        if self.keeps_records()
+            && self.refusals.note_unrecorded(inode, (loss, self.node.next_number()))
         {
             let node = Rc::clone(self);
-            self.tasks.spawn(async move {
+            self.node.tasks.spawn(async move {
                 if let Err(error) = node.insist(async || node.enter_losses(inode).await).await {
                     tracing::warn!(inode = inode.0, %error, "cannot tell other nodes of a loss");
                     node.refusals.forget_unrecorded(inode);
@@ -307,18 +312,18 @@ impl Hosts {
     async fn enter_losses(self: &Rc<Self>, inode: InodeId) -> Attempt<()> {
         // A demote that is under way would make a request wait for the lock to come back.
         if let Some(state) =
-            self.inodes.get(inode).filter(|_| self.refusals.unrecorded(inode).is_some())
+            self.locks.inodes.get(inode).filter(|_| self.refusals.unrecorded(inode).is_some())
         {
             self.withdraw(&state).await?;
         }
         while self.refusals.unrecorded(inode).is_some() {
-            self.withdraw(&*self.lock(inode, Mode::Exclusive).await?).await?;
+            self.withdraw(&*self.locks.lock(inode, Mode::Exclusive).await?).await?;
         }
         Ok(())
     }
 
     fn count_here(&self, reading: &mut Transaction, inode: InodeId) -> Step<LossTally> {
-        Ok(settle(&mut record_of(reading, inode)?, Reader::Holder(self.member.incarnation())))
+        Ok(settle(&mut record_of(reading, inode)?, Reader::Holder(self.node.member.incarnation())))
     }
 
     /// Counts that include every death that this node knows of, if they can be had without waiting.
@@ -326,16 +331,17 @@ impl Hosts {
         if !self.keeps_records() {
             return Some(LossTally::default());
         }
-        let state = self.inodes.get(inode)?;
+        let state = self.locks.inodes.get(inode)?;
         match state.mode() {
             Mode::Unlocked => None,
             Mode::Deferred => {
                 let (roster, counts) = state.notes_of_mode.find::<Exposure>()?.counts.get()?;
-                (roster == self.member.view().roster_epoch).then_some(counts)
+                (roster == self.node.member.view().roster_epoch).then_some(counts)
             }
             Mode::Shared | Mode::Exclusive => self
+                .node
                 .storage
-                .attempt(View::Current, &self.space, |at| self.count_here(at, inode))
+                .attempt(View::Current, &self.node.space, |at| self.count_here(at, inode))
                 .ok(),
         }
     }
@@ -347,16 +353,16 @@ impl Hosts {
     ) -> Attempt<LossTally> {
         match state.is_deferred() {
             true => self.ask_for_counts(state, &state.notes_of_mode.get(), Work::CountLosses).await,
-            false => self.inspect(View::Current, |at| self.count_here(at, state.id)).await,
+            false => self.node.inspect(View::Current, |at| self.count_here(at, state.id)).await,
         }
     }
 
     pub(crate) async fn count_losses(self: &Rc<Self>, inode: InodeId) -> Attempt<LossTally> {
         self.enter_losses(inode).await?;
-        let is_hot = self.inodes.get(inode).is_some_and(|it| it.is_deferred());
+        let is_hot = self.locks.inodes.get(inode).is_some_and(|it| it.is_deferred());
         match self.losses_at_hand(inode).filter(|_| !(is_hot && self.keeps_records())) {
             Some(counts) => Ok(counts),
-            None => self.count_under_lock(&*self.lock(inode, Mode::Shared).await?).await,
+            None => self.count_under_lock(&*self.locks.lock(inode, Mode::Shared).await?).await,
         }
     }
 }
@@ -366,7 +372,7 @@ impl Site<'_> {
         if statement.unsaved == Unsaved::Stores {
             self.note_storer()?;
         }
-        let lives = |it| self.node.member.is_member(it);
+        let lives = |it| self.hosts.node.member.is_member(it);
         self.transact(|change| {
             enter(change, self.inode(), (self.caller, statement), Reader::Host(&lives))
         })
@@ -376,17 +382,17 @@ impl Site<'_> {
     /// A sync has just called the storers. Any other node in the record must show that it lives too,
     /// since its master may have freed its locks before this node's view has its death.
     pub(super) async fn count_losses(&self) -> Attempt<LossTally> {
-        let (node, inode) = (self.node, self.inode());
+        let (this, inode) = (self.hosts, self.inode());
         let read = || self.inspect(View::Durable, move |at| record_of(at, inode));
         let entered = read().await?.exposed.into_iter().map(|it| Incarnation(it.incarnation));
-        let watchers = self.enter().map(|_pass| node.watchers(self.state))?;
+        let watchers = self.enter().map(|_pass| this.sizes.watchers(self.state))?;
         let strangers = Vec::from_iter(entered.filter(|&it| {
-            it != node.member.incarnation()
-                && node.member.is_member(it)
+            it != this.node.member.incarnation()
+                && this.node.member.is_member(it)
                 && !watchers.storers.borrow().contains_key(&it)
         }));
-        let ask = |&to| node.tell::<bool>(to, inode, Message::ReportStores(inode));
+        let ask = |&to| this.peers.tell::<bool>(to, inode, Message::ReportStores(inode));
         self.step_aside_for(join_all(strangers.iter().map(ask))).await?;
-        Ok(settle(&mut read().await?, Reader::Host(&|it| node.member.is_member(it))))
+        Ok(settle(&mut read().await?, Reader::Host(&|it| this.node.member.is_member(it))))
     }
 }

@@ -24,7 +24,7 @@ impl Site<'_> {
     /// Takes a directory's lock for a moment. When its user takes it back, that will make it hot.
     pub(super) async fn attract(&self, directory: InodeId) -> Attempt<Answer> {
         self.leave();
-        drop(timeout(PATIENCE, self.node.lock(directory, Mode::Exclusive)).await);
+        drop(timeout(PATIENCE, self.hosts.locks.lock(directory, Mode::Exclusive)).await);
         Ok(Answer::Done)
     }
 
@@ -40,8 +40,10 @@ impl Site<'_> {
         }
         let has_taken_over = self.leave();
         let take_both = async {
-            let held =
-                timeout(PATIENCE, self.node.lock(other, Mode::Exclusive)).await.ok()?.ok()?;
+            let held = timeout(PATIENCE, self.hosts.locks.lock(other, Mode::Exclusive))
+                .await
+                .ok()?
+                .ok()?;
             // Under any other mode, this node's kernel may have the names cached.
             let deferred = held.deferred()?;
             // Two hosts that each gave up their own directory for the other's would swap for ever.
@@ -50,7 +52,7 @@ impl Site<'_> {
             if other < here {
                 self.leave();
             }
-            let pass = self.node.become_host(other, &deferred).await.ok()?;
+            let pass = self.hosts.become_host(other, &deferred).await.ok()?;
             self.stay().ok()?;
             Some((held, deferred, pass))
         };
@@ -67,7 +69,7 @@ impl Site<'_> {
         let outcome = self.transact(rename).await;
         drop(pass);
         self.leave();
-        self.node.storage.commit(Owner::Inode(other)).await?;
+        self.hosts.node.storage.commit(Owner::Inode(other)).await?;
         if matches!(outcome, Ok(Answer::Done)) {
             deferred.activity.note_shared_use();
         }

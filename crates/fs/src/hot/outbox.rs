@@ -87,7 +87,7 @@ impl Hosts {
         outbox.bytes.update(|bytes| bytes + segment.data.len());
         outbox.queue.borrow_mut().push_back(Posted { segment, waiter, deadline });
         if outbox.posted.replace(outbox.posted.get() + 1) == outbox.delivered.get() {
-            self.tasks.spawn(Rc::clone(self).deliver(Rc::clone(state), Rc::clone(deferred)));
+            self.node.tasks.spawn(Rc::clone(self).deliver(Rc::clone(state), Rc::clone(deferred)));
         }
         outcome
     }
@@ -120,7 +120,8 @@ impl Hosts {
                 if let Err(Err(Setback::Failed(error))) = waiter.send(outcome)
                     && !segment.may_grow
                 {
-                    self.note_refused_pages(&state, pages_of(segment.offset, segment.data.len()));
+                    self.locks
+                        .note_refused_pages(&state, pages_of(segment.offset, segment.data.len()));
                     self.note_refusal(state.id, error);
                 }
             }
@@ -164,11 +165,11 @@ impl Hosts {
     ) -> Attempt<()> {
         let segment =
             Segment { offset, data, may_grow: false, last_page: None, drop_privileges: false };
-        self.member.note_progress(lock_of(Kind::Inode, inode), offset);
-        self.recalls.page_came_down(inode, offset);
+        self.node.member.note_progress(lock_of(Kind::Inode, inode), offset);
+        self.locks.recalls.page_came_down(inode, offset);
         self.loans.take(inode, &pages_of(offset, segment.data.len()));
-        let _hindrance = self.recalls.hinder((inode, self.next_number()));
-        let state = self.inodes.get(inode);
+        let _hindrance = self.locks.recalls.hinder((inode, self.node.next_number()));
+        let state = self.locks.inodes.get(inode);
         match state.as_ref().map(|state| (state, state.mode(), state.deferred())) {
             Some((state, _, Some(deferred))) => {
                 deferred.outbox.has_room().await;
@@ -178,10 +179,10 @@ impl Hosts {
             Some((state, Mode::Exclusive, _)) => {
                 let written = self.write_when_room_can_be_locked(inode, &segment).await;
                 let pages = pages_of(offset, segment.data.len());
-                self.recent_pages.note_write_back(inode, &pages);
+                self.locks.recent_pages.note_write_back(inode, &pages);
                 if let Err(Setback::Failed(error)) = &written {
                     self.record_loss(inode, error.into());
-                    self.note_refused_pages(state, pages);
+                    self.locks.note_refused_pages(state, pages);
                 }
                 written
             }
@@ -201,9 +202,9 @@ impl Hosts {
     ) -> Attempt<()> {
         let mut excuse = None;
         loop {
-            match self.transact(|change| write_segment(change, inode, segment)).await {
+            match self.node.transact(|change| write_segment(change, inode, segment)).await {
                 Err(Setback::Failed(error)) if error == LockError::TimedOut.into() => {
-                    excuse.get_or_insert_with(|| self.member.begin_long_job());
+                    excuse.get_or_insert_with(|| self.node.member.begin_long_job());
                     sleep(RETRY_PAUSE).await;
                 }
                 written => return written,
@@ -212,6 +213,6 @@ impl Hosts {
     }
 
     pub(super) fn note_turn(&self, state: &InodeState, turn: u64) {
-        state.own_turn.set(Inode::is_turn_of(turn, self.member.slot()).then_some(turn));
+        state.own_turn.set(Inode::is_turn_of(turn, self.node.member.slot()).then_some(turn));
     }
 }

@@ -48,8 +48,8 @@ impl Site<'_> {
         may_fill: bool,
         found: &mut Scrubbed,
     ) -> Attempt<Option<Range<u64>>> {
-        let (storage, inode) = (&self.node.storage, self.inode());
-        let fills = may_fill && self.node.has_checksums();
+        let (storage, inode) = (&self.hosts.node.storage, self.inode());
+        let fills = may_fill && self.hosts.node.has_checksums();
         let layout = self.inspect(View::Current, |at| locate(at, inode, pages.clone())).await?;
         let unsummed_writes = storage.summing.unsummed_writes.get();
         let read = match storage.without_overwrites(storage.read_runs(&layout)).await {
@@ -87,7 +87,7 @@ impl Site<'_> {
         lacking: &[(LocatedPage, Sum)],
         unsummed_writes: u64,
     ) -> Attempt<u64> {
-        let (summing, inode) = (&self.node.storage.summing, self.inode());
+        let (summing, inode) = (&self.hosts.node.storage.summing, self.inode());
         let fill = |change: &mut Transaction| {
             (change.is_a_loan, change.search) = (true, Search::UnlessJustFailed);
             if summing.unsummed_writes.get() != unsummed_writes {

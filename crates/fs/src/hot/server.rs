@@ -31,7 +31,7 @@ impl Hosts {
     ) -> Attempt<Answer> {
         let Call { inode, tenure, until, ref work } = *call;
         work.vet()?;
-        let state = self.inodes.get(inode).ok_or(Setback::NotHost)?;
+        let state = self.locks.inodes.get(inode).ok_or(Setback::NotHost)?;
         let Some(deferred) = state.deferred().filter(|it| it.tenure.get() == Some(tenure)) else {
             self.outwait_handover(inode, tenure).await;
             return Err(Setback::NotHost);
@@ -42,7 +42,7 @@ impl Hosts {
             Part::Leader => {
                 yield_now().await;
                 let _fenced =
-                    self.storage.commit_through(deferred.gathering.awaited_commit.get()).await;
+                    self.node.storage.commit_through(deferred.gathering.awaited_commit.get()).await;
                 followers = deferred.gathering.take();
             }
             Part::Follower(placed) => {
@@ -54,7 +54,9 @@ impl Hosts {
         // Pages may be locked only under the inode's lock.
         let request = Request::new(Mode::Shared, Wait::Try).with_deferral(Deferral::Accept);
         let _held = match work.locks_pages() {
-            true => Some(self.acquire_inode(inode, request).await.map_err(|_| Setback::NotHost)?),
+            true => {
+                Some(self.locks.acquire_inode(inode, request).await.map_err(|_| Setback::NotHost)?)
+            }
             false => None,
         };
         Box::pin(self.host(&state, tenure, (caller, Some(until)), (None, followers), work)).await
@@ -64,8 +66,8 @@ impl Hosts {
     /// slow handover, each would cause another, and no host would stay for long enough to serve.
     async fn outwait_handover(&self, inode: InodeId, tenure: Tenure) {
         let (lock, began) = (lock_of(Kind::Host, inode), now());
-        while self.member.tenure(lock) == Some(tenure)
-            && self.member.is_called_back(lock)
+        while self.node.member.tenure(lock) == Some(tenure)
+            && self.node.member.is_called_back(lock)
             && began.elapsed() < LONGEST_HANDOVER
         {
             sleep(HANDOVER_POLL).await;
@@ -99,7 +101,8 @@ impl Hosts {
         let (shown, followers) = (site.size_shown.take(), site.followers.take());
         site.leave();
         let grown = shown.as_ref().filter(|_| work.may_grow_file());
-        let racer = grown.map(|(watchers, size)| Racer::new(self, state.id, watchers, *size));
+        let racer =
+            grown.map(|(watchers, size)| Racer::new(&self.sizes, state.id, watchers, *size));
         let untold = || shown.as_ref().filter(|(all, size)| all.are_behind(*size, Whom::Readers));
         let (mut appended, mut is_early) = (Vec::new(), false);
         if let (Some((watchers, size)), Work::Append { data, .. }, &Ok(Answer::Offset(offset))) =
@@ -114,16 +117,16 @@ impl Hosts {
                 && untold().is_none()
                 && site.admit_to_tail(&deferred, (work, offset), &followers);
             if !is_early {
-                deferred.gathering.awaited_commit.set(self.storage.last_commit(owner));
+                deferred.gathering.awaited_commit.set(self.node.storage.last_commit(owner));
             }
         }
         // Every other answer waits, an error too. So does a layout whose size the watchers are to be told.
         let is_borne = outcome.as_ref().is_ok_and(Answer::is_borne_by_the_disk);
         if !(is_early || is_borne && untold().is_none()) {
-            self.storage.commit_through(site.rests_on.get()).await?;
+            self.node.storage.commit_through(site.rests_on.get()).await?;
         }
         if let Some((watchers, size)) = untold() {
-            self.tell_watchers(state.id, watchers, *size, Whom::Readers).await;
+            self.sizes.tell_watchers(state.id, watchers, *size, Whom::Readers).await;
         }
         let answer = |(to, bytes): &(Incarnation, Range<u64>)| match site.lend_tail(*to, bytes.end)
         {
@@ -131,13 +134,13 @@ impl Hosts {
             None => Answer::Offset(bytes.start),
         };
         // A host that was fenced unawares would answer from a cache that others have moved past.
-        self.confirm_lease().await;
+        self.node.confirm_lease().await;
         for (follower, placed) in followers.into_iter().zip(appended.iter().rev()) {
             let _node_has_ended = follower.placed.send(answer(placed));
         }
         if let Some(racer) = racer {
             racer.finish(deferred.gathering.has_leader()).await?;
-            self.confirm_lease().await;
+            self.node.confirm_lease().await;
         }
         appended.first().map_or(outcome, |own| Ok(answer(own)))
     }

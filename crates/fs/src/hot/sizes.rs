@@ -36,8 +36,10 @@ use glockworks_runtime::{Tasks, timeout};
 
 use super::{Deferred, Hosts, Work, answer};
 use crate::coherence::InodeState;
+use crate::coherence::Locks;
 use crate::interface::{Attributes, Error, InodeId, Interest};
-use crate::node::{lock_of, stands_on};
+use crate::node::Node;
+use crate::node::lock_of;
 use crate::peers::Peers;
 use crate::peers::messages::{Growth, Message};
 use crate::peers::watchers::{Watchers, Whom, Word};
@@ -103,7 +105,7 @@ impl Standing {
 /// At every moment, each appender's kernel has the file's size, or some change is still unanswered.
 /// So a racer that a later one has *relieved* tells no appender, and on a busy log none ever does.
 pub(crate) struct Racer<'a> {
-    node: &'a Rc<Sizes>,
+    sizes: &'a Rc<Sizes>,
     inode: InodeId,
     watchers: &'a Rc<Watchers>,
     size: u64,
@@ -113,13 +115,13 @@ pub(crate) struct Racer<'a> {
 
 impl<'a> Racer<'a> {
     pub(crate) fn new(
-        node: &'a Rc<Sizes>,
+        sizes: &'a Rc<Sizes>,
         inode: InodeId,
         watchers: &'a Rc<Watchers>,
         size: u64,
     ) -> Self {
         let has_raced = watchers.begin_growth();
-        Self { node, inode, watchers, size, has_raced, has_finished: false }
+        Self { sizes, inode, watchers, size, has_raced, has_finished: false }
     }
 
     fn may_go(&self) -> bool {
@@ -134,10 +136,10 @@ impl<'a> Racer<'a> {
         }
         // Those who are told get no tail with it.
         if !self.may_go() {
-            self.node.storage.commit(Owner::Inode(self.inode)).await?;
+            self.sizes.node.storage.commit(Owner::Inode(self.inode)).await?;
         }
         if !self.may_go() {
-            self.node.start_telling(self.inode, self.watchers, self.size, Whom::All);
+            self.sizes.start_telling(self.inode, self.watchers, self.size, Whom::All);
             may_go().await;
         }
         self.has_finished = true;
@@ -150,11 +152,11 @@ impl Drop for Racer<'_> {
         self.watchers.end_growth();
         // The host's own call has run out of time.
         if !self.has_finished {
-            let (node, watchers) = (Rc::clone(self.node), Rc::clone(self.watchers));
+            let (this, watchers) = (Rc::clone(self.sizes), Rc::clone(self.watchers));
             let (inode, size) = (self.inode, self.size);
-            self.node.tasks.spawn(async move {
-                if node.storage.commit(Owner::Inode(inode)).await.is_ok() {
-                    node.start_telling(inode, &watchers, size, Whom::All);
+            self.sizes.node.tasks.spawn(async move {
+                if this.node.storage.commit(Owner::Inode(inode)).await.is_ok() {
+                    this.start_telling(inode, &watchers, size, Whom::All);
                 }
             });
         }
@@ -163,25 +165,25 @@ impl Drop for Racer<'_> {
 
 /// Keeps the watchers' kernels up with each file's size.
 pub(crate) struct Sizes {
-    peers: Rc<Peers>,
+    pub(crate) node: Rc<Node>,
+    pub(crate) locks: Rc<Locks>,
+    pub(crate) peers: Rc<Peers>,
 }
-
-stands_on!(Sizes.peers: Peers);
 
 impl Sizes {
     pub(crate) fn new(peers: Rc<Peers>) -> Rc<Self> {
-        Rc::new(Self { peers })
+        Rc::new(Self { node: Rc::clone(&peers.node), locks: Rc::clone(&peers.locks), peers })
     }
 
     /// For the holder of the inode's exclusive lock, or of its host lock.
     pub(crate) fn watchers(&self, state: &InodeState) -> Rc<Watchers> {
         let lock = lock_of(if state.is_deferred() { Kind::Host } else { Kind::Inode }, state.id);
         let watching = state.notes.get::<Watching>();
-        let (tenure, mut known) = (self.member.tenure(lock), watching.watchers.borrow_mut());
+        let (tenure, mut known) = (self.node.member.tenure(lock), watching.watchers.borrow_mut());
         known.take_if(|(known, _)| *known != tenure);
         let from_the_grant = || {
-            let own = state.is_deferred().then(|| self.member.incarnation());
-            let all = Vec::from_iter(self.member.watchers(lock).into_iter().chain(own));
+            let own = state.is_deferred().then(|| self.node.member.incarnation());
+            let all = Vec::from_iter(self.node.member.watchers(lock).into_iter().chain(own));
             let watchers = Watchers::of(&all);
             let storers = all.iter().filter(|_| own.is_some());
             watchers.storers.borrow_mut().extend(storers.map(|&it| (it, 0)));
@@ -193,20 +195,20 @@ impl Sizes {
     /// For a file's last close. A node stays a watcher, to spare its next open a call, unless the
     /// next append would probably have to tell it.
     pub(crate) fn stop_watching(self: &Rc<Self>, state: &InodeState) {
-        let (inode, own) = (state.id, self.member.incarnation());
+        let (inode, own) = (state.id, self.node.member.incarnation());
         if let Some(deferred) = state.deferred()
             && let Some(interest) = deferred.standing.when_closed.get()
             && interest < deferred.standing.known.get()
-            && !self.upper.is_watching(inode)
+            && !self.locks.upper.is_watching(inode)
             && let Some((host, tenure)) = deferred.last_host(own)
         {
-            let word = Word { interest, number: self.next_number() };
+            let word = Word { interest, number: self.node.next_number() };
             deferred.standing.lower(word);
             if host == own {
                 return self.hear_of_close((own, word), inode, tenure);
             }
             let message = Message::<()>::Unwatched { inode, tenure, word }.encode();
-            self.member.notify(host, message);
+            self.node.member.notify(host, message);
         }
     }
 
@@ -216,7 +218,7 @@ impl Sizes {
         inode: InodeId,
         tenure: Tenure,
     ) {
-        if let Some(state) = self.inodes.get(inode).filter(|it| it.is_deferred())
+        if let Some(state) = self.locks.inodes.get(inode).filter(|it| it.is_deferred())
             && let Some((known, watchers)) = &*state.notes.get::<Watching>().watchers.borrow()
             && *known == Some(tenure)
         {
@@ -226,7 +228,7 @@ impl Sizes {
 
     /// Whether every watcher is known to have at least `size`, which this node has seen the file have.
     pub(crate) fn is_size_everywhere(&self, inode: InodeId, size: u64) -> bool {
-        self.inodes.get(inode).is_some_and(|state| match state.deferred() {
+        self.locks.inodes.get(inode).is_some_and(|state| match state.deferred() {
             Some(deferred) => deferred.last_seen.described_size() >= size,
             None => matches!(state.mode(), Mode::Shared | Mode::Exclusive),
         })
@@ -252,7 +254,7 @@ impl Sizes {
         whom: Whom,
     ) {
         for member in watchers.want(size, whom) {
-            self.tasks.spawn(Rc::clone(self).keep_telling(inode, Rc::clone(watchers), member));
+            self.node.tasks.spawn(Rc::clone(self).keep_telling(inode, Rc::clone(watchers), member));
         }
     }
 
@@ -271,11 +273,11 @@ impl Sizes {
     /// when the writer next runs, and another node could see the growth before that.
     pub(crate) async fn tell_own_kernel(self: &Rc<Self>, state: &InodeState) {
         if state.notes.find::<Watching>().is_some_and(|it| it.has_grown.take())
-            && self.upper.is_watching(state.id)
-            && let Ok(stored) = self.inspect(View::Current, |at| at.inode(state.id)).await
+            && self.locks.upper.is_watching(state.id)
+            && let Ok(stored) = self.node.inspect(View::Current, |at| at.inode(state.id)).await
         {
-            let _bounded = self.member.begin_long_job();
-            self.upper.follow_growth(state.id, stored.size.get()).await;
+            let _bounded = self.node.member.begin_long_job();
+            self.locks.upper.follow_growth(state.id, stored.size.get()).await;
         }
     }
 
@@ -285,22 +287,24 @@ impl Sizes {
         inode: InodeId,
         watchers: &[Incarnation],
     ) -> Attempt<()> {
-        join_all(watchers.iter().map(|&to| self.tell::<bool>(to, inode, Message::Shrunk(inode))))
-            .await;
+        join_all(
+            watchers.iter().map(|&to| self.peers.tell::<bool>(to, inode, Message::Shrunk(inode))),
+        )
+        .await;
         Ok(())
     }
 
     async fn keep_telling(self: Rc<Self>, inode: InodeId, watchers: Rc<Watchers>, to: Incarnation) {
         // Nobody must blame this node for the time that it takes to fence the watcher.
-        let _waiting = self.member.begin_long_job();
+        let _waiting = self.node.member.begin_long_job();
         loop {
             let growth =
-                Growth { inode, size: watchers.size_to_tell(), number: self.next_number() };
-            let word = if to == self.member.incarnation() {
+                Growth { inode, size: watchers.size_to_tell(), number: self.node.next_number() };
+            let word = if to == self.node.member.incarnation() {
                 self.follow_growth(to, growth).await
             } else {
                 let gone = Word { interest: Interest::Nothing, number: u64::MAX };
-                self.tell(to, inode, Message::Grown(growth)).await.unwrap_or(gone)
+                self.peers.tell(to, inode, Message::Grown(growth)).await.unwrap_or(gone)
             };
             if !watchers.note_answer(to, growth.size, word) {
                 return;
@@ -312,14 +316,14 @@ impl Sizes {
     pub(crate) async fn review_sizes_after_recoveries(self: Rc<Self>) {
         let reviews = Tasks::default();
         loop {
-            self.member.next_recovery().await;
+            self.node.member.next_recovery().await;
             let is_away = |state: &Rc<InodeState>| {
                 !matches!(state.mode(), Mode::Shared | Mode::Exclusive)
-                    && self.upper.is_watching(state.id)
+                    && self.locks.upper.is_watching(state.id)
             };
             let files =
-                Vec::from_iter(self.inodes.all().into_iter().filter(is_away).map(|it| it.id));
-            let upper = Rc::clone(&self.upper);
+                Vec::from_iter(self.locks.inodes.all().into_iter().filter(is_away).map(|it| it.id));
+            let upper = Rc::clone(&self.locks.upper);
             reviews.spawn(async move {
                 for some in files.chunks(REVIEWED_AT_ONCE) {
                     join_all(some.iter().map(|&file| upper.review_size(file))).await;
@@ -331,8 +335,8 @@ impl Sizes {
     /// The watcher's side.
     pub(crate) async fn follow_growth(&self, from: Incarnation, growth: Growth) -> Word {
         let Growth { inode, size, number } = growth;
-        let say = |interest| Word { interest, number: self.next_number() };
-        let Some(state) = self.inodes.get(inode) else { return say(Interest::Nothing) };
+        let say = |interest| Word { interest, number: self.node.next_number() };
+        let Some(state) = self.locks.inodes.get(inode) else { return say(Interest::Nothing) };
         // A copy that comes after its original has been answered may be from before a shrink.
         let is_a_copy = {
             let watching = state.notes.get::<Watching>();
@@ -343,14 +347,15 @@ impl Sizes {
         if is_a_copy || matches!(state.mode(), Mode::Shared | Mode::Exclusive) {
             return say(Interest::Everything);
         }
-        let is_hidden = self.upper.hides_end(inode);
-        let word = say(if is_hidden { Interest::Nothing } else { self.upper.interest(inode) });
+        let is_hidden = self.locks.upper.hides_end(inode);
+        let word =
+            say(if is_hidden { Interest::Nothing } else { self.locks.upper.interest(inode) });
         if let Some(deferred) = state.deferred() {
             deferred.last_seen.note_data_up_to(size);
             deferred.standing.lower(word);
         }
         if word.interest > Interest::Nothing {
-            self.upper.follow_growth(inode, size).await;
+            self.locks.upper.follow_growth(inode, size).await;
         }
         word
     }
@@ -363,7 +368,7 @@ impl Hosts {
         state: &InodeState,
         mut body: impl FnMut(&mut Transaction) -> Step<T>,
     ) -> Attempt<T> {
-        let (watchers, mut has_no_entry) = (self.watchers(state), false);
+        let (watchers, mut has_no_entry) = (self.sizes.watchers(state), false);
         loop {
             let (mut untold, mut must_expose) = (None, false);
             let checked = |change: &mut Transaction| {
@@ -385,7 +390,7 @@ impl Hosts {
                 state.notes.get::<Watching>().has_grown.update(|has_grown| has_grown || new > old);
                 Ok(output)
             };
-            let outcome = self.transact(checked).await;
+            let outcome = self.node.transact(checked).await;
             if must_expose {
                 match Box::pin(self.expose(state, Unsaved::Writes)).await {
                     Err(Setback::Failed(Error::NoSpace)) => has_no_entry = true,
@@ -394,10 +399,10 @@ impl Hosts {
                 continue;
             }
             if has_no_entry && outcome.is_ok() {
-                self.storage.commit(Owner::Inode(state.id)).await?;
+                self.node.storage.commit(Owner::Inode(state.id)).await?;
             }
             let Some(size) = untold else { return outcome };
-            self.tell_watchers(state.id, &watchers, size, Whom::All).await;
+            self.sizes.tell_watchers(state.id, &watchers, size, Whom::All).await;
         }
     }
 
@@ -405,12 +410,12 @@ impl Hosts {
     /// the inode's deferred lock.
     pub(crate) async fn start_watching(self: &Rc<Self>, state: &InodeState) -> Attempt<u64> {
         let deferred = state.deferred().ok_or(Setback::Changed)?;
-        let interest = self.upper.interest(state.id);
+        let interest = self.locks.upper.interest(state.id);
         if deferred.standing.known.get() < interest {
-            let word = Word { interest, number: self.next_number() };
+            let word = Word { interest, number: self.node.next_number() };
             let answer = self.perform(state, Work::Watch(word)).await?;
             deferred.last_seen.note(answer!(Met, answer).0);
-            if !self.upper.hides_end(state.id) {
+            if !self.locks.upper.hides_end(state.id) {
                 deferred.standing.confirm(word);
             }
         }
@@ -419,14 +424,15 @@ impl Hosts {
 
     /// Describes a regular file for a lookup. The caller holds its lock.
     pub(crate) async fn meet(self: &Rc<Self>, state: &InodeState) -> Attempt<Attributes> {
-        let is_new =
-            |it: &Rc<Deferred>| it.last_seen.get().is_none() && !self.upper.is_watching(state.id);
+        let is_new = |it: &Rc<Deferred>| {
+            it.last_seen.get().is_none() && !self.locks.upper.is_watching(state.id)
+        };
         let Some(deferred) = state.deferred().filter(is_new) else {
             return self.describe(state).await;
         };
-        let number = self.next_number();
+        let number = self.node.next_number();
         let (attributes, interest) = answer!(Met, self.perform(state, Work::Meet(number)).await?);
-        if !self.upper.hides_end(state.id) {
+        if !self.locks.upper.hides_end(state.id) {
             deferred.standing.confirm(Word { interest, number });
         }
         Ok(deferred.last_seen.note(attributes))
@@ -434,8 +440,8 @@ impl Hosts {
 
     /// No lock but a deferred one is granted before its last holder has finished telling.
     pub(crate) async fn await_watchers(self: &Rc<Self>, inode: InodeId, size: u64) -> Attempt<()> {
-        let held = self.lock(inode, Mode::Shared).await?;
-        if !self.is_size_everywhere(inode, size) {
+        let held = self.locks.lock(inode, Mode::Shared).await?;
+        if !self.sizes.is_size_everywhere(inode, size) {
             self.perform(&held, Work::AwaitWatchers(size)).await?;
         }
         Ok(())

@@ -17,9 +17,9 @@ use crate::setback::Attempt;
 
 impl Hosts {
     pub(crate) async fn gather_stores(self: &Rc<Self>, inode: InodeId) -> Attempt<()> {
-        let mode = self.inodes.get(inode).map(|state| state.mode());
+        let mode = self.locks.inodes.get(inode).map(|state| state.mode());
         if !matches!(mode, Some(Mode::Shared | Mode::Exclusive)) {
-            let held = self.lock(inode, Mode::Shared).await?;
+            let held = self.locks.lock(inode, Mode::Shared).await?;
             if held.is_deferred() {
                 self.perform(&held, Work::Gather).await?;
             }
@@ -30,16 +30,16 @@ impl Hosts {
     /// The host's side. The syncs that come during one round of calls share the next, or else a file
     /// that every node syncs would cost the square of their number.
     pub(crate) async fn call_storers(self: &Rc<Self>, inode: InodeId, watchers: &Watchers) {
-        let asked = self.next_number();
+        let asked = self.node.next_number();
         let mut last_round = watchers.last_round.lock().await;
         if *last_round > asked {
             return;
         }
-        let (began, storers) = (self.next_number(), watchers.storers.borrow().clone());
+        let (began, storers) = (self.node.next_number(), watchers.storers.borrow().clone());
         let call = async |(to, since)| {
-            let goes_on = match to == self.member.incarnation() {
+            let goes_on = match to == self.node.member.incarnation() {
                 true => self.send_stores(inode).await,
-                false => self.tell(to, inode, Message::SendStores(inode)).await == Some(true),
+                false => self.peers.tell(to, inode, Message::SendStores(inode)).await == Some(true),
             };
             watchers.storers.borrow_mut().retain(|&it, &mut at| goes_on || (it, at) != (to, since));
         };
@@ -49,12 +49,12 @@ impl Hosts {
 
     /// The storer's side. Returns whether it still is one.
     pub(crate) async fn send_stores(self: &Rc<Self>, inode: InodeId) -> bool {
-        let Some(state) = self.inodes.get(inode) else { return false };
+        let Some(state) = self.locks.inodes.get(inode) else { return false };
         let Some(deferred) = state.deferred() else { return false };
         // Its call to the host may be on its way, or a fill may be about to hand a page out.
-        let goes_on = self.upper.may_store(inode);
+        let goes_on = self.locks.upper.may_store(inode);
         deferred.is_storer.update(|is_storer| is_storer && goes_on);
-        self.recall_pages(&state, 0..u64::MAX, true).await;
+        self.locks.recall_pages(&state, 0..u64::MAX, true).await;
         deferred.outbox.drain().await;
         self.tell_if_durable(inode);
         let _fenced = Box::pin(self.insist(async || self.withdraw(&state).await)).await;
@@ -64,8 +64,8 @@ impl Hosts {
 
 impl Site<'_> {
     pub(super) fn note_storer(&self) -> Attempt<()> {
-        let watchers = self.enter().map(|_pass| self.node.watchers(self.state))?;
-        watchers.storers.borrow_mut().insert(self.caller, self.node.next_number() + 1);
+        let watchers = self.enter().map(|_pass| self.hosts.sizes.watchers(self.state))?;
+        watchers.storers.borrow_mut().insert(self.caller, self.hosts.node.next_number() + 1);
         Ok(())
     }
 }

@@ -19,7 +19,6 @@ use std::time::Duration;
 use futures::future::LocalBoxFuture;
 use glockworks_cluster::{Deadline, Kind, LockId, Member, Mode, Request, Wait};
 use glockworks_format::Geometry;
-pub(crate) use glockworks_runtime::stands_on;
 use glockworks_runtime::{Tasks, sleep, yield_now};
 
 use self::inode_pool::InodePool;

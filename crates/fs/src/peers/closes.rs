@@ -13,11 +13,12 @@ use crate::interface::InodeId;
 
 impl Peers {
     pub(crate) async fn await_closes(&self, holder: Incarnation, target: Target) {
-        if holder == self.member.incarnation() {
+        if holder == self.node.member.incarnation() {
             return self.report_closes(target).await;
         }
         let message = Message::<()>::ReportCloses(target).encode();
-        let _heard_or_out = self.member.call_until_gone(Some(target.file), holder, message).await;
+        let _heard_or_out =
+            self.node.member.call_until_gone(Some(target.file), holder, message).await;
     }
 
     pub(crate) async fn await_everyones_closes(&self, target: Target) {
@@ -26,9 +27,10 @@ impl Peers {
 
     /// The holder's side. Ends when the master knows of every unlock that was due.
     pub(crate) async fn report_closes(&self, target: Target) {
-        self.upper.hear_closes(InodeId(target.file)).await;
+        self.locks.upper.hear_closes(InodeId(target.file)).await;
         // The master answers in order, so any question will do.
         let (nobody, byte) = (Owner { id: 0, pid: 0 }, Range { first: 0, last: 0 });
-        let _answered = self.member.records().test(target, nobody, RecordMode::Read, byte).await;
+        let _answered =
+            self.node.member.records().test(target, nobody, RecordMode::Read, byte).await;
     }
 }

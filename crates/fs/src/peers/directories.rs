@@ -78,7 +78,7 @@ impl Peers {
 
     /// For another node's word that its announcement was heard in time.
     pub(crate) async fn follow_move(&self, directory: InodeId, receipt: u64) {
-        let followed = self.upper.move_was_heard_in_time(directory, receipt);
+        let followed = self.locks.upper.move_was_heard_in_time(directory, receipt);
         if self.listeners.owed.borrow().is_empty() {
             let _followed_or_too_long = timeout(LONGEST_FOLLOWING, followed).await;
         }
@@ -102,18 +102,19 @@ impl Peers {
         child: Child,
     ) -> Result<()> {
         if child.is_directory() {
-            self.storage.commit(Owner::Inode(parent)).await?;
+            self.node.storage.commit(Owner::Inode(parent)).await?;
         }
         if !is_known_elsewhere(locks, child) {
             return Ok(());
         }
         let removed = Message::Removed(child.inode);
-        for (peer, _) in self.member.view().dead().filter(|&(id, _)| self.is_to_lose_power(id)) {
+        for (peer, _) in self.node.member.view().dead().filter(|&(id, _)| self.is_to_lose_power(id))
+        {
             drop(self.tell_until_heard(peer, removed.encode(), Some(child.inode)));
         }
         if !self.listeners().is_empty() {
             // This node's kernel would otherwise go on showing a path after the others had stopped.
-            let here = timeout(PATIENCE, self.upper.directory_removed(child.inode));
+            let here = timeout(PATIENCE, self.locks.upper.directory_removed(child.inode));
             let there = self.tell_everyone(removed, Some(child.inode));
             let _all = Box::pin(join(there, here)).await;
         }
@@ -131,17 +132,18 @@ impl Peers {
     /// For another node's announcement. The wait is bounded, since a kernel that has dropped the
     /// entry already makes us queue for a lock, whose holder may be waiting for that node's answer.
     pub(crate) async fn hear_of_removal(self: &Rc<Self>, directory: InodeId) {
-        let (discarded, node) = (self.upper.directory_removed(directory), Rc::clone(self));
+        let (discarded, this) = (self.locks.upper.directory_removed(directory), Rc::clone(self));
         let (done, mut is_done) = oneshot::channel::<()>();
-        self.tasks.spawn(async move {
+        self.node.tasks.spawn(async move {
             discarded.await;
-            node.keep_if_in_use(directory).await;
+            this.locks.keep_if_in_use(directory).await;
             drop(done);
         });
         // Without a lease, the kernel's requests are held.
         loop {
-            self.confirm_lease().await;
-            if timeout(PATIENCE, &mut is_done).await.is_ok() || !self.member.lease_left().is_zero()
+            self.node.confirm_lease().await;
+            if timeout(PATIENCE, &mut is_done).await.is_ok()
+                || !self.node.member.lease_left().is_zero()
             {
                 return;
             }
@@ -149,14 +151,14 @@ impl Peers {
     }
 
     pub(crate) fn listeners(&self) -> Vec<Incarnation> {
-        let (view, here) = (self.member.view(), self.member.incarnation());
+        let (view, here) = (self.node.member.view(), self.node.member.incarnation());
         let others = view.live().filter(|&(id, entry)| id != here && entry.slot.is_some());
         others.map(|(id, _)| id).collect()
     }
 
     /// For one that is dead.
     fn is_to_lose_power(&self, peer: Incarnation) -> bool {
-        let view = self.member.view();
+        let view = self.node.member.view();
         view.members.get(&peer).is_some_and(|entry| entry.has_mount && entry.origin.is_some())
     }
 
@@ -188,29 +190,31 @@ impl Peers {
         message: Bytes,
         subject: Option<InodeId>,
     ) -> oneshot::Receiver<Bytes> {
-        let (node, (answered, answer)) = (Rc::clone(self), oneshot::channel());
-        let debt = subject.map(|directory| (directory, self.next_number()));
+        let (this, (answered, answer)) = (Rc::clone(self), oneshot::channel());
+        let debt = subject.map(|directory| (directory, self.node.next_number()));
         self.listeners.owed.borrow_mut().extend(debt);
-        let mut call = self.member.call_until_gone(None, peer, message.clone());
-        self.tasks.spawn(async move {
+        let mut call = self.node.member.call_until_gone(None, peer, message.clone());
+        self.node.tasks.spawn(async move {
             let mut hearer = peer;
             loop {
                 match call.await {
                     // Its machine loses its power, or else another node there answers for it.
-                    Err(CallError::PeerGone) if debt.is_some() && node.is_to_lose_power(hearer) => {
-                        node.member.outwait_removal(hearer).await;
-                        let Some(next) = node.member.view().successor_of(hearer) else { break };
+                    Err(CallError::PeerGone) if debt.is_some() && this.is_to_lose_power(hearer) => {
+                        this.node.member.outwait_removal(hearer).await;
+                        let Some(next) = this.node.member.view().successor_of(hearer) else {
+                            break;
+                        };
                         hearer = next;
                     }
                     // The peer has not heard, and this node's end fails whoever waits.
                     Err(CallError::Fenced) => return,
                     outcome => break drop(outcome.map(|bytes| answered.send(bytes))),
                 }
-                call = node.member.call_until_gone(None, hearer, message.clone());
+                call = this.node.member.call_until_gone(None, hearer, message.clone());
             }
-            node.listeners.slow.borrow_mut().remove(&peer);
-            debt.inspect(|debt| _ = node.listeners.owed.borrow_mut().remove(debt));
-            node.listeners.answered.raise();
+            this.listeners.slow.borrow_mut().remove(&peer);
+            debt.inspect(|debt| _ = this.listeners.owed.borrow_mut().remove(debt));
+            this.listeners.answered.raise();
         });
         answer
     }

@@ -112,7 +112,7 @@ impl Peers {
         message: Message<()>,
     ) -> Option<T> {
         loop {
-            match self.member.call_until_gone(Some(inode.0), to, message.encode()).await {
+            match self.node.member.call_until_gone(Some(inode.0), to, message.encode()).await {
                 Err(CallError::PeerGone) => break,
                 answer => match answer.ok().and_then(|it| postcard::from_bytes(&it).ok()) {
                     Some(answer) => return Some(answer),
@@ -121,7 +121,7 @@ impl Peers {
                 },
             }
         }
-        self.member.outwait_removal(to).await;
+        self.node.member.outwait_removal(to).await;
         None
     }
 }

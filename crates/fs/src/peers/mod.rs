@@ -12,19 +12,23 @@ use std::rc::Rc;
 use self::directories::Listeners;
 use self::shared_cache::SharedCache;
 use crate::coherence::Locks;
-use crate::node::stands_on;
+use crate::node::Node;
 
 /// Tells other nodes of what no lock would recall.
 pub(crate) struct Peers {
-    locks: Rc<Locks>,
+    pub(crate) node: Rc<Node>,
+    pub(crate) locks: Rc<Locks>,
     listeners: Listeners,
     shared_cache: SharedCache,
 }
 
-stands_on!(Peers.locks: Locks);
-
 impl Peers {
     pub(crate) fn new(locks: Rc<Locks>) -> Rc<Self> {
-        Rc::new(Self { locks, listeners: Default::default(), shared_cache: Default::default() })
+        Rc::new(Self {
+            node: Rc::clone(&locks.node),
+            locks,
+            listeners: Default::default(),
+            shared_cache: Default::default(),
+        })
     }
 }

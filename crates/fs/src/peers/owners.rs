@@ -34,7 +34,7 @@ impl Peers {
     /// Call with no lock held, since the other nodes will take the inode's.
     pub(crate) async fn announce_protection(&self, inode: InodeId) -> Attempt<()> {
         let message = Message::<()>::ProtectionChanged(inode).encode();
-        let tell = |node| self.member.call_until_gone(Some(inode.0), node, message.clone());
+        let tell = |node| self.node.member.call_until_gone(Some(inode.0), node, message.clone());
         let answers = join_all(self.listeners().into_iter().map(tell)).await;
         if answers.contains(&Err(CallError::Fenced)) { Err(Error::Fenced.into()) } else { Ok(()) }
     }

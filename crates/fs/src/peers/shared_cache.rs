@@ -129,8 +129,9 @@ pub(crate) fn is_within_a_chunk(bytes: &Range<u64>) -> bool {
 impl Peers {
     pub(crate) fn is_worth_sharing(&self, state: &InodeState) -> bool {
         state.mode() == Mode::Shared
-            && (!self.member.is_farm_on_one_machine() || self.storage.round_trip() >= DISTANT_DISK)
-            && self.member.is_popular(lock_of(Kind::Inode, state.id))
+            && (!self.node.member.is_farm_on_one_machine()
+                || self.node.storage.round_trip() >= DISTANT_DISK)
+            && self.node.member.is_popular(lock_of(Kind::Inode, state.id))
     }
 
     /// Takes whole pages. The caller holds the inode's lock shared, and confirms the lease afterwards.
@@ -140,7 +141,7 @@ impl Peers {
         offset: u64,
         length: u64,
     ) -> Attempt<Bytes> {
-        let size = self.inspect(View::Current, |at| regular_file(at, inode)).await?.size.get();
+        let size = self.node.inspect(View::Current, |at| regular_file(at, inode)).await?.size.get();
         let end = offset.saturating_add(length).min(size);
         let pieces = (offset / CHUNK_BYTES..end.div_ceil(CHUNK_BYTES))
             .map(|chunk| offset.max(chunk * CHUNK_BYTES)..end.min((chunk + 1) * CHUNK_BYTES))
@@ -162,9 +163,10 @@ impl Peers {
     ) -> Attempt<Bytes> {
         let length = bytes.end - bytes.start;
         let pages = pages_of(bytes.start, length as usize);
-        let layout = self.inspect(View::Current, |at| locate(at, inode, pages.clone())).await?;
+        let layout =
+            self.node.inspect(View::Current, |at| locate(at, inode, pages.clone())).await?;
         if layout.blocks().next().is_none() {
-            return Ok(self.storage.fetch(inode, layout, bytes.start, length).await?);
+            return Ok(self.node.storage.fetch(inode, layout, bytes.start, length).await?);
         }
         // A home has checked what it read, but may have kept it for days.
         let is_sound = |data: &Bytes| {
@@ -174,43 +176,43 @@ impl Peers {
             return Ok(data);
         }
         let began = now();
-        let data = self.storage.fetch(inode, layout, bytes.start, length).await?;
+        let data = self.node.storage.fetch(inode, layout, bytes.start, length).await?;
         self.shared_cache.disk.borrow_mut().note_read(began.elapsed());
         Ok(data)
     }
 
     /// By rendezvous, so that a node which comes or goes moves only its own chunks.
     fn home_of(&self, inode: InodeId, chunk: u64) -> Option<(Incarnation, u32)> {
-        let view = self.member.view();
+        let view = self.node.member.view();
         let circles = view.members.len().div_ceil(NODES_IN_A_CIRCLE).max(1) as u32;
         let hasher = BuildHasherDefault::<DefaultHasher>::default();
         (view.live().filter_map(|(id, entry)| Some((id, entry.slot?))))
-            .filter(|(_, slot)| slot % circles == self.member.slot() % circles)
+            .filter(|(_, slot)| slot % circles == self.node.member.slot() % circles)
             .max_by_key(|&(_, slot)| hasher.hash_one((inode, chunk, slot)))
     }
 
     async fn ask_home(self: &Rc<Self>, inode: InodeId, bytes: Range<u64>) -> Option<Bytes> {
         let (home, slot) = self.home_of(inode, bytes.start / CHUNK_BYTES)?;
         let cache = &self.shared_cache;
-        if home == self.member.incarnation() {
+        if home == self.node.member.incarnation() {
             return self.read_as_home(inode, bytes).await.ok();
         }
         if cache.disk.borrow_mut().wants_a_sample()
             || !cache.standing(slot).takes_its_turn()
-            || !self.member.keep_connected(home)
+            || !self.node.member.keep_connected(home)
         {
             return None;
         }
         let (question, began) = (Message::<()>::ReadChunk(inode, bytes).encode(), now());
         let allowed =
-            || cache.disk.borrow().mean_wait.max(self.storage.round_trip()) * TRIPS_OF_A_MISS;
-        let mut call = Box::pin(self.member.call_about(inode.0, home, question));
+            || cache.disk.borrow().mean_wait.max(self.node.storage.round_trip()) * TRIPS_OF_A_MISS;
+        let mut call = Box::pin(self.node.member.call_about(inode.0, home, question));
         let Ok(answer) = timeout(LONGEST_PATIENCE.min(allowed() + PATIENCE), &mut call).await
         else {
             let node = Rc::clone(self);
             cache.standing(slot).judge(false);
             cache.standing(slot).overdue += 1;
-            self.tasks.spawn(async move {
+            self.node.tasks.spawn(async move {
                 let _too_late = call.await;
                 node.shared_cache.standing(slot).overdue -= 1;
             });
@@ -219,7 +221,7 @@ impl Peers {
         let decode = |answer: Bytes| postcard::from_bytes::<Attempt<Bytes>>(&answer).ok()?.ok();
         let data = answer.ok().and_then(decode);
         cache.standing(slot).judge(data.is_some() && began.elapsed() <= allowed());
-        data.inspect(|_| self.member.observer().count(|totals| &mut totals.reads_from_peers))
+        data.inspect(|_| self.node.member.observer().count(|totals| &mut totals.reads_from_peers))
     }
 
     /// The bytes lie [within a chunk](is_within_a_chunk).
@@ -230,15 +232,15 @@ impl Peers {
     ) -> Attempt<Bytes> {
         let lock = lock_of(Kind::Inode, inode);
         // The reader may have given up long ago, and its question must disturb no writer.
-        if self.has_ended() || self.member.cached_mode(lock) == Mode::Deferred {
+        if self.node.has_ended() || self.node.member.cached_mode(lock) == Mode::Deferred {
             return Err(Setback::Busy);
         }
-        let held = self.acquire_inode(inode, Request::new(Mode::Shared, Wait::Try)).await?;
+        let held = self.locks.acquire_inode(inode, Request::new(Mode::Shared, Wait::Try)).await?;
         // A mode only falls within a tenure, so from here on the file cannot change in this one.
-        let tenure = self.member.tenure(lock).filter(|_| held.mode() == Mode::Shared);
+        let tenure = self.node.member.tenure(lock).filter(|_| held.mode() == Mode::Shared);
         let start = bytes.start - bytes.start % CHUNK_BYTES;
         let key = (inode, tenure.ok_or(Setback::Busy)?, start);
-        let chunk = self.shared_cache.chunk(key, self.settings.shared_cache_bytes());
+        let chunk = self.shared_cache.chunk(key, self.node.settings.shared_cache_bytes());
         let read = || self.read_unless_cached(inode, start..start + CHUNK_BYTES, async { None });
         let data = chunk.get_or_try_init(read).await?;
         let place = |offset: u64| data.len().min((offset - start) as usize);

@@ -20,18 +20,33 @@ use std::rc::Rc;
 pub(crate) use self::fill::Aim;
 use super::Calls;
 use super::reaper::Reaper;
-use crate::node::stands_on;
+use crate::coherence::Locks;
+use crate::hot::Hosts;
+use crate::hot::sizes::Sizes;
+use crate::node::Node;
+use crate::peers::Peers;
 
 /// The calls on a file's bytes.
 pub(crate) struct Data {
-    calls: Rc<Calls>,
+    pub(crate) node: Rc<Node>,
+    pub(crate) locks: Rc<Locks>,
+    pub(crate) peers: Rc<Peers>,
+    pub(crate) sizes: Rc<Sizes>,
+    pub(crate) hosts: Rc<Hosts>,
+    pub(crate) calls: Rc<Calls>,
     reaper: Rc<Reaper>,
 }
 
-stands_on!(Data.calls: Calls);
-
 impl Data {
     pub(crate) fn new(calls: Rc<Calls>, reaper: Rc<Reaper>) -> Rc<Self> {
-        Rc::new(Self { calls, reaper })
+        Rc::new(Self {
+            node: Rc::clone(&calls.node),
+            locks: Rc::clone(&calls.locks),
+            peers: Rc::clone(&calls.peers),
+            sizes: Rc::clone(&calls.sizes),
+            hosts: Rc::clone(&calls.hosts),
+            calls,
+            reaper,
+        })
     }
 }

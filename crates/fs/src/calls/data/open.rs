@@ -21,31 +21,34 @@ impl Data {
         inode: InodeId,
         wanted: Rights,
     ) -> Attempt<Opened> {
-        let held = self.lock(inode, Mode::Shared).await?;
+        let held = self.locks.lock(inode, Mode::Shared).await?;
         let mut due = None;
         let size = match held.deferred() {
-            Some(_) if self.upper.is_watching(inode) => self.start_watching(&held).await?,
+            Some(_) if self.locks.upper.is_watching(inode) => {
+                self.hosts.start_watching(&held).await?
+            }
             // An inode is freed only under an exclusive lock, so one answer holds for the deferral.
             Some(deferred) => match deferred.last_seen.get() {
                 Some(seen) => seen.size,
-                None => self.sketch(&held).await?.size,
+                None => self.hosts.sketch(&held).await?.size,
             },
             None => {
-                let stored = self.inspect(View::Current, |reading| reading.inode(inode)).await?;
+                let stored =
+                    self.node.inspect(View::Current, |reading| reading.inode(inode)).await?;
                 if stored.has_flag(Inode::DYING) {
                     return Err(Error::Stale.into());
                 }
-                due = (self.has_checksums() && is_open_due(&stored))
+                due = (self.node.has_checksums() && is_open_due(&stored))
                     .then(|| DueOpen { changed_nanoseconds: stored.changed.as_nanoseconds() });
                 stored.size.get()
             }
         };
-        self.check(caller, &held, |caller, file| caller.may_access(file, wanted)).await?;
+        self.calls.check(caller, &held, |caller, file| caller.may_access(file, wanted)).await?;
         // Another node may have reported a hot file's losses since its host was last asked.
         let is_current = |it: &LossTally| !held.is_deferred() || it.told == it.counts;
-        let losses = match self.losses_at_hand(inode).filter(is_current) {
+        let losses = match self.hosts.losses_at_hand(inode).filter(is_current) {
             Some(losses) => losses,
-            None => Box::pin(self.count_under_lock(&held)).await?,
+            None => Box::pin(self.hosts.count_under_lock(&held)).await?,
         };
         held.opens.update(|opens| opens + 1);
         Ok(Opened { contended: held.is_deferred(), size, losses, due })
@@ -53,18 +56,18 @@ impl Data {
 
     /// In the background, since no open waits or fails for it.
     pub(crate) fn record_open(self: &Rc<Self>, inode: InodeId, open: DueOpen) {
-        if self.opens_being_recorded.borrow_mut().insert(inode, open).is_some() {
+        if self.node.opens_being_recorded.borrow_mut().insert(inode, open).is_some() {
             return;
         }
-        let node = Rc::clone(self);
-        self.tasks.spawn(async move {
-            match node.store_time_of_open(inode).await {
-                Ok(()) => node.upper.refresh_attributes(inode),
+        let this = Rc::clone(self);
+        self.node.tasks.spawn(async move {
+            match this.store_time_of_open(inode).await {
+                Ok(()) => this.locks.upper.refresh_attributes(inode),
                 Err(_) => {
                     tracing::debug!(inode = inode.0, "an open is left for the next to record")
                 }
             }
-            node.opens_being_recorded.borrow_mut().remove(&inode);
+            this.node.opens_being_recorded.borrow_mut().remove(&inode);
         });
     }
 
@@ -72,13 +75,16 @@ impl Data {
     async fn store_time_of_open(self: &Rc<Self>, inode: InodeId) -> Attempt<()> {
         let is_still_due = |stored: &Inode| {
             // The latest, since others may have come while this waited.
-            let open = self.opens_being_recorded.borrow()[&inode];
+            let open = self.node.opens_being_recorded.borrow()[&inode];
             stored.changed.as_nanoseconds() == open.changed_nanoseconds && is_open_due(stored)
         };
-        let held = self.call_patiently(async || Ok(self.lock(inode, Mode::Shared).await?)).await?;
+        let held = self
+            .node
+            .call_patiently(async || Ok(self.locks.lock(inode, Mode::Shared).await?))
+            .await?;
         match held.mode() {
             Mode::Exclusive => {
-                let store = self.transact(|change| {
+                let store = self.node.transact(|change| {
                     change.is_a_loan = true;
                     if is_still_due(&change.inode(inode)?) {
                         change.inode_mut(inode)?.accessed = now();
@@ -89,10 +95,11 @@ impl Data {
             }
             Mode::Shared => {
                 // Most often another reader has been first.
-                self.storage.read_last_open(inode, false).await;
-                let stored = self.inspect(View::Current, |reading| reading.inode(inode)).await?;
+                self.node.storage.read_last_open(inode, false).await;
+                let stored =
+                    self.node.inspect(View::Current, |reading| reading.inode(inode)).await?;
                 if is_still_due(&stored) {
-                    self.storage.write_last_open(&stored).await?;
+                    self.node.storage.write_last_open(&stored).await?;
                 }
                 Ok(())
             }
@@ -102,22 +109,22 @@ impl Data {
     }
 
     pub(crate) fn close(self: &Rc<Self>, inode: InodeId) {
-        let Some(state) = self.inodes.get(inode) else { return };
+        let Some(state) = self.locks.inodes.get(inode) else { return };
         state.opens.update(|opens| opens.saturating_sub(1));
-        if (state.opens.get() == 0 || !self.upper.is_watching(inode))
+        if (state.opens.get() == 0 || !self.locks.upper.is_watching(inode))
             && state.watch_holder.take().is_some()
         {
             // While it stayed cached, whoever grew the file would wait for this node.
-            drop(self.member.release(lock_of(Kind::Watch, inode)));
+            drop(self.node.member.release(lock_of(Kind::Watch, inode)));
         }
         if state.opens.get() == 0 {
-            if !state.is_deferred() && self.loans.has_any_of(inode) {
-                drop(self.member.release(lock_of(Kind::Inode, inode)));
+            if !state.is_deferred() && self.hosts.loans.has_any_of(inode) {
+                drop(self.node.member.release(lock_of(Kind::Inode, inode)));
             }
-            self.stop_watching(&state);
-            self.linger_if_closed(&state);
-            self.inodes.remove_if_unused(inode);
-            self.give_back_pages(state);
+            self.sizes.stop_watching(&state);
+            self.locks.linger_if_closed(&state);
+            self.locks.inodes.remove_if_unused(inode);
+            self.hosts.give_back_pages(state);
         }
     }
 }

@@ -29,7 +29,7 @@ impl Data {
             deferred.outbox.drain().await;
         }
         let layout = self.layout_of(state, pages_of(offset, length as usize), mode).await?;
-        let fetched = self.storage.fetch(state.id, layout, offset, length).await;
+        let fetched = self.node.storage.fetch(state.id, layout, offset, length).await;
         self.or_second_look(state, (offset, length), fetched).await
     }
 
@@ -45,7 +45,7 @@ impl Data {
         for done in (0..length).step_by(HOSTED_READ_BYTES_MAX as usize) {
             let length = (length - done).min(HOSTED_READ_BYTES_MAX.into()) as u32;
             let reread =
-                Box::pin(self.perform(state, Work::Reread { offset: offset + done, length }));
+                Box::pin(self.hosts.perform(state, Work::Reread { offset: offset + done, length }));
             let piece = answer!(Bytes, reread.await?);
             data.extend_from_slice(&piece);
             if piece.len() < length as usize {
@@ -66,11 +66,11 @@ impl Data {
             && mode == Mode::Exclusive
             && !deferred.is_storer.get()
         {
-            let layout = answer!(Layout, self.perform(state, Work::MayStore(pages)).await?);
+            let layout = answer!(Layout, self.hosts.perform(state, Work::MayStore(pages)).await?);
             deferred.is_storer.set(true);
             return Ok(layout);
         }
-        Ok(answer!(Layout, self.perform(state, Work::Locate(pages)).await?))
+        Ok(answer!(Layout, self.hosts.perform(state, Work::Locate(pages)).await?))
     }
 
     /// As [`Self::read_locked`], given where the pages were before their locks came. Their last
@@ -84,13 +84,13 @@ impl Data {
         deferred.outbox.drain().await;
         let (offset, length) = (pages.start * PAGE_BYTES, (pages.end - pages.start) * PAGE_BYTES);
         let foreseen = foreseen.cut_to(&pages);
-        let early = self.storage.read_runs(&foreseen);
+        let early = self.node.storage.read_runs(&foreseen);
         let (early, layout) = join(early, self.layout_of(state, pages.clone(), Mode::Shared)).await;
         let fetched = match layout? {
             layout if layout.has_blocks_of(&foreseen) => {
                 layout.assemble(state.id, early?, offset, length)
             }
-            layout => self.storage.fetch(state.id, layout, offset, length).await,
+            layout => self.node.storage.fetch(state.id, layout, offset, length).await,
         };
         self.or_second_look(state, (offset, length), fetched).await
     }
@@ -101,7 +101,7 @@ impl Data {
         offset: u64,
         length: u32,
     ) -> Attempt<Bytes> {
-        let held = self.lock(inode, Mode::Shared).await?;
+        let held = self.locks.lock(inode, Mode::Shared).await?;
         self.read_afresh(&held, offset, length).await
     }
 
@@ -111,12 +111,12 @@ impl Data {
         offset: u64,
         length: u32,
     ) -> Attempt<Bytes> {
-        let held = self.lock(inode, Mode::Shared).await?;
+        let held = self.locks.lock(inode, Mode::Shared).await?;
         if held.is_deferred() || !(1..=RecentPages::LONGEST_READ_BYTES).contains(&length) {
             return Box::pin(self.read_afresh(&held, offset, length)).await;
         }
         let pages = pages_of(offset, length as usize);
-        let (first, data) = match self.recent_pages.get(inode, pages.clone()) {
+        let (first, data) = match self.locks.recent_pages.get(inode, pages.clone()) {
             Some(data) => (pages.start, data),
             None => match Box::pin(self.fetch_around(&held, pages)).await {
                 // The fault may lie in a page that was not asked for.
@@ -138,11 +138,12 @@ impl Data {
         state: &InodeState,
         pages: Range<u64>,
     ) -> Attempt<(u64, Bytes)> {
-        let size = self.inspect(View::Current, |at| regular_file(at, state.id)).await?.size.get();
-        let Range { start, end } = self.recent_pages.around(state.id, pages, size);
+        let size =
+            self.node.inspect(View::Current, |at| regular_file(at, state.id)).await?.size.get();
+        let Range { start, end } = self.locks.recent_pages.around(state.id, pages, size);
         let (offset, length) = (start * PAGE_BYTES, (end - start) * PAGE_BYTES);
         let fetch = self.read_locked(state, offset, length, Mode::Shared);
-        Ok((start, self.recent_pages.keep((state.id, start), fetch).await?))
+        Ok((start, self.locks.recent_pages.keep((state.id, start), fetch).await?))
     }
 
     async fn read_afresh(
@@ -152,9 +153,13 @@ impl Data {
         length: u32,
     ) -> Attempt<Bytes> {
         if held.is_deferred() && length <= HOSTED_READ_BYTES_MAX {
-            return Ok(answer!(Bytes, self.perform(held, Work::Read { offset, length }).await?));
+            return Ok(answer!(
+                Bytes,
+                self.hosts.perform(held, Work::Read { offset, length }).await?
+            ));
         }
-        let _pages = self.lock_pages(held, pages_of(offset, length as usize), Mode::Shared).await?;
+        let _pages =
+            self.hosts.lock_pages(held, pages_of(offset, length as usize), Mode::Shared).await?;
         self.read_locked(held, offset, length.into(), Mode::Shared).await
     }
 }

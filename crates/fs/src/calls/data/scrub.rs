@@ -21,24 +21,28 @@ impl Data {
         offset: u64,
     ) -> Attempt<Scrubbed> {
         // A host of an earlier release could not do it.
-        if self.member.view().level < LEVEL_OF_0_7 {
+        if self.node.member.view().level < LEVEL_OF_0_7 {
             return Err(Error::NoSuchAttribute.into());
         }
         let step = async |mode| {
-            let held = self.lock(inode, mode).await?;
-            self.check(caller, &held, |caller, file| caller.may_access(file, Rights::READ)).await?;
+            let held = self.locks.lock(inode, mode).await?;
+            self.calls
+                .check(caller, &held, |caller, file| caller.may_access(file, Rights::READ))
+                .await?;
             let work = Work::Scrub { from: offset / PAGE_BYTES, may_fill: mode == Mode::Exclusive };
-            Attempt::Ok(answer!(Scrubbed, self.perform(&held, work).await?))
+            Attempt::Ok(answer!(Scrubbed, self.hosts.perform(&held, work).await?))
         };
         // Most files have all their sums, and their readers need not be disturbed.
         let mut found = step(Mode::Shared).await?;
-        if found.unsummed_bytes > 0 && self.has_checksums() && self.settings.snapshot_time.is_none()
+        if found.unsummed_bytes > 0
+            && self.node.has_checksums()
+            && self.node.settings.snapshot_time.is_none()
         {
             found = step(Mode::Exclusive).await?;
-            self.storage.commit(Owner::Inode(inode)).await?;
+            self.node.storage.commit(Owner::Inode(inode)).await?;
         }
         if let Some(bytes) = found.damaged.first() {
-            self.report_damaged_data(inode, bytes.start);
+            self.node.report_damaged_data(inode, bytes.start);
         }
         Ok(found)
     }

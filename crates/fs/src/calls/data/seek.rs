@@ -70,10 +70,14 @@ impl Data {
     ) -> Attempt<u64> {
         let (began, mut from) = (now(), offset);
         loop {
-            let held = self.lock_exactly(inode, Mode::Shared).await?;
+            let held = self.locks.lock_exactly(inode, Mode::Shared).await?;
             // What looks like a hole may have been stored to through a mapping.
-            self.recall_pages(&held, ALL_PAGES, true).await;
-            match self.inspect(View::Current, |at| seek_in_stretch(at, inode, from, to)).await? {
+            self.locks.recall_pages(&held, ALL_PAGES, true).await;
+            match self
+                .node
+                .inspect(View::Current, |at| seek_in_stretch(at, inode, from, to))
+                .await?
+            {
                 Sought::Found(found) => return Ok(found),
                 Sought::NotBefore { offset, size } if began.elapsed() >= PATIENCE => {
                     return Ok(if to == Seek::Hole { size } else { offset });

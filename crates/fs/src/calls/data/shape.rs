@@ -51,14 +51,14 @@ impl Data {
         if is_zeroing && pages.end - pages.start > PIECE_PAGES {
             self.allocate(inode, pages.clone(), None, stamp).await?;
         }
-        let held = self.lock_exactly(inode, Mode::Exclusive).await?;
-        self.prepare_to_change(&held, pages.clone()).await?;
+        let held = self.locks.lock_exactly(inode, Mode::Exclusive).await?;
+        self.hosts.prepare_to_change(&held, pages.clone()).await?;
         self.rehearse_clearing(inode, &bytes, kind).await?;
         if is_zeroing {
             self.allocate(inode, pages, Some(&held), stamp).await?;
         }
-        let attributes = self.describe(&held).await?;
-        Ok(Some(self.lend(Rc::new(held), Mode::Exclusive, attributes)))
+        let attributes = self.hosts.describe(&held).await?;
+        Ok(Some(self.locks.lend(Rc::new(held), Mode::Exclusive, attributes)))
     }
 
     /// Fills the holes of `pages`. Each step takes the lock, unless that is `kept`, and ends with
@@ -76,14 +76,14 @@ impl Data {
             let mut taken = None;
             let held = match kept {
                 Some(held) => held,
-                None => taken.insert(self.lock_exactly(inode, Mode::Exclusive).await?),
+                None => taken.insert(self.locks.lock_exactly(inode, Mode::Exclusive).await?),
             };
-            let step = self.transact_resizing(held, |change| {
+            let step = self.hosts.transact_resizing(held, |change| {
                 let left = allocate_ahead(change, inode, pages.clone())?;
                 stamp(change, left.start >= pages.end).map(|()| left)
             });
             let left = step.await?;
-            self.loans.take(inode, &(pages.start..left.start));
+            self.hosts.loans.take(inode, &(pages.start..left.start));
             drop(taken);
             pages.start = left.start;
             let needed = left.end.saturating_sub(left.start);
@@ -93,8 +93,8 @@ impl Data {
             }
             self.note_step(inode, &mut piece, pages.start);
             if needed > PIECE_PAGES && pages.start >= has_room_up_to {
-                _is_long = Some(Rc::clone(&self.space.long_allocations));
-                let room = Box::pin(self.take_groups_ahead(needed)).await?;
+                _is_long = Some(Rc::clone(&self.node.space.long_allocations));
+                let room = Box::pin(self.node.take_groups_ahead(needed)).await?;
                 has_room_up_to = pages.start + room.max(PIECE_PAGES);
             }
         }
@@ -103,7 +103,7 @@ impl Data {
 
     /// For long work that has come as far as `page`, in the piece that starts at `piece`.
     fn note_step(&self, inode: InodeId, piece: &mut u64, page: u64) {
-        self.member.note_progress(lock_of(Kind::Inode, inode), self.next_number());
+        self.node.member.note_progress(lock_of(Kind::Inode, inode), self.node.next_number());
         if page >= *piece + PIECE_PAGES {
             *piece = page;
             Deadline::current().renew();
@@ -121,7 +121,7 @@ impl Data {
             change.is_rehearsal = true;
             clear_some(change, inode, bytes, Method::of(kind)).map(drop)
         };
-        self.transact(rehearse).await
+        self.node.transact(rehearse).await
     }
 
     /// The caller has the hold that [`Self::change_space`] returned.
@@ -131,13 +131,13 @@ impl Data {
         mut bytes: Range<u64>,
         kind: SpaceChange,
     ) -> Result<()> {
-        self.upper.bytes_will_change(inode, bytes.clone());
-        let state = self.inodes.get(inode).ok_or(Error::Fenced)?;
+        self.locks.upper.bytes_will_change(inode, bytes.clone());
+        let state = self.locks.inodes.get(inode).ok_or(Error::Fenced)?;
         let (mut method, mut piece, end) = (Method::of(kind), bytes.start / PAGE_BYTES, bytes.end);
         while !bytes.is_empty() {
             let step = |change: &mut Transaction| clear_some(change, inode, &bytes, method);
-            let attempt = async || self.transact_resizing(&state, step).await;
-            match self.call_patiently(attempt).await {
+            let attempt = async || self.hosts.transact_resizing(&state, step).await;
+            match self.node.call_patiently(attempt).await {
                 Ok(rest) => {
                     (bytes, method) = (rest, Method::of(kind));
                     self.note_step(inode, &mut piece, bytes.start / PAGE_BYTES);
@@ -154,8 +154,8 @@ impl Data {
                 change.may_use_reserve = true;
                 extend(change, inode, end)
             };
-            let attempt = async || self.transact_resizing(&state, step).await;
-            self.call_patiently(attempt).await?;
+            let attempt = async || self.hosts.transact_resizing(&state, step).await;
+            self.node.call_patiently(attempt).await?;
         }
         Ok(())
     }

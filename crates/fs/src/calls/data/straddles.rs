@@ -87,7 +87,7 @@ impl Data {
     ) -> Attempt<Bytes> {
         let mode = aim.mode();
         // A file that is mapped is open, so its state outlives its lock.
-        let Some(state) = self.inodes.get(inode) else {
+        let Some(state) = self.locks.inodes.get(inode) else {
             return Box::pin(self.lock_and_fill(inode, page..page + 1, aim)).await;
         };
         let straddles = state.notes.get::<Straddles>();
@@ -118,12 +118,12 @@ impl Data {
     ) -> Attempt<Bytes> {
         let mode = aim.mode();
         let upper_locks = [lock_of(Kind::Inode, inode), LockId::new(Kind::Page, inode.0, page + 1)];
-        let upper_tenures = || upper_locks.map(|lock| self.member.tenure(lock));
+        let upper_tenures = || upper_locks.map(|lock| self.node.member.tenure(lock));
         let tenures_before = upper_tenures();
-        let held = self.acquire_inode(inode, request_to_fill(mode)).await?;
+        let held = self.locks.acquire_inode(inode, request_to_fill(mode)).await?;
         let mut _pages = HeldPages::NONE;
         if let Some(deferred) = held.deferred() {
-            let taker = deferred.pages.taker(&*self.member, inode, (mode, Purpose::Fill));
+            let taker = deferred.pages.taker(&*self.node.member, inode, (mode, Purpose::Fill));
             _pages = taker.take(page..page + 2).await?;
         }
         let data = self.fill_locked(&held, page..page + 1, aim).await?;
@@ -138,7 +138,7 @@ impl Data {
     }
 
     fn keep_for(&self, reserved: Rc<Reservation>, time: Duration) {
-        self.tasks.spawn(async move {
+        self.node.tasks.spawn(async move {
             sleep((time + LEAST_GRACE).min(LONGEST_GAP)).await;
             drop(reserved);
         });

@@ -23,8 +23,8 @@ struct Unanswered<'a>(&'a Data, Option<InodeId>);
 impl Drop for Unanswered<'_> {
     fn drop(&mut self) {
         if let Some(inode) = self.1 {
-            let upper = Rc::clone(&self.0.upper);
-            self.0.tasks.spawn(async move { upper.review_size(inode).await });
+            let upper = Rc::clone(&self.0.locks.upper);
+            self.0.node.tasks.spawn(async move { upper.review_size(inode).await });
         }
     }
 }
@@ -40,18 +40,19 @@ impl Data {
         let is_copied = matches!(at, WriteAt::Copied(_));
         let held = match is_copied {
             true => self
+                .locks
                 .unless_size_is_held(inode, Mode::Exclusive, async {})
                 .await
                 .err()
                 .ok_or(Error::Invalid)?,
-            false => Rc::new(self.lock(inode, Mode::Exclusive).await?),
+            false => Rc::new(self.locks.lock(inode, Mode::Exclusive).await?),
         };
         let length = data.len() as u64;
         let is_in_place = match at {
             WriteAt::ExpectedEnd(_) if held.is_deferred() => false,
             WriteAt::ExpectedEnd(end) => {
                 let size = |reading: &mut Transaction| Ok(regular_file(reading, inode)?.size.get());
-                self.inspect(View::Current, size).await? == end
+                self.node.inspect(View::Current, size).await? == end
             }
             _ => true,
         };
@@ -64,7 +65,7 @@ impl Data {
                 let only_at = if let WriteAt::ExactEnd(end) = at { Some(end) } else { None };
                 let append = |serial| Work::Append { data, only_at, drop_privileges, serial };
                 let mut unanswered = Unanswered(self, held.is_deferred().then_some(inode));
-                let answer = self.perform_once(&held, append).await;
+                let answer = self.hosts.perform_once(&held, append).await;
                 unanswered.1 = None;
                 let offset = answer!(Offset, answer?);
                 if let Some(deferred) = held.deferred() {
@@ -88,7 +89,7 @@ impl Data {
     }
 
     pub(crate) async fn keep_file(&self, inode: InodeId) -> Attempt<Keeper> {
-        Ok(self.lock_exactly(inode, Mode::Exclusive).await?.keep())
+        Ok(self.locks.lock_exactly(inode, Mode::Exclusive).await?.keep())
     }
 
     async fn overwrite(
@@ -97,29 +98,30 @@ impl Data {
         mut segment: Segment,
         recalls: bool,
     ) -> Attempt<()> {
-        self.prepare_to_change(state, pages_of(segment.offset, segment.data.len())).await?;
+        self.hosts.prepare_to_change(state, pages_of(segment.offset, segment.data.len())).await?;
         loop {
             let mut holders = Vec::new();
             for pages in
                 runs_to_lock(segment.last_page, pages_of(segment.offset, segment.data.len()))
             {
-                holders.extend(self.lock_pages(state, pages.clone(), Mode::Exclusive).await?);
+                holders.extend(self.hosts.lock_pages(state, pages.clone(), Mode::Exclusive).await?);
                 if recalls {
-                    self.recall_pages(state, pages, false).await;
+                    self.locks.recall_pages(state, pages, false).await;
                 }
             }
-            self.upper.bytes_will_change(state.id, segment.bytes());
+            self.locks.upper.bytes_will_change(state.id, segment.bytes());
             let written = match state.deferred() {
                 Some(deferred) => {
                     let deadline = Some(Deadline::current());
-                    self.post(state, &deferred, segment.clone(), deadline)
+                    self.hosts
+                        .post(state, &deferred, segment.clone(), deadline)
                         .await
                         .or(Err(Error::Fenced))?
                 }
                 None => {
                     let write =
                         |change: &mut Transaction| write_segment(change, state.id, &segment);
-                    self.transact_resizing(state, write).await
+                    self.hosts.transact_resizing(state, write).await
                 }
             };
             match written {

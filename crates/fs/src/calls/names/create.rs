@@ -50,13 +50,13 @@ fn make_inode(
 
 /// What `caller` gets for asking to make `new` in a directory whose lock it holds, or the refusal.
 async fn judge(
-    node: &Rc<Names>,
+    names: &Rc<Names>,
     caller: &Credentials,
     directory: &InodeState,
     new: &NewInode,
 ) -> Attempt<Result<Heir, Error>> {
-    let above = node.permissions(caller, directory).await?;
-    let default = node.stored_list(directory, &above, ListKind::Default).await?;
+    let above = names.calls.permissions(caller, directory).await?;
+    let default = names.calls.stored_list(directory, &above, ListKind::Default).await?;
     Ok(caller.may_create(&above, new).map(|new| Heir::new(new, default)))
 }
 
@@ -123,22 +123,22 @@ impl Names {
             return Err(Error::NameTooLong.into());
         }
         let _gate = self.pass_gate(parent).await?;
-        let inode = self.next_inode().await?;
+        let inode = self.node.next_inode().await?;
         // Nobody else knows of this lock, so it is outside the order.
-        let held = self.lock_exactly(inode, Mode::Exclusive).await?;
-        let directory = self.lock(parent, Mode::Exclusive).await?;
+        let held = self.locks.lock_exactly(inode, Mode::Exclusive).await?;
+        let directory = self.locks.lock(parent, Mode::Exclusive).await?;
         held.only_here.set(true);
         let new = &match judge(self, caller, &directory, new).await? {
             Ok(new) => new,
             Err(refusal) => {
-                self.return_unused_inode(inode);
+                self.node.return_unused_inode(inode);
                 return Err(self.explain_refusal(caller, &directory, name, refusal).await?.into());
             }
         };
         let attributes = if directory.is_deferred() {
             Box::pin(self.create_through_host(&directory, name, inode, new)).await?
         } else {
-            let created = self.transact(|change| {
+            let created = self.node.transact(|change| {
                 require_vacant(change, parent, name)?;
                 let above = attributes_of(&change.inode(parent)?);
                 make_inode(change, inode, new, &above)?;
@@ -146,14 +146,14 @@ impl Names {
             });
             created.await.inspect_err(|setback| {
                 if matches!(setback, Setback::Failed(_)) {
-                    self.return_unused_inode(inode);
+                    self.node.return_unused_inode(inode);
                 }
             })?
         };
         directory.modified_seconds.set(attributes.changed.seconds);
-        self.commit_for(caller).await?;
+        self.calls.commit_for(caller).await?;
         held.opens.update(|opens| opens + u32::from(open));
-        Ok(self.cacheable_name(&directory, self.cacheable(&held, attributes)))
+        Ok(self.locks.cacheable_name(&directory, self.locks.cacheable(&held, attributes)))
     }
 
     /// The file is an orphan from the start, so it is freed at its last close, or after a crash.
@@ -166,14 +166,14 @@ impl Names {
         if FileType::of_mode(new.mode) != Some(FileType::Regular) {
             return Err(Error::Invalid.into());
         }
-        let directory = self.lock(parent, Mode::Shared).await?;
+        let directory = self.locks.lock(parent, Mode::Shared).await?;
         let new = judge(self, caller, &directory, new).await??;
-        let above = self.seen_under_lock(&directory).await?;
+        let above = self.calls.seen_under_lock(&directory).await?;
         drop(directory);
-        let inode = self.next_inode().await?;
-        let held = self.lock_exactly(inode, Mode::Exclusive).await?;
+        let inode = self.node.next_inode().await?;
+        let held = self.locks.lock_exactly(inode, Mode::Exclusive).await?;
         held.only_here.set(true);
-        let made = self.transact(|change| {
+        let made = self.node.transact(|change| {
             make_inode(change, inode, &new, &above)?;
             change.inode_mut(inode)?.set_flag(Inode::NEVER_NAMED, true);
             links::list_as_orphan(change, inode)?;
@@ -181,7 +181,7 @@ impl Names {
         });
         let attributes = made.await.inspect_err(|setback| {
             if matches!(setback, Setback::Failed(_)) {
-                self.return_unused_inode(inode);
+                self.node.return_unused_inode(inode);
             }
         })?;
         held.opens.update(|opens| opens + 1);
@@ -197,7 +197,7 @@ impl Names {
         name: &[u8],
         refusal: Error,
     ) -> Attempt<Error> {
-        self.check(caller, directory, Credentials::may_search).await?;
+        self.calls.check(caller, directory, Credentials::may_search).await?;
         Ok(if Box::pin(self.find(directory, name)).await?.is_some() {
             Error::Exists
         } else {
@@ -214,7 +214,7 @@ impl Names {
     ) -> Attempt<Attributes> {
         let above = match parent.deferred().and_then(|deferred| deferred.last_seen.get()) {
             Some(seen) => seen,
-            None => self.sketch(parent).await?,
+            None => self.hosts.sketch(parent).await?,
         };
         let child = Child { inode, file_type: new.inode.mode & libc::S_IFMT };
         let make = |change: &mut Transaction| {
@@ -225,18 +225,18 @@ impl Names {
         };
         let change = NameChange::new(child, None, Some(name));
         let wanted = Wanted { change, replaced: None, is_confirmed: false, must_last: false };
-        match self.claims.senders.change(&self.hosts, parent, wanted, make).await? {
+        match self.hosts.claims.senders.change(&self.hosts, parent, wanted, make).await? {
             Claimed::Done(attributes) => {
-                self.remember_name(parent, name, child);
+                self.hosts.remember_name(parent, name, child);
                 return Ok(attributes);
             }
             Claimed::Occupied(_) => {
-                self.return_unused_inode(inode);
+                self.node.return_unused_inode(inode);
                 return Err(Error::Exists.into());
             }
             Claimed::Declined => {}
         }
-        let made = self.transact(|change| {
+        let made = self.node.transact(|change| {
             make_inode(change, inode, new, &above)?;
             // Read first, since a long unsure link takes a block for the moment.
             let made = change.inode(inode)?;
@@ -246,7 +246,7 @@ impl Names {
         let attributes = attributes_of(&made.await?);
         let work = Work::Insert { name: Bytes::copy_from_slice(name), child };
         self.change_name_at_host(parent, inode, work, true).await?;
-        self.remember_name(parent, name, child);
+        self.hosts.remember_name(parent, name, child);
         Ok(Attributes { links: attributes.links + 1, ..attributes })
     }
 
@@ -260,10 +260,12 @@ impl Names {
         check_name(name)?;
         let _gate = self.pass_gate(parent).await?;
         let mut locks = LockSet::default();
-        self.lock_more(&mut locks, [(parent, Deferral::Accept), (inode, Deferral::Refuse)]).await?;
+        self.locks
+            .lock_more(&mut locks, [(parent, Deferral::Accept), (inode, Deferral::Refuse)])
+            .await?;
         let directory = locks.get(parent);
-        let file = self.permissions(caller, locks.get(inode)).await?;
-        let above = self.permissions(caller, directory).await?;
+        let file = self.calls.permissions(caller, locks.get(inode)).await?;
+        let above = self.calls.permissions(caller, directory).await?;
         if let Err(refusal) = caller.may_link(&file).and_then(|()| caller.may_change_names(&above))
         {
             return Err(self.explain_refusal(caller, directory, name, refusal).await?.into());
@@ -285,8 +287,10 @@ impl Names {
             }
             Some(linked) => linked?,
         };
-        self.commit_for(caller).await?;
-        Ok(self.cacheable_name(locks.get(parent), self.cacheable(locks.get(inode), attributes)))
+        self.calls.commit_for(caller).await?;
+        Ok(self
+            .locks
+            .cacheable_name(locks.get(parent), self.locks.cacheable(locks.get(inode), attributes)))
     }
 
     async fn link_through_host(
@@ -299,7 +303,7 @@ impl Names {
         if self.find(parent, name).await?.is_some() {
             return Err(Error::Exists.into());
         }
-        let doubt = self.transact(|change| {
+        let doubt = self.node.transact(|change| {
             prepare_to_link(change, inode)?;
             links::add_unsure(change, inode, (parent.id, name))?;
             Ok(change.inode(inode)?.mode.get() & libc::S_IFMT)
@@ -307,6 +311,6 @@ impl Names {
         let child = Child { inode, file_type: doubt.await? };
         let work = Work::Insert { name: Bytes::copy_from_slice(name), child };
         self.change_name_at_host(parent, inode, work, true).await?;
-        self.inspect(View::Current, |reading| Ok(attributes_of(&reading.inode(inode)?))).await
+        self.node.inspect(View::Current, |reading| Ok(attributes_of(&reading.inode(inode)?))).await
     }
 }

@@ -50,7 +50,7 @@ fn gate_of(directory: InodeId) -> LockId {
 impl Names {
     /// Every change of a name holds this throughout. The caller holds no inode's lock.
     pub(super) async fn pass_gate(&self, directory: InodeId) -> Attempt<Holder> {
-        Ok(self.member.acquire(gate_of(directory), patient(Mode::Shared)).await?)
+        Ok(self.node.member.acquire(gate_of(directory), patient(Mode::Shared)).await?)
     }
 
     /// As [`Self::pass_gate`], for a rename. It never waits for one gate while it holds the other,
@@ -65,7 +65,7 @@ impl Names {
                 return Ok(smallvec![held]);
             }
             let attempt = Request::new(Mode::Shared, Wait::Try);
-            match self.member.acquire(gate_of(second), attempt).await {
+            match self.node.member.acquire(gate_of(second), attempt).await {
                 Ok(other) => return Ok(smallvec![held, other]),
                 Err(LockError::WouldBlock { .. }) => (first, second) = (second, first),
                 Err(error) => return Err(error.into()),
@@ -92,7 +92,7 @@ impl Names {
 
     pub(crate) async fn keep_names(&self, kept: &Kept, directory: InodeId) -> Attempt<()> {
         let Some(turn) = &kept.0 else { return Ok(()) };
-        let gate = self.member.acquire(gate_of(directory), patient(Mode::Exclusive));
+        let gate = self.node.member.acquire(gate_of(directory), patient(Mode::Exclusive));
         if let Ok(gate) = timeout_at(turn.began + LONGEST_TURN, gate).await
             && !turn.has_ended()
         {
@@ -107,7 +107,7 @@ impl Names {
         let turn = Rc::new(Turn { began: now(), keepers: vec![tree.keep()].into() });
         self.latest_turn.0.replace(Rc::downgrade(&turn));
         let timed = Rc::downgrade(&turn);
-        self.tasks.spawn(async move {
+        self.node.tasks.spawn(async move {
             sleep(LONGEST_TURN).await;
             timed.upgrade().inspect(|turn| drop(turn.keepers.take()));
         });

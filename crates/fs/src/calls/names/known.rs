@@ -16,14 +16,14 @@ use crate::volume::entries::Child;
 
 /// Lives while a call may be changing some inodes' names, however the call ends.
 pub(super) struct ChangingNames<'a> {
-    node: &'a Names,
+    names: &'a Names,
     states: SmallVec<[Rc<InodeState>; 2]>,
 }
 
 impl Drop for ChangingNames<'_> {
     fn drop(&mut self) {
         for state in &self.states {
-            state.name.steady_since.set(self.node.next_number());
+            state.name.steady_since.set(self.names.node.next_number());
         }
     }
 }
@@ -36,8 +36,8 @@ impl Names {
     ) -> ChangingNames<'_> {
         let states = inodes.into_iter().map(|inode| Rc::clone(locks.get(inode)));
         ChangingNames {
-            node: self,
-            states: states.inspect(|state| self.forget_name(state)).collect(),
+            names: self,
+            states: states.inspect(|state| self.hosts.forget_name(state)).collect(),
         }
     }
 
@@ -45,7 +45,7 @@ impl Names {
     /// again, so this finds it once more now, while no caller is waiting.
     pub(super) fn find_again_soon(self: &Rc<Self>, parent: InodeId, name: &[u8], child: Child) {
         let (node, name) = (Rc::clone(self), Bytes::copy_from_slice(name));
-        self.tasks.spawn(async move {
+        self.node.tasks.spawn(async move {
             let _only_a_guess =
                 timeout(GUESS_PATIENCE, node.find_again(parent, &name, child)).await;
         });
@@ -58,12 +58,12 @@ impl Names {
         child: Child,
     ) -> Attempt<()> {
         let attempt = Request::new(Mode::Shared, Wait::Try).with_deferral(Deferral::Accept);
-        let directory = self.acquire_inode(parent, attempt).await?;
-        let asked_at = self.next_number();
+        let directory = self.locks.acquire_inode(parent, attempt).await?;
+        let asked_at = self.node.next_number();
         if self.find(&directory, name).await? == Some(child)
-            && self.acquire_inode(child.inode, attempt).await?.name.is_steady_since(asked_at)
+            && self.locks.acquire_inode(child.inode, attempt).await?.name.is_steady_since(asked_at)
         {
-            self.remember_name(&directory, name, child);
+            self.hosts.remember_name(&directory, name, child);
         }
         Ok(())
     }

@@ -111,8 +111,8 @@ impl Names {
         work: Work,
         names_child: bool,
     ) -> Attempt<Answer> {
-        self.storage.commit(Owner::Inode(child)).await?;
-        let outcome = self.perform(parent, work).await;
+        self.node.storage.commit(Owner::Inode(child)).await?;
+        let outcome = self.hosts.perform(parent, work).await;
         let done = match &outcome {
             Ok(answer) => matches!(answer, Answer::Done),
             Err(Setback::Unsure(_))
@@ -120,7 +120,7 @@ impl Names {
             // It may have been done, or may yet be.
             Err(_) => return outcome,
         };
-        self.transact(|change| make_sure(change, child, done == names_child)).await?;
+        self.node.transact(|change| make_sure(change, child, done == names_child)).await?;
         outcome
     }
 
@@ -136,18 +136,20 @@ impl Names {
             Ok(link)
         };
         let mut locks = LockSet::default();
-        self.lock_more(&mut locks, [(inode, Deferral::Refuse)]).await?;
+        self.locks.lock_more(&mut locks, [(inode, Deferral::Refuse)]).await?;
         // A reader could not take in the intents that a directory's last host has left out.
         let known =
             |at: &mut Transaction| at.inode(inode).and_then(|it| at.require_known_claims(&it));
-        self.inspect(View::Current, known).await?;
-        let Some(link) = self.inspect(View::Current, unsure_link).await? else { return Ok(()) };
+        self.node.inspect(View::Current, known).await?;
+        let Some(link) = self.node.inspect(View::Current, unsure_link).await? else {
+            return Ok(());
+        };
         let parent = InodeId(link.directory);
-        self.lock_more(&mut locks, [(parent, Deferral::Accept)]).await?;
+        self.locks.lock_more(&mut locks, [(parent, Deferral::Accept)]).await?;
         let _changing = self.changing_names(&locks, [inode]);
         // The work may still be on its way. It is refused once the host's tenure has changed.
         if locks.get(parent).deferred().is_some_and(|deferred| deferred.is_host()) {
-            self.member.release(lock_of(Kind::Host, parent)).await;
+            self.node.member.release(lock_of(Kind::Host, parent)).await;
         }
         let settle = |change: &mut Transaction, found: Option<Child>| {
             if unsure_link(change)?.as_ref() != Some(&link) {
@@ -162,7 +164,7 @@ impl Names {
         match with_parent.await {
             // The directory has been removed since, so it had no names.
             Err(Setback::Failed(Error::Stale)) => {
-                self.transact(|change| settle(change, None)).await
+                self.node.transact(|change| settle(change, None)).await
             }
             outcome => outcome,
         }

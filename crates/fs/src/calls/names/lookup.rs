@@ -28,14 +28,18 @@ impl Names {
         if let Some(found) = self.find_here(parent, name) {
             return Ok(found);
         }
-        Ok(answer!(Found, self.perform(parent, Work::Find(Bytes::copy_from_slice(name))).await?))
+        Ok(answer!(
+            Found,
+            self.hosts.perform(parent, Work::Find(Bytes::copy_from_slice(name))).await?
+        ))
     }
 
     /// For a name in a hot directory that nobody else can have changed.
     fn find_here(&self, parent: &InodeState, name: &[u8]) -> Option<Option<Child>> {
-        self.known_child(parent, name)
+        self.hosts
+            .known_child(parent, name)
             .map(Some)
-            .or_else(|| self.claims.senders.find(parent.id, name))
+            .or_else(|| self.hosts.claims.senders.find(parent.id, name))
     }
 
     /// As [`Self::find`], for a name that the kernel may be about to make.
@@ -47,7 +51,7 @@ impl Names {
         if parent.is_deferred()
             && self.find_here(parent, name).is_none()
             && let Some(found) =
-                Box::pin(self.claims.senders.reserve(&self.hosts, parent, name)).await?
+                Box::pin(self.hosts.claims.senders.reserve(&self.hosts, parent, name)).await?
         {
             return Ok(found);
         }
@@ -63,35 +67,36 @@ impl Names {
         check_name(name)?;
         let (mut gone, mut moved) = (None, 0);
         loop {
-            let held = self.lock(parent, Mode::Shared).await?;
-            self.check(caller, &held, Credentials::may_search).await?;
+            let held = self.locks.lock(parent, Mode::Shared).await?;
+            self.calls.check(caller, &held, Credentials::may_search).await?;
             let (directory, demotes) = (Rc::clone(&held.state), held.demotes());
-            let (asked_at, roster) = (self.next_number(), self.member.view().roster_epoch);
+            let (asked_at, roster) =
+                (self.node.next_number(), self.node.member.view().roster_epoch);
             let tip = held.deferred().and_then(|it| it.tips.borrow_mut().take(name, roster));
             let found = if tip.is_some() { tip } else { self.find_or_reserve(&held, name).await? };
             let Some(child) = found else {
-                return Ok(self.cacheable_name(&held, None));
+                return Ok(self.locks.cacheable_name(&held, None));
             };
             // The order of locks is by id, so the directory's cannot be kept.
             drop(held);
             directory.notes.get::<Scout>().note_lookup();
-            if self.inodes.get(child.inode).is_none() {
+            if self.locks.inodes.get(child.inode).is_none() {
                 self.note_cold_lookup(&directory);
             }
-            let held = self.lock(child.inode, Mode::Shared).await?;
+            let held = self.locks.lock(child.inode, Mode::Shared).await?;
             let seen = held
                 .deferred()
                 .and_then(|it| it.last_seen.of_plain_file().or(it.last_seen.of_directory()));
             let described = match seen {
                 Some(seen) => Ok(seen),
                 None if held.is_deferred() && child.parts().1 == libc::S_IFREG => {
-                    Box::pin(self.meet(&held)).await
+                    Box::pin(self.hosts.meet(&held)).await
                 }
-                None => self.sketch(&held).await,
+                None => self.hosts.sketch(&held).await,
             };
             // Whoever changed the name before the lock came has cleared that flag, or has died since.
             let has_kept_it = described.as_ref().is_ok_and(|it| it.has_every_name && it.links > 0)
-                && self.member.view().roster_epoch == roster;
+                && self.node.member.view().roster_epoch == roster;
             let attributes = match described {
                 _ if tip.is_some() && !has_kept_it => continue,
                 // The caller would take the directory back to where it has just come from.
@@ -110,18 +115,19 @@ impl Names {
                     continue;
                 }
                 Ok(_) | Err(Setback::Failed(Error::Stale)) => {
-                    let place = self.geometry.inode_place(child.inode.0);
+                    let place = self.node.geometry.inode_place(child.inode.0);
                     return Err(place.damage("is deleted or missing, yet has a name").into());
                 }
                 Err(setback) => return Err(setback),
             };
             if has_kept_it || held.name.is_steady_since(asked_at) {
-                self.remember_name(&directory, name, child);
-            } else if held.is_deferred() && directory.is_deferred() && self.is_far() {
+                self.hosts.remember_name(&directory, name, child);
+            } else if held.is_deferred() && directory.is_deferred() && self.node.is_far() {
                 self.find_again_soon(parent, name, child);
             }
-            let mut entry =
-                self.cacheable_name(&directory, Some(self.cacheable(&held, attributes)));
+            let mut entry = self
+                .locks
+                .cacheable_name(&directory, Some(self.locks.cacheable(&held, attributes)));
             if directory.demotes() != demotes {
                 entry.keep_for = Duration::ZERO;
             }
@@ -134,7 +140,7 @@ impl Names {
         parent: InodeId,
         name: &[u8],
     ) -> Attempt<Option<InodeId>> {
-        let held = self.lock(parent, Mode::Shared).await?;
+        let held = self.locks.lock(parent, Mode::Shared).await?;
         Ok(self.find(&held, name).await?.map(|child| child.inode))
     }
 
@@ -144,11 +150,11 @@ impl Names {
         position: u64,
         limit: usize,
     ) -> Attempt<Vec<Listed>> {
-        let held = self.lock(directory, Mode::Shared).await?;
+        let held = self.locks.lock(directory, Mode::Shared).await?;
         held.notes.get::<Scout>().note_listing(position);
         let work = Work::List { position, limit: limit.min(4096) };
-        let listed = answer!(Listed, self.perform(&held, work).await?);
-        self.note_listing(directory, position, &listed);
+        let listed = answer!(Listed, self.hosts.perform(&held, work).await?);
+        self.calls.note_listing(directory, position, &listed);
         Ok(listed)
     }
 }

@@ -19,22 +19,35 @@ use std::rc::Rc;
 use self::keeping::LatestTurn;
 use super::Calls;
 use crate::coherence::LockSet;
+use crate::coherence::Locks;
+use crate::hot::Hosts;
 use crate::interface::InodeId;
-use crate::node::{Remedies, Remedy, stands_on};
+use crate::node::Node;
+use crate::node::{Remedies, Remedy};
+use crate::peers::Peers;
 use crate::setback::Attempt;
 use crate::volume::{Owner, Step, Transaction};
 
 /// The calls on names.
 pub(crate) struct Names {
+    pub(crate) node: Rc<Node>,
+    pub(crate) locks: Rc<Locks>,
+    pub(crate) peers: Rc<Peers>,
+    pub(crate) hosts: Rc<Hosts>,
     pub(crate) calls: Rc<Calls>,
     latest_turn: LatestTurn,
 }
 
-stands_on!(Names.calls: Calls);
-
 impl Names {
     pub(crate) fn new(calls: Rc<Calls>) -> Self {
-        Self { calls, latest_turn: Default::default() }
+        Self {
+            node: Rc::clone(&calls.node),
+            locks: Rc::clone(&calls.locks),
+            peers: Rc::clone(&calls.peers),
+            hosts: Rc::clone(&calls.hosts),
+            calls,
+            latest_turn: Default::default(),
+        }
     }
 
     /// Runs one transaction on all of `locks`, becoming the host of those that are deferred.
@@ -46,16 +59,16 @@ impl Names {
         let mut passes = Vec::new();
         for state in locks.states() {
             if let Some(deferred) = state.deferred() {
-                passes.push(self.become_host(state.id, &deferred).await?);
+                passes.push(self.hosts.become_host(state.id, &deferred).await?);
             }
         }
-        let outcome = self.transact(body).await;
+        let outcome = self.node.transact(body).await;
         drop(passes);
         // Other nodes see only what is durable of a deferred inode.
         for state in locks.states() {
             if state.is_deferred() {
-                self.storage.commit(Owner::Inode(state.id)).await?;
-                self.confirm_lease().await;
+                self.node.storage.commit(Owner::Inode(state.id)).await?;
+                self.node.confirm_lease().await;
             }
         }
         outcome
@@ -68,10 +81,10 @@ impl Remedies for Names {
     }
 
     fn make_new_version(self: Rc<Self>, inode: InodeId) -> Remedy {
-        Box::pin(async move { self.save_new_version(inode).await })
+        Box::pin(async move { self.locks.save_new_version(inode).await })
     }
 
     fn recall_claims(self: Rc<Self>, directory: InodeId, slot: Option<u32>) -> Remedy {
-        Box::pin(async move { self.claims.recaller.meet(&self.hosts, directory, slot).await })
+        Box::pin(async move { self.hosts.claims.recaller.meet(&self.hosts, directory, slot).await })
     }
 }

@@ -33,7 +33,7 @@ pub(super) fn check_expected(found: Option<Child>, expected: Option<InodeId>) ->
 impl Names {
     /// What `child` will be once it has lost a name. The caller holds its lock.
     pub(super) async fn once_unlinked(self: &Rc<Self>, child: Child) -> Attempt<Unlinked> {
-        let stored = self.inspect(View::Current, |at| require_sure(at, child.inode)).await?;
+        let stored = self.node.inspect(View::Current, |at| require_sure(at, child.inode)).await?;
         let has_other_names = !child.is_directory() && stored.links.get() > 1;
         Ok(Unlinked { inode: child.inode, has_other_names })
     }
@@ -60,7 +60,7 @@ impl Names {
         match self.remove_at_once(caller, parent, name, directory_expected, expected).await {
             // Earlier deletions have used up the reserve, and give it back when they are reaped.
             Err(Setback::Failed(Error::NoSpace)) => {
-                self.space.reaper.hurry().await;
+                self.node.space.reaper.hurry().await;
                 Box::pin(self.remove_at_once(caller, parent, name, directory_expected, expected))
                     .await
             }
@@ -78,45 +78,46 @@ impl Names {
     ) -> Attempt<Unlinked> {
         let _gate = self.pass_gate(parent).await?;
         let mut locks = LockSet::default();
-        self.lock_more(&mut locks, [(parent, Deferral::Accept)]).await?;
-        self.check(caller, locks.get(parent), Credentials::may_search).await?;
+        self.locks.lock_more(&mut locks, [(parent, Deferral::Accept)]).await?;
+        self.calls.check(caller, locks.get(parent), Credentials::may_search).await?;
         let child = self.find(locks.get(parent), name).await?.ok_or(Error::NotFound)?;
-        self.lock_more(&mut locks, [(child.inode, Deferral::Refuse)]).await?;
+        self.locks.lock_more(&mut locks, [(child.inode, Deferral::Refuse)]).await?;
         let directory = locks.get(parent);
         let judge = async {
-            self.check_removal(caller, directory, locks.get(child.inode)).await?;
+            self.calls.check_removal(caller, directory, locks.get(child.inode)).await?;
             // Where several errors apply, Linux gives those about permissions first.
             check_type(child, directory_expected)?;
             check_expected(Some(child), expected)?;
             self.once_unlinked(child).await
         };
-        let verdict = judge.await.inspect(|_| self.note_swept(child.inode));
+        let verdict = judge.await.inspect(|_| self.calls.note_swept(child.inode));
         // A claim confirms the name by itself.
         if verdict.is_ok() && directory.is_deferred() && !child.is_directory() {
-            let is_confirmed = self.known_child(directory, name) == Some(child);
+            let is_confirmed = self.hosts.known_child(directory, name) == Some(child);
             let _changing = self.changing_names(&locks, [child.inode]);
             let change = NameChange::new(child, Some(name), None);
             let wanted = Wanted { change, replaced: None, is_confirmed, must_last: false };
             let unlink = |at: &mut Transaction| links::drop_link(at, child.inode);
-            let claimed = self.claims.senders.change(&self.hosts, directory, wanted, unlink);
+            let claimed = self.hosts.claims.senders.change(&self.hosts, directory, wanted, unlink);
             if let Claimed::Done(()) = Box::pin(claimed).await? {
-                self.commit_for(caller).await?;
+                self.calls.commit_for(caller).await?;
                 return verdict;
             }
         }
         self.confirm_name(directory, name, child).await?;
         let unlinked = verdict?;
-        self.warn_of_removal(&locks, child).await;
+        self.peers.warn_of_removal(&locks, child).await;
         let _changing = self.changing_names(&locks, [child.inode]);
 
         if directory.is_deferred() {
-            let doubt = self.transact(|at| links::make_unsure(at, child.inode, (parent, name)));
+            let doubt =
+                self.node.transact(|at| links::make_unsure(at, child.inode, (parent, name)));
             match doubt.await {
                 Ok(()) => {
                     let work = Work::Remove { name: Bytes::copy_from_slice(name), child };
                     self.change_name_at_host(directory, child.inode, work, false).await?;
-                    self.announce_removal(&locks, parent, child).await?;
-                    self.commit_for(caller).await?;
+                    self.peers.announce_removal(&locks, parent, child).await?;
+                    self.calls.commit_for(caller).await?;
                     return Ok(unlinked);
                 }
                 // As the host, this node has no doubt to find room for.
@@ -129,8 +130,8 @@ impl Names {
             entries::set(change, parent, name, None)
         })
         .await?;
-        self.announce_removal(&locks, parent, child).await?;
-        self.commit_for(caller).await?;
+        self.peers.announce_removal(&locks, parent, child).await?;
+        self.calls.commit_for(caller).await?;
         Ok(unlinked)
     }
 }

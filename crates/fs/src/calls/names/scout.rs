@@ -50,12 +50,12 @@ impl Scout {
     /// Sooner, and a farm that starts on a new library spends its first seconds on guesses.
     ///
     /// A miss costs processor time, but far from the disk it is its two round trips that count.
-    fn misses_worth_a_batch(&self, node: &Names, entries: u64) -> u32 {
+    fn misses_worth_a_batch(&self, names: &Names, entries: u64) -> u32 {
         let entries = if self.is_listed.get() { 0 } else { entries.min(BATCH as u64) };
         let by_work = (entries as u32 / BATCHED_PER_MISS).max(2);
         let by_wait =
-            (BATCHED_COST * entries as u32).div_duration_f32(2 * node.storage.round_trip());
-        if node.is_far() { (by_wait as u32).clamp(1, by_work) } else { by_work }
+            (BATCHED_COST * entries as u32).div_duration_f32(2 * names.node.storage.round_trip());
+        if names.node.is_far() { (by_wait as u32).clamp(1, by_work) } else { by_work }
     }
 
     pub(super) fn note_listing(&self, position: u64) {
@@ -94,7 +94,7 @@ impl Names {
         }
         scout.is_out.set(true);
         let (node, directory) = (Rc::clone(self), Rc::clone(directory));
-        self.tasks.spawn(async move {
+        self.node.tasks.spawn(async move {
             let _only_a_guess = node.scout(&directory).await;
             scout.is_out.set(false);
         });
@@ -104,8 +104,8 @@ impl Names {
         let (scout, attempt) =
             (directory.notes.get::<Scout>(), Request::new(Mode::Shared, Wait::Try));
         let batch = self.batch_size();
-        let held = self.acquire_inode(directory.id, attempt).await?;
-        let listing = self.inspect(View::Current, |reading| {
+        let held = self.locks.acquire_inode(directory.id, attempt).await?;
+        let listing = self.node.inspect(View::Current, |reading| {
             let is_small = reading.inode(directory.id)?.entries.get() <= batch as u64;
             if !is_small && !scout.is_listed.get() {
                 return Ok(Vec::new());
@@ -125,23 +125,24 @@ impl Names {
         }
         let fetch = async |inode: InodeId| {
             let held = match is_a_walk {
-                true => self.lock(inode, Mode::Shared).await?,
+                true => self.locks.lock(inode, Mode::Shared).await?,
                 false => self.try_neighbour(inode).await?,
             };
             if held.is_deferred() {
                 return Ok(());
             }
-            self.inspect(View::Current, |reading| {
-                // A small directory's first lookup would wait once more, for its names.
-                let stored = reading.inode(inode)?;
-                if is_directory(&stored) && (1..=FEW_NAMES).contains(&stored.entries.get()) {
-                    entries::list(reading, inode, 2, 1)?;
-                }
-                Ok(())
-            })
-            .await
+            self.node
+                .inspect(View::Current, |reading| {
+                    // A small directory's first lookup would wait once more, for its names.
+                    let stored = reading.inode(inode)?;
+                    if is_directory(&stored) && (1..=FEW_NAMES).contains(&stored.entries.get()) {
+                        entries::list(reading, inode, 2, 1)?;
+                    }
+                    Ok(())
+                })
+                .await
         };
-        let unknown = listed.iter().filter(|entry| self.inodes.get(entry.inode).is_none());
+        let unknown = listed.iter().filter(|entry| self.locks.inodes.get(entry.inode).is_none());
         let fetches: Vec<_> = unknown.map(|entry| fetch(entry.inode)).collect();
         scout.lookups_owed.set(fetches.len() as u32 / BATCHED_PER_MISS);
         join_all(fetches).await;
@@ -151,25 +152,25 @@ impl Names {
     /// Whoever wrote a file keeps its lock until it is asked, and then the asker waits for two more
     /// round trips. Where those are long, the writers that have finished are asked all at once.
     async fn try_neighbour(&self, inode: InodeId) -> Result<Held, LockError> {
-        if self.is_far() {
+        if self.node.is_far() {
             let plea = Request::new(Mode::Shared, Wait::TryAndAskToShare);
-            match self.acquire_inode(inode, plea).await {
+            match self.locks.acquire_inode(inode, plea).await {
                 Err(LockError::WouldBlock { holder: Some(_) }) => {
-                    sleep(self.storage.round_trip() * ROUND_TRIPS_TO_SHARE).await;
+                    sleep(self.node.storage.round_trip() * ROUND_TRIPS_TO_SHARE).await;
                 }
                 outcome => return outcome,
             }
         }
-        self.acquire_inode(inode, Request::new(Mode::Shared, Wait::Try)).await
+        self.locks.acquire_inode(inode, Request::new(Mode::Shared, Wait::Try)).await
     }
 
     /// So many inodes can wait in the cache for lookups that come in any order.
     fn lasting_guesses(&self) -> u64 {
-        self.settings.cached_locks() as u64 / 4
+        self.node.settings.cached_locks() as u64 / 4
     }
 
     /// Small enough that a guess cannot push what is really in use out of the cache.
     fn batch_size(&self) -> usize {
-        BATCH.min(self.settings.cached_locks() / 16)
+        BATCH.min(self.node.settings.cached_locks() / 16)
     }
 }

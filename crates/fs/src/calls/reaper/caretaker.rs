@@ -26,7 +26,7 @@ impl Reaper {
     /// What stops this node may not stop another.
     pub(super) async fn step_down(&self) {
         self.has_stepped_down.set(true);
-        self.member.release(CARETAKER).await;
+        self.node.member.release(CARETAKER).await;
     }
 
     /// Takes over the lists of nodes that have left or died, if no other node does.
@@ -36,18 +36,18 @@ impl Reaper {
         loop {
             beat(CARETAKER_PAUSE).await;
             if self.has_stepped_down.take()
-                || self.member.acquire(CARETAKER, attempt).await.is_err()
+                || self.node.member.acquire(CARETAKER, attempt).await.is_err()
             {
                 continue;
             }
             // A node may have come and gone between two looks, so now and then look anyway.
             rounds = rounds.wrapping_add(1);
-            let in_use = self.member.slots_in_use();
+            let in_use = self.node.member.slots_in_use();
             if all_clear_with.as_ref() == Some(&in_use) && !rounds.is_multiple_of(8) {
                 continue;
             }
             let mut littered = Vec::new();
-            let survey = self.survey_slots(|slot, sector| {
+            let survey = self.node.survey_slots(|slot, sector| {
                 if !in_use.contains(&slot) && !Inode::has_empty_tree(sector) {
                     littered.push(slot);
                 }
@@ -55,10 +55,10 @@ impl Reaper {
             self.has_failed.set(survey.await.is_err());
             let all_clear = !self.has_failed.get() && littered.is_empty();
             all_clear_with = all_clear.then_some(in_use);
-            let freed = self.space.reaper.freed();
+            let freed = self.node.space.reaper.freed();
             let reap = |slot| self.reap_vacant_slot(slot);
             stream::iter(littered).for_each_concurrent(SLOTS_AT_ONCE, reap).await;
-            let gets_on = !self.has_failed.get() || self.space.reaper.freed() != freed;
+            let gets_on = !self.has_failed.get() || self.node.space.reaper.freed() != freed;
             fruitless = if gets_on { 0 } else { fruitless + 1 };
             if fruitless == FRUITLESS_ROUNDS {
                 fruitless = 0;
@@ -70,10 +70,12 @@ impl Reaper {
     /// No clock ends the work, or on a slow disk each turn could repeat the last. It is dropped only
     /// for a new node that wants the slot, which then goes on with it.
     async fn reap_vacant_slot(self: &Rc<Self>, slot: u32) {
-        let Ok(borrowed) = self.claims.vacant_slots.borrow(&self.member, slot).await else {
+        let Ok(borrowed) = self.hosts.claims.vacant_slots.borrow(&self.node.member, slot).await
+        else {
             return;
         };
-        let (slot, orphans) = (InodeId(self.geometry.slot_inode(slot)), OrphanTasks::default());
+        let (slot, orphans) =
+            (InodeId(self.node.geometry.slot_inode(slot)), OrphanTasks::default());
         let work = async {
             if join(self.reap(slot, &orphans), self.tidy(slot)).await != (true, true) {
                 self.has_failed.set(true);

@@ -47,7 +47,7 @@ pub(crate) struct Count {
 
 impl Reaper {
     pub(crate) async fn usage(self: &Rc<Self>) -> Attempt<Usage> {
-        let asked = self.next_number();
+        let asked = self.node.next_number();
         let mut census = self.census.lock().await;
         if let Some((_, usage)) = census.latest.filter(|&(began, _)| began > asked) {
             return Ok(usage);
@@ -55,10 +55,10 @@ impl Reaper {
         if now() < census.not_before {
             sleep_until(census.not_before).await;
         }
-        let began = self.next_number();
-        census.not_before = now() + PAUSE_FOR_EACH_NODE * self.listeners().len() as u32;
+        let began = self.node.next_number();
+        census.not_before = now() + PAUSE_FOR_EACH_NODE * self.peers.listeners().len() as u32;
 
-        let orphans = self.inspect(View::Current, |at| self.orphans_in_doubt(at)).await?;
+        let orphans = self.node.inspect(View::Current, |at| self.orphans_in_doubt(at)).await?;
         let (mut told, mut unused) = (Counts::new(), BTreeSet::from_iter(orphans.clone()));
         for answer in self.ask_around(&mut census, orphans).await {
             if let Ok(Some(Count { slot, blocks, inodes, in_use })) = postcard::from_bytes(&answer)
@@ -68,7 +68,7 @@ impl Reaper {
             }
         }
         let freed = |at: &mut Transaction| self.about_to_be_freed(at, |it| unused.contains(&it));
-        let usage = self.usage_given(&told, freed).await?;
+        let usage = self.node.usage_given(&told, freed).await?;
         census.latest = Some((began, usage));
         Ok(usage)
     }
@@ -83,10 +83,10 @@ impl Reaper {
             }
         }
         unanswered.retain(|_, (answer, _)| answer.try_recv() == Ok(None));
-        let mut asked = self.listeners();
+        let mut asked = self.peers.listeners();
         asked.retain(|peer| !unanswered.contains_key(peer));
         let (end, mut answers) = (now() + PATIENCE, Vec::new());
-        let ask = |&peer| (peer, (self.tell_until_heard(peer, question.clone(), None), end));
+        let ask = |&peer| (peer, (self.peers.tell_until_heard(peer, question.clone(), None), end));
         unanswered.extend(asked.iter().map(ask));
         for (_, (answer, _)) in unanswered.iter_mut().filter(|(peer, _)| asked.contains(peer)) {
             answers.extend(timeout_at(end, answer).await.ok().and_then(Result::ok));
@@ -95,9 +95,15 @@ impl Reaper {
     }
 
     pub(crate) async fn answer_census(self: &Rc<Self>, mut orphans: Vec<InodeId>) -> Option<Count> {
-        let own = self.inspect(View::Current, |at| at.inode(self.space.slot_inode)).await.ok()?;
-        orphans.retain(|&orphan| self.inodes.get(orphan).is_some_and(|it| self.is_in_use(&it)));
+        let own = self
+            .node
+            .inspect(View::Current, |at| at.inode(self.node.space.slot_inode))
+            .await
+            .ok()?;
+        orphans.retain(|&orphan| {
+            self.locks.inodes.get(orphan).is_some_and(|it| self.locks.is_in_use(&it))
+        });
         let (blocks, inodes) = (own.slot_blocks.get(), own.slot_inodes.get());
-        Some(Count { slot: self.member.slot(), blocks, inodes, in_use: orphans })
+        Some(Count { slot: self.node.member.slot(), blocks, inodes, in_use: orphans })
     }
 }

@@ -25,14 +25,14 @@ const DISCARDS_IN_FLIGHT: usize = 4;
 impl Reaper {
     /// Takes pending frees in order, whose slot the caller has.
     pub(super) async fn discard(self: &Rc<Self>, runs: &[Run]) -> Result<()> {
-        let Some(headroom) = self.headroom().await? else { return Ok(()) };
-        let is_low = headroom.is_low_for(self.storage.latest_geometry().volume_bytes());
+        let Some(headroom) = self.node.headroom().await? else { return Ok(()) };
+        let is_low = headroom.is_low_for(self.node.storage.latest_geometry().volume_bytes());
         let stretches: Vec<_> = runs
             .chunk_by(|run, next| run.end() == next.start)
             .map(|adjacent| adjacent[0].start..adjacent[adjacent.len() - 1].end())
             .filter(|blocks| is_low || blocks.end - blocks.start >= WORTHWHILE_BLOCKS)
             .collect();
-        self.send_discards(stretches, self.space.reaper.discards.join()).await
+        self.send_discards(stretches, self.node.space.reaper.discards.join()).await
     }
 
     /// `guard` keeps the blocks from being used, and is dropped once the discards are durable.
@@ -45,12 +45,15 @@ impl Reaper {
             return Ok(());
         }
         for blocks in &stretches {
-            self.space.backing.note_discard(blocks.start * BLOCK_BYTES..blocks.end * BLOCK_BYTES);
+            self.node
+                .space
+                .backing
+                .note_discard(blocks.start * BLOCK_BYTES..blocks.end * BLOCK_BYTES);
         }
         // A task of its own, because the caller may be dropped while a discard is on its way.
         let (done, outcome) = tokio::sync::oneshot::channel();
-        let disk = self.member.disk();
-        self.tasks.spawn(async move {
+        let disk = self.node.member.disk();
+        self.node.tasks.spawn(async move {
             for some in stretches.chunks(DISCARDS_IN_FLIGHT) {
                 let each = some.iter().map(|blocks| {
                     disk.discard(

@@ -27,11 +27,11 @@ impl Reaper {
         unused_elsewhere: impl Fn(InodeId) -> bool,
     ) -> Step<(u64, u64)> {
         // Part of what is listed may then stay until fsck runs.
-        if !self.space.damaged_groups.borrow().is_empty() {
+        if !self.node.space.damaged_groups.borrow().is_empty() {
             return Ok((0, 0));
         }
         let slot = at.slot_tree();
-        let mut blocks = at.inode(self.space.slot_inode)?.blocks.get();
+        let mut blocks = at.inode(self.node.space.slot_inode)?.blocks.get();
         let mut inodes = PENDING_INODES.list(at, slot, 0, INODES_MAX)?.len() as u64;
         for (orphan, its_blocks) in self.unused_orphans(at)? {
             if !self.may_be_used_elsewhere(orphan) || unused_elsewhere(orphan) {
@@ -67,19 +67,21 @@ impl Reaper {
     }
 
     fn may_be_used_elsewhere(&self, orphan: InodeId) -> bool {
-        self.inodes.get(orphan).is_none_or(|state| !state.only_here.get())
+        self.locks.inodes.get(orphan).is_none_or(|state| !state.only_here.get())
     }
 
     fn is_known_to_stay(&self, orphan: InodeId) -> bool {
-        self.inodes.get(orphan).is_some_and(|state| state.opens.get() > 0)
+        self.locks.inodes.get(orphan).is_some_and(|state| state.opens.get() > 0)
             || self.open_elsewhere.borrow().contains(&orphan)
             || self.damaged_orphans.borrow().contains(&orphan)
     }
 
     /// The blocks that are free, or will be once every node's reaper has caught up. It asks no node.
     pub(crate) async fn blocks_in_prospect(self: &Rc<Self>) -> Attempt<u64> {
-        let usage =
-            self.usage_given(&Counts::new(), |at| self.about_to_be_freed(at, |_| true)).await?;
-        Ok((usage.free_bytes / BLOCK_BYTES).saturating_add(self.others_unreaped_blocks()))
+        let usage = self
+            .node
+            .usage_given(&Counts::new(), |at| self.about_to_be_freed(at, |_| true))
+            .await?;
+        Ok((usage.free_bytes / BLOCK_BYTES).saturating_add(self.node.others_unreaped_blocks()))
     }
 }

@@ -26,9 +26,12 @@ use glockworks_runtime::{now, sleep, timeout};
 
 use self::census::Census;
 use self::orphans::OrphanTasks;
+use crate::coherence::Locks;
 use crate::hot::Hosts;
+use crate::hot::sizes::Sizes;
 use crate::interface::{Error, InodeId};
-use crate::node::stands_on;
+use crate::node::Node;
+use crate::peers::Peers;
 use crate::setback::{Attempt, Setback};
 use crate::volume::Owner;
 use crate::volume::reaping::ROUND_PATIENCE;
@@ -52,6 +55,10 @@ const BATCH: usize = 256;
 
 /// Frees what was deleted, and says how much is free.
 pub(crate) struct Reaper {
+    pub(crate) node: Rc<Node>,
+    pub(crate) locks: Rc<Locks>,
+    pub(crate) peers: Rc<Peers>,
+    pub(crate) sizes: Rc<Sizes>,
     pub(crate) hosts: Rc<Hosts>,
     /// Orphans that were open on another node at the last try.
     open_elsewhere: RefCell<BTreeSet<InodeId>>,
@@ -63,11 +70,13 @@ pub(crate) struct Reaper {
     has_failed: Cell<bool>,
 }
 
-stands_on!(Reaper.hosts: Hosts);
-
 impl Reaper {
     pub(crate) fn new(hosts: Rc<Hosts>) -> Rc<Self> {
         Rc::new(Self {
+            node: Rc::clone(&hosts.node),
+            locks: Rc::clone(&hosts.locks),
+            peers: Rc::clone(&hosts.peers),
+            sizes: Rc::clone(&hosts.sizes),
             hosts,
             open_elsewhere: Default::default(),
             damaged_orphans: Default::default(),
@@ -80,18 +89,18 @@ impl Reaper {
     pub(crate) async fn reap_own_slot(self: Rc<Self>) {
         // Apart from the rounds, which a directory that is out of reach must not hold up.
         let tidy = async {
-            while !self.tidy(self.space.slot_inode).await {
+            while !self.tidy(self.node.space.slot_inode).await {
                 sleep(PAUSE).await;
             }
         };
-        let deliver = self.claims.senders.deliver_now_and_then(&self.hosts);
+        let deliver = self.hosts.claims.senders.deliver_now_and_then(&self.hosts);
         join3(self.reap_now_and_then(), deliver, tidy).await;
     }
 
     async fn reap_now_and_then(self: &Rc<Self>) {
-        let reaper = &self.space.reaper;
+        let reaper = &self.node.space.reaper;
         let orphans = OrphanTasks::default();
-        self.space.note_litter();
+        self.node.space.note_litter();
         let mut small_rounds = 0;
         loop {
             let (ended, freed) = (now(), reaper.freed());
@@ -104,17 +113,17 @@ impl Reaper {
             _ = timeout(pause, reaper.changed.until(|| reaper.hurried.take())).await;
             reaper.littered.set(false);
             reaper.rounds_started.update(|rounds| rounds + 1);
-            let round = Box::pin(self.reap(self.space.slot_inode, &orphans));
+            let round = Box::pin(self.reap(self.node.space.slot_inode, &orphans));
             let awaited = reaper.changed.until(|| reaper.is_awaited());
             let is_done = match is_a_trickle {
-                true => self.storage.ride_along(LONGEST_RIDE, awaited, round).await,
+                true => self.node.storage.ride_along(LONGEST_RIDE, awaited, round).await,
                 false => round.await,
             };
             if !is_done {
-                self.space.note_litter();
+                self.node.space.note_litter();
             }
             let little =
-                self.storage.latest_geometry().volume_bytes() / BLOCK_BYTES / TRICKLE_PARTS;
+                self.node.storage.latest_geometry().volume_bytes() / BLOCK_BYTES / TRICKLE_PARTS;
             let is_small = (1..little).contains(&(reaper.freed() - freed));
             small_rounds = if is_small { TRICKLE_ROUNDS.min(small_rounds + 1) } else { 0 };
             reaper.rounds_ended.update(|rounds| rounds + 1);
@@ -124,8 +133,8 @@ impl Reaper {
 
     /// Ends when all that can be freed has been.
     pub(crate) async fn reap_everything(&self) {
-        let reaper = &self.space.reaper;
-        _ = timeout(ROUND_PATIENCE, self.claims.senders.deliver_everything()).await;
+        let reaper = &self.node.space.reaper;
+        _ = timeout(ROUND_PATIENCE, self.hosts.claims.senders.deliver_everything()).await;
         // The second round clears what orphans left, if they outlasted the first. Any round that
         // frees something may leave more, since the slot's own tree shrinks with its lists.
         for number in 1.. {
@@ -140,7 +149,9 @@ impl Reaper {
 
     /// Has the intents that earlier users left in `slot` taken in. True if there is nothing to try again.
     async fn tidy(&self, slot: InodeId) -> bool {
-        is_done(Box::pin(self.claims.vacant_slots.tidy(&self.hosts, slot)).await.map(|()| true))
+        is_done(
+            Box::pin(self.hosts.claims.vacant_slots.tidy(&self.hosts, slot)).await.map(|()| true),
+        )
     }
 
     /// Makes one round. True if there is nothing to try again.
@@ -152,8 +163,8 @@ impl Reaper {
         // Nodes in search of room read the headers and the counters in place.
         let counters = (!groups.is_empty()).then_some(Owner::Inode(slot));
         for owner in groups.into_iter().map(Owner::Group).chain(counters) {
-            if self.storage.commit(owner).await.is_ok() {
-                self.storage.publish(owner);
+            if self.node.storage.commit(owner).await.is_ok() {
+                self.node.storage.publish(owner);
             }
         }
         done

@@ -40,9 +40,9 @@ impl Reaper {
 
     /// Takes one batch a step further. False if there were none.
     async fn take_offcuts_apart(self: &Rc<Self>, slot: InodeId) -> Attempt<bool> {
-        let tree = self.geometry.tree(slot.0);
+        let tree = self.node.geometry.tree(slot.0);
         let list = |at: &mut Transaction| offcuts::top(at, tree, OFFCUTS_PER_BATCH);
-        let listed = self.inspect(View::Current, list).await?;
+        let listed = self.node.inspect(View::Current, list).await?;
         let mut branches = 0;
         let batch = listed.iter().take_while(|(_, offcut)| {
             branches += usize::from(matches!(offcut, Offcut::Branch(_)));
@@ -50,24 +50,25 @@ impl Reaper {
         });
         let read = async |&(number, offcut): &(u64, Offcut)| match offcut {
             Offcut::Branch(it) => {
-                (number, offcut, Some(self.storage.read_offcut(it.place()).await))
+                (number, offcut, Some(self.node.storage.read_offcut(it.place()).await))
             }
             Offcut::Run(_) => (number, offcut, None),
         };
         for (number, offcut, node) in join_all(batch.map(read)).await {
             let free = async {
                 let node = node.transpose()?;
-                self.transact(|change| {
-                    offcuts::remove(change, tree, number)?;
-                    change.free_offcut(offcut, node.as_ref())
-                })
-                .await
+                self.node
+                    .transact(|change| {
+                        offcuts::remove(change, tree, number)?;
+                        change.free_offcut(offcut, node.as_ref())
+                    })
+                    .await
             };
             match free.await {
                 // It has been logged. What it points at may be another file's, so that stays
                 // marked until fsck finds out.
                 Err(Setback::Failed(Error::Damaged(_))) => {
-                    self.transact(|change| offcuts::remove(change, tree, number)).await?;
+                    self.node.transact(|change| offcuts::remove(change, tree, number)).await?;
                 }
                 outcome => outcome?,
             }

@@ -32,7 +32,7 @@ struct UnderWay(Rc<Reaper>, InodeId);
 
 impl Drop for UnderWay {
     fn drop(&mut self) {
-        let reaper = &self.0.space.reaper;
+        let reaper = &self.0.node.space.reaper;
         reaper.under_way.borrow_mut().remove(&self.1);
         reaper.orphan_ended.raise();
     }
@@ -45,11 +45,11 @@ impl Reaper {
         slot: InodeId,
         OrphanTasks { tasks, running }: &OrphanTasks,
     ) -> Attempt<bool> {
-        let Reaping { under_way, orphan_ended, .. } = &self.space.reaper;
-        let (tree, mut from) = (self.geometry.tree(slot.0), 0);
+        let Reaping { under_way, orphan_ended, .. } = &self.node.space.reaper;
+        let (tree, mut from) = (self.node.geometry.tree(slot.0), 0);
         loop {
             let listed =
-                self.inspect(View::Current, |at| ORPHANS.list(at, tree, from, BATCH)).await?;
+                self.node.inspect(View::Current, |at| ORPHANS.list(at, tree, from, BATCH)).await?;
             // Each task has a share in it.
             let batch = Rc::new(());
             for inode in listed.iter().copied().map(InodeId) {
@@ -63,7 +63,7 @@ impl Reaper {
                     let pass = running.enter();
                     tasks.spawn(async move {
                         let reap = async || work.0.reap_orphan(tree, inode).await;
-                        match work.0.call_patiently(reap).await {
+                        match work.0.node.call_patiently(reap).await {
                             Ok(true) => {}
                             // It has been logged, and stays listed for fsck.
                             Err(Error::Damaged(_)) => {
@@ -71,7 +71,7 @@ impl Reaper {
                             }
                             outcome @ (Ok(false) | Err(_)) => {
                                 work.0.has_failed.update(|has| has || outcome.is_err());
-                                work.0.space.note_litter();
+                                work.0.node.space.note_litter();
                             }
                         }
                         drop((share, work, pass));
@@ -93,7 +93,7 @@ impl Reaper {
 
     async fn reap_orphan(self: &Rc<Self>, slot: Tree, inode: InodeId) -> Attempt<bool> {
         let open_elsewhere = &self.open_elsewhere;
-        let is_open_here = self.inodes.get(inode).is_some_and(|state| state.opens.get() > 0);
+        let is_open_here = self.locks.inodes.get(inode).is_some_and(|state| state.opens.get() > 0);
         // Taking the inode's lock at each try would keep disturbing whoever has it open.
         let was_open = open_elsewhere.borrow().contains(&inode);
         if is_open_here || (was_open && self.shut_out_openers(inode).await?.is_none()) {
@@ -101,20 +101,20 @@ impl Reaper {
         }
         open_elsewhere.borrow_mut().remove(&inode);
 
-        let held = self.lock_exactly(inode, Mode::Exclusive).await?;
-        let is_nameless = self.inspect(View::Current, |reading| {
+        let held = self.locks.lock_exactly(inode, Mode::Exclusive).await?;
+        let is_nameless = self.node.inspect(View::Current, |reading| {
             let is_dying = reading.inode(inode)?.has_flag(Inode::DYING);
             Ok(is_dying || require_sure(reading, inode)?.links == 0)
         });
         match is_nameless.await {
             Ok(true) => {}
             Ok(false) | Err(Setback::Failed(Error::Stale)) => {
-                self.transact(|change| ORPHANS.remove(change, slot, inode.0)).await?;
+                self.node.transact(|change| ORPHANS.remove(change, slot, inode.0)).await?;
                 return Ok(true);
             }
             Err(setback) => return Err(setback),
         }
-        if self.is_in_use(&held) {
+        if self.locks.is_in_use(&held) {
             return Ok(false);
         }
         drop(held.open_holder.take());
@@ -122,21 +122,21 @@ impl Reaper {
             open_elsewhere.borrow_mut().insert(inode);
             return Ok(false);
         }
-        while !self.transact(|change| dismantle(change, slot, inode)).await? {
+        while !self.node.transact(|change| dismantle(change, slot, inode)).await? {
             // Whoever asks only learns that the inode is gone, but must not wait for all of it.
-            if self.member.is_called_back(lock_of(Kind::Inode, inode)) {
+            if self.node.member.is_called_back(lock_of(Kind::Inode, inode)) {
                 return Err(Setback::Changed);
             }
         }
-        drop(self.member.release(lock_of(Kind::Open, inode)));
-        drop(self.member.release(lock_of(Kind::Inode, inode)));
+        drop(self.node.member.release(lock_of(Kind::Open, inode)));
+        drop(self.node.member.release(lock_of(Kind::Inode, inode)));
         Ok(true)
     }
 
     /// Succeeds if no other node has the inode open. If it is locked here, none can open it.
     async fn shut_out_openers(&self, inode: InodeId) -> Result<Option<Holder>> {
         let request = Request::new(Mode::Exclusive, Wait::TryAndNudge);
-        match self.member.acquire(lock_of(Kind::Open, inode), request).await {
+        match self.node.member.acquire(lock_of(Kind::Open, inode), request).await {
             Err(LockError::WouldBlock { .. }) => Ok(None),
             acquired => Ok(Some(acquired?)),
         }

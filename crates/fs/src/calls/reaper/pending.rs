@@ -21,17 +21,19 @@ impl Reaper {
         slot: InodeId,
         changed: &mut BTreeSet<u32>,
     ) -> Attempt<bool> {
-        let (tree, mut from) = (self.geometry.tree(slot.0), Some(0));
+        let (tree, mut from) = (self.node.geometry.tree(slot.0), Some(0));
         while let Some(first) = from {
             let list = |at: &mut Transaction| PENDING_INODES.list(at, tree, first, BATCH);
-            let mut listed = self.inspect(View::Current, list).await?;
+            let mut listed = self.node.inspect(View::Current, list).await?;
             from = listed.get(BATCH - 1).and_then(|last| last.checked_add(1));
             // The sector's next user may be on another node, so this one must be done with it.
-            let each = listed.iter().map(|&inode| self.hand_over(Owner::Inode(InodeId(inode))));
+            let each =
+                listed.iter().map(|&inode| self.node.hand_over(Owner::Inode(InodeId(inode))));
             join_all(each).await.into_iter().collect::<Result<()>>()?;
-            listed.sort_by_key(|&inode| self.geometry.inode_address(inode));
+            listed.sort_by_key(|&inode| self.node.geometry.inode_address(inode));
             for &inode in &listed {
-                let group = self.geometry.group_of_inode(inode).expect("the item was verified");
+                let group =
+                    self.node.geometry.group_of_inode(inode).expect("the item was verified");
                 self.free_in_group(group, 1, changed, |change| {
                     PENDING_INODES.remove(change, tree, inode)?;
                     header_mut(change, group)?.free_inode(inode)?;
@@ -48,13 +50,13 @@ impl Reaper {
         slot: InodeId,
         changed: &mut BTreeSet<u32>,
     ) -> Attempt<bool> {
-        let (tree, mut from) = (self.geometry.tree(slot.0), Some(0));
-        self.space.reaper.wait_out_discards().await;
+        let (tree, mut from) = (self.node.geometry.tree(slot.0), Some(0));
+        self.node.space.reaper.wait_out_discards().await;
         while let Some(first) = from {
             // Blocks whose release a crash could undo must not be written to.
-            self.storage.commit(Owner::Inode(slot)).await?;
+            self.node.storage.commit(Owner::Inode(slot)).await?;
             let list = |at: &mut Transaction| pending_frees::list(at, tree, first, BATCH);
-            let mut listed = self.inspect(View::Durable, list).await?;
+            let mut listed = self.node.inspect(View::Durable, list).await?;
             let (mut blocks, was_all) = (0, listed.len() < BATCH);
             let in_time = listed.iter().take_while(|run| {
                 blocks += run.length;
@@ -64,16 +66,20 @@ impl Reaper {
             from = (!was_all || count < listed.len()).then(|| listed[count - 1].end());
             listed.truncate(count);
             // Nor may a repair that has to discard the journal give them back to their old file.
-            self.storage.place_cuts().await?;
+            self.node.storage.place_cuts().await?;
             // A read that began before the blocks were released must still find them as they were.
-            self.storage.wait_out_reads().await;
+            self.node.storage.wait_out_reads().await;
             let is_sound = |run: &Run| {
-                self.geometry.group_of_block(run.start).is_some_and(|it| !self.space.is_damaged(it))
+                self.node
+                    .geometry
+                    .group_of_block(run.start)
+                    .is_some_and(|it| !self.node.space.is_damaged(it))
             };
             listed.retain(is_sound);
             self.discard(&listed).await?;
             for &run in &listed {
-                let group = self.geometry.group_of_block(run.start).expect("the item was verified");
+                let group =
+                    self.node.geometry.group_of_block(run.start).expect("the item was verified");
                 self.free_in_group(group, run.length, changed, |change| {
                     header_mut(change, group)?.free(run)?;
                     pending_frees::remove(change, tree, run.start)?;
@@ -94,15 +100,15 @@ impl Reaper {
         changed: &mut BTreeSet<u32>,
         free: impl FnMut(&mut Transaction) -> Step<()>,
     ) -> Attempt<()> {
-        if !self.space.is_damaged(group) {
-            match self.transact(free).await {
+        if !self.node.space.is_damaged(group) {
+            match self.node.transact(free).await {
                 Ok(()) => {
-                    self.space.reaper.freed.update(|freed| freed + u64::from(amount));
-                    self.space.reaper.changed.raise();
+                    self.node.space.reaper.freed.update(|freed| freed + u64::from(amount));
+                    self.node.space.reaper.changed.raise();
                     changed.insert(group)
                 }
                 Err(Setback::Failed(Error::Damaged(_))) => {
-                    self.space.damaged_groups.borrow_mut().insert(group)
+                    self.node.space.damaged_groups.borrow_mut().insert(group)
                 }
                 Err(setback) => return Err(setback),
             };

@@ -26,7 +26,7 @@ const RUNS_PER_GROUP: usize = 256;
 
 /// Keeps a group out of use for as long as it lives.
 struct Sweeping {
-    node: Rc<Reaper>,
+    reaper: Rc<Reaper>,
     group: u32,
     was_in_use: bool,
     _holder: Holder,
@@ -34,7 +34,7 @@ struct Sweeping {
 
 impl Drop for Sweeping {
     fn drop(&mut self) {
-        let space = &self.node.space;
+        let space = &self.reaper.node.space;
         space.reaper.sweeping.set(None);
         space.reaper.changed.raise();
         if self.was_in_use {
@@ -49,16 +49,16 @@ impl Reaper {
         let (mut has_swept, mut next) = (false, 0);
         loop {
             beat(CARETAKER_PAUSE).await;
-            for group in self.space.reaper.to_sweep.take() {
+            for group in self.node.space.reaper.to_sweep.take() {
                 if self.sweep_and_release(group).await.is_err() {
                     self.note_freed_in(group);
                 }
             }
-            if self.member.cached_mode(CARETAKER) != Mode::Exclusive {
+            if self.node.member.cached_mode(CARETAKER) != Mode::Exclusive {
                 continue;
             }
-            let Ok(Some(headroom)) = self.headroom().await else { continue };
-            let is_low = headroom.is_low_for(self.storage.latest_geometry().volume_bytes());
+            let Ok(Some(headroom)) = self.node.headroom().await else { continue };
+            let is_low = headroom.is_low_for(self.node.storage.latest_geometry().volume_bytes());
             next = if is_low { next } else { 0 };
             has_swept = is_low && (has_swept || self.sweep(&mut next).await.is_ok());
             if is_low && !has_swept {
@@ -69,10 +69,12 @@ impl Reaper {
 
     /// Goes on from the group `next`, where an earlier try may have failed.
     async fn sweep(self: &Rc<Self>, next: &mut u32) -> Attempt<()> {
-        let (groups, per_sector) =
-            (self.storage.latest_geometry().groups(), self.geometry.groups_per_map_sector());
+        let (groups, per_sector) = (
+            self.node.storage.latest_geometry().groups(),
+            self.node.geometry.groups_per_map_sector(),
+        );
         for first in (*next - *next % per_sector..groups).step_by(per_sector as usize) {
-            let map = match self.read_verified(self.geometry.map_place(first)).await {
+            let map = match self.node.read_verified(self.node.geometry.map_place(first)).await {
                 Err(Error::Damaged(_)) => continue,
                 map => map?,
             };
@@ -87,10 +89,10 @@ impl Reaper {
 
     /// A disk with grains gains nothing from a discard until it is joined to the free space beside it.
     pub(super) fn note_freed_in(&self, group: u32) {
-        let volume_bytes = self.storage.latest_geometry().volume_bytes();
-        let headroom = self.space.backing.headroom.get();
+        let volume_bytes = self.node.storage.latest_geometry().volume_bytes();
+        let headroom = self.node.space.backing.headroom.get();
         if headroom.is_some_and(|it| it.grain_bytes.is_some() && it.is_low_for(volume_bytes)) {
-            self.space.reaper.to_sweep.borrow_mut().insert(group);
+            self.node.space.reaper.to_sweep.borrow_mut().insert(group);
         }
     }
 
@@ -99,26 +101,26 @@ impl Reaper {
             Ok(()) | Err(Setback::Failed(Error::Damaged(_))) => {}
             Err(setback) => return Err(setback),
         }
-        if !self.space.groups.borrow().contains(&group) {
-            drop(self.member.release(group_lock(group)));
+        if !self.node.space.groups.borrow().contains(&group) {
+            drop(self.node.member.release(group_lock(group)));
         }
         Ok(())
     }
 
     async fn sweep_group(self: &Rc<Self>, group: u32) -> Attempt<()> {
-        if self.space.is_damaged(group) {
+        if self.node.space.is_damaged(group) {
             return Ok(());
         }
-        let _holder = self.member.acquire(group_lock(group), patient(Mode::Exclusive)).await?;
-        let _working = self.member.begin_long_job();
-        let was_in_use = self.space.groups.borrow().contains(&group);
-        self.space.lose_group(group);
-        self.space.reaper.sweeping.set(Some(group));
-        let sweeping = Sweeping { node: Rc::clone(self), group, was_in_use, _holder };
+        let _holder = self.node.member.acquire(group_lock(group), patient(Mode::Exclusive)).await?;
+        let _working = self.node.member.begin_long_job();
+        let was_in_use = self.node.space.groups.borrow().contains(&group);
+        self.node.space.lose_group(group);
+        self.node.space.reaper.sweeping.set(Some(group));
+        let sweeping = Sweeping { reaper: Rc::clone(self), group, was_in_use, _holder };
 
         let free =
             |at: &mut Transaction| Ok(Vec::from_iter(header(at, group)?.free_runs(0, u32::MAX)));
-        let mut runs = self.inspect(View::Current, free).await?;
+        let mut runs = self.node.inspect(View::Current, free).await?;
         runs.sort_by_key(|run| Reverse(run.length));
         let stretches = runs.iter().take(RUNS_PER_GROUP).map(|run| run.start..run.end());
         Ok(self.send_discards(stretches.collect(), sweeping).await?)

@@ -38,7 +38,7 @@ struct Footing {
 
 impl Site<'_> {
     pub(in crate::hot) async fn grant(&self, claim: &Claim) -> Attempt<Answer> {
-        let (directory, rolls, _pass) = (self.inode(), &self.node.space.rolls, self.enter()?);
+        let (directory, rolls, _pass) = (self.inode(), &self.hosts.node.space.rolls, self.enter()?);
         self.cancel(claim.unused);
         let footing = match self.transact(|change| self.judge(change, claim)).await? {
             Ok(footing) => footing,
@@ -53,10 +53,10 @@ impl Site<'_> {
             }),
             false => Purpose::Change,
         };
-        rolls.begin(directory, self.node.storage.last_commit(Owner::Inode(directory)));
+        rolls.begin(directory, self.hosts.node.storage.last_commit(Owner::Inode(directory)));
         let grant = Grant { count, ..self.note_claim(claimant, claim.number, names, purpose) };
         if !self.inspect(View::Durable, |at| self.bears(at, claim, &footing)).await? {
-            self.node.storage.commit(Owner::Inode(directory)).await?;
+            self.hosts.node.storage.commit(Owner::Inode(directory)).await?;
         }
         Ok(Answer::Granted(grant))
     }
@@ -89,10 +89,10 @@ impl Site<'_> {
                 && (was_next_taken || !is_next_taken(at)?)
                 && self.lists(at, claimant)?)
         };
-        if !self.node.storage.is_durable(self.node.space.last_footing.get())
+        if !self.hosts.node.storage.is_durable(self.hosts.node.space.last_footing.get())
             && !self.inspect(View::Durable, bears).await?
         {
-            self.node.storage.commit(Owner::Inode(self.inode())).await?;
+            self.hosts.node.storage.commit(Owner::Inode(self.inode())).await?;
         }
         Ok(Answer::Granted(grant))
     }
@@ -103,7 +103,7 @@ impl Site<'_> {
             true => roll.spare(claimant, names),
             false => names,
         };
-        self.node.space.rolls.with(self.inode(), spare).expect("the claimant is enrolled")
+        self.hosts.node.space.rolls.with(self.inode(), spare).expect("the claimant is enrolled")
     }
 
     fn note_claim(
@@ -113,7 +113,7 @@ impl Site<'_> {
         names: [Option<NameKey>; 2],
         purpose: Purpose<NameChange>,
     ) -> Grant {
-        let is_alone = self.node.space.rolls.with(self.inode(), |roll| {
+        let is_alone = self.hosts.node.space.rolls.with(self.inode(), |roll| {
             roll.grant(claimant, number, names, purpose);
             // A new host would wait for any other claimant, which may have failed.
             let is_in_the_way =
@@ -130,8 +130,9 @@ impl Site<'_> {
 
     /// The caller, if it is enrolled.
     fn claimant(&self) -> Option<Claimant> {
-        let slot = self.node.member.view().members.get(&self.caller())?.slot?;
-        let enrolled = self.node.space.rolls.with(self.inode(), |roll| roll.claimant(slot))?;
+        let slot = self.hosts.node.member.view().members.get(&self.caller())?.slot?;
+        let enrolled =
+            self.hosts.node.space.rolls.with(self.inode(), |roll| roll.claimant(slot))?;
         enrolled.filter(|it| it.incarnation == self.caller())
     }
 
@@ -139,7 +140,7 @@ impl Site<'_> {
         if let Some(number) = unused
             && let Some(claimant) = self.claimant()
         {
-            self.node.space.rolls.with(self.inode(), |roll| roll.cancel(claimant, number));
+            self.hosts.node.space.rolls.with(self.inode(), |roll| roll.cancel(claimant, number));
         }
     }
 
@@ -153,7 +154,7 @@ impl Site<'_> {
 
     /// Enrols the sender and stamps the directory, unless the claim is refused.
     fn judge(&self, change: &mut Transaction, claim: &Claim) -> Step<Result<Footing, Answer>> {
-        let (directory, rolls) = (self.inode(), &self.node.space.rolls);
+        let (directory, rolls) = (self.inode(), &self.hosts.node.space.rolls);
         let slot = change.author.ok_or(Error::Invalid)?;
         entries::require_changeable(change, directory)?;
         let enrolled = rolls.with(directory, |roll| roll.claimant(slot)).flatten();
@@ -210,11 +211,11 @@ impl Site<'_> {
 
     /// Takes in what a sender delivers unasked.
     pub(in crate::hot) async fn receive(&self, delivery: &Delivery) -> Attempt<Answer> {
-        let (node, directory, _pass) = (self.node, self.inode(), self.enter()?);
+        let (hosts, directory, _pass) = (self.hosts, self.inode(), self.enter()?);
         self.require_known_claims().await?;
         match self.claimant() {
-            Some(claimant) => super::recalling::settle(node, directory, claimant, delivery).await?,
-            None => node.storage.commit(Owner::Inode(directory)).await?,
+            Some(claimant) => super::recalling::settle(hosts, directory, claimant, delivery).await?,
+            None => hosts.node.storage.commit(Owner::Inode(directory)).await?,
         }
         Ok(Answer::Done)
     }
@@ -223,14 +224,14 @@ impl Site<'_> {
     pub(in crate::hot) async fn collect(&self) -> Attempt<Answer> {
         let _pass = self.enter()?;
         self.require_known_claims().await?;
-        self.node.claims.recaller.recall_all(self.node, self.inode(), |_, _| true).await?;
-        self.node.storage.commit(Owner::Inode(self.inode())).await?;
+        self.hosts.claims.recaller.recall_all(self.hosts, self.inode(), |_, _| true).await?;
+        self.hosts.node.storage.commit(Owner::Inode(self.inode())).await?;
         Ok(Answer::Done)
     }
 
     /// Work that shows a whole directory names no name, so no claim would stop its transaction.
     pub(in crate::hot) async fn catch_up_for(&self, work: &Work) -> Attempt<()> {
-        let has_roll = || self.node.space.rolls.has(self.inode());
+        let has_roll = || self.hosts.node.space.rolls.has(self.inode());
         match work {
             // What changes once a listing has begun, it may or may not show.
             Work::List { position: ..=FIRST_POSITION, .. } if has_roll() => {
@@ -245,10 +246,10 @@ impl Site<'_> {
 
     /// Commits the times of every change that has been answered on any node.
     async fn settle_times(&self) -> Attempt<()> {
-        let (node, directory, _pass) = (self.node, self.inode(), self.enter()?);
+        let (this, directory, _pass) = (self.hosts, self.inode(), self.enter()?);
         self.deferred().inspect(|deferred| deferred.times_shown_at.set(Some(now())));
-        node.claims.recaller.recall_all(node, directory, Roll::has_reservations).await?;
-        Ok(node.storage.commit(Owner::Inode(directory)).await?)
+        this.claims.recaller.recall_all(this, directory, Roll::has_reservations).await?;
+        Ok(this.node.storage.commit(Owner::Inode(directory)).await?)
     }
 
     async fn require_known_claims(&self) -> Attempt<()> {

@@ -38,19 +38,19 @@ impl Site<'_> {
     }
 
     async fn put_back_tails(&self, deferred: &Deferred) -> Attempt<()> {
-        let (node, inode) = (self.node, self.inode());
-        let mut holders = node.member.watchers(lock_of(Kind::Host, inode));
+        let (this, inode) = (self.hosts, self.inode());
+        let mut holders = this.node.member.watchers(lock_of(Kind::Host, inode));
         let stored = self.inspect(View::Current, |at| at.inode(inode)).await?;
         if stored.file_type() != Some(FileType::Regular) {
             return Ok(());
         }
         let record = self.inspect(View::Current, |at| record_of(at, inode)).await?;
         let mut listed = Vec::from_iter(record.keepers.iter().map(|&it| Incarnation(it)));
-        listed.retain(|&it| it != node.member.incarnation());
+        listed.retain(|&it| it != this.node.member.incarnation());
         holders.retain(|it| !listed.contains(it));
         // Nobody must blame this node for the time that it takes to fence a holder.
-        let _waiting = node.member.begin_long_job();
-        let ask = |&to| node.tell(to, inode, Message::ReportTail(inode));
+        let _waiting = this.node.member.begin_long_job();
+        let ask = |&to| this.peers.tell(to, inode, Message::ReportTail(inode));
         let answers = join_all(listed.iter().chain(&holders).map(ask)).await;
         let have_all_answered = answers[..listed.len()].iter().all(Option::is_some);
         let others = answers.into_iter().flatten();
@@ -58,7 +58,7 @@ impl Site<'_> {
         let missing = Tail::missing(&reports, stored.size.get());
         if missing.is_empty() && record.keepers.is_empty() {
             // An earlier try may have been dropped between its transaction and its commit.
-            node.storage.commit(Owner::Inode(inode)).await?;
+            this.node.storage.commit(Owner::Inode(inode)).await?;
             return self.enter().map(drop);
         }
         // These pages need no locks, whose holders may be waiting for this very host. They were
@@ -82,7 +82,7 @@ impl Site<'_> {
                 "put back a dead host's appends"
             );
         }
-        Ok(node.storage.commit(Owner::Inode(inode)).await?)
+        Ok(this.node.storage.commit(Owner::Inode(inode)).await?)
     }
 
     /// For an append that has just been made at `offset`. Returns whether it needs no commit.
@@ -93,7 +93,7 @@ impl Site<'_> {
         followers: &[Follower],
     ) -> bool {
         let (&Work::Append { ref data, serial: Some(serial), .. }, Some(sector)) =
-            (work, self.node.storage.durable_inode(self.inode()))
+            (work, self.hosts.node.storage.durable_inode(self.inode()))
         else {
             return false;
         };
@@ -102,7 +102,7 @@ impl Site<'_> {
         if durable.mode.get() & (libc::S_ISUID | libc::S_ISGID) != 0
             || followers.len() > MOST_FOLLOWERS
             // No other node would keep it, so one crash would lose it with nobody left to say so.
-            || self.caller == self.node.member.incarnation()
+            || self.caller == self.hosts.node.member.incarnation()
         {
             return false;
         }
@@ -116,7 +116,7 @@ impl Site<'_> {
         pieces.extend(followers.iter().rev().zip(offsets_before(offset, followers)).map(piece));
         pieces.reverse();
         let is_listed = |it: &Piece| deferred.tails.keepers.has(it.caller);
-        if self.node.keeps_records() && !pieces.iter().all(is_listed) {
+        if self.hosts.keeps_records() && !pieces.iter().all(is_listed) {
             return false;
         }
         let is_admitted = deferred.tails.uncommitted.borrow_mut().admit(pieces, durable.size.get());
@@ -128,7 +128,7 @@ impl Site<'_> {
 
     /// An inode leaves the cache only when all of it is durable.
     fn durable_size(&self) -> u64 {
-        let sector = self.node.storage.durable_inode(self.inode());
+        let sector = self.hosts.node.storage.durable_inode(self.inode());
         sector.map_or(u64::MAX, |it| Inode::view(&it).size.get())
     }
 
@@ -146,26 +146,26 @@ impl Site<'_> {
     }
 
     fn start_confirming(&self, deferred: &Rc<Deferred>) {
-        let (node, deferred, inode) = (Rc::clone(self.node), Rc::clone(deferred), self.inode());
+        let (this, deferred, inode) = (Rc::clone(self.hosts), Rc::clone(deferred), self.inode());
         let series = {
             let series = &mut deferred.tails.uncommitted.borrow_mut().tail.series;
             *series = if *series == 0 { random() | 1 } else { *series };
             *series
         };
-        self.node.tasks.spawn(async move {
-            let (tails, own) = (&deferred.tails, node.member.incarnation());
+        self.hosts.node.tasks.spawn(async move {
+            let (tails, own) = (&deferred.tails, this.node.member.incarnation());
             loop {
                 let has_resigned = tails.changed.until(|| !deferred.is_host());
                 let _or_it_is_time = timeout(LONGEST_DELAY, has_resigned).await;
                 let keepers = std::mem::take(&mut tails.uncommitted.borrow_mut().keepers);
                 let size = tails.uncommitted.borrow().greatest_end;
-                if node.storage.commit(Owner::Inode(inode)).await.is_err() {
+                if this.node.storage.commit(Owner::Inode(inode)).await.is_err() {
                     return;
                 }
                 let message = Message::<()>::Durable { inode, series, size }.encode();
                 let others = keepers.into_iter().filter(|&keeper| keeper != own);
-                others.for_each(|keeper| node.member.notify(keeper, message.clone()));
-                node.hear_of_commit(inode, series, size);
+                others.for_each(|keeper| this.node.member.notify(keeper, message.clone()));
+                this.hear_of_commit(inode, series, size);
                 let uncommitted = tails.uncommitted.borrow();
                 if uncommitted.keepers.is_empty() && uncommitted.greatest_end == size {
                     return tails.is_confirming.set(false);

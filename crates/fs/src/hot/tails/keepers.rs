@@ -56,18 +56,18 @@ impl Site<'_> {
     ) -> Attempt<()> {
         let keepers = &deferred.tails.keepers;
         match work {
-            Work::Append { data, .. } if data.len() <= MOST_BYTES && self.node.keeps_records() => {
+            Work::Append { data, .. } if data.len() <= MOST_BYTES && self.hosts.keeps_records() => {
                 let mut new = Vec::new();
                 for sender in followers.iter().map(|it| it.caller).chain([self.caller]) {
                     match keepers.listed.borrow_mut().get_mut(&sender) {
                         Some(last_append) => *last_append = now(),
-                        None if sender == self.node.member.incarnation() => {}
+                        None if sender == self.hosts.node.member.incarnation() => {}
                         None => new.push(sender),
                     }
                 }
                 // A log that has readers gives no early answers.
                 let has_readers = || {
-                    let watchers = self.enter().map(|_pass| self.node.watchers(self.state));
+                    let watchers = self.enter().map(|_pass| self.hosts.sizes.watchers(self.state));
                     watchers.map(|it| it.are_behind(u64::MAX, Whom::Readers))
                 };
                 if !new.is_empty() && !has_readers()? {
@@ -100,12 +100,12 @@ impl Site<'_> {
         let _pass = self.enter()?;
         keepers.may_have_a_list.set(true);
         if keepers.reviewed_in.replace(Some(tenure)) != Some(tenure) {
-            let review = Rc::clone(self.node).review_keepers(inode, Rc::clone(deferred), tenure);
-            self.node.tasks.spawn(review);
+            let review = Rc::clone(self.hosts).review_keepers(inode, Rc::clone(deferred), tenure);
+            self.hosts.node.tasks.spawn(review);
         }
         let all = [keepers.all(), new.clone()].concat();
         self.transact(|change| list_keepers(change, inode, &all)).await?;
-        self.node.storage.commit(Owner::Inode(inode)).await?;
+        self.hosts.node.storage.commit(Owner::Inode(inode)).await?;
         keepers.listed.borrow_mut().extend(new.into_iter().map(|it| (it, now())));
         Ok(())
     }
@@ -125,8 +125,9 @@ impl Hosts {
             let Some(_pass) = deferred.enter(tenure) else { return };
             keepers.listed.borrow_mut().retain(|_, last| last.elapsed() < LONGEST_IDLENESS);
             let all = keepers.all();
-            let write = async || self.transact(|change| list_keepers(change, inode, &all)).await;
-            if Box::pin(self.call_patiently(write)).await.is_ok() && all.is_empty() {
+            let write =
+                async || self.node.transact(|change| list_keepers(change, inode, &all)).await;
+            if Box::pin(self.node.call_patiently(write)).await.is_ok() && all.is_empty() {
                 keepers.may_have_a_list.set(false);
                 return keepers.reviewed_in.set(None);
             }
@@ -142,7 +143,8 @@ impl Hosts {
         let keepers = &deferred.tails.keepers;
         keepers.listed.take();
         if keepers.may_have_a_list.take() {
-            let strike = async || self.transact(|change| list_keepers(change, inode, &[])).await;
+            let strike =
+                async || self.node.transact(|change| list_keepers(change, inode, &[])).await;
             let _may_raise_a_false_alarm = Box::pin(self.insist(strike)).await;
         }
     }

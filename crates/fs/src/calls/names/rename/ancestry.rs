@@ -29,7 +29,7 @@ pub(crate) struct Ancestry {
 impl Names {
     /// The caller holds no gate, and no inode's lock.
     pub(crate) async fn lock_tree(&self) -> Attempt<Holder> {
-        Ok(self.member.acquire(RENAME_LOCK, patient(Mode::Exclusive)).await?)
+        Ok(self.node.member.acquire(RENAME_LOCK, patient(Mode::Exclusive)).await?)
     }
 
     /// The caller holds no inode's lock.
@@ -50,7 +50,7 @@ impl Names {
             }
             next[side] = self.parent_of(directory).await?;
             let is_long = seen[side].len() > LONG_WALK && began.elapsed() > TURN;
-            if is_long && self.member.is_called_back(RENAME_LOCK) {
+            if is_long && self.node.member.is_called_back(RENAME_LOCK) {
                 return Err(Setback::Changed);
             }
         }
@@ -59,8 +59,8 @@ impl Names {
     }
 
     async fn parent_of(self: &Rc<Self>, directory: InodeId) -> Attempt<InodeId> {
-        let held = self.lock(directory, Mode::Shared).await?;
-        let attributes = self.describe(&held).await?;
+        let held = self.locks.lock(directory, Mode::Shared).await?;
+        let attributes = self.hosts.describe(&held).await?;
         if attributes.links == 0 {
             return Err(Error::NotFound.into());
         }

@@ -56,7 +56,7 @@ pub(super) fn worth_attracting(
 /// No unsure link tells the inode's next holder of such a rename, so the locks stay until it is
 /// over. That holder would otherwise trust the old name, and could free the inode by removing it.
 pub(super) struct SentRename<'a> {
-    pub(super) node: &'a Rc<Names>,
+    pub(super) names: &'a Rc<Names>,
     pub(super) rename: Rename<'a>,
     /// The one whose host was asked.
     pub(super) directory: InodeId,
@@ -70,10 +70,10 @@ impl Drop for SentRename<'_> {
         if self.in_doubt
             && let Some(deferred) = self.locks.get(directory).deferred()
         {
-            let (node, locks) = (Rc::clone(self.node), std::mem::take(&mut self.locks));
-            self.node.tasks.spawn(async move {
-                let _changing = node.changing_names(&locks, inodes);
-                node.end_doubt(directory, &deferred).await;
+            let (this, locks) = (Rc::clone(self.names), std::mem::take(&mut self.locks));
+            self.names.node.tasks.spawn(async move {
+                let _changing = this.changing_names(&locks, inodes);
+                this.hosts.end_doubt(directory, &deferred).await;
             });
         }
     }
@@ -87,7 +87,7 @@ impl Names {
         name: &[u8],
         child: Child,
     ) -> Attempt<bool> {
-        let stored = self.inspect(View::Current, |at| require_sure(at, child.inode)).await?;
+        let stored = self.node.inspect(View::Current, |at| require_sure(at, child.inode)).await?;
         Ok(stored.links.get() > 1 && self.find(parent, name).await? == Some(child))
     }
 
@@ -97,9 +97,9 @@ impl Names {
         file: &InodeState,
         rename: &Rename<'_>,
     ) -> Attempt<Answer> {
-        let last_commit = || self.storage.last_commit(Owner::Inode(file.id));
+        let last_commit = || self.node.storage.last_commit(Owner::Inode(file.id));
         let is_synced =
-            self.storage.is_durable(last_commit()) || file.renamed_in.get() == last_commit();
+            self.node.storage.is_durable(last_commit()) || file.renamed_in.get() == last_commit();
         let outcome = self.claim_or_send_rename(directory, rename, is_synced).await;
         if is_synced {
             file.renamed_in.set(last_commit());
@@ -123,22 +123,29 @@ impl Names {
             let change = NameChange::new(child, Some(from.1), Some(to.1));
             let must_last = is_synced && replaced.is_none();
             let wanted = Wanted { change, replaced, is_confirmed: true, must_last };
-            match self.claims.senders.change(&self.hosts, directory, wanted, inodes_half).await? {
+            match self
+                .hosts
+                .claims
+                .senders
+                .change(&self.hosts, directory, wanted, inodes_half)
+                .await?
+            {
                 Claimed::Done(()) => return Ok(Answer::Done),
                 Claimed::Occupied(found) => return Ok(Answer::Occupied(found)),
                 Claimed::Declined => {}
             }
         }
-        let written = self.storage.last_commit(Owner::Inode(child.inode));
-        self.transact(|change| {
-            if require_sure(change, child.inode)?.has_flag(Inode::HAS_EVERY_NAME) {
-                change.inode_mut(child.inode)?.set_flag(Inode::HAS_EVERY_NAME, false);
-            }
-            replaced.map_or(Ok(()), |replaced| links::make_unsure(change, replaced.inode, to))
-        })
-        .await?;
+        let written = self.node.storage.last_commit(Owner::Inode(child.inode));
+        self.node
+            .transact(|change| {
+                if require_sure(change, child.inode)?.has_flag(Inode::HAS_EVERY_NAME) {
+                    change.inode_mut(child.inode)?.set_flag(Inode::HAS_EVERY_NAME, false);
+                }
+                replaced.map_or(Ok(()), |replaced| links::make_unsure(change, replaced.inode, to))
+            })
+            .await?;
         // The new name will be durable at once, and must not outlive what was written before it.
-        self.storage.commit_through(written).await?;
+        self.node.storage.commit_through(written).await?;
         let [from, to] = [from, to].map(|(parent, name)| (parent, Bytes::copy_from_slice(name)));
         let work = match is_a_move {
             true => Work::Move(Box::new(Move { from, to, child, replaced })),
@@ -148,10 +155,10 @@ impl Names {
             Some(replaced) => {
                 self.change_name_at_host(directory, replaced.inode, work, false).await?
             }
-            None => self.perform(directory, work).await?,
+            None => self.hosts.perform(directory, work).await?,
         };
         if matches!(answer, Answer::Done) {
-            self.transact(|change| note_moved(change, child, rename.to.0)).await?;
+            self.node.transact(|change| note_moved(change, child, rename.to.0)).await?;
         }
         Ok(answer)
     }

@@ -110,19 +110,23 @@ impl Names {
         if other == Some(child) {
             return Ok(());
         }
-        self.check_removal(caller, locks.get(from.0), locks.get(child.inode)).await?;
+        self.calls.check_removal(caller, locks.get(from.0), locks.get(child.inode)).await?;
         match other {
             Some(other) => {
-                self.check_removal(caller, locks.get(to.0), locks.get(other.inode)).await?
+                self.calls.check_removal(caller, locks.get(to.0), locks.get(other.inode)).await?
             }
-            None => self.check(caller, locks.get(to.0), Credentials::may_change_names).await?,
+            None => {
+                self.calls.check(caller, locks.get(to.0), Credentials::may_change_names).await?
+            }
         }
         if let Some(replaced) = other.filter(|_| mode != RenameMode::Exchange) {
             check_type(replaced, child.is_directory())?;
         }
         let moved = [Some(child), other.filter(|_| mode == RenameMode::Exchange)];
         for child in moved.into_iter().flatten().filter(|_| from.0 != to.0) {
-            self.check(caller, locks.get(child.inode), Credentials::may_move_elsewhere).await?;
+            self.calls
+                .check(caller, locks.get(child.inode), Credentials::may_move_elsewhere)
+                .await?;
         }
         Ok(())
     }
@@ -143,10 +147,11 @@ impl Names {
         loop {
             let gates = self.pass_gates([from.0, to.0]).await?;
             let mut locks = LockSet::default();
-            self.lock_more(&mut locks, [from.0, to.0].map(|parent| (parent, Deferral::Accept)))
+            self.locks
+                .lock_more(&mut locks, [from.0, to.0].map(|parent| (parent, Deferral::Accept)))
                 .await?;
             for parent in [from.0, to.0] {
-                self.check(caller, locks.get(parent), Credentials::may_search).await?;
+                self.calls.check(caller, locks.get(parent), Credentials::may_search).await?;
             }
             let child = self.find(locks.get(from.0), from.1).await?.ok_or(Error::NotFound)?;
             hosts_can_do_it &= from.0 == to.0 || !child.is_directory();
@@ -155,7 +160,9 @@ impl Names {
                 && let Some((hot, cold)) = worth_attracting(&locks, [from.0, to.0])
             {
                 drop(locks);
-                self.perform(&*self.lock(hot, Mode::Shared).await?, Work::Attract(cold)).await?;
+                self.hosts
+                    .perform(&*self.locks.lock(hot, Mode::Shared).await?, Work::Attract(cold))
+                    .await?;
                 continue;
             }
             count_move(&locks, [from.0, to.0]);
@@ -172,7 +179,8 @@ impl Names {
                 hosts_can_do_it = false;
                 continue;
             }
-            self.lock_more(&mut locks, rename.inodes().map(|inode| (inode, Deferral::Refuse)))
+            self.locks
+                .lock_more(&mut locks, rename.inodes().map(|inode| (inode, Deferral::Refuse)))
                 .await?;
             let judge = async {
                 rename.check(ancestry.as_ref())?;
@@ -198,7 +206,7 @@ impl Names {
                 let _changing = self.changing_names(&locks, rename.inodes());
                 self.transact_on(&locks, |change| rename.apply(change)).await?;
                 self.announce_replacement(&locks, &rename).await?;
-                self.commit_for(caller).await?;
+                self.calls.commit_for(caller).await?;
                 return Ok(renamed);
             };
             self.confirm_names(&locks, &rename).await?;
@@ -211,7 +219,7 @@ impl Names {
             }
             self.announce_moves(&locks, &rename).await;
             let _changing = self.changing_names(&locks, rename.inodes());
-            let mut sent = SentRename { node: self, rename, directory, locks, in_doubt: true };
+            let mut sent = SentRename { names: self, rename, directory, locks, in_doubt: true };
             let [hosted, file] = [directory, child.inode].map(|inode| sent.locks.get(inode));
             let outcome = self.rename_through_host(hosted, file, &rename).await;
             sent.in_doubt = matches!(outcome, Err(Setback::Failed(Error::Unavailable(_))));
@@ -223,9 +231,9 @@ impl Names {
                 Ok(Answer::Occupied(found)) => other = found,
                 outcome => {
                     outcome?;
-                    self.remember_name(sent.locks.get(to.0), to.1, child);
+                    self.hosts.remember_name(sent.locks.get(to.0), to.1, child);
                     self.announce_replacement(&sent.locks, &rename).await?;
-                    self.commit_for(caller).await?;
+                    self.calls.commit_for(caller).await?;
                     return Ok(renamed);
                 }
             }
@@ -234,11 +242,11 @@ impl Names {
 
     async fn announce_moves(self: &Rc<Self>, locks: &LockSet, rename: &Rename<'_>) {
         let Rename { from, to, mode, child, other } = *rename;
-        self.announce_move(locks, child, from, to).await;
+        self.peers.announce_move(locks, child, from, to).await;
         if let Some(other) = other.filter(|_| mode == RenameMode::Exchange) {
-            self.announce_move(locks, other, to, from).await;
+            self.peers.announce_move(locks, other, to, from).await;
         } else if let Some(replaced) = other.filter(|&other| other != child) {
-            self.warn_of_removal(locks, replaced).await;
+            self.peers.warn_of_removal(locks, replaced).await;
         }
     }
 
@@ -249,7 +257,7 @@ impl Names {
     ) -> Attempt<()> {
         let Rename { to, mode, child, other, .. } = *rename;
         if let Some(replaced) = other.filter(|&it| it != child && mode == RenameMode::Replace) {
-            self.announce_removal(locks, to.0, replaced).await?;
+            self.peers.announce_removal(locks, to.0, replaced).await?;
         }
         Ok(())
     }
