@@ -76,17 +76,17 @@ impl Standing {
     /// Claims the slot. After that, only the elder has anything to do: it anchors each move of
     /// shards, and holds back its own report, and so the rebuild, until it has.
     pub(super) async fn keep_anchored(self: Rc<Self>) {
-        self.until(|| self.slot().is_some()).await;
-        let slot = self.slot().expect("a member keeps its slot");
-        let taken = Use::Taken { lease: self.candidate.lease };
+        self.life.until(|| self.life.slot().is_some()).await;
+        let slot = self.life.slot().expect("a member keeps its slot");
+        let taken = Use::Taken { lease: self.life.candidate.lease };
         let mut backoff = Backoff::new();
         loop {
             let needed =
-                self.anchor.epoch().is_none() || self.owes_anchor(self.view().shard_epoch());
+                self.anchor.epoch().is_none() || self.owes_anchor(self.life.view().shard_epoch());
             let record = match self.write_own_record(slot, taken).await {
                 Ok(record) => record,
                 Err(AnchorError::Disk(error)) => {
-                    tracing::warn!(node = self.candidate.name, %error, "cannot write the ledger");
+                    tracing::warn!(node = self.life.candidate.name, %error, "cannot write the ledger");
                     self.note_disk_error(&error);
                     backoff.wait().await;
                     continue;
@@ -96,7 +96,7 @@ impl Standing {
             if needed {
                 self.confirm_view().await;
                 self.anchor.epoch.set(Some(record.view.epoch));
-                self.announce();
+                self.life.announce();
             }
             self.await_next_record(&record).await;
         }
@@ -107,11 +107,12 @@ impl Standing {
     /// knows better. It lets the ledger stand, so that the remaining masters can take over.
     async fn await_next_record(&self, last: &Record) {
         let mut refresh = now() + LEDGER_REFRESH;
-        self.until(|| self.is_elder.get()).await;
-        let is_owed =
-            || self.owes_anchor(self.view.borrow().shard_epoch()) || self.owes_check_after(last);
-        while timeout_at(refresh, self.until(is_owed)).await.is_err()
-            && self.masters.has_lost_most(&self.view())
+        self.life.until(|| self.life.is_elder.get()).await;
+        let is_owed = || {
+            self.owes_anchor(self.life.view.borrow().shard_epoch()) || self.owes_check_after(last)
+        };
+        while timeout_at(refresh, self.life.until(is_owed)).await.is_err()
+            && self.life.masters.has_lost_most(&self.life.view())
         {
             refresh = now() + PULSE;
         }
@@ -119,12 +120,12 @@ impl Standing {
 
     /// Whether a move of shards in `epoch` waits for this member to anchor it.
     pub(super) fn owes_anchor(&self, epoch: u64) -> bool {
-        self.anchor.epoch() < Some(epoch) && self.is_elder.get()
+        self.anchor.epoch() < Some(epoch) && self.life.is_elder.get()
     }
 
     /// Whether others may be waiting for a later record from the elder than its last.
     fn owes_check_after(&self, last: &Record) -> bool {
-        let view = self.view.borrow();
+        let view = self.life.view.borrow();
         view.members.len() > FEW_MEMBERS
             && (last.view.epoch < view.quiet_since() || last.serial < view.disk_serial)
     }
@@ -140,7 +141,7 @@ impl Standing {
         }
         let checked = match usage {
             Use::Taken { .. } => {
-                let decided = self.view.borrow().quiet_since();
+                let decided = self.life.view.borrow().quiet_since();
                 self.check_ledger(slot, decided).await?
             }
             Use::Free => self.check_before_leaving(slot).await?,
@@ -150,7 +151,7 @@ impl Standing {
             if !checked.ledger.is_damaged(slot) {
                 return Err(self.report_fork());
             }
-            let node = &self.candidate.name;
+            let node = &self.life.candidate.name;
             tracing::error!(
                 node,
                 slot,
@@ -160,24 +161,24 @@ impl Standing {
         let bridge = (usage != Use::Free).then(|| self.begin_naming());
         let record = Record { serial: checked.serial, view: checked.mark, usage, bridge };
         self.store_record(written.insert(record.clone()), slot).await?;
-        self.lease.machine.borrow_mut().end_naming();
+        self.life.lease.machine.borrow_mut().end_naming();
         Ok(record)
     }
 
     fn begin_naming(&self) -> Bridge {
-        self.lease.machine.borrow_mut().begin_naming(self.fit_vouchers())
+        self.life.lease.machine.borrow_mut().begin_naming(self.fit_vouchers())
     }
 
     /// Changes only the vouchers in this member's record. That anchors nothing, and so needs no check.
     pub(super) async fn name_vouchers(self: Rc<Self>) {
         let Ok(mut written) = self.anchor.own_record.try_lock() else { return };
-        let slot = self.slot().filter(|_| self.anchor.epoch().is_some());
+        let slot = self.life.slot().filter(|_| self.anchor.epoch().is_some());
         if let Some((record, slot)) = written.as_mut().filter(|it| it.usage != Use::Free).zip(slot)
         {
             record.bridge = Some(self.begin_naming());
             // The next renewal meets any error too, and tries this again.
-            if record.amend(&*self.disk, slot).await.is_ok() {
-                self.lease.machine.borrow_mut().end_naming();
+            if record.amend(&*self.life.disk, slot).await.is_ok() {
+                self.life.lease.machine.borrow_mut().end_naming();
             }
         }
     }
@@ -188,7 +189,7 @@ impl Standing {
         slot: u32,
         decided: u64,
     ) -> Result<Checked, AnchorError> {
-        let expected = self.view.borrow().disk_serial;
+        let expected = self.life.view.borrow().disk_serial;
         match self.await_elders_check(slot, decided, expected).await? {
             Some(checked) => Ok(checked),
             None => self.check_whole_ledger().await,
@@ -199,8 +200,8 @@ impl Standing {
     /// all leave at once, so does the elder. But then its serial is from before this member's last
     /// writes, and would let a copy of the disk pass that lacks them.
     async fn check_before_leaving(&self, slot: u32) -> Result<Checked, AnchorError> {
-        let decided = self.view().shard_epoch();
-        if self.view().members.len() > MOST_DATED_LEAVES {
+        let decided = self.life.view().shard_epoch();
+        if self.life.view().members.len() > MOST_DATED_LEAVES {
             return self.check_ledger(slot, decided).await;
         }
         match self.await_elders_check(slot, decided, 0).await? {
@@ -217,12 +218,14 @@ impl Standing {
     ) -> Result<Option<Checked>, DiskError> {
         let (deadline, mut backoff) = (now() + ELDERS_CHECK, Backoff::new());
         let elders_slot = || {
-            let view = self.view.borrow();
-            view.elders_slot().filter(|_| view.members.len() > FEW_MEMBERS && !self.is_elder.get())
+            let view = self.life.view.borrow();
+            view.elders_slot()
+                .filter(|_| view.members.len() > FEW_MEMBERS && !self.life.is_elder.get())
         };
         while let Some(elders_slot) = elders_slot().filter(|_| now() < deadline) {
-            let ledger = Ledger::read_only(&*self.disk, &[elders_slot, slot]).await?;
-            if let Some(mark) = ledger.vouched_by(elders_slot, decided, expected, &self.view()) {
+            let ledger = Ledger::read_only(&*self.life.disk, &[elders_slot, slot]).await?;
+            if let Some(mark) = ledger.vouched_by(elders_slot, decided, expected, &self.life.view())
+            {
                 // The serial is not raised, or the elder's would be too low for the next to come.
                 return Ok(Some(Checked { serial: ledger.serial(), mark, ledger }));
             }
@@ -233,9 +236,9 @@ impl Standing {
 
     /// Also gives the next serial, unless the disk is an old one.
     async fn read_whole_ledger(&self) -> Result<(Ledger, u64), AnchorError> {
-        let expected = self.view.borrow().disk_serial;
-        let ledger = Ledger::read(&*self.disk, self.candidate.volume_slots).await?;
-        let found = ledger.serial_or_copy(&*self.disk, expected).await?;
+        let expected = self.life.view.borrow().disk_serial;
+        let ledger = Ledger::read(&*self.life.disk, self.life.candidate.volume_slots).await?;
+        let found = ledger.serial_or_copy(&*self.life.disk, expected).await?;
         if found < expected {
             self.give_up(&JoinError::StaleDisk { found, expected }.to_string());
             return Err(AnchorError::Ending);
@@ -245,12 +248,12 @@ impl Standing {
 
     /// Step 1.
     pub(super) async fn check_whole_ledger(&self) -> Result<Checked, AnchorError> {
-        let mark = self.view.borrow().mark();
+        let mark = self.life.view.borrow().mark();
         let (ledger, serial) = self.read_whole_ledger().await?;
-        if !ledger.is_explained_by(&self.view()) {
+        if !ledger.is_explained_by(&self.life.view()) {
             // Usually this member is just a little behind.
             self.confirm_view().await;
-            if !ledger.is_explained_by(&self.view()) {
+            if !ledger.is_explained_by(&self.life.view()) {
                 return Err(self.report_fork());
             }
         }
@@ -258,9 +261,9 @@ impl Standing {
     }
 
     fn report_fork(&self) -> AnchorError {
-        tracing::error!(node = self.candidate.name, "{}", AnchorError::Fork);
+        tracing::error!(node = self.life.candidate.name, "{}", AnchorError::Fork);
         self.anchor.saw_fork.set(true);
-        self.news.notify_one();
+        self.life.news.notify_one();
         AnchorError::Fork
     }
 
@@ -277,9 +280,9 @@ impl Standing {
     }
 
     async fn store_record(&self, record: &Record, slot: u32) -> Result<(), AnchorError> {
-        record.write(&*self.disk, slot).await?;
+        record.write(&*self.life.disk, slot).await?;
         self.anchor.serial.set(self.anchor.serial.get().max(record.serial));
-        self.news.notify_one();
+        self.life.news.notify_one();
         Ok(())
     }
 
@@ -290,18 +293,21 @@ impl Standing {
         let number = self.anchor.asked.get() + 1;
         self.anchor.asked.set(number);
         loop {
-            self.gossip();
-            self.masters.broadcast(&ToMaster::Confirm(self.anchor.asked.get()));
-            if timeout(PULSE, self.until(|| self.anchor.answered.get() >= number)).await.is_ok() {
+            self.life.gossip();
+            self.life.masters.broadcast(&ToMaster::Confirm(self.anchor.asked.get()));
+            if timeout(PULSE, self.life.until(|| self.anchor.answered.get() >= number))
+                .await
+                .is_ok()
+            {
                 return;
             }
         }
     }
 
     pub(super) fn confirmed(&self, number: u64, stored: Mark) {
-        if self.view.borrow().follows(stored) && number > self.anchor.answered.get() {
+        if self.life.view.borrow().follows(stored) && number > self.anchor.answered.get() {
             self.anchor.answered.set(number);
-            self.announce();
+            self.life.announce();
         }
     }
 }

@@ -31,28 +31,29 @@ impl Standing {
     }
 
     async fn plead(&self) -> Infallible {
-        let lease = &self.lease;
+        let lease = &self.life.lease;
         loop {
             let Some(begin) = lease.machine.borrow().pleas_begin(now()) else { break };
-            let interval = renewal_interval(self.candidate.lease);
+            let interval = renewal_interval(self.life.candidate.lease);
             sleep_until(begin.max(lease.pleaded_at.get() + interval)).await;
             lease.pleaded_at.set(now());
-            self.masters.broadcast(&ToMaster::Plea(lease.pleaded_at.get().as_nanoseconds()));
+            self.life.masters.broadcast(&ToMaster::Plea(lease.pleaded_at.get().as_nanoseconds()));
         }
         pending().await
     }
 
     /// Each one more could break the bridge, and could spare a fencer the wait for its limit.
     pub(super) fn fit_vouchers(&self) -> Vouchers {
-        let view = self.view.borrow();
-        let fit = view.masters.iter().filter(|(id, it)| it.serving || self.masters.is_sound(**id));
+        let view = self.life.view.borrow();
+        let fit =
+            view.masters.iter().filter(|(id, it)| it.serving || self.life.masters.is_sound(**id));
         fit.map(|(&id, entry)| (id, entry.address)).collect()
     }
 
     /// Apart from the renewals, since a forced write waits while the disk's flushes stall.
     pub(super) fn review_vouchers(self: &Rc<Self>) {
-        if self.lease.machine.borrow().would_name(&self.fit_vouchers()) {
-            self.tasks.spawn(Rc::clone(self).name_vouchers());
+        if self.life.lease.machine.borrow().would_name(&self.fit_vouchers()) {
+            self.life.tasks.spawn(Rc::clone(self).name_vouchers());
         }
     }
 
@@ -64,25 +65,25 @@ impl Standing {
         bridge: Option<&Bridge>,
         (last_renewal, lease): (Instant, Duration),
     ) {
-        let limit = bridge.map_or(self.timing.disk_outage, |bridge| bridge.limit);
+        let limit = bridge.map_or(self.life.timing.disk_outage, |bridge| bridge.limit);
         let outwait = |address| self.outwait_voucher(address, Revocation { whom, lease, limit });
         let revoked = async {
             if let Some(Bridge { vouchers, .. }) = bridge {
                 let mut each: FuturesUnordered<_> = vouchers.iter().copied().map(outwait).collect();
                 return each.next().await.unwrap_or(());
             }
-            let view = self.view();
+            let view = self.life.view();
             let unless_benched = async |master| {
                 tokio::select! {
                     biased;
                     () = outwait(view.masters[&master].address) => {}
-                    () = self.until(|| !self.view.borrow().is_serving(master)) => {}
+                    () = self.life.until(|| !self.life.view.borrow().is_serving(master)) => {}
                 }
             };
             join_all(view.serving().map(unless_benched)).await;
         };
         if timeout_at(lease_end(last_renewal, limit), revoked).await.is_err() && limit > lease {
-            let by = &self.candidate.name;
+            let by = &self.life.candidate.name;
             tracing::warn!(by, ?whom, "none of its masters answered, so its bridge was waited out");
         }
     }
@@ -91,7 +92,7 @@ impl Standing {
     async fn outwait_voucher(&self, address: SocketAddr, revocation: Revocation) {
         let (opening, mut backoff) = (Opening::Revoke(revocation), Backoff::new());
         loop {
-            let answer = ask(&*self.environment.network, address, Service::Locks, &opening);
+            let answer = ask(&*self.life.environment.network, address, Service::Locks, &opening);
             if let Ok(Ok(left)) = timeout(ATTEMPT, answer).await {
                 return sleep_until(lease_end(now(), left)).await;
             }

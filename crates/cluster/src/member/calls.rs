@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use glockworks_lock::Incarnation;
-use glockworks_runtime::{Instant, now, sleep, stands_on, timeout, timeout_at};
+use glockworks_runtime::{Instant, now, sleep, timeout, timeout_at};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Mutex, oneshot};
 
@@ -134,16 +134,15 @@ pub(super) struct Calling {
     pub calls: Calls,
 }
 
-stands_on!(Calling.life: Life);
-
 impl Calling {
     pub(super) fn is_member(&self, who: Incarnation) -> bool {
-        self.view.borrow().is_live(who) && !self.calls.left.borrow().contains(&who)
+        self.life.view.borrow().is_live(who) && !self.calls.left.borrow().contains(&who)
     }
 
     /// Nothing is left of it: no lock, no lease and no cache.
     pub(super) fn is_gone(&self, who: Incarnation) -> bool {
-        !self.view.borrow().members.contains_key(&who) || self.calls.left.borrow().contains(&who)
+        !self.life.view.borrow().members.contains_key(&who)
+            || self.calls.left.borrow().contains(&who)
     }
 
     pub(super) fn call_until_gone(
@@ -180,8 +179,8 @@ impl Calling {
     }
 
     pub(super) fn notify(self: &Rc<Self>, to: Incarnation, body: Bytes) {
-        let (number, roster_epoch) = (NOT_TO_BE_ANSWERED, self.view.borrow().roster_epoch);
-        if !self.is_over() && self.is_member(to) {
+        let (number, roster_epoch) = (NOT_TO_BE_ANSWERED, self.life.view.borrow().roster_epoch);
+        if !self.life.is_over() && self.is_member(to) {
             let mut peers = self.calls.peers.borrow_mut();
             let peer = peers.entry(to).or_insert_with(|| self.meet(to, None));
             peer.send(self, to, CallFrame::Request { number, roster_epoch, body });
@@ -194,8 +193,8 @@ impl Calling {
         subject: Subject,
         body: Bytes,
     ) -> Result<oneshot::Receiver<Result<Bytes, CallError>>, CallError> {
-        let view = self.view.borrow();
-        if self.is_over() {
+        let view = self.life.view.borrow();
+        if self.life.is_over() {
             return Err(CallError::Fenced);
         } else if !self.is_member(to) {
             return Err(CallError::PeerGone);
@@ -208,7 +207,7 @@ impl Calling {
         let mut peers = self.calls.peers.borrow_mut();
         let peer = peers.entry(to).or_insert_with(|| self.meet(to, None));
         peer.unanswered.0.insert(number, (now(), Actor::current(), subject, caller));
-        self.environment.observer.count(|totals| &mut totals.calls_to_hosts);
+        self.life.environment.observer.count(|totals| &mut totals.calls_to_hosts);
         peer.send(self, to, CallFrame::Request { number, roster_epoch: view.roster_epoch, body });
         Ok(answer)
     }
@@ -217,11 +216,11 @@ impl Calling {
     /// masters bring the view that it lacks within moments. If they do not, this member is about to
     /// be fenced, or else there is no such view and the frame must not hold up those behind it.
     pub(super) async fn await_readiness(&self, frame: &CallFrame, deadline: Instant) -> bool {
-        timeout_at(deadline, self.until(|| self.is_ready_for(frame))).await.is_ok()
+        timeout_at(deadline, self.life.until(|| self.is_ready_for(frame))).await.is_ok()
     }
 
     pub(super) fn is_ready_for(&self, frame: &CallFrame) -> bool {
-        let epoch = self.view.borrow().epoch;
+        let epoch = self.life.view.borrow().epoch;
         match *frame {
             CallFrame::Request { roster_epoch, .. } => {
                 epoch >= roster_epoch && self.calls.handler.borrow().is_some()
@@ -233,7 +232,7 @@ impl Calling {
 
     /// Answers go back along `path`.
     pub(super) fn take_frame(self: &Rc<Self>, from: Incarnation, frame: CallFrame, path: &Path) {
-        if self.is_over() || !self.is_member(from) {
+        if self.life.is_over() || !self.is_member(from) {
             return;
         }
         match frame {
@@ -241,16 +240,16 @@ impl Calling {
                 let Some(handler) = self.calls.handler.borrow().clone() else { return };
                 let (work, core, path) = (handler(from, body), Rc::clone(self), path.clone());
                 if number != NOT_TO_BE_ANSWERED {
-                    self.environment.observer.count(|totals| &mut totals.calls_hosted);
+                    self.life.environment.observer.count(|totals| &mut totals.calls_hosted);
                 }
-                self.tasks.spawn(async move {
+                self.life.tasks.spawn(async move {
                     let body = Actor::Guest(from, number).awaits(work).await;
                     if number == NOT_TO_BE_ANSWERED {
                         return;
                     }
-                    core.outwait_unreachable_cache().await;
+                    core.life.outwait_unreachable_cache().await;
                     let body = Some(body).filter(|body| body.len() <= MAX_BODY_BYTES);
-                    let roster_epoch = core.view.borrow().roster_epoch;
+                    let roster_epoch = core.life.view.borrow().roster_epoch;
                     path.send(&core, from, CallFrame::Reply { number, roster_epoch, body });
                 });
             }

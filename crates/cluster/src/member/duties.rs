@@ -10,9 +10,11 @@ use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 use glockworks_disk::{DiskError, HoldableDisk, Key};
 use glockworks_lock::Incarnation;
-use glockworks_runtime::{now, sleep_until, stands_on};
+use glockworks_runtime::{now, sleep_until};
 use tokio::sync::{Semaphore, oneshot};
 
+use super::life::Life;
+use super::locks::Locking;
 use super::turns::{RunOut, Turn};
 use super::{Notices, Standing};
 use crate::fencing::{Fencing, Finding, PROOF_STEP, Step, lease_end};
@@ -75,20 +77,20 @@ impl Duties {
 pub type Failure = Box<dyn Error>;
 
 pub(super) struct Fencer {
+    pub life: Rc<Life>,
+    pub locking: Rc<Locking>,
     pub standing: Rc<Standing>,
     pub notices: Notices,
 }
 
-stands_on!(Fencer.standing: Standing);
-
 impl Fencer {
     pub(super) fn take_up_duties(self: &Rc<Self>, view: &Rc<View>) {
-        let mut turns = self.duties.turns.borrow_mut();
-        let is_own = |duty| view.holder_of(duty) == Some(self.incarnation);
+        let mut turns = self.standing.duties.turns.borrow_mut();
+        let is_own = |duty| view.holder_of(duty) == Some(self.life.incarnation);
         turns.retain(|&duty, (number, stage)| {
             let is_kept = is_own(duty) && view.course_of(duty).turn == *number;
             debug_assert!(
-                is_kept || !matches!(stage, Stage::AtWork) || self.duties.abandoned.get(),
+                is_kept || !matches!(stage, Stage::AtWork) || self.standing.duties.abandoned.get(),
                 "{duty:?} was taken from a member that may still write"
             );
             is_kept
@@ -97,9 +99,9 @@ impl Fencer {
         let may_begin = |duty| duty != Duty::Sweep || view.dead().next().is_none();
         for duty in view.duties().filter(|&duty| is_own(duty) && may_begin(duty)) {
             turns.entry(duty).or_insert_with(|| {
-                let turn = Turn::begin(duty, view, self.incarnation);
+                let turn = Turn::begin(duty, view, self.life.incarnation);
                 let number = turn.number;
-                self.tasks.spawn(Rc::clone(self).take_turn(turn, Rc::clone(view)));
+                self.life.tasks.spawn(Rc::clone(self).take_turn(turn, Rc::clone(view)));
                 (number, Stage::AtWork)
             });
         }
@@ -112,17 +114,17 @@ impl Fencer {
             Duty::Sweep => self.sweep(&turn).await,
         };
         if let Duty::Fence(victim) = duty {
-            self.register.fencings.borrow_mut().remove(&victim);
+            self.locking.register.fencings.borrow_mut().remove(&victim);
         }
         let stage = match outcome {
             Ok(()) => Stage::Done,
             Err(trouble) => {
-                tracing::warn!(by = self.candidate.name, ?duty, %trouble, "handing a duty back");
+                tracing::warn!(by = self.life.candidate.name, ?duty, %trouble, "handing a duty back");
                 Stage::HandedBack(turn.end(trouble))
             }
         };
-        self.duties.turns.borrow_mut().insert(duty, (number, stage));
-        self.news.notify_one();
+        self.standing.duties.turns.borrow_mut().insert(duty, (number, stage));
+        self.life.news.notify_one();
     }
 
     async fn fence(
@@ -136,16 +138,16 @@ impl Fencer {
         };
         let (node, member, slot, began) = (&entry.name, victim.0, entry.slot, now());
         let mut fencing = Fencing::new(slot, entry.lease, cause == Cause::LeftDuringRebuild);
-        let (by, cause) = (&self.candidate.name, cause.to_string());
+        let (by, cause) = (&self.life.candidate.name, cause.to_string());
         tracing::warn!(node, member, slot, by, cause, "fencing a dead member");
         let (mut step_began, mut times) = (began, BTreeMap::new());
         // From the start, since a sentry may not stay for long.
         let (tell, farewell) = oneshot::channel();
-        self.tasks.spawn(Rc::clone(self).listen_for_farewell(entry.clone(), tell));
+        self.life.tasks.spawn(Rc::clone(self).listen_for_farewell(entry.clone(), tell));
         let mut farewell = farewell.fuse();
         while fencing.step() != Step::Done {
             let step = fencing.step();
-            self.register.fencings.borrow_mut().insert(victim, (began, step.name()));
+            self.locking.register.fencings.borrow_mut().insert(victim, (began, step.name()));
             let outcome = tokio::select! {
                 biased;
                 Ok(()) = &mut farewell, if matches!(step, Step::WaitOutLease { .. } | Step::AwaitProof { .. }) => {
@@ -187,8 +189,8 @@ impl Fencer {
     }
 
     async fn preempt(&self, key: Key) -> Result<(), DiskError> {
-        self.disk.preempt(key).await?;
-        self.environment.trace.iter().for_each(|trace| trace.record_fence(Incarnation(key.0)));
+        self.life.disk.preempt(key).await?;
+        self.life.environment.trace.iter().for_each(|trace| trace.record_fence(Incarnation(key.0)));
         Ok(())
     }
 
@@ -199,7 +201,7 @@ impl Fencer {
         (victim, entry): (Incarnation, &MemberEntry),
         displaced: &[Incarnation],
     ) -> Result<Finding, Failure> {
-        let decided = self.view.borrow().quiet_since();
+        let decided = self.life.view.borrow().quiet_since();
         match step {
             Step::Preempt => {
                 self.power_off_writers(turn, (victim, entry), displaced).await?;
@@ -214,21 +216,23 @@ impl Fencer {
                 self.power_off_preempted(turn, (victim, entry), displaced).await?
             }
             Step::Anchor { slot } => {
-                let checked = self.check_ledger(slot, decided).await?;
+                let checked = self.standing.check_ledger(slot, decided).await?;
                 let usage = match checked.ledger.usage(slot) {
                     Use::Free if self.needs_agent_despite_record(slot).await? => {
                         Use::Taken { lease: entry.lease }
                     }
                     usage => usage,
                 };
-                self.write_record(&checked, slot, usage).await?;
-                self.confirm_view().await;
+                self.standing.write_record(&checked, slot, usage).await?;
+                self.standing.confirm_view().await;
                 return Ok(Finding::Slot(usage));
             }
             Step::WaitOutLease { slot, last_renewal, lease } => {
-                let ledger = Ledger::read_only(&*self.disk, &[slot]).await?;
+                let ledger = Ledger::read_only(&*self.life.disk, &[slot]).await?;
                 let whom = Revoked::Member(victim);
-                self.outwait_bridge(whom, ledger.bridge(slot), (last_renewal, lease)).await;
+                self.standing
+                    .outwait_bridge(whom, ledger.bridge(slot), (last_renewal, lease))
+                    .await;
                 sleep_until(lease_end(last_renewal, lease)).await;
                 self.outwait_purge(entry).await;
             }
@@ -237,7 +241,12 @@ impl Fencer {
             }
             Step::Replay { slot } => self.replay(slot).await?,
             Step::Free { slot } => {
-                self.write_record(&self.check_ledger(slot, decided).await?, slot, Use::Free)
+                self.standing
+                    .write_record(
+                        &self.standing.check_ledger(slot, decided).await?,
+                        slot,
+                        Use::Free,
+                    )
                     .await?;
             }
             Step::AwaitProof { .. } | Step::Done => {}
@@ -247,7 +256,7 @@ impl Fencer {
 
     /// Ends when the member's machine is not known to be dropping pages.
     pub(super) async fn outwait_purge(&self, entry: &MemberEntry) {
-        let own = Asker { sentry: self.candidate.sentry, ..self.asker() };
+        let own = Asker { sentry: self.life.candidate.sentry, ..self.asker() };
         // A retry might never succeed, since a user can slow a purge down.
         if let Some(sentry) = entry.sentry
             && let Err(error) = sentry.outwait(own, entry.address.ip(), LONGEST_PURGE).await
@@ -257,14 +266,14 @@ impl Fencer {
     }
 
     pub(super) async fn journals_in_use(&self) -> Result<Vec<u32>, Failure> {
-        self.environment.recovery.journals_in_use(Rc::clone(&self.disk)).await
+        self.life.environment.recovery.journals_in_use(Rc::clone(&self.life.disk)).await
     }
 
     async fn replay(&self, slot: u32) -> Result<(), Failure> {
-        let _permit = self.duties.replays.acquire().await?;
-        tracing::info!(by = self.candidate.name, slot, "replaying a fenced member's journal");
-        let disk = Rc::new(HoldableDisk::new(Rc::clone(&self.disk)));
-        let outcome = self.environment.recovery.replay(Rc::clone(&disk) as _, slot).await;
+        let _permit = self.standing.duties.replays.acquire().await?;
+        tracing::info!(by = self.life.candidate.name, slot, "replaying a fenced member's journal");
+        let disk = Rc::new(HoldableDisk::new(Rc::clone(&self.life.disk)));
+        let outcome = self.life.environment.recovery.replay(Rc::clone(&disk) as _, slot).await;
         // This flushes. It first sees out any write that a failed replay has left on its way.
         let flushed = disk.hold().await.map(drop);
         outcome.and(flushed.map_err(Failure::from))
@@ -275,33 +284,34 @@ impl Fencer {
         while let Err(error) = self.try_to_sweep(turn).await {
             self.endure(turn, "sweep", error).await?;
         }
-        let (by, took_ms) = (&self.candidate.name, began.elapsed().as_millis());
+        let (by, took_ms) = (&self.life.candidate.name, began.elapsed().as_millis());
         tracing::info!(by, took_ms, "the disk holds nothing from earlier eras");
         Ok(())
     }
 
     /// The steps of a fencing, for everyone of whom the view knows nothing.
     async fn try_to_sweep(&self, turn: &Turn) -> Result<(), Failure> {
-        let era = self.view.borrow().era;
+        let era = self.life.view.borrow().era;
         self.power_off_strangers(turn).await?;
-        let keys = self.within(turn, self.disk.keys()).await?;
+        let keys = self.within(turn, self.life.disk.keys()).await?;
         let strangers = keys.into_iter().filter(|key| !era.includes(Incarnation(key.0)));
         self.within(turn, try_join_all(strangers.map(|key| self.preempt(key)))).await?;
         let preempted_at = now();
 
-        let checked = &self.check_whole_ledger().await?;
+        let checked = &self.standing.check_whole_ledger().await?;
         let ledger = &checked.ledger;
         // A record can be lost, so the journals are asked too.
         let written = self.journals_in_use().await?;
         let usage = |slot| match ledger.usage(slot) {
-            Use::Free if written.contains(&slot) => Use::Taken { lease: self.timing.lease },
-            Use::Taken { lease } => Use::Taken { lease: lease.max(self.timing.lease) },
+            Use::Free if written.contains(&slot) => Use::Taken { lease: self.life.timing.lease },
+            Use::Taken { lease } => Use::Taken { lease: lease.max(self.life.timing.lease) },
             usage => usage,
         };
         let used: BTreeSet<_> = ledger.used_slots().chain([0]).chain(written.clone()).collect();
         let slots = || used.iter().copied();
-        finish_all(slots().map(|slot| self.write_record(checked, slot, usage(slot)))).await?;
-        self.confirm_view().await;
+        finish_all(slots().map(|slot| self.standing.write_record(checked, slot, usage(slot))))
+            .await?;
+        self.standing.confirm_view().await;
 
         // Nearly all have named the same vouchers.
         let mut bridges = Vec::new();
@@ -313,13 +323,16 @@ impl Fencer {
             }
         }
         for &(bridge, lease) in &bridges {
-            self.outwait_bridge(Revoked::AllOutside(era), bridge, (preempted_at, lease)).await;
+            self.standing
+                .outwait_bridge(Revoked::AllOutside(era), bridge, (preempted_at, lease))
+                .await;
         }
 
         if let Some(lease) = bridges.iter().map(|&(_, lease)| lease).max() {
             sleep_until(lease_end(preempted_at, lease)).await;
             if self.needs_proof_from_strangers() {
-                let (fencings, all) = (&self.register.fencings, FencingProgress::EARLIER_ERAS);
+                let (fencings, all) =
+                    (&self.locking.register.fencings, FencingProgress::EARLIER_ERAS);
                 fencings.borrow_mut().insert(all, (preempted_at, PROOF_STEP));
                 self.await_proof_from_strangers().await;
                 fencings.borrow_mut().remove(&all);
@@ -329,7 +342,7 @@ impl Fencer {
         let clean = async |slot| {
             if usage(slot) != Use::Free {
                 self.replay(slot).await?;
-                self.write_record(checked, slot, Use::Free).await?;
+                self.standing.write_record(checked, slot, Use::Free).await?;
             }
             Ok::<_, Failure>(())
         };

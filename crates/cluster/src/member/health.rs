@@ -87,28 +87,28 @@ impl Traffic {
 impl Standing {
     pub(super) async fn watch_links(self: Rc<Self>) {
         // A SAN's link cannot be read, and so could never pass a trial.
-        if self.health.is_on_trial && self.lease.disk.link_reading().is_some() {
+        if self.health.is_on_trial && self.life.lease.disk.link_reading().is_some() {
             self.health.lease_link.replace(DiskLink::on_trial());
             self.health.data_link.replace(DataLink::on_trial());
         }
-        let grades = || (self.masters.grades(), self.health.disk_link());
+        let grades = || (self.life.masters.grades(), self.health.disk_link());
         let troubles = |(masters, disk): &Grades| masters.len() + usize::from(*disk != Grade::Good);
         let mut before = grades();
-        let counted = (self.masters.clock.now(), 0);
+        let counted = (self.life.masters.clock.now(), 0);
         let mut traffic =
             Traffic { counted, slight_delay: SlightDelay::Counted, disk_used: counted };
         let mut probed_for = Instant::ORIGIN;
         loop {
-            let now = self.masters.clock.now();
+            let now = self.life.masters.clock.now();
             let probes_all = now < self.health.probing_all_until.get();
             let slight_delay = traffic.note(self.bytes_moved(), now);
-            let is_resting = traffic.is_resting(self.disk.bytes_moved(), now)
+            let is_resting = traffic.is_resting(self.life.disk.bytes_moved(), now)
                 && !probes_all
                 && troubles(&before) == 0;
             let is_due = std::mem::replace(&mut probed_for, next_beat(REST)) != probed_for;
-            let is_probing = self.masters.probe(probes_all, slight_delay)
+            let is_probing = self.life.masters.probe(probes_all, slight_delay)
                 | ((is_due || !is_resting) && self.probe_disk_link(probes_all, slight_delay, now))
-                | self.probe_peers(slight_delay, now);
+                | self.calling.probe_peers(slight_delay, now);
 
             let after = grades();
             let has_new_trouble = troubles(&after) > troubles(&before);
@@ -119,7 +119,7 @@ impl Standing {
                 self.test_large_packets(now);
             }
             if after != before {
-                self.news.notify_one();
+                self.life.news.notify_one();
                 self.log_bad_links(&before, &after);
             }
             before = after;
@@ -138,7 +138,7 @@ impl Standing {
     async fn sample_disk_link(&self, slight_delay: SlightDelay) {
         for _ in 1..DISK_PROBES_PER_PULSE {
             beat(PULSE / DISK_PROBES_PER_PULSE).await;
-            if self.probe_disk_link(false, slight_delay, self.masters.clock.now()) {
+            if self.probe_disk_link(false, slight_delay, self.life.masters.clock.now()) {
                 return;
             }
         }
@@ -146,7 +146,7 @@ impl Standing {
     }
 
     fn log_bad_links(&self, (masters_before, disk_before): &Grades, (masters, disk): &Grades) {
-        let (node, view) = (&self.candidate.name, self.view());
+        let (node, view) = (&self.life.candidate.name, self.life.view());
         let new = masters.iter().filter(|it| it.1 == Grade::Bad && !masters_before.contains(it));
         let masters = new.filter_map(|(id, _)| Some(view.masters.get(id)?.name.as_str()));
         let store = (*disk == Grade::Bad && disk != disk_before).then_some("the store");
@@ -157,51 +157,51 @@ impl Standing {
 
     /// For long enough to put a link in doubt, if it deserves that.
     pub(super) fn probe_all_links(&self) {
-        self.health.probing_all_until.set(self.masters.clock.now() + 2 * PULSE);
+        self.health.probing_all_until.set(self.life.masters.clock.now() + 2 * PULSE);
     }
 
     fn bytes_moved(&self) -> u64 {
-        self.disk.bytes_moved() + self.bytes_delivered_to_peers()
+        self.life.disk.bytes_moved() + self.calling.bytes_delivered_to_peers()
     }
 
     /// Returns whether the link wants probing again soon.
     fn probe_disk_link(&self, even_if_good: bool, slight_delay: SlightDelay, now: Instant) -> bool {
-        if self.lease.disk.link_reading().is_none() {
+        if self.life.lease.disk.link_reading().is_none() {
             return false;
         }
         let mut lease_link = self.health.lease_link.borrow_mut();
-        lease_link.take(&*self.lease.disk, slight_delay, now);
+        lease_link.take(&*self.life.lease.disk, slight_delay, now);
         // Even a good link is probed, since only the answer tells of losses on the way back.
-        self.lease.disk.probe_link();
+        self.life.lease.disk.probe_link();
         let setting = match lease_link.grade() {
-            _ if !self.view.borrow().is_live(self.incarnation) => Setting::Candidacy,
+            _ if !self.life.view.borrow().is_live(self.life.incarnation) => Setting::Candidacy,
             Grade::Good => Setting::LeaseLinkIsGood,
             Grade::Doubtful | Grade::Bad => Setting::LeaseLinkIsTroubled,
         };
-        self.health.data_link.borrow_mut().probe(&*self.disk, setting, now)
+        self.health.data_link.borrow_mut().probe(&*self.life.disk, setting, now)
             || even_if_good
             || lease_link.grade() != Grade::Good
     }
 
     /// What is stuck on its way *to* this member shows in no reading here, only as a wait.
     fn is_kept_waiting(&self) -> bool {
-        self.disk_silent_for() >= LONG_WAIT
-            || self.masters.has_just_lost_one(self.timing)
-            || self.calls.is_testing_a_route()
+        self.life.disk_silent_for() >= LONG_WAIT
+            || self.life.masters.has_just_lost_one(self.life.timing)
+            || self.calling.calls.is_testing_a_route()
     }
 
     /// Each master answers in kind. A link that cannot carry either packet falls silent.
     fn test_large_packets(&self, now: Instant) {
         if now >= self.health.next_size_test.get() {
             self.health.next_size_test.set(now + LASTING_TROUBLE);
-            self.masters.broadcast(&ToMaster::Probe(full_size_padding()));
+            self.life.masters.broadcast(&ToMaster::Probe(full_size_padding()));
         }
     }
 
     /// Whether a link was in trouble that a later incarnation should not simply trust.
     pub(super) fn has_troubled_links(&self) -> bool {
         self.health.disk_link() != Grade::Good
-            || !self.masters.grades().is_empty()
-            || self.flushes.has_stalled()
+            || !self.life.masters.grades().is_empty()
+            || self.life.flushes.has_stalled()
     }
 }

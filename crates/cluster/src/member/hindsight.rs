@@ -83,18 +83,18 @@ impl Standing {
     /// old copy that nobody has had time to condemn, and would make the right disk look old.
     pub(super) fn tell_of_renewal(&self, hindsight: &Hindsight) {
         if let Some(Footprint { renewal, .. }) = hindsight.last.get()
-            && renewal.by == self.incarnation
-            && self.view.borrow().level >= LEVEL_OF_0_7
+            && renewal.by == self.life.incarnation
+            && self.life.view.borrow().level >= LEVEL_OF_0_7
         {
-            self.masters.broadcast(&ToMaster::ReadBack(renewal.number));
+            self.life.masters.broadcast(&ToMaster::ReadBack(renewal.number));
         }
     }
 
     /// Ends the member if the device lacks one of the renewals that it `had`. Only an earlier one of
     /// the same member proves that: a damaged sector proves nothing, and the ledger dates each join.
     pub(super) async fn check_device(&self, had: &[(u32, Renewal)]) -> Result<(), DiskError> {
-        let Some(hindsight) = &self.environment.hindsight else { return Ok(()) };
-        let (disk, era) = (&*self.lease.disk, self.view.borrow().era);
+        let Some(hindsight) = &self.life.environment.hindsight else { return Ok(()) };
+        let (disk, era) = (&*self.life.lease.disk, self.life.view.borrow().era);
         let lacks = async |&(slot, had): &(u32, Renewal)| {
             let found = ledger::read_renewal(disk, slot).await?;
             Ok::<_, DiskError>(found.is_some_and(|it| it.by == had.by && it.number < had.number))

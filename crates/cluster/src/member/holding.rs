@@ -20,16 +20,16 @@ impl Standing {
         sender.send(&self.anchor.epoch().is_some());
         let Ok(Ok(true)) = timeout(PATIENCE, receiver.receive()).await else { return };
         let holding = async {
-            let _held = self.owners_disk.hold().await.ok()?;
+            let _held = self.life.owners_disk.hold().await.ok()?;
             sender.send(&true);
             receiver.receive::<bool>().await.ok()?;
-            self.disk.learn_of_snapshots().await.ok()?;
+            self.life.disk.learn_of_snapshots().await.ok()?;
             // Without a lease it may have been fenced, and another may be replaying its journal.
-            (!self.lease.left().is_zero()).then_some(())
+            (!self.life.lease.left().is_zero()).then_some(())
         };
         let outcome = timeout(length.min(LONGEST_HOLD), holding).await;
         if outcome.is_err() {
-            tracing::warn!(node = self.candidate.name, "the hold for a snapshot has run out");
+            tracing::warn!(node = self.life.candidate.name, "the hold for a snapshot has run out");
         }
         sender.send(&outcome.is_ok_and(|ended| ended.is_some()));
     }

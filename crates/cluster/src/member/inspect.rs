@@ -44,17 +44,17 @@ impl Locking {
 
     pub(super) fn end_wait(&self, key: usize) {
         let (lock, .., since) = self.register.waits.borrow_mut().remove(key);
-        self.environment.observer.note_wait(lock, self.register.latest.get() - since);
+        self.life.environment.observer.note_wait(lock, self.register.latest.get() - since);
     }
 
     pub(super) fn become_observed(self: &Rc<Self>) {
         let core = Rc::downgrade(self);
-        let summary = move || Some(core.upgrade().filter(|core| !core.is_over())?.summary());
-        self.environment.observer.follow(summary);
+        let summary = move || Some(core.upgrade().filter(|core| !core.life.is_over())?.summary());
+        self.life.environment.observer.follow(summary);
     }
 
     pub(super) async fn answer(&self, question: Question, asker: &Sender) {
-        let observer = &self.environment.observer;
+        let observer = &self.life.environment.observer;
         match question {
             Question::Summary => asker.send(&self.summary()),
             Question::Waits => asker.send(&self.waits()),
@@ -66,14 +66,14 @@ impl Locking {
     fn summary(&self) -> Summary {
         let waits = self.all_waiting();
         Summary {
-            lease_left: self.lease.left(),
-            disk_silent_for: self.disk_silent_for(),
+            lease_left: self.life.lease.left(),
+            disk_silent_for: self.life.disk_silent_for(),
             longest_wait: waits.first().map(|wait| wait.age).unwrap_or_default(),
             waiting: waits.len() as u64,
             locks: self.locks.client.borrow().counters(),
-            totals: self.environment.observer.totals(),
+            totals: self.life.environment.observer.totals(),
             fencings: self.fencings(),
-            is_elder: self.is_elder.get(),
+            is_elder: self.life.is_elder.get(),
         }
     }
 
@@ -88,8 +88,8 @@ impl Locking {
             glocks,
             holds: holds.take(MOST_LISTED).collect(),
             waits: self.all_waiting().into_iter().take(MOST_LISTED).collect(),
-            errands: self.environment.observer.errands(MOST_LISTED),
-            disk_silent_for: self.disk_silent_for(),
+            errands: self.life.environment.observer.errands(MOST_LISTED),
+            disk_silent_for: self.life.disk_silent_for(),
             fencings: self.fencings(),
         }
     }
@@ -99,7 +99,7 @@ impl Locking {
         let for_locks = locks
             .iter()
             .map(|(_, &(lock, mode, actor, since))| (actor, Awaited::Lock(lock, mode), since));
-        let mut waits: Vec<_> = (for_locks.chain(self.calls.awaited()))
+        let mut waits: Vec<_> = (for_locks.chain(self.calling.calls.awaited()))
             .map(|(actor, awaited, since)| Waiting { actor, awaited, age: now - since })
             .collect();
         waits.sort_by_key(|wait| Reverse(wait.age));

@@ -191,10 +191,10 @@ impl Member {
     /// The owner must have served nothing under it, so its machine keeps its power.
     pub async fn abandon(&self) {
         if self.view().level >= LEVEL_OF_0_6 {
-            self.core.masters.broadcast(&ToMaster::ServedNothing);
+            self.core.life.masters.broadcast(&ToMaster::ServedNothing);
         }
         self.give_up("it was stopped while it was starting");
-        withdraw_key(&*self.core.disk, Key(self.incarnation().0)).await;
+        withdraw_key(&*self.core.life.disk, Key(self.incarnation().0)).await;
     }
 
     /// Waits for as long as the view store, the masters or the disk are away, and for whatever must
@@ -344,26 +344,27 @@ impl Member {
         let core = Core::build_on(life, ClientSettings { trace_modes, ..settings.locks });
         // From here on, dropping this future drops the member and so stops its tasks.
         let mut member = Self { core: Rc::clone(&core), slot: 0 };
-        core.trace(TraceEvent::Join);
-        core.follow_masters(&core.view());
-        core.tasks.spawn(Rc::clone(&core).send_pulses());
-        core.tasks.spawn(Rc::clone(&core).search_for_masters());
-        core.tasks.spawn(Rc::clone(&core.standing).watch_links());
-        if core.disk.has_many_servers() {
-            core.tasks.spawn(Rc::<Life>::clone(&core).watch_reach());
+        core.life.trace(TraceEvent::Join);
+        core.follow_masters(&core.life.view());
+        core.life.tasks.spawn(Rc::clone(&core).send_pulses());
+        core.life.tasks.spawn(Rc::clone(&core).search_for_masters());
+        core.life.tasks.spawn(Rc::clone(&core.standing).watch_links());
+        if core.life.disk.has_many_servers() {
+            core.life.tasks.spawn(Rc::<Life>::clone(&core.life).watch_reach());
         }
-        core.tasks.spawn(Rc::clone(&core.standing).renew_lease());
-        core.tasks.spawn(Rc::clone(&core.standing).keep_anchored());
-        core.tasks.spawn(Rc::clone(&core.standing).run_demotes());
-        core.tasks.spawn(Rc::clone(&core.locking).ring_lock_alarms());
-        core.tasks.spawn(Rc::clone(&core).accept_peers(listener));
+        core.life.tasks.spawn(Rc::clone(&core.standing).renew_lease());
+        core.life.tasks.spawn(Rc::clone(&core.standing).keep_anchored());
+        core.life.tasks.spawn(Rc::clone(&core.standing).run_demotes());
+        core.life.tasks.spawn(Rc::clone(&core.locking).ring_lock_alarms());
+        core.life.tasks.spawn(Rc::clone(&core).accept_peers(listener));
 
         // Masters that cannot admit this member cannot free its predecessor's slot either.
-        let fit = || Build::this().require(core.view.borrow().level);
-        let is_answered =
-            || core.is_over() || fit().is_err() || core.view.borrow().is_live(incarnation);
-        while timeout(SLOT_PATIENCE, core.until(is_answered)).await.is_err() {
-            if core.has_troubled_links() || core.pace_of_renewals() != Grade::Good {
+        let fit = || Build::this().require(core.life.view.borrow().level);
+        let is_answered = || {
+            core.life.is_over() || fit().is_err() || core.life.view.borrow().is_live(incarnation)
+        };
+        while timeout(SLOT_PATIENCE, core.life.until(is_answered)).await.is_err() {
+            if core.standing.has_troubled_links() || core.life.pace_of_renewals() != Grade::Good {
                 tracing::warn!(
                     node = settings.name,
                     "staying out until this node's network is mended"
@@ -373,21 +374,24 @@ impl Member {
             }
         }
         fit()?;
-        let ready = || core.anchor.epoch().is_some() && !core.lease.left().is_zero();
-        while timeout(SLOT_PATIENCE, core.until(|| core.is_over() || ready())).await.is_err() {
-            let view = core.view();
+        let ready = || core.standing.anchor.epoch().is_some() && !core.life.lease.left().is_zero();
+        while timeout(SLOT_PATIENCE, core.life.until(|| core.life.is_over() || ready()))
+            .await
+            .is_err()
+        {
+            let view = core.life.view();
             let taken = view.live().filter_map(|(_, entry)| entry.slot);
             let barred: BTreeSet<_> = taken.chain(settings.shunned_slots.clone()).collect();
-            if core.slot().is_none() && barred.len() >= settings.slots as usize {
-                core.give_up("there is no slot for it");
+            if core.life.slot().is_none() && barred.len() >= settings.slots as usize {
+                core.standing.give_up("there is no slot for it");
                 return Err(JoinError::NoSlot(settings.slots));
             }
             tracing::warn!(node = settings.name, "still joining; `glockworks status` may show why");
         }
-        let Some(slot) = core.slot().filter(|_| !core.is_over()) else { return Ok(None) };
+        let Some(slot) = core.life.slot().filter(|_| !core.life.is_over()) else { return Ok(None) };
         member.slot = slot;
         environment.had_troubled_links.set(false);
-        core.become_observed();
+        core.locking.become_observed();
         let took_ms = began.elapsed().as_millis();
         tracing::info!(node = settings.name, member = incarnation.0, slot, took_ms, "joined");
         Ok(Some(member))
@@ -472,42 +476,66 @@ async fn first_view(store: &dyn ViewStore, node: &str) -> Result<View, WrongLeve
 impl Core {
     fn build_on(life: Rc<Life>, locks: ClientSettings) -> Rc<Self> {
         let health = Health::new(life.environment.had_troubled_links.get());
-        let calling = Rc::new(Calling { life, calls: Calls::default() });
+        let calling = Rc::new(Calling { life: Rc::clone(&life), calls: Calls::default() });
         let locks = Locks::new(Client::new(locks));
-        let locking = Rc::new(Locking { calling, locks, register: Register::default() });
+        let locking = Rc::new(Locking {
+            life: Rc::clone(&life),
+            calling: Rc::clone(&calling),
+            locks,
+            register: Register::default(),
+        });
         let (anchor, duties) = (Anchor::default(), Duties::new());
-        let standing = Rc::new(Standing { locking, health, anchor, duties });
-        Rc::new(Self { fencer: Rc::new(Fencer { standing, notices: Notices::default() }) })
+        let standing = Rc::new(Standing {
+            life: Rc::clone(&life),
+            calling: Rc::clone(&calling),
+            locking: Rc::clone(&locking),
+            health,
+            anchor,
+            duties,
+        });
+        let fencer = Rc::new(Fencer {
+            life: Rc::clone(&life),
+            locking: Rc::clone(&locking),
+            standing: Rc::clone(&standing),
+            notices: Notices::default(),
+        });
+        Rc::new(Self { life, calling, locking, standing, fencer })
     }
 
     pub(super) async fn leave(self: &Rc<Self>, slot: u32) {
         let vacated = tokio::select! {
             biased;
-            () = self.until(|| self.is_over()) => return,
+            () = self.life.until(|| self.life.is_over()) => return,
             vacated = self.vacate(slot) => vacated,
             () = sleep(LEAVE_PATIENCE) => Err("its locks or the disk kept it from leaving".into()),
         };
         match vacated {
-            Ok(anchored_epoch) => self.masters.wish.set(Wish::Leave { anchored_epoch }),
-            Err(reason) => return self.give_up(&reason),
+            Ok(anchored_epoch) => self.life.masters.wish.set(Wish::Leave { anchored_epoch }),
+            Err(reason) => return self.standing.give_up(&reason),
         }
-        self.send_pulse();
+        self.standing.send_pulse();
         let seen = self.await_removal().await;
-        if !self.is_over() {
-            tracing::info!(node = self.candidate.name, member = self.incarnation.0, seen, "left");
-            self.stop("it left");
+        if !self.life.is_over() {
+            tracing::info!(
+                node = self.life.candidate.name,
+                member = self.life.incarnation.0,
+                seen,
+                "left"
+            );
+            self.standing.stop("it left");
         }
     }
 
     /// Masters remember the wish, so it need not outwait a store that has no quorum. But they must
     /// have read it: it comes after every release, and what a process leaves unsent is lost.
     async fn await_removal(&self) -> bool {
-        let is_gone = || self.is_over() || !self.view.borrow().is_live(self.incarnation);
+        let is_gone =
+            || self.life.is_over() || !self.life.view.borrow().is_live(self.life.incarnation);
         let (deadline, mut patience) = (now() + FAREWELL_PATIENCE, NODE_SILENCE / 2);
-        while timeout(patience, self.until(is_gone)).await.is_err() {
-            if !self.masters.awaits_farewell() || now() >= deadline {
+        while timeout(patience, self.life.until(is_gone)).await.is_err() {
+            if !self.life.masters.awaits_farewell() || now() >= deadline {
                 // They may have read it only just now, and gather leaves for a moment.
-                return timeout(PULSE, self.until(is_gone)).await.is_ok();
+                return timeout(PULSE, self.life.until(is_gone)).await.is_ok();
             }
             patience = PULSE;
         }
@@ -516,16 +544,21 @@ impl Core {
 
     /// Returns the epoch that it wrote in the ledger.
     async fn vacate(self: &Rc<Self>, slot: u32) -> Result<u64, String> {
-        self.release_all().await;
+        self.locking.release_all().await;
         // While this stalls, only the renewals show that it has not lost the disk.
-        self.disk.flush().await.map_err(|error| error.to_string())?;
-        self.lease.revoke();
-        let record = self.write_own_record(slot, Use::Free).await.map_err(|it| it.to_string())?;
-        self.trace(TraceEvent::Leave);
+        self.life.disk.flush().await.map_err(|error| error.to_string())?;
+        self.life.lease.revoke();
+        let record =
+            self.standing.write_own_record(slot, Use::Free).await.map_err(|it| it.to_string())?;
+        self.life.trace(TraceEvent::Leave);
         // This also stops any replay that it had in hand, which then goes to another.
-        self.abandon_duties().await;
-        self.disk.preempt(Key(self.incarnation.0)).await.map_err(|error| error.to_string())?;
-        self.sign_off(slot).await;
+        self.fencer.abandon_duties().await;
+        self.life
+            .disk
+            .preempt(Key(self.life.incarnation.0))
+            .await
+            .map_err(|error| error.to_string())?;
+        self.fencer.sign_off(slot).await;
         Ok(record.view.epoch)
     }
 }

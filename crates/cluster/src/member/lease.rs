@@ -78,25 +78,29 @@ impl Lease {
 
 impl Standing {
     pub(super) async fn renew_lease(self: Rc<Self>) {
-        let (lease, length) = (&self.lease, self.candidate.lease);
-        let node = &self.candidate.name;
+        let (lease, length) = (&self.life.lease, self.life.candidate.lease);
+        let node = &self.life.candidate.name;
         let mut taking_down = None;
         while !lease.revoked.get() {
-            lease.pace.borrow_mut().begin_renewal(self.moment());
+            lease.pace.borrow_mut().begin_renewal(self.life.moment());
             // A member that cannot write back must look cut off, or it would keep its locks.
-            while self.disk.is_reconnecting() {
+            while self.life.disk.is_reconnecting() {
                 self.bridging(sleep(PROBING)).await;
             }
-            let (began, slot, next) = (now(), self.slot(), next_beat(renewal_interval(length)));
+            let (began, slot, next) =
+                (now(), self.life.slot(), next_beat(renewal_interval(length)));
             let answer = match slot {
                 Some(slot) => self.bridging(self.renew_once(slot, &mut taking_down)).await,
                 // It has no caches yet, but must show that it is fit to fence others.
                 None => Ledger::read(&*lease.disk, 1).await.map(|_| false),
             };
-            lease.pace.borrow_mut().end_renewal(self.moment());
+            lease.pace.borrow_mut().end_renewal(self.life.moment());
             // A lease must not outlast the handle that the member writes back through.
-            let answer =
-                if self.disk.is_broken() { self.disk.flush().await.and(answer) } else { answer };
+            let answer = if self.life.disk.is_broken() {
+                self.life.disk.flush().await.and(answer)
+            } else {
+                answer
+            };
             match answer {
                 _ if lease.revoked.get() => return,
                 Ok(counts) => {
@@ -113,7 +117,7 @@ impl Standing {
             let given_slot = async {
                 match slot {
                     Some(_) => std::future::pending().await,
-                    None => self.until(|| self.slot().is_some()).await,
+                    None => self.life.until(|| self.life.slot().is_some()).await,
                 }
             };
             let _ = self.bridging(timeout_at(next, given_slot)).await;
@@ -128,9 +132,9 @@ impl Standing {
         slot: u32,
         taking_down: &mut Option<DiskFuture<()>>,
     ) -> Result<bool, DiskError> {
-        let (lease, disk) = (&self.lease, &*self.lease.disk);
-        let (era, slots) = (self.view.borrow().era, self.candidate.volume_slots);
-        let hindsight = self.environment.hindsight.as_deref();
+        let (lease, disk) = (&self.life.lease, &*self.life.lease.disk);
+        let (era, slots) = (self.life.view.borrow().era, self.life.candidate.volume_slots);
+        let hindsight = self.life.environment.hindsight.as_deref();
         if let Some(hindsight) = hindsight {
             if hindsight.has_gone_back(disk, era, slots).await? {
                 self.give_up(&JoinError::DiskWentBack.to_string());
@@ -138,7 +142,7 @@ impl Standing {
             }
             self.tell_of_renewal(hindsight);
         }
-        let renewal = Renewal { by: self.incarnation, number: lease.renewals() };
+        let renewal = Renewal { by: self.life.incarnation, number: lease.renewals() };
         if let Some(written) = taking_down.as_mut().and_then(FutureExt::now_or_never) {
             *taking_down = None;
             written?;
@@ -156,10 +160,10 @@ impl Standing {
         // One that has lost most masters will be fenced for it, and should not make them wait.
         if lease.on_notice.get()
             && taking_down.is_none()
-            && !self.masters.has_lost_most(&self.view())
+            && !self.life.masters.has_lost_most(&self.life.view())
         {
             let mut write = ledger::write_notice(disk, slot, None);
-            match timeout(renewal_interval(self.candidate.lease), &mut write).await {
+            match timeout(renewal_interval(self.life.candidate.lease), &mut write).await {
                 Ok(written) => lease.on_notice.set(written.map(|()| false)?),
                 Err(_) => *taking_down = Some(write),
             }
@@ -169,40 +173,40 @@ impl Standing {
 
     /// `began` is `None` for a renewal that does not count.
     fn note_renewal(self: &Rc<Self>, began: Option<Instant>) {
-        let lease = &self.lease;
+        let lease = &self.life.lease;
         if lease.renewals.replace(lease.renewals() + 1) == 0 {
-            self.news.notify_one();
+            self.life.news.notify_one();
         }
         let Some(began) = began else { return };
         let (was_bridged, ended) =
             (!lease.left().is_zero(), lease.machine.borrow().unbridged_until());
         if ended != Instant::ORIGIN && ended <= now() {
-            let (node, lapse_ms) = (&self.candidate.name, ended.elapsed().as_millis());
+            let (node, lapse_ms) = (&self.life.candidate.name, ended.elapsed().as_millis());
             if was_bridged {
                 tracing::warn!(node, lapse_ms, "the disk is back; the masters bridged the lease");
             } else {
                 tracing::warn!(node, lapse_ms, "the lease was renewed late; this node was paused");
             }
-            self.environment.observer.count(|totals| &mut totals.late_renewals);
+            self.life.environment.observer.count(|totals| &mut totals.late_renewals);
             // The masters may be about to fence it for having lost the disk.
-            self.news.notify_one();
+            self.life.news.notify_one();
         }
         self.extend_lease(|machine| machine.handle_renewal(began));
         self.review_vouchers();
     }
 
     pub(super) fn note_vouching(&self, master: MasterId, asked: Instant) {
-        if asked <= self.lease.pleaded_at.get() {
+        if asked <= self.life.lease.pleaded_at.get() {
             self.extend_lease(|machine| machine.handle_vouching(master, asked));
         }
     }
 
     fn extend_lease(&self, event: impl FnOnce(&mut lease::Lease)) {
-        let had_lapsed = self.lease.left().is_zero();
-        event(&mut self.lease.machine.borrow_mut());
-        self.lease.extended.notify_waiters();
+        let had_lapsed = self.life.lease.left().is_zero();
+        event(&mut self.life.lease.machine.borrow_mut());
+        self.life.lease.extended.notify_waiters();
         if had_lapsed {
-            self.announce();
+            self.life.announce();
         }
     }
 }

@@ -208,23 +208,28 @@ impl Masters {
 
 impl Core {
     pub(super) fn follow_masters(self: &Rc<Self>, view: &View) {
-        let since = self.masters.unserved_since.get().unwrap_or_else(|| self.masters.clock.now());
-        self.masters.unserved_since.set(view.serving().next().is_none().then_some(since));
-        let mut links = self.masters.links.borrow_mut();
+        let since =
+            self.life.masters.unserved_since.get().unwrap_or_else(|| self.life.masters.clock.now());
+        self.life.masters.unserved_since.set(view.serving().next().is_none().then_some(since));
+        let mut links = self.life.masters.links.borrow_mut();
         links.retain(|master, _| view.masters.contains_key(master));
         // Admission ends the trial.
-        let is_admitted = view.members.contains_key(&self.incarnation);
+        let is_admitted = view.members.contains_key(&self.life.incarnation);
         for (&master, entry) in &view.masters {
             links.entry(master).or_insert_with(|| {
                 let (work, task) = abortable(Rc::clone(self).keep_link(master, entry.address));
-                self.tasks.spawn(async move { work.await.unwrap_or(()) });
-                let heard_at = self.masters.clock.now();
+                self.life.tasks.spawn(async move { work.await.unwrap_or(()) });
+                let heard_at = self.life.masters.clock.now();
                 Link {
                     sender: None,
                     epoch: None,
                     heard_at,
                     refused: false,
-                    gauge: if is_admitted { Gauge::default() } else { self.health.new_gauge() },
+                    gauge: if is_admitted {
+                        Gauge::default()
+                    } else {
+                        self.standing.health.new_gauge()
+                    },
                     way_back: Grade::Good,
                     wants_relief: false,
                     said_farewell: false,
@@ -237,10 +242,10 @@ impl Core {
         // The others do it at a master's next echo, if it is still behind.
         let members = view.members.len() as u64;
         if members <= HERALDS || random() % members < HERALDS {
-            self.gossip();
+            self.life.gossip();
         }
         if !is_admitted {
-            self.news.notify_one();
+            self.life.news.notify_one();
         }
     }
 
@@ -258,13 +263,13 @@ impl Core {
                     () = self.talk_to_master(master, connection) => {}
                     fresh = self.redial_when_silent(master, address) => spare = Some(fresh),
                 }
-                self.masters.edit(master, |link| {
+                self.life.masters.edit(master, |link| {
                     link.sender.take().inspect(Sender::close);
                     if link.epoch.take().is_some() {
                         backoff = Backoff::new();
                     }
                 });
-                self.relay_broken(master, None);
+                self.calling.relay_broken(master, None);
             }
             if spare.is_none() {
                 backoff.wait().await;
@@ -273,7 +278,7 @@ impl Core {
     }
 
     async fn dial_master(&self, master: MasterId, address: SocketAddr) -> Option<Connection> {
-        let attempt = self.environment.network.connect(address, Service::Locks);
+        let attempt = self.life.environment.network.connect(address, Service::Locks);
         match timeout(ATTEMPT, attempt).await.ok()? {
             Ok(connection) => return Some(connection),
             Err(error) if is_refusal(&error) => self.note_refusal(master),
@@ -286,9 +291,9 @@ impl Core {
     }
 
     fn note_refusal(&self, master: MasterId) {
-        self.masters.edit(master, |link| {
+        self.life.masters.edit(master, |link| {
             if !std::mem::replace(&mut link.refused, true) {
-                self.news.notify_one();
+                self.life.news.notify_one();
             }
         });
     }
@@ -296,7 +301,7 @@ impl Core {
     /// After a cut has healed, TCP may stay silent for as long again. A new connection does not.
     /// The old one is kept meanwhile, since replacing it means reporting every lock again.
     async fn redial_when_silent(&self, master: MasterId, address: SocketAddr) -> Connection {
-        let silent = || self.masters.losses().iter().any(|loss| loss.master == master);
+        let silent = || self.life.masters.losses().iter().any(|loss| loss.master == master);
         loop {
             beat(PULSE).await;
             if silent()
@@ -310,11 +315,11 @@ impl Core {
 
     async fn talk_to_master(self: &Rc<Self>, master: MasterId, connection: Connection) {
         let Connection { sender, mut receiver, .. } = connection;
-        let (member, candidate) = (self.incarnation, self.candidate.clone());
-        let view = self.view().mark();
-        let is_on_trial = self.health.is_on_trial && self.slot().is_none();
+        let (member, candidate) = (self.life.incarnation, self.life.candidate.clone());
+        let view = self.life.view().mark();
+        let is_on_trial = self.standing.health.is_on_trial && self.life.slot().is_none();
         sender.send(&Opening::Member { to: master, member, candidate, view, is_on_trial });
-        self.masters.edit(master, |link| (link.sender, link.sighting) = (Some(sender), None));
+        self.life.masters.edit(master, |link| (link.sender, link.sighting) = (Some(sender), None));
         // These wait for the anchor or the disk, and only as long as this connection lasts.
         let held_back = glockworks_runtime::Tasks::default();
 
@@ -322,56 +327,62 @@ impl Core {
             let message = match receiver.receive().await {
                 Ok(message) => message,
                 // A new session would say the same again, to this master and to any other.
-                Err(error @ NetError::Unsendable(_)) => return self.give_up(&error.to_string()),
+                Err(error @ NetError::Unsendable(_)) => {
+                    return self.standing.give_up(&error.to_string());
+                }
                 Err(_) => return,
             };
             match message {
-                _ if self.is_over() => return,
+                _ if self.life.is_over() => return,
                 ToMember::Lock(message) => match self.unanchored_move(&message) {
-                    None => self.handle_lock_message(master, message),
+                    None => self.standing.handle_lock_message(master, message),
                     Some(epoch) => {
                         let core = Rc::clone(self);
                         held_back.spawn(async move {
-                            core.until(|| !core.owes_anchor(epoch)).await;
-                            core.handle_lock_message(master, message);
+                            core.life.until(|| !core.standing.owes_anchor(epoch)).await;
+                            core.standing.handle_lock_message(master, message);
                         });
                     }
                 },
                 ToMember::Echo(echo) => self.note_echo(master, echo),
                 ToMember::Probe(_) => {}
-                ToMember::StoreReached(milestone) => self.disk.hear_of(milestone),
+                ToMember::StoreReached(milestone) => self.life.disk.hear_of(milestone),
                 // A member that has locks must go on hearing its master, whatever the disk does.
-                ToMember::DeviceHad(renewals) if self.slot().is_some() => {
+                ToMember::DeviceHad(renewals) if self.life.slot().is_some() => {
                     let core = Rc::clone(self);
-                    held_back.spawn(async move { _ = core.check_device(&renewals).await });
+                    held_back.spawn(async move { _ = core.standing.check_device(&renewals).await });
                 }
                 // The echo waits behind this, and joining waits for the echo.
                 ToMember::DeviceHad(renewals) => {
-                    if self.check_device(&renewals).await.is_err() {
+                    if self.standing.check_device(&renewals).await.is_err() {
                         return;
                     }
                 }
-                ToMember::TryToReach(place) => self.probe_for_comparison(place),
+                ToMember::TryToReach(place) => self.life.probe_for_comparison(place),
                 ToMember::RevokedCertificates(serials) => {
-                    if let Some(revoked) = self.environment.network.revoked() {
+                    if let Some(revoked) = self.life.environment.network.revoked() {
                         revoked.add(serials);
                     }
                 }
                 ToMember::Vouched(asked) => {
-                    self.note_vouching(master, Instant::from_nanoseconds(asked))
+                    self.standing.note_vouching(master, Instant::from_nanoseconds(asked))
                 }
                 ToMember::View(update) => {
                     let epoch = update.epoch();
-                    self.masters.edit(master, |link| link.epoch = link.epoch.map(|e| e.max(epoch)));
+                    self.life
+                        .masters
+                        .edit(master, |link| link.epoch = link.epoch.map(|e| e.max(epoch)));
                     self.learn(update);
                 }
-                ToMember::Confirmed { number, stored } => self.confirmed(number, stored),
-                ToMember::Farewell => self.masters.edit(master, |link| link.said_farewell = true),
-                ToMember::Suspect(suspect) => self.serve_notice(suspect),
+                ToMember::Confirmed { number, stored } => self.standing.confirmed(number, stored),
+                ToMember::Farewell => {
+                    self.life.masters.edit(master, |link| link.said_farewell = true)
+                }
+                ToMember::Suspect(suspect) => self.fencer.serve_notice(suspect),
                 ToMember::Stranger => return self.note_refusal(master),
-                ToMember::Relayed { from, frame } => self.take_relayed(master, from, frame),
-                ToMember::RelayBroken(peer) => self.relay_broken(master, Some(peer)),
-                ToMember::Left(peer) => self.note_leave(peer),
+                ToMember::Relayed { from, frame } => self.calling.take_relayed(master, from, frame),
+                ToMember::RelayBroken(peer) => self.calling.relay_broken(master, Some(peer)),
+                ToMember::Left(peer) => self.calling.note_leave(peer),
             }
         }
     }
@@ -379,14 +390,14 @@ impl Core {
     fn unanchored_move(&self, message: &ToClient) -> Option<u64> {
         let ToClient::Invite { sessions } = message else { return None };
         let epoch = sessions.iter().map(|(_, session)| session.epoch.0).max()?;
-        self.owes_anchor(epoch).then_some(epoch)
+        self.standing.owes_anchor(epoch).then_some(epoch)
     }
 
     fn note_echo(&self, master: MasterId, echo: Echo) {
-        let now = self.masters.clock.now();
-        self.masters.edit(master, |link| {
+        let now = self.life.masters.clock.now();
+        self.life.masters.edit(master, |link| {
             if !link.is_in_touch(now) {
-                self.news.notify_one();
+                self.life.news.notify_one();
             }
             link.epoch = link.epoch.max(Some(echo.epoch));
             link.way_back = echo.grade;
@@ -394,31 +405,31 @@ impl Core {
             link.heard_at = now;
             link.refused = false;
         });
-        self.environment.network.revoked().inspect(|it| it.note_whole_list());
+        self.life.environment.network.revoked().inspect(|it| it.note_whole_list());
         if echo.wants_comparison {
-            self.probe_all_links();
+            self.standing.probe_all_links();
         }
-        self.flushes.is_one_wanted.update(|is_wanted| is_wanted || echo.wants_flush);
-        self.gossip();
+        self.life.flushes.is_one_wanted.update(|is_wanted| is_wanted || echo.wants_flush);
+        self.life.gossip();
     }
 
     pub(super) async fn send_pulses(self: Rc<Self>) {
         loop {
-            self.send_pulse();
-            self.explain_delays();
-            self.flush_for_comparison();
-            self.watch_peers();
+            self.standing.send_pulse();
+            self.locking.explain_delays();
+            self.life.flush_for_comparison();
+            self.calling.watch_peers();
             self.give_up_unheard_records();
-            let _ = timeout_at(next_beat(PULSE), self.news.notified()).await;
+            let _ = timeout_at(next_beat(PULSE), self.life.news.notified()).await;
         }
     }
 
     fn give_up_unheard_records(&self) {
-        let view = self.view();
-        if self.masters.longest_silence(&view) >= DEFAULT_WAIT {
+        let view = self.life.view();
+        if self.life.masters.longest_silence(&view) >= DEFAULT_WAIT {
             let owner = |shard: ShardId| view.shards[usize::from(shard.0)].map(|(owner, _)| owner);
-            let is_silent = |shard| self.masters.silence_of(owner(shard)) >= DEFAULT_WAIT;
-            self.drive(|client, _| client.give_up_records_in(is_silent));
+            let is_silent = |shard| self.life.masters.silence_of(owner(shard)) >= DEFAULT_WAIT;
+            self.locking.drive(|client, _| client.give_up_records_in(is_silent));
         }
     }
 
@@ -426,16 +437,16 @@ impl Core {
     pub(super) async fn search_for_masters(self: Rc<Self>) {
         loop {
             beat(PULSE).await;
-            if self.masters.in_touch(&self.view()).is_empty()
-                && let Ok(Some(stored)) = read_view(&*self.environment.store).await
+            if self.life.masters.in_touch(&self.life.view()).is_empty()
+                && let Ok(Some(stored)) = read_view(&*self.life.environment.store).await
             {
-                let kinship = self.view.borrow().kinship(&stored);
+                let kinship = self.life.view.borrow().kinship(&stored);
                 match kinship {
                     Kinship::Same | Kinship::Earlier => {}
                     Kinship::Later => self.adopt(Update::Whole(Box::new(stored))),
                     // Even if that era is an earlier one: no master may have ours to write back.
                     Kinship::FarLater | Kinship::Fork | Kinship::OtherEra => {
-                        return self.give_up("the view that it belonged to has been lost");
+                        return self.standing.give_up("the view that it belonged to has been lost");
                     }
                 }
             }

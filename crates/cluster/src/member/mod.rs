@@ -1,7 +1,7 @@
 //! One life of a node or lock client.
 //!
-//! [`Member`] is the handle that its owner holds. Behind it are storeys, each of which dereferences
-//! to the one beneath. Their tasks all stop together when the incarnation ends.
+//! [`Member`] is the handle that its owner holds. Behind it are parts, each of which uses only
+//! those beneath. Their tasks all stop together when the incarnation ends.
 //!
 //! | From the top | Files |
 //! |---|---|
@@ -47,7 +47,7 @@ use glockworks_disk::Disk;
 use glockworks_lock::{
     ClientCounters, Incarnation, LockError, LockId, Mode, Request, Tenure, Told,
 };
-use glockworks_runtime::{Instant, stands_on};
+use glockworks_runtime::Instant;
 
 use self::anchor::Anchor;
 pub use self::calls::{CallError, CallHandler, LateHost};
@@ -132,7 +132,7 @@ pub struct Member {
 
 impl Member {
     pub fn incarnation(&self) -> Incarnation {
-        self.core.incarnation
+        self.core.life.incarnation
     }
 
     pub fn slot(&self) -> u32 {
@@ -140,44 +140,44 @@ impl Member {
     }
 
     pub fn observer(&self) -> &Observer {
-        &self.core.environment.observer
+        &self.core.life.environment.observer
     }
 
     /// No other machine could reach such an address.
     pub fn is_farm_on_one_machine(&self) -> bool {
-        self.core.candidate.address.ip().is_loopback()
+        self.core.life.candidate.address.ip().is_loopback()
     }
 
     pub fn disk(&self) -> Rc<dyn Disk> {
-        let (core, disk) = (&self.core, Rc::clone(&self.core.owners_disk));
-        let Some(hindsight) = core.environment.hindsight.clone() else { return disk };
-        let (era, slots) = (core.view.borrow().era, core.candidate.volume_slots);
+        let (core, disk) = (&self.core, Rc::clone(&self.core.life.owners_disk));
+        let Some(hindsight) = core.life.environment.hindsight.clone() else { return disk };
+        let (era, slots) = (core.life.view.borrow().era, core.life.candidate.volume_slots);
         Rc::new(DoubtedDisk { disk, hindsight, era, slots })
     }
 
     /// For how long it may still answer from its caches. Zero is a pause, not an end.
     pub fn lease_left(&self) -> Duration {
-        self.core.lease.left()
+        self.core.life.lease.left()
     }
 
     /// Resolves when the lease may next have become longer.
     pub async fn lease_extended(&self) {
-        self.core.lease.extended.notified().await;
+        self.core.life.lease.extended.notified().await;
     }
 
     /// Whether no renewal has counted for a whole lease. The masters may be bridging that.
     pub fn is_without_disk(&self) -> bool {
-        self.core.lease.is_without_disk()
+        self.core.life.lease.is_without_disk()
     }
 
     pub fn silences(&self) -> Silences {
-        let master = self.core.masters.longest_silence(&self.view());
-        Silences { master, disk: self.core.disk_silent_for() }
+        let master = self.core.life.masters.longest_silence(&self.view());
+        Silences { master, disk: self.core.life.disk_silent_for() }
     }
 
     /// Resolves when this incarnation is over, for whatever reason.
     pub async fn fenced(&self) {
-        self.core.until(|| self.core.is_over()).await;
+        self.core.life.until(|| self.core.life.is_over()).await;
     }
 
     /// Resolves when a member that has been marked dead leaves the view, and so has lost its locks.
@@ -189,25 +189,25 @@ impl Member {
             dead = view.members.keys().copied().filter(|&member| !view.is_live(member)).collect();
             has_left
         };
-        self.core.until(has_one_left).await;
+        self.core.life.until(has_one_left).await;
     }
 
     pub async fn await_level(&self, level: u16) {
-        self.core.until(|| self.view().level >= level).await;
+        self.core.life.until(|| self.view().level >= level).await;
     }
 
     /// Resolves when `member` has left, or its fencing is over. Until then it may answer from its caches.
     pub async fn outwait_removal(&self, member: Incarnation) {
-        self.core.until(|| self.core.is_gone(member)).await;
+        self.core.life.until(|| self.core.calling.is_gone(member)).await;
     }
 
     /// Resolves when [`Environment::has_unreachable_cache`] is false.
     pub async fn outwait_unreachable_cache(&self) {
-        self.core.outwait_unreachable_cache().await;
+        self.core.life.outwait_unreachable_cache().await;
     }
 
     pub fn end_reason(&self) -> Option<String> {
-        self.core.end_reason.borrow().clone()
+        self.core.life.end_reason.borrow().clone()
     }
 
     pub fn was_fenced_for_keeping_a_lock(&self) -> bool {
@@ -218,7 +218,7 @@ impl Member {
 
     /// Ends this incarnation at once. It keeps its locks until it has been fenced and replayed.
     pub fn give_up(&self, reason: &str) {
-        self.core.give_up(reason);
+        self.core.standing.give_up(reason);
     }
 
     /// Gives back every lock, the slot and the key, so that nobody waits for a lease or a replay.
@@ -228,23 +228,23 @@ impl Member {
     }
 
     pub fn view(&self) -> Rc<View> {
-        self.core.view()
+        self.core.life.view()
     }
 
     /// False once `who` has left or is marked dead. It is true for anyone that a master or a caller has
     /// named and that is still alive, since views travel ahead of such messages.
     pub fn is_member(&self, who: Incarnation) -> bool {
-        self.core.is_member(who)
+        self.core.calling.is_member(who)
     }
 
     /// By live members, or by dead ones that are not yet replayed.
     pub fn slots_in_use(&self) -> Vec<u32> {
-        self.core.view.borrow().members.values().filter_map(|entry| entry.slot).collect()
+        self.core.life.view.borrow().members.values().filter_map(|entry| entry.slot).collect()
     }
 
     pub fn set_demoter(&self, demoter: Rc<dyn Demoter>) {
-        if !self.core.is_over() {
-            self.core.locks.demoter.replace(Some(demoter));
+        if !self.core.life.is_over() {
+            self.core.locking.locks.demoter.replace(Some(demoter));
         }
     }
 
@@ -255,69 +255,69 @@ impl Member {
         lock: LockId,
         request: Request,
     ) -> impl Future<Output = Result<Holder, LockError>> + use<> {
-        self.core.acquire(lock, request)
+        self.core.locking.acquire(lock, request)
     }
 
     pub fn cached_mode(&self, lock: LockId) -> Mode {
-        if self.core.is_over() {
+        if self.core.life.is_over() {
             return Mode::Unlocked;
         }
-        self.core.locks.client.borrow().cached_mode(lock)
+        self.core.locking.locks.client.borrow().cached_mode(lock)
     }
 
     /// Whether another node is waiting for the lock.
     pub fn is_called_back(&self, lock: LockId) -> bool {
-        self.core.locks.client.borrow().is_called_back(lock)
+        self.core.locking.locks.client.borrow().is_called_back(lock)
     }
 
     /// Since when another node has been waiting for some lock.
     pub fn oldest_callback(&self) -> Option<Instant> {
-        self.core.locks.client.borrow().oldest_callback()
+        self.core.locking.locks.client.borrow().oldest_callback()
     }
 
     /// Says that the work which keeps a called-back lock here has taken a step, so that a slow
     /// demote is not taken for a hung one. Only a `step` that is new since the callback counts.
     pub fn note_progress(&self, lock: LockId, step: u64) {
-        self.core.locks.client.borrow_mut().note_progress(lock, step);
+        self.core.locking.locks.client.borrow_mut().note_progress(lock, step);
     }
 
     /// Marks work that may keep any lock for long, and that waits only for the disk and for locks.
     pub fn begin_long_job(&self) -> LongJob {
-        self.core.begin_long_job()
+        self.core.locking.begin_long_job()
     }
 
     pub fn tenure(&self, lock: LockId) -> Option<Tenure> {
-        self.core.locks.client.borrow().tenure(lock).filter(|_| !self.core.is_over())
+        self.core.locking.locks.client.borrow().tenure(lock).filter(|_| !self.core.life.is_over())
     }
 
     /// See [`glockworks_lock::Client::first_host`].
     pub fn first_host(&self, lock: LockId) -> Option<(Incarnation, Tenure)> {
-        self.core.locks.client.borrow().first_host(lock)
+        self.core.locking.locks.client.borrow().first_host(lock)
     }
 
     /// See [`glockworks_lock::Client::watchers`].
     pub fn watchers(&self, lock: LockId) -> Vec<Incarnation> {
-        self.core.locks.client.borrow().watchers(lock).to_vec()
+        self.core.locking.locks.client.borrow().watchers(lock).to_vec()
     }
 
     /// See [`glockworks_lock::Client::take_value`].
     pub fn take_value(&self, lock: LockId) -> Option<Told> {
-        self.core.locks.client.borrow_mut().take_value(lock)
+        self.core.locking.locks.client.borrow_mut().take_value(lock)
     }
 
     /// See [`glockworks_lock::Client::is_popular`].
     pub fn is_popular(&self, lock: LockId) -> bool {
-        self.core.locks.client.borrow().is_popular(lock)
+        self.core.locking.locks.client.borrow().is_popular(lock)
     }
 
     /// See [`glockworks_lock::Client::offer_value`].
     pub fn offer_value(&self, lock: LockId, value: Bytes) {
-        self.core.drive(|client, _| client.offer_value(lock, value));
+        self.core.locking.drive(|client, _| client.offer_value(lock, value));
     }
 
     /// Gives up a cached lock as if it had been called back. It starts when this is called.
     pub fn release(&self, lock: LockId) -> impl Future<Output = ()> + use<> {
-        self.core.release(lock)
+        self.core.locking.release(lock)
     }
 
     /// Runs `request` through `peer`'s handler, at most once. It is sent when this is called. The
@@ -327,7 +327,7 @@ impl Member {
         peer: Incarnation,
         request: Bytes,
     ) -> impl Future<Output = Result<Bytes, CallError>> + use<> {
-        self.core.call(peer, None, request)
+        self.core.calling.call(peer, None, request)
     }
 
     /// As [`Self::call`], for work on one inode. Waiting for it excuses no demote of another.
@@ -337,7 +337,7 @@ impl Member {
         peer: Incarnation,
         request: Bytes,
     ) -> impl Future<Output = Result<Bytes, CallError>> + use<> {
-        self.core.call(peer, Some(inode), request)
+        self.core.calling.call(peer, Some(inode), request)
     }
 
     /// Repeats a call, about an inode or none, until it is answered or either member is out. So `peer`
@@ -348,26 +348,29 @@ impl Member {
         peer: Incarnation,
         request: Bytes,
     ) -> impl Future<Output = Result<Bytes, CallError>> + use<> {
-        self.core.call_until_gone(peer, inode, request)
+        self.core.calling.call_until_gone(peer, inode, request)
     }
 
     /// For a caller who has had no answer from [`Self::call_about`], and must still wait for that host.
     pub fn note_late_host(&self, inode: u64, host: Incarnation) -> LateHost {
-        self.core.calls.note_late_host(inode, host)
+        self.core.calling.calls.note_late_host(inode, host)
     }
 
     /// Asks for a connection, and returns whether calls take one now. Bulk must not go through a master.
     pub fn keep_connected(&self, peer: Incarnation) -> bool {
-        if self.core.is_over() || !self.is_member(peer) {
+        if self.core.life.is_over() || !self.is_member(peer) {
             return false;
         }
-        let mut peers = self.core.calls.peers.borrow_mut();
-        peers.entry(peer).or_insert_with(|| self.core.meet(peer, None)).connect(&self.core, peer)
+        let mut peers = self.core.calling.calls.peers.borrow_mut();
+        peers
+            .entry(peer)
+            .or_insert_with(|| self.core.calling.meet(peer, None))
+            .connect(&self.core.calling, peer)
     }
 
     /// A short call that gets no answer. It may be lost, or overtaken by later ones.
     pub fn notify(&self, peer: Incarnation, request: Bytes) {
-        self.core.notify(peer, request);
+        self.core.calling.notify(peer, request);
     }
 
     /// For a member that mounts nothing. Announcements go to every member, and wait for its answer.
@@ -378,77 +381,85 @@ impl Member {
     /// The handler is called only for live members, in each one's order. Its futures run
     /// concurrently. Calls that come before this wait for it.
     pub fn serve(&self, handler: CallHandler) {
-        if !self.core.is_over() {
-            self.core.calls.handler.replace(Some(handler));
-            self.core.announce();
-            self.core.tasks.spawn(Rc::clone(&self.core.calling).greet_older_members());
+        if !self.core.life.is_over() {
+            self.core.calling.calls.handler.replace(Some(handler));
+            self.core.life.announce();
+            self.core.life.tasks.spawn(Rc::clone(&self.core.calling).greet_older_members());
         }
     }
 
     pub fn counters(&self) -> ClientCounters {
-        self.core.locks.client.borrow().counters()
+        self.core.locking.locks.client.borrow().counters()
     }
 
     /// Every lock that it has in some mode, for checking against the masters.
     pub fn held(&self) -> Vec<glockworks_lock::message::Held> {
-        self.core.locks.client.borrow().held().collect()
+        self.core.locking.locks.client.borrow().held().collect()
     }
 }
 
 impl Drop for Member {
     fn drop(&mut self) {
-        self.core.end("its owner dropped it");
+        self.core.standing.end("its owner dropped it");
     }
 }
 
-/// The top storey: it takes in what masters and strangers send, and hands that to the others.
+/// Takes in what masters and strangers send, and hands that to the other parts.
 struct Core {
+    life: Rc<Life>,
+    calling: Rc<Calling>,
+    locking: Rc<Locking>,
+    standing: Rc<Standing>,
     fencer: Rc<Fencer>,
 }
 
-stands_on!(Core.fencer: Fencer);
-
 impl Core {
     fn learn(self: &Rc<Self>, update: Update) {
-        let news = self.view.borrow().news_in(update);
+        let news = self.life.view.borrow().news_in(update);
         match news {
             Ok(Some(news)) => self.adopt(news),
             Ok(None) => {}
-            Err(_) => self.give_up("it has lost track of the view, or the view store went back"),
+            Err(_) => {
+                self.standing.give_up("it has lost track of the view, or the view store went back")
+            }
         }
     }
 
     fn adopt(self: &Rc<Self>, news: Update) {
         let (was_member, roster_epoch) = {
-            let view = &mut *self.view.borrow_mut();
-            let before = (view.members.contains_key(&self.incarnation), view.roster_epoch);
+            let view = &mut *self.life.view.borrow_mut();
+            let before = (view.members.contains_key(&self.life.incarnation), view.roster_epoch);
             Rc::make_mut(view).take_in(news);
             before
         };
-        let view = self.view();
-        self.is_anyone_dead.set(view.dead().next().is_some());
-        self.is_elder.set(view.elder() == Some(self.incarnation));
-        let leaving = matches!(self.masters.wish.get(), Wish::Leave { .. });
-        match view.members.get(&self.incarnation).map(|entry| &entry.state) {
+        let view = self.life.view();
+        self.life.is_anyone_dead.set(view.dead().next().is_some());
+        self.life.is_elder.set(view.elder() == Some(self.life.incarnation));
+        let leaving = matches!(self.life.masters.wish.get(), Wish::Leave { .. });
+        match view.members.get(&self.life.incarnation).map(|entry| &entry.state) {
             _ if leaving => {}
             Some(MemberState::Dead { cause, .. }) => {
-                self.end(&format!("it was marked dead, because {cause}"));
+                self.standing.end(&format!("it was marked dead, because {cause}"));
                 // The masters may know more about its links than they have been able to tell it.
                 let is_for_its_path = matches!(cause, Cause::SlowLink | Cause::StalledFlushes);
-                return self.environment.had_troubled_links.update(|had| had || is_for_its_path);
+                return self
+                    .life
+                    .environment
+                    .had_troubled_links
+                    .update(|had| had || is_for_its_path);
             }
             None if was_member => {
-                return self.end("it was fenced while it was out of touch");
+                return self.standing.end("it was fenced while it was out of touch");
             }
             Some(MemberState::Live) | None => {}
         }
         self.follow_masters(&view);
         if view.roster_epoch != roster_epoch {
-            self.drop_departed_peers(&view);
-            self.notices.forget_departed(&view);
+            self.calling.drop_departed_peers(&view);
+            self.fencer.notices.forget_departed(&view);
         }
-        self.note_power_cut(&view);
-        self.take_up_duties(&view);
-        self.announce();
+        self.fencer.note_power_cut(&view);
+        self.fencer.take_up_duties(&view);
+        self.life.announce();
     }
 }

@@ -43,12 +43,12 @@ impl Notices {
 impl Fencer {
     /// Masters repeat the request for as long as they suspect it.
     pub(super) fn serve_notice(self: &Rc<Self>, suspect: Incarnation) {
-        let view = self.view.borrow();
+        let view = self.life.view.borrow();
         let Some(slot) = view.members.get(&suspect).and_then(|entry| entry.slot) else { return };
         let mut postings = self.notices.0.borrow_mut();
         if !std::mem::replace(&mut postings.entry(suspect).or_default().is_busy, true) {
             let core = Rc::clone(self);
-            self.tasks.spawn(async move {
+            self.life.tasks.spawn(async move {
                 // The lease's renewal meets any error too.
                 let _ = core.keep_notice_up(suspect, slot).await;
                 core.notices.edit(suspect, |posting| posting.is_busy = false);
@@ -58,8 +58,8 @@ impl Fencer {
 
     async fn keep_notice_up(&self, suspect: Incarnation, slot: u32) -> Result<(), DiskError> {
         if self.unanswered_since(suspect, slot).await?.is_none() {
-            let notice = Notice { by: self.incarnation, number: random() };
-            ledger::write_notice(&*self.disk, slot, Some(notice)).await?;
+            let notice = Notice { by: self.life.incarnation, number: random() };
+            ledger::write_notice(&*self.life.disk, slot, Some(notice)).await?;
             self.notices.edit(suspect, |posting| posting.posted = Some((notice, now())));
         }
         Ok(())
@@ -73,6 +73,6 @@ impl Fencer {
     ) -> Result<Option<Instant>, DiskError> {
         let posted = self.notices.0.borrow().get(&suspect).and_then(|posting| posting.posted);
         let Some((notice, since)) = posted else { return Ok(None) };
-        Ok((ledger::read_notice(&*self.disk, slot).await? == Some(notice)).then_some(since))
+        Ok((ledger::read_notice(&*self.life.disk, slot).await? == Some(notice)).then_some(since))
     }
 }

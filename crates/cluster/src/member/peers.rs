@@ -47,7 +47,9 @@ impl Path {
     pub fn send(&self, core: &Calling, to: Incarnation, frame: CallFrame) {
         match self {
             Self::Direct(sender) => sender.send(&frame),
-            Self::Through(master) => core.masters.send(*master, &ToMaster::Relay { to, frame }),
+            Self::Through(master) => {
+                core.life.masters.send(*master, &ToMaster::Relay { to, frame })
+            }
         }
     }
 }
@@ -197,7 +199,7 @@ impl Calling {
     }
 
     fn is_farm_small(&self) -> bool {
-        self.view.borrow().members.len() <= MEMBERS_OF_A_SMALL_FARM
+        self.life.view.borrow().members.len() <= MEMBERS_OF_A_SMALL_FARM
     }
 
     fn start_dialler(
@@ -205,14 +207,14 @@ impl Calling {
         to: Incarnation,
         accepted: Option<Connection>,
     ) -> AbortHandle {
-        let address = self.view.borrow().members[&to].address;
+        let address = self.life.view.borrow().members[&to].address;
         let (work, dialler) = abortable(Rc::clone(self).keep_connected(to, address, accepted));
-        self.tasks.spawn(async move { work.await.unwrap_or(()) });
+        self.life.tasks.spawn(async move { work.await.unwrap_or(()) });
         dialler
     }
 
     fn good_relay(&self) -> Option<MasterId> {
-        let relays = self.masters.well_connected(&self.view());
+        let relays = self.life.masters.well_connected(&self.life.view());
         (!relays.is_empty()).then(|| relays[random() as usize % relays.len()])
     }
 
@@ -254,9 +256,14 @@ impl Calling {
 
     async fn dial(&self, to: Incarnation, address: SocketAddr) -> Option<Connection> {
         let attempt = async {
-            let mut connection = self.environment.network.connect(address, Service::Calls).await?;
-            let roster_epoch = self.view.borrow().roster_epoch;
-            connection.sender.send(&CallOpening::Peer { from: self.incarnation, to, roster_epoch });
+            let mut connection =
+                self.life.environment.network.connect(address, Service::Calls).await?;
+            let roster_epoch = self.life.view.borrow().roster_epoch;
+            connection.sender.send(&CallOpening::Peer {
+                from: self.life.incarnation,
+                to,
+                roster_epoch,
+            });
             // Another process may have the port by now, and must not be taken for a route.
             connection.receiver.receive::<CallFrame>().await.map(|_| connection)
         };
@@ -266,10 +273,11 @@ impl Calling {
     /// Connects ahead of need, or else a small farm's first second of work would be thousands of TLS
     /// handshakes. Younger members do the same, so it need only turn to the older ones.
     pub(super) async fn greet_older_members(self: Rc<Self>) {
-        let view = self.view();
+        let view = self.life.view();
         let mut by_age: Vec<_> = view.live().map(|(id, entry)| (entry.joined_epoch, id)).collect();
         by_age.sort();
-        let older = by_age.iter().rev().map(|&(_, id)| id).skip_while(|&id| id != self.incarnation);
+        let older =
+            by_age.iter().rev().map(|&(_, id)| id).skip_while(|&id| id != self.life.incarnation);
         for id in older.skip(1).take_while(|_| self.is_farm_small()) {
             if self.is_member(id) {
                 self.calls.peers.borrow_mut().entry(id).or_insert_with(|| self.meet(id, None));
@@ -292,7 +300,7 @@ impl Calling {
     /// It cannot wait in the master's connection, which may be the one to bring the view.
     pub(super) fn take_relayed(self: &Rc<Self>, by: MasterId, from: Incarnation, frame: CallFrame) {
         let (core, deadline) = (Rc::clone(self), now() + ABANDONED);
-        self.tasks.spawn(async move {
+        self.life.tasks.spawn(async move {
             let _in_order = core.calls.relay_order.lock().await;
             if core.is_ready_for(&frame) || core.await_readiness(&frame, deadline).await {
                 core.take_frame(from, frame, &Path::Through(by));
@@ -336,8 +344,8 @@ impl Calling {
 
     /// Called with each pulse. Calls that are answered promptly cause no pings.
     pub(super) fn watch_peers(&self) {
-        let now = self.masters.clock.now();
-        let relays = self.masters.in_touch(&self.view());
+        let now = self.life.masters.clock.now();
+        let relays = self.life.masters.in_touch(&self.life.view());
         let any_relay = || relays[random() as usize % relays.len()];
         let (mut peers, mut found_a_bad_link) = (self.calls.peers.borrow_mut(), false);
         peers.retain(|_, peer| !peer.is_forgettable());
@@ -387,8 +395,8 @@ impl Calling {
 
     pub(super) fn note_leave(&self, peer: Incarnation) {
         self.calls.left.borrow_mut().insert(peer);
-        self.drop_departed_peers(&self.view());
-        self.announce();
+        self.drop_departed_peers(&self.life.view());
+        self.life.announce();
     }
 
     pub(super) fn drop_departed_peers(&self, view: &View) {
@@ -406,36 +414,39 @@ impl Core {
     pub(super) async fn accept_peers(self: Rc<Self>, mut listener: Box<dyn Listener>) {
         loop {
             let connection = listener.accept().await;
-            self.tasks.spawn(Rc::clone(&self).welcome(connection));
+            self.life.tasks.spawn(Rc::clone(&self).welcome(connection));
         }
     }
 
     async fn welcome(self: Rc<Self>, mut connection: Connection) {
         let opening = timeout(ABANDONED, connection.receiver.receive()).await;
         let (from, roster_epoch) = match opening {
-            Ok(Ok(CallOpening::Peer { from, to, roster_epoch })) if to == self.incarnation => {
+            Ok(Ok(CallOpening::Peer { from, to, roster_epoch })) if to == self.life.incarnation => {
                 (from, roster_epoch)
             }
-            Ok(Ok(CallOpening::Inspect { to, question })) if to == self.incarnation => {
-                return self.answer(question, &connection.sender).await;
+            Ok(Ok(CallOpening::Inspect { to, question })) if to == self.life.incarnation => {
+                return self.locking.answer(question, &connection.sender).await;
             }
-            Ok(Ok(CallOpening::Hold { to, length })) if to == self.incarnation => {
-                return self.hold_writes(length, connection).await;
+            Ok(Ok(CallOpening::Hold { to, length })) if to == self.life.incarnation => {
+                return self.standing.hold_writes(length, connection).await;
             }
             _ => return,
         };
-        let caught_up = timeout(ABANDONED, self.until(|| self.view.borrow().epoch >= roster_epoch));
-        if caught_up.await.is_err() || !self.is_member(from) {
+        let caught_up =
+            timeout(ABANDONED, self.life.until(|| self.life.view.borrow().epoch >= roster_epoch));
+        if caught_up.await.is_err() || !self.calling.is_member(from) {
             return;
         }
         connection.sender.send(&CallFrame::Pong);
-        if self.is_farm_small()
-            && let Entry::Vacant(vacant) = self.calls.peers.borrow_mut().entry(from)
+        if self.calling.is_farm_small()
+            && let Entry::Vacant(vacant) = self.calling.calls.peers.borrow_mut().entry(from)
         {
-            vacant.insert(self.meet(from, Some(connection)));
+            vacant.insert(self.calling.meet(from, Some(connection)));
             return;
         }
         // Each calls on a connection of its own, and so can close that without breaking the other's calls.
-        self.take_frames(from, &mut connection.receiver, Path::Direct(connection.sender)).await;
+        self.calling
+            .take_frames(from, &mut connection.receiver, Path::Direct(connection.sender))
+            .await;
     }
 }

@@ -52,16 +52,17 @@ impl PowerCut {
 impl Member {
     /// Ends when no fence agent can be on its way to this machine, or this incarnation is over.
     pub async fn outwait_own_fencing(&self) {
-        let (core, own) = (&self.core, &self.core.candidate);
-        if core.agent().is_none() {
+        let (core, own) = (&self.core, &self.core.life.candidate);
+        if core.fencer.agent().is_none() {
             return;
         }
-        let mut ended = core.ended_namesakes().await;
+        let mut ended = core.fencer.ended_namesakes().await;
         ended.extend(&own.predecessors);
-        let is_safe = || core.is_over() || !core.view.borrow().has_to_fence(&own.name, &ended);
-        if timeout(2 * RESTART_PATIENCE, core.until(is_safe)).await.is_err() {
+        let is_safe =
+            || core.life.is_over() || !core.life.view.borrow().has_to_fence(&own.name, &ended);
+        if timeout(2 * RESTART_PATIENCE, core.life.until(is_safe)).await.is_err() {
             tracing::warn!(node = own.name, "serving nothing while this machine is being fenced");
-            core.until(is_safe).await;
+            core.life.until(is_safe).await;
         }
     }
 }
@@ -69,22 +70,22 @@ impl Member {
 impl Fencer {
     /// The time runs from when this process first hears of it.
     pub(super) fn note_power_cut(&self, view: &View) {
-        let known = &self.environment.power_cut;
+        let known = &self.life.environment.power_cut;
         if let Some(epoch) = view.power_cut()
             && known.get().is_none_or(|it| it.epoch != epoch)
         {
-            known.set(Some(PowerCut { epoch, until: now() + self.timing.boot }));
+            known.set(Some(PowerCut { epoch, until: now() + self.life.timing.boot }));
         }
     }
 
     pub(super) fn agent(&self) -> Option<&dyn FenceAgent> {
-        self.environment.fence_agent.as_deref()
+        self.life.environment.fence_agent.as_deref()
     }
 
     /// A quick restart is admitted before any master has noticed the death. But an incarnation listens
     /// for as long as it lasts, so one that refuses a connection has ended.
     async fn ended_namesakes(&self) -> Vec<Incarnation> {
-        let (view, own) = (self.view(), &self.candidate);
+        let (view, own) = (self.life.view(), &self.life.candidate);
         let has_ended = async |address| {
             // It may have left us its port.
             if address == own.address {
@@ -92,7 +93,7 @@ impl Fencer {
             }
             let mut backoff = Backoff::new();
             loop {
-                match self.environment.network.connect(address, Service::Calls).await {
+                match self.life.environment.network.connect(address, Service::Calls).await {
                     Ok(_) => return false,
                     Err(error) if is_refusal(&error) => return true,
                     // One that is ending just now breaks the connection, and refuses only the next.
@@ -104,7 +105,7 @@ impl Fencer {
             timeout(ATTEMPT, has_ended(entry.address)).await.unwrap_or(false).then_some(member)
         };
         let namesakes =
-            view.live().filter(|&(id, it)| id != self.incarnation && it.name == own.name);
+            view.live().filter(|&(id, it)| id != self.life.incarnation && it.name == own.name);
         join_all(namesakes.map(if_ended)).await.into_iter().flatten().collect()
     }
 
@@ -118,7 +119,7 @@ impl Fencer {
     ) -> Result<(), RunOut> {
         if let Some(agent) = self.agent().filter(|it| !it.stops_writes() && victim.1.has_mount) {
             self.power_off(turn, agent, victim).await?;
-            self.outwait_removals(displaced).await;
+            self.life.outwait_removals(displaced).await;
         }
         Ok(())
     }
@@ -138,11 +139,11 @@ impl Fencer {
     ) -> Result<(), RunOut> {
         let Some(agent) = self.agent().filter(|agent| agent.stops_writes()) else { return Ok(()) };
         // No machine is powered off on the word of an old view.
-        self.confirm_view().await;
+        self.standing.confirm_view().await;
         if !self.has_signed_off(victim).await {
             self.power_off(turn, agent, victim).await?;
         }
-        self.outwait_removals(displaced).await;
+        self.life.outwait_removals(displaced).await;
         Ok(())
     }
 
@@ -154,21 +155,23 @@ impl Fencer {
             return;
         }
         let write = async {
-            let (disk, key) = ((self.environment.open_disk)().await?, Key(self.incarnation.0));
+            let (disk, key) =
+                ((self.life.environment.open_disk)().await?, Key(self.life.incarnation.0));
             disk.register(key).await?;
-            let written = ledger::renew_lease(&*disk, slot, Renewal::farewell(self.incarnation));
+            let written =
+                ledger::renew_lease(&*disk, slot, Renewal::farewell(self.life.incarnation));
             let written = written.await;
             disk.preempt(key).await.and(written)
         };
         // The next daemon on this machine may have claimed the device already.
         if !matches!(timeout(ATTEMPT, write).await, Ok(Ok(()))) {
-            tracing::warn!(node = self.candidate.name, "cannot record its leave on the disk");
+            tracing::warn!(node = self.life.candidate.name, "cannot record its leave on the disk");
         }
     }
 
     async fn has_signed_off(&self, (member, entry): (Incarnation, &MemberEntry)) -> bool {
         let Some(slot) = entry.slot else { return false };
-        let last = timeout(ATTEMPT, ledger::read_renewal(&*self.disk, slot)).await;
+        let last = timeout(ATTEMPT, ledger::read_renewal(&*self.life.disk, slot)).await;
         matches!(last, Ok(Ok(Some(it))) if it == Renewal::farewell(member))
     }
 
@@ -184,14 +187,15 @@ impl Fencer {
         }
         // Only a successor's key shows that the member's writes have ended too.
         let is_spared = || {
-            let view = self.view.borrow();
+            let view = self.life.view.borrow();
             view.successor_of(member).is_some()
                 || (view.course_of(turn.duty).has_proof && !agent.stops_writes())
         };
-        let is_up =
-            || is_spared() || self.view.borrow().live().any(|(_, other)| other.name == entry.name);
+        let is_up = || {
+            is_spared() || self.life.view.borrow().live().any(|(_, other)| other.name == entry.name)
+        };
         // It died with the whole farm, and so is probably booting as this machine was.
-        if let Some(PowerCut { epoch, until }) = self.environment.power_cut.get()
+        if let Some(PowerCut { epoch, until }) = self.life.environment.power_cut.get()
             && entry.joined_epoch <= epoch
             && now() < until
             && !is_up()
@@ -200,7 +204,7 @@ impl Fencer {
                 node = entry.name,
                 "the farm has had a power cut; waiting for this machine to boot"
             );
-            let _still_silent = timeout_at(until, self.until(is_up)).await;
+            let _still_silent = timeout_at(until, self.life.until(is_up)).await;
         }
         let grace = async {
             // By then it has heard of its end, and its sentry knows of the purge.
@@ -214,7 +218,7 @@ impl Fencer {
             MemberState::Dead { cause: Cause::Silent, .. } => {}
             _ => tokio::select! {
                 biased;
-                () = self.until(is_spared) => {}
+                () = self.life.until(is_spared) => {}
                 () = grace => {}
             },
         }
@@ -225,51 +229,55 @@ impl Fencer {
     /// every listed machine that does not join the new era in good time, with nothing left over.
     pub(super) async fn power_off_strangers(&self, turn: &Turn) -> Result<(), Failure> {
         let Some(agent) = self.agent() else { return Ok(()) };
-        let ledger = Ledger::read(&*self.disk, self.candidate.volume_slots).await?;
+        let ledger = Ledger::read(&*self.life.disk, self.life.candidate.volume_slots).await?;
         let may_have_caches = ledger.used_slots().any(|slot| ledger.usage(slot) != Use::Free)
             || !self.journals_in_use().await?.is_empty();
         // On a new volume, nobody has ever had a slot.
-        let may_write = agent.stops_writes() && ledger.serial_or_copy(&*self.disk, 1).await? > 0;
+        let may_write =
+            agent.stops_writes() && ledger.serial_or_copy(&*self.life.disk, 1).await? > 0;
         if !may_have_caches && !may_write {
             return Ok(());
         }
         let mut machines = agent.machines();
         machines.retain(|name| !turn.powered_off.borrow().contains(name));
-        let is_in = |name: &str| self.view.borrow().has_clean_mount_on(name);
+        let is_in = |name: &str| self.life.view.borrow().has_clean_mount_on(name);
         // They have had the earlier turns' time too.
-        let spent = if turn.number == 0 { Duration::ZERO } else { self.masters.age() };
-        let booting = self.environment.end_of_boots.map(|end| end - now());
+        let spent = if turn.number == 0 { Duration::ZERO } else { self.life.masters.age() };
+        let booting = self.life.environment.end_of_boots.map(|end| end - now());
         let patience = ABANDONED.saturating_sub(spent).max(booting.unwrap_or_default());
         if patience > ABANDONED {
             tracing::warn!(?patience, "this machine has just been booted; waiting for the others");
         }
-        _ = timeout(patience, self.until(|| machines.iter().all(|name| is_in(name)))).await;
+        _ = timeout(patience, self.life.until(|| machines.iter().all(|name| is_in(name)))).await;
         turn.renew();
         // Its own comes last, since the next sweeper would have to begin again.
-        let (own, others): (Vec<_>, Vec<_>) =
-            machines.iter().filter(|it| !is_in(it)).partition(|&it| *it == self.candidate.name);
+        let (own, others): (Vec<_>, Vec<_>) = machines
+            .iter()
+            .filter(|it| !is_in(it))
+            .partition(|&it| *it == self.life.candidate.name);
         for some in [others, own] {
             finish_all(some.iter().map(|it| self.insist(turn, agent, it, None, || is_in(it))))
                 .await?;
         }
         if may_write {
             // The disk may know of no keys of theirs, so any will do to settle their last writes.
-            self.disk.preempt(Key(u64::MAX)).await?;
+            self.life.disk.preempt(Key(u64::MAX)).await?;
         }
         Ok(())
     }
 
     /// For a member that is leaving, and so will not be fenced itself.
     pub(super) async fn abandon_duties(&self) {
-        self.duties.abandoned.set(true);
-        self.announce();
-        self.environment.outwait_agents().await;
+        self.standing.duties.abandoned.set(true);
+        self.life.announce();
+        self.life.environment.outwait_agents().await;
     }
 
     /// A command is fenced without losing its power, so its runs must have ended with its lease.
     fn leash(&self) -> Option<Leash> {
-        let good_until = Rc::clone(&self.lease.key_good_until);
-        (!self.candidate.has_mount).then(|| Box::new(move || good_until.get() - now()) as Leash)
+        let good_until = Rc::clone(&self.life.lease.key_good_until);
+        (!self.life.candidate.has_mount)
+            .then(|| Box::new(move || good_until.get() - now()) as Leash)
     }
 
     async fn insist(
@@ -297,11 +305,11 @@ impl Fencer {
         };
         tokio::select! {
             biased;
-            () = self.until(|| is_spared() || self.duties.abandoned.get()) => {}
+            () = self.life.until(|| is_spared() || self.standing.duties.abandoned.get()) => {}
             outcome = attempts => return outcome,
         }
         agent.outwait_runs(Some(node)).await;
-        if self.duties.abandoned.get() {
+        if self.standing.duties.abandoned.get() {
             pending::<()>().await;
         }
         tracing::info!(node, "its machine has joined again with proof, and keeps its power");

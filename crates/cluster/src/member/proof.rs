@@ -46,7 +46,11 @@ impl Member {
     /// Resolves once it is certain that none of this member's locks will move without proof.
     pub async fn proof_is_awaited(&self) {
         let core = &self.core;
-        core.until(|| core.candidate.origin.is_some() && core.view().level >= LEVEL_OF_0_6).await;
+        core.life
+            .until(|| {
+                core.life.candidate.origin.is_some() && core.life.view().level >= LEVEL_OF_0_6
+            })
+            .await;
     }
 }
 
@@ -56,20 +60,24 @@ impl Fencer {
     pub(super) fn needs_proof_from(&self, entry: &MemberEntry) -> bool {
         entry.sentry.is_some()
             && entry.origin.is_some()
-            && self.view.borrow().level >= LEVEL_OF_0_6
+            && self.life.view.borrow().level >= LEVEL_OF_0_6
             && !self.agent().is_some_and(|agent| agent.cuts_power())
     }
 
     /// Nothing says where the members of earlier eras ran, so an agent needs a list of all machines.
     pub(super) fn needs_proof_from_strangers(&self) -> bool {
-        self.candidate.origin.is_some()
-            && self.view.borrow().level >= LEVEL_OF_0_6
+        self.life.candidate.origin.is_some()
+            && self.life.view.borrow().level >= LEVEL_OF_0_6
             && !self.agent().is_some_and(|it| it.cuts_power() && !it.machines().is_empty())
     }
 
     /// Not with our own sentry's port, which is kept for the wait that safety needs.
     pub(super) fn asker(&self) -> Asker {
-        Asker { ip: self.candidate.address.ip(), sentry: None, level: self.view.borrow().level }
+        Asker {
+            ip: self.life.candidate.address.ip(),
+            sentry: None,
+            level: self.life.view.borrow().level,
+        }
     }
 
     /// A farewell is proof, so where that is needed this asks for as long as anybody is waiting.
@@ -89,10 +97,11 @@ impl Fencer {
         }
         let _fenced_already = tell.send(());
         // Until then another fencer may have to ask, about this member or a later one of its daemon.
-        self.until(|| self.view.borrow().members.values().all(|it| it.sentry != entry.sentry))
+        self.life
+            .until(|| self.life.view.borrow().members.values().all(|it| it.sentry != entry.sentry))
             .await;
-        if self.view.borrow().level >= LEVEL_OF_0_6 {
-            sentry.dismiss(self.candidate.address.ip(), machine).await;
+        if self.life.view.borrow().level >= LEVEL_OF_0_6 {
+            sentry.dismiss(self.life.candidate.address.ip(), machine).await;
         }
     }
 
@@ -104,13 +113,17 @@ impl Fencer {
     ) -> Result<(), RunOut> {
         let origin = entry.origin.expect("no other member is asked for proof");
         let is_beside = |other: Option<Origin>| other.is_some_and(|it| it.boot == origin.boot);
-        let own = self.candidate.origin;
+        let own = self.life.candidate.origin;
         // The farm has only this machine, and that has been booted since.
         if entry.address.ip().is_loopback() && own.is_some() && !is_beside(own) {
             return Ok(());
         }
-        let may_another_ask =
-            || self.view().live().any(|(id, it)| id != self.incarnation && is_beside(it.origin));
+        let may_another_ask = || {
+            self.life
+                .view()
+                .live()
+                .any(|(id, it)| id != self.life.incarnation && is_beside(it.origin))
+        };
         let whom = is_beside(own).then_some(|| Former::Member(victim, origin));
         let mut proof = std::pin::pin!(self.await_proof(turn.duty, whom));
         while timeout(PULSE, &mut proof).await.is_err() {
@@ -123,9 +136,9 @@ impl Fencer {
 
     /// Call once their leases are over.
     pub(super) async fn await_proof_from_strangers(&self) {
-        let are_all_here = self.agent().is_none() && self.candidate.address.ip().is_loopback();
+        let are_all_here = self.agent().is_none() && self.life.candidate.address.ip().is_loopback();
         let whom = || {
-            let view = self.view.borrow();
+            let view = self.life.view.borrow();
             Former::AllOutside(view.era, view.members.values().filter_map(|it| it.origin).collect())
         };
         self.await_proof(Duty::Sweep, are_all_here.then_some(whom)).await;
@@ -133,7 +146,8 @@ impl Fencer {
 
     async fn await_proof(&self, duty: Duty, neighbours: Option<impl Fn() -> Former>) {
         let ask = async {
-            let Some((all, whom)) = self.environment.neighbours.as_ref().zip(neighbours) else {
+            let Some((all, whom)) = self.life.environment.neighbours.as_ref().zip(neighbours)
+            else {
                 return pending().await;
             };
             while !all.are_clean(whom()).await {
@@ -147,7 +161,7 @@ impl Fencer {
         };
         tokio::select! {
             biased;
-            () = self.until(|| self.view.borrow().course_of(duty).has_proof) => {}
+            () = self.life.until(|| self.life.view.borrow().course_of(duty).has_proof) => {}
             () = ask => {}
             () = complain => {}
         }

@@ -69,11 +69,11 @@ impl RecordLocks {
     }
 
     pub fn are_lost(&self) -> bool {
-        self.core.is_over()
+        self.core.life.is_over()
     }
 
     pub fn holds_any(&self, target: Target, owner: u64) -> bool {
-        !self.core.is_over() && self.core.locks.client.borrow().holds_records(target, owner)
+        !self.core.life.is_over() && self.core.locks.client.borrow().holds_records(target, owner)
     }
 
     pub fn is_queuing(&self, target: Target, owner: u64) -> bool {
@@ -86,7 +86,7 @@ impl RecordLocks {
             .client
             .borrow()
             .own_record((target, owner), range)
-            .filter(|_| !self.core.is_over())
+            .filter(|_| !self.core.life.is_over())
     }
 
     fn start(&self, target: Target, owner: Owner, operation: Operation) -> RecordCall {

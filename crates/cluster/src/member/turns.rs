@@ -64,10 +64,10 @@ impl Turn {
 impl Fencer {
     /// While the disk is away from this member, it is either away from all, or the member will be fenced.
     fn may_hand_back(&self) -> bool {
-        let view = self.view.borrow();
+        let view = self.life.view.borrow();
         view.level >= LEVEL_OF_0_6
             && view.live().nth(1).is_some()
-            && now() < self.lease.key_good_until.get()
+            && now() < self.life.lease.key_good_until.get()
     }
 
     pub(super) fn has_run_out(&self, turn: &Turn) -> bool {
@@ -100,7 +100,7 @@ impl Fencer {
         step: &str,
         error: Failure,
     ) -> Result<(), RunOut> {
-        if self.duties.abandoned.get() {
+        if self.standing.duties.abandoned.get() {
             return pending().await;
         }
         let error = match error.downcast::<RunOut>() {
@@ -112,8 +112,8 @@ impl Fencer {
             Some(AnchorError::Fork | AnchorError::Ending) => return pending().await,
             None => error.downcast_ref::<DiskError>(),
         };
-        tracing::error!(by = self.candidate.name, step, %error, "recovery failed; trying again");
-        disk_error.into_iter().for_each(|error| self.note_disk_error(error));
+        tracing::error!(by = self.life.candidate.name, step, %error, "recovery failed; trying again");
+        disk_error.into_iter().for_each(|error| self.standing.note_disk_error(error));
         if self.has_run_out(turn) {
             return Err(RunOut(format!("its step \"{step}\" failed: {error}")));
         }

@@ -214,7 +214,9 @@ impl Site<'_> {
         let (hosts, directory, _pass) = (self.hosts, self.inode(), self.enter()?);
         self.require_known_claims().await?;
         match self.claimant() {
-            Some(claimant) => super::recalling::settle(hosts, directory, claimant, delivery).await?,
+            Some(claimant) => {
+                super::recalling::settle(hosts, directory, claimant, delivery).await?
+            }
             None => hosts.node.storage.commit(Owner::Inode(directory)).await?,
         }
         Ok(Answer::Done)
