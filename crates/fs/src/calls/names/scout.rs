@@ -54,7 +54,7 @@ impl Scout {
     /// Sooner, and a farm that starts on a new library spends its first seconds on guesses.
     ///
     /// A miss costs processor time, but far from the disk it is its two round trips that count.
-    fn misses_worth_a_batch(&self, node: &Names, entries: u64) -> u32 {
+    fn misses_worth_a_batch(&self, names: &Names, entries: u64) -> u32 {
         let entries = if self.is_listed.get() { 0 } else { entries.min(BATCH as u64) };
         let by_work = (entries as u32 / GUESSED_PER_MISS).max(2);
         let by_wait = (GUESS_COST * entries as u32).div_duration_f32(2 * node.storage.round_trip());
@@ -97,7 +97,7 @@ impl Names {
         }
         scout.is_out.set(true);
         let (node, directory) = (Rc::clone(self), Rc::clone(directory));
-        self.tasks.spawn(async move {
+        self.node.tasks.spawn(async move {
             let _only_a_guess = node.scout(&directory).await;
             scout.is_out.set(false);
         });
@@ -107,8 +107,8 @@ impl Names {
         let (scout, attempt) =
             (directory.notes.get::<Scout>(), Request::new(Mode::Shared, Wait::Try));
         let batch = self.batch_size();
-        let held = self.acquire_inode(directory.id, attempt).await?;
-        let listing = self.inspect(View::Current, |reading| {
+        let held = self.locks.acquire_inode(directory.id, attempt).await?;
+        let listing = self.node.inspect(View::Current, |reading| {
             let is_small = reading.inode(directory.id)?.entries.get() <= batch as u64;
             if !is_small && !scout.is_listed.get() {
                 return Ok(Vec::new());
@@ -175,11 +175,11 @@ impl Names {
 
     /// So many inodes can wait in the cache for lookups that come in any order.
     fn lasting_guesses(&self) -> u64 {
-        self.settings.cached_locks() as u64 / 4
+        self.node.settings.cached_locks() as u64 / 4
     }
 
     /// Small enough that a guess cannot push what is really in use out of the cache.
     fn batch_size(&self) -> usize {
-        BATCH.min(self.settings.cached_locks() / 16)
+        BATCH.min(self.node.settings.cached_locks() / 16)
     }
 }
