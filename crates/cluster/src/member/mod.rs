@@ -260,7 +260,7 @@ impl Member {
 
     /// See [`glockworks_lock::Client::prefetch`]. Resolves once the masters have answered.
     pub async fn prefetch(&self, locks: impl Iterator<Item = LockId> + Clone) {
-        self.core.prefetch(locks).await;
+        self.core.locking.prefetch(locks).await;
     }
 
     pub fn cached_mode(&self, lock: LockId) -> Mode {
@@ -312,7 +312,7 @@ impl Member {
 
     /// See [`glockworks_lock::Client::peek_value`].
     pub fn peek_value(&self, lock: LockId) -> Option<Told> {
-        self.core.locks.client.borrow().peek_value(lock).cloned()
+        self.core.locking.locks.client.borrow().peek_value(lock).cloned()
     }
 
     /// See [`glockworks_lock::Client::is_popular`].

@@ -121,11 +121,11 @@ impl Data {
             if !state.is_deferred() && self.hosts.loans.has_any_of(inode) {
                 drop(self.node.member.release(lock_of(Kind::Inode, inode)));
             }
-            self.space.windows.vacate(inode);
-            self.stop_watching(&state);
-            self.linger_if_closed(&state);
-            self.inodes.remove_if_unused(inode);
-            self.give_back_pages(state);
+            self.node.space.windows.vacate(inode);
+            self.sizes.stop_watching(&state);
+            self.locks.linger_if_closed(&state);
+            self.locks.inodes.remove_if_unused(inode);
+            self.hosts.give_back_pages(state);
         }
     }
 }

@@ -57,8 +57,8 @@ impl Scout {
     fn misses_worth_a_batch(&self, names: &Names, entries: u64) -> u32 {
         let entries = if self.is_listed.get() { 0 } else { entries.min(BATCH as u64) };
         let by_work = (entries as u32 / GUESSED_PER_MISS).max(2);
-        let by_wait = (GUESS_COST * entries as u32).div_duration_f32(2 * node.storage.round_trip());
-        if node.is_far() { (by_wait as u32).clamp(1, by_work) } else { by_work }
+        let by_wait = (GUESS_COST * entries as u32).div_duration_f32(2 * this.storage.round_trip());
+        if this.is_far() { (by_wait as u32).clamp(1, by_work) } else { by_work }
     }
 
     pub(super) fn note_listing(&self, position: u64) {
@@ -127,17 +127,18 @@ impl Names {
             }
         }
         let mut unknown: Vec<_> = listed.iter().map(|entry| entry.inode).collect();
-        unknown.retain(|&inode| self.inodes.get(inode).is_none());
+        unknown.retain(|&inode| self.locks.inodes.get(inode).is_none());
         scout.lookups_owed.set(unknown.len() as u32 / BATCHED_PER_MISS);
         if is_a_walk {
-            let fetch = async |&inode| self.fetch(self.lock(inode, Mode::Shared).await?).await;
+            let fetch =
+                async |&inode| self.fetch(self.locks.lock(inode, Mode::Shared).await?).await;
             join_all(unknown.iter().map(fetch)).await;
             return Ok(());
         }
         let refused = self.guess(unknown).await;
         // Their writers have been asked to share. Where misses are cheap, the next batch is soon enough.
-        if self.is_far() && !refused.is_empty() {
-            sleep(self.storage.round_trip() * ROUND_TRIPS_TO_SHARE).await;
+        if self.node.is_far() && !refused.is_empty() {
+            sleep(self.node.storage.round_trip() * ROUND_TRIPS_TO_SHARE).await;
             self.guess(refused).await;
         }
         Ok(())
@@ -147,12 +148,13 @@ impl Names {
     /// besides its glock. Returns those whose locks were refused.
     async fn guess(self: &Rc<Self>, mut inodes: Vec<InodeId>) -> Vec<InodeId> {
         let lock = |&inode: &InodeId| lock_of(Kind::Inode, inode);
-        self.member.prefetch(inodes.iter().map(lock)).await;
-        inodes.retain(|&inode| !self.has_all_in_value(inode));
-        let (granted, refused): (Vec<_>, _) =
-            inodes.into_iter().partition(|it| self.member.cached_mode(lock(it)) != Mode::Unlocked);
+        self.node.member.prefetch(inodes.iter().map(lock)).await;
+        inodes.retain(|&inode| !self.node.has_all_in_value(inode));
+        let (granted, refused): (Vec<_>, _) = inodes
+            .into_iter()
+            .partition(|it| self.node.member.cached_mode(lock(it)) != Mode::Unlocked);
         let attempt = Request::new(Mode::Shared, Wait::Try).with_deferral(Deferral::Accept);
-        let fetch = async |inode| self.fetch(self.acquire_inode(inode, attempt).await?).await;
+        let fetch = async |inode| self.fetch(self.locks.acquire_inode(inode, attempt).await?).await;
         join_all(granted.into_iter().map(fetch)).await;
         refused
     }
@@ -161,16 +163,17 @@ impl Names {
         if held.is_deferred() {
             return Ok(());
         }
-        self.inspect(View::Current, |reading| {
-            let stored = reading.inode(held.id)?;
-            reading.require_last_open(&stored, false)?;
-            // A small directory's first lookup would wait once more, for its names.
-            if is_directory(&stored) && (1..=FEW_NAMES).contains(&stored.entries.get()) {
-                entries::list(reading, held.id, 2, 1)?;
-            }
-            Ok(())
-        })
-        .await
+        self.node
+            .inspect(View::Current, |reading| {
+                let stored = reading.inode(held.id)?;
+                reading.require_last_open(&stored, false)?;
+                // A small directory's first lookup would wait once more, for its names.
+                if is_directory(&stored) && (1..=FEW_NAMES).contains(&stored.entries.get()) {
+                    entries::list(reading, held.id, 2, 1)?;
+                }
+                Ok(())
+            })
+            .await
     }
 
     /// So many inodes can wait in the cache for lookups that come in any order.
