@@ -57,8 +57,9 @@ impl Scout {
     fn misses_worth_a_batch(&self, names: &Names, entries: u64) -> u32 {
         let entries = if self.is_listed.get() { 0 } else { entries.min(BATCH as u64) };
         let by_work = (entries as u32 / GUESSED_PER_MISS).max(2);
-        let by_wait = (GUESS_COST * entries as u32).div_duration_f32(2 * this.storage.round_trip());
-        if this.is_far() { (by_wait as u32).clamp(1, by_work) } else { by_work }
+        let by_wait =
+            (GUESS_COST * entries as u32).div_duration_f32(2 * names.node.storage.round_trip());
+        if names.node.is_far() { (by_wait as u32).clamp(1, by_work) } else { by_work }
     }
 
     pub(super) fn note_listing(&self, position: u64) {
