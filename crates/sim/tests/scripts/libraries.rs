@@ -8,8 +8,8 @@ use futures::join;
 use glockworks_fs::interface::InodeId;
 use glockworks_sim::devices::Host;
 use glockworks_sim::farm::Fault;
-use glockworks_sim::files::Simulation;
 use glockworks_sim::files::call::{Call, Name};
+use glockworks_sim::files::{Shape, Simulation, Volume};
 use glockworks_sim::world::world;
 
 use crate::stage::{Node, ROOMY, bytes, seconds, tell, tell_once};
@@ -48,7 +48,8 @@ async fn restart(simulation: &Rc<Simulation>) -> Node {
 #[test]
 fn files_that_grow_side_by_side_keep_their_sums_in_their_inodes() {
     const PIECE: usize = 64 << 10;
-    tell_once(ROOMY, async |simulation, [a, b, _]| {
+    let volume = Volume { size_bytes: 64 << 30, ..Volume::ROOMY };
+    tell_once(Shape { volume, ..ROOMY }, async |simulation, [a, b, _]| {
         let mut files = Vec::new();
         for round in 0..4 {
             let mut open = Vec::new();
