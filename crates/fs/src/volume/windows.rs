@@ -73,6 +73,10 @@ pub(super) fn allocate_at_end(
             None => allocate(change, room, Some(goal), wanted),
         };
     }
+    // The lines of many logs are better committed in one write.
+    if wanted == 1 && own.is_none() {
+        return allocate(change, room, goal, wanted);
+    }
     let deserves_one = goal.is_some() && first >= LEAST_BLOCKS.into();
     let spares = std::iter::from_fn(|| windows.take_spare(deserves_one));
     for start in own.into_iter().chain(spares) {
