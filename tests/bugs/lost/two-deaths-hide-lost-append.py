@@ -12,7 +12,8 @@ def main():
         for _ in range(3): os.write(kept, b"early\n"), os.fsync(kept)
         return kept
     logs = {name: hot_log(name, appender) for name, appender in (("synced", 1), ("kept", 2), ("lost", 1))}
-    os.write(logs["synced"], b"last\n"), os.fsync(logs["synced"])
+    for line in b"line\n", b"line\n", b"last\n": os.write(logs["synced"], line)
+    os.fsync(logs["synced"])
     for line in b"line\n", b"line\n", b"last\n": os.write(logs["kept"], line), os.write(logs["lost"], line)
     signal_all([pid("node-0"), pid("node-1")], signal.SIGKILL)
     collectors = {name: open(f"{M[3]}/{name}", "rb") for name in logs}

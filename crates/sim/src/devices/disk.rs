@@ -52,6 +52,7 @@ pub struct SharedDisk {
     /// While the disk's link is full, the bytes in a second that each connection gets of it.
     share_of_link: Cell<Option<u64>>,
     reads: Cell<u64>,
+    writes: Cell<u64>,
     /// With the number of writes still to let by.
     tripwire: RefCell<Option<(u64, Tripwire)>>,
     /// Keys that were preempted by others, as opposed to given up on leaving.
@@ -60,7 +61,7 @@ pub struct SharedDisk {
 
 impl SharedDisk {
     pub fn new(medium: MemoryMedium, links: Rc<Links>, longest_service: Duration) -> Rc<Self> {
-        let (stalls, flush_stalls, reads, tripwire, fenced) = Default::default();
+        let (stalls, flush_stalls, reads, writes, tripwire, fenced) = Default::default();
         Rc::new(Self {
             is_device: Cell::new(false),
             medium,
@@ -74,6 +75,7 @@ impl SharedDisk {
             blind_spots: RefCell::default(),
             share_of_link: Cell::new(None),
             reads,
+            writes,
             tripwire,
             fenced,
         })
@@ -163,11 +165,17 @@ impl SharedDisk {
         self.reads.get()
     }
 
+    /// How many writes have landed.
+    pub fn writes(&self) -> u64 {
+        self.writes.get()
+    }
+
     pub fn is_fenced(&self, key: Key) -> bool {
         self.fenced.borrow().contains(&key)
     }
 
     fn count_write(&self, process: ProcessId) {
+        self.writes.update(|writes| writes + 1);
         match self.tripwire.take() {
             Some((0, tripwire)) => tripwire(process),
             other => *self.tripwire.borrow_mut() = other.map(|(left, wire)| (left - 1, wire)),

@@ -79,3 +79,25 @@ fn nodes_of_a_large_farm_are_connected_only_while_they_call_often() {
         assert_eq!(connections_for(20).await, 139, "the idle ones were closed");
     });
 }
+
+/// Each line used to cost a commit that no other could share, to list its node as a keeper.
+#[test]
+fn synced_appends_to_one_log_share_commits() {
+    tell_once(CROWD, async |simulation, _| {
+        let nodes = join_all((0..40).map(|at| Node::on(simulation, Host::Node(at)))).await;
+        let log = nodes[0].make_file("log", bytes(1, 1)).await;
+        heat(log, [&nodes[0], &nodes[1]]).await;
+        let write_lines = async |node: &Node| {
+            for _ in 0..5 {
+                node.append(log, bytes(2, 1)).await.unwrap();
+                node.does(Call::Sync(log)).await;
+            }
+        };
+        join_all(nodes.iter().map(write_lines)).await;
+        let before = simulation.farm.disk.writes();
+        join_all(nodes.iter().map(write_lines)).await;
+        let writes = simulation.farm.disk.writes() - before;
+        assert!(writes < 160, "{writes} writes to the disk for 200 lines");
+        assert_eq!(nodes[2].read(log).await.len(), 401);
+    });
+}

@@ -16,14 +16,18 @@ use glockworks_sim::world::world;
 use crate::stage::{Node, ROOMY, bytes, heat, seconds, tell, tell_once};
 
 const LONGEST_GAP: Duration = Duration::from_millis(200);
-const WHOLE: [u8; 4] = [0, 1, 2, 3];
+const WHOLE: [u8; 6] = [0, 0, 0, 1, 2, 3];
 
-/// The host appends first, and then each of the others, in the order in which they are returned.
+/// Once the others are listed, the host appends, and then each of the others, in the order in which they are returned.
 async fn log_with_a_tail(mut nodes: [Node; 3]) -> (InodeId, [Node; 3]) {
     let file = nodes[0].make_file("log", bytes(0, 1)).await;
     heat(file, [&nodes[0], &nodes[1]]).await;
     let lock = LockId::new(Kind::Host, file.0, 0);
     nodes.sort_by_key(|node| node.mount.life.member().unwrap().tenure(lock).is_none());
+    for node in &nodes[1..] {
+        node.append(file, bytes(0, 1)).await.unwrap();
+        assert!(is_durable(node, file).await, "a node's first append commits with its listing");
+    }
     for (node, value) in nodes.iter().zip(1..) {
         node.append(file, bytes(value, 1)).await.unwrap();
         assert_eq!(is_durable(node, file).await, value == 1, "only the host's waits for a commit");
@@ -57,7 +61,7 @@ fn a_survivor_puts_back_its_own_append_and_those_of_the_dead_before_it() {
 #[test]
 fn a_sync_or_a_look_on_any_node_makes_the_whole_tail_durable() {
     let calls: [fn(InodeId) -> Call; 3] =
-        [Call::Sync, Call::Stat, |inode| Call::Read { inode, bytes: 0..4, cached: false }];
+        [Call::Sync, Call::Stat, |inode| Call::Read { inode, bytes: 0..6, cached: false }];
     for call in calls {
         tell_once(ROOMY, async move |simulation, nodes| {
             let (file, nodes) = log_with_a_tail(nodes).await;

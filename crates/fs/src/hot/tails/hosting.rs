@@ -115,7 +115,8 @@ impl Site<'_> {
         let mut pieces = vec![Piece { offset, data: data.clone(), caller: self.caller, serial }];
         pieces.extend(followers.iter().rev().zip(offsets_before(offset, followers)).map(piece));
         pieces.reverse();
-        let is_listed = |it: &Piece| deferred.tails.keepers.has(it.caller);
+        let is_listed =
+            |it: &Piece| deferred.tails.keepers.has_durably(it.caller, &self.node.storage);
         if self.node.keeps_records() && !pieces.iter().all(is_listed) {
             return false;
         }

@@ -6,7 +6,7 @@
 //! every node on it reports its tail.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -20,8 +20,8 @@ use crate::hot::{Deferred, Hosts, Site, Work};
 use crate::interface::InodeId;
 use crate::peers::watchers::Whom;
 use crate::setback::{Attempt, Setback};
-use crate::volume::Owner;
 use crate::volume::losses::list_keepers;
+use crate::volume::{Owner, Storage};
 
 /// One that stayed listed would raise a false alarm by going at about the same time as the host.
 const LONGEST_IDLENESS: Duration = Duration::from_secs(2);
@@ -29,20 +29,49 @@ const LONGEST_IDLENESS: Duration = Duration::from_secs(2);
 /// The host's side, for one tenure.
 #[derive(Default)]
 pub(super) struct Keepers {
-    /// Durably, each with the time of its last append.
-    listed: RefCell<BTreeMap<Incarnation, Instant>>,
+    listed: RefCell<BTreeMap<Incarnation, Listing>>,
+    /// Those that a sync has struck off, each with whether it has appended since its last. One that
+    /// syncs every line gains nothing by early answers, and would pay a commit to be struck off again.
+    syncers: RefCell<BTreeMap<Incarnation, bool>>,
     may_have_a_list: Cell<bool>,
     reviewed_in: Cell<Option<Tenure>>,
+    /// Is never held across a commit, which all who are waiting must be able to share.
     changing: Mutex<()>,
 }
 
+struct Listing {
+    /// It counts once this is durable.
+    commit: u64,
+    last_append: Instant,
+}
+
 impl Keepers {
-    pub(super) fn has(&self, node: Incarnation) -> bool {
-        self.listed.borrow().contains_key(&node)
+    pub(super) fn has_durably(&self, node: Incarnation, storage: &Storage) -> bool {
+        self.listed.borrow().get(&node).is_some_and(|it| storage.is_durable(it.commit))
     }
 
-    fn all(&self) -> Vec<Incarnation> {
+    fn all(&self) -> BTreeSet<Incarnation> {
         self.listed.borrow().keys().copied().collect()
+    }
+
+    /// Returns whether `node` should be listed now.
+    fn note_append(&self, node: Incarnation) -> bool {
+        if let Some(listing) = self.listed.borrow_mut().get_mut(&node) {
+            listing.last_append = now();
+            return false;
+        }
+        let mut syncers = self.syncers.borrow_mut();
+        syncers.get_mut(&node).is_none_or(|has_appended| std::mem::replace(has_appended, true))
+    }
+
+    /// Returns whether `node` must be struck off.
+    fn note_sync(&self, node: Incarnation) -> bool {
+        let (is_listed, mut syncers) =
+            (self.listed.borrow().contains_key(&node), self.syncers.borrow_mut());
+        if is_listed || syncers.contains_key(&node) {
+            syncers.insert(node, false);
+        }
+        is_listed
     }
 }
 
@@ -57,14 +86,9 @@ impl Site<'_> {
         let keepers = &deferred.tails.keepers;
         match work {
             Work::Append { data, .. } if data.len() <= MOST_BYTES && self.node.keeps_records() => {
-                let mut new = Vec::new();
-                for sender in followers.iter().map(|it| it.caller).chain([self.caller]) {
-                    match keepers.listed.borrow_mut().get_mut(&sender) {
-                        Some(last_append) => *last_append = now(),
-                        None if sender == self.node.member.incarnation() => {}
-                        None => new.push(sender),
-                    }
-                }
+                let senders = followers.iter().map(|it| it.caller).chain([self.caller]);
+                let others = senders.filter(|&it| it != self.node.member.incarnation());
+                let new = Vec::from_iter(others.filter(|&it| keepers.note_append(it)));
                 // A log that has readers gives no early answers.
                 let has_readers = || {
                     let watchers = self.enter().map(|_pass| self.node.watchers(self.state));
@@ -72,7 +96,6 @@ impl Site<'_> {
                 };
                 if !new.is_empty() && !has_readers()? {
                     match Box::pin(self.add_keepers((deferred, tenure), new)).await {
-                        // The append then waits for its commit.
                         Ok(()) | Err(Setback::Failed(_)) => {}
                         Err(setback) => return Err(setback),
                     }
@@ -80,16 +103,17 @@ impl Site<'_> {
                 Ok(())
             }
             // What a sync has confirmed must raise no alarm.
-            Work::Commit | Work::CountLosses if keepers.has(self.caller) => {
+            Work::Commit | Work::CountLosses if keepers.note_sync(self.caller) => {
                 let _alone = keepers.changing.lock().await;
                 keepers.listed.borrow_mut().remove(&self.caller);
-                let all = keepers.all();
+                let all = Vec::from_iter(keepers.all());
                 Box::pin(self.transact(|change| list_keepers(change, self.inode(), &all))).await
             }
             _ => Ok(()),
         }
     }
 
+    /// It asks for no commit. Their appends cannot be answered early yet, so theirs will have this too.
     async fn add_keepers(
         &self,
         (deferred, tenure): (&Rc<Deferred>, Tenure),
@@ -103,10 +127,13 @@ impl Site<'_> {
             let review = Rc::clone(self.node).review_keepers(inode, Rc::clone(deferred), tenure);
             self.node.tasks.spawn(review);
         }
-        let all = [keepers.all(), new.clone()].concat();
+        let mut all = keepers.all();
+        all.extend(&new);
+        let all = Vec::from_iter(all);
         self.transact(|change| list_keepers(change, inode, &all)).await?;
-        self.node.storage.commit(Owner::Inode(inode)).await?;
-        keepers.listed.borrow_mut().extend(new.into_iter().map(|it| (it, now())));
+        let commit = self.node.storage.last_commit(Owner::Inode(inode));
+        let listings = new.into_iter().map(|it| (it, Listing { commit, last_append: now() }));
+        keepers.listed.borrow_mut().extend(listings);
         Ok(())
     }
 }
@@ -123,8 +150,8 @@ impl Hosts {
             sleep(LONGEST_IDLENESS / 2).await;
             let _alone = keepers.changing.lock().await;
             let Some(_pass) = deferred.enter(tenure) else { return };
-            keepers.listed.borrow_mut().retain(|_, last| last.elapsed() < LONGEST_IDLENESS);
-            let all = keepers.all();
+            keepers.listed.borrow_mut().retain(|_, it| it.last_append.elapsed() < LONGEST_IDLENESS);
+            let all = Vec::from_iter(keepers.all());
             let write = async || self.transact(|change| list_keepers(change, inode, &all)).await;
             if Box::pin(self.call_patiently(write)).await.is_ok() && all.is_empty() {
                 keepers.may_have_a_list.set(false);
@@ -141,6 +168,7 @@ impl Hosts {
     ) {
         let keepers = &deferred.tails.keepers;
         keepers.listed.take();
+        keepers.syncers.take();
         if keepers.may_have_a_list.take() {
             let strike = async || self.transact(|change| list_keepers(change, inode, &[])).await;
             let _may_raise_a_false_alarm = Box::pin(self.insist(strike)).await;
