@@ -91,7 +91,7 @@ impl Site<'_> {
                 let new = Vec::from_iter(others.filter(|&it| keepers.note_append(it)));
                 // A log that has readers gives no early answers.
                 let has_readers = || {
-                    let watchers = self.enter().map(|_pass| self.node.watchers(self.state));
+                    let watchers = self.enter().map(|_pass| self.hosts.sizes.watchers(self.state));
                     watchers.map(|it| it.are_behind(u64::MAX, Whom::Readers))
                 };
                 if !new.is_empty() && !has_readers()? {
@@ -124,8 +124,8 @@ impl Site<'_> {
         let _pass = self.enter()?;
         keepers.may_have_a_list.set(true);
         if keepers.reviewed_in.replace(Some(tenure)) != Some(tenure) {
-            let review = Rc::clone(self.node).review_keepers(inode, Rc::clone(deferred), tenure);
-            self.node.tasks.spawn(review);
+            let review = Rc::clone(self.hosts).review_keepers(inode, Rc::clone(deferred), tenure);
+            self.hosts.node.tasks.spawn(review);
         }
         let mut all = keepers.all();
         all.extend(&new);
@@ -170,7 +170,8 @@ impl Hosts {
         keepers.listed.take();
         keepers.syncers.take();
         if keepers.may_have_a_list.take() {
-            let strike = async || self.transact(|change| list_keepers(change, inode, &[])).await;
+            let strike =
+                async || self.node.transact(|change| list_keepers(change, inode, &[])).await;
             let _may_raise_a_false_alarm = Box::pin(self.insist(strike)).await;
         }
     }
