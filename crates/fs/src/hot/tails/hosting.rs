@@ -116,8 +116,8 @@ impl Site<'_> {
         pieces.extend(followers.iter().rev().zip(offsets_before(offset, followers)).map(piece));
         pieces.reverse();
         let is_listed =
-            |it: &Piece| deferred.tails.keepers.has_durably(it.caller, &self.node.storage);
-        if self.node.keeps_records() && !pieces.iter().all(is_listed) {
+            |it: &Piece| deferred.tails.keepers.has_durably(it.caller, &self.hosts.node.storage);
+        if self.hosts.keeps_records() && !pieces.iter().all(is_listed) {
             return false;
         }
         let is_admitted = deferred.tails.uncommitted.borrow_mut().admit(pieces, durable.size.get());

@@ -85,9 +85,9 @@ impl Site<'_> {
     ) -> Attempt<()> {
         let keepers = &deferred.tails.keepers;
         match work {
-            Work::Append { data, .. } if data.len() <= MOST_BYTES && self.node.keeps_records() => {
+            Work::Append { data, .. } if data.len() <= MOST_BYTES && self.hosts.keeps_records() => {
                 let senders = followers.iter().map(|it| it.caller).chain([self.caller]);
-                let others = senders.filter(|&it| it != self.node.member.incarnation());
+                let others = senders.filter(|&it| it != self.hosts.node.member.incarnation());
                 let new = Vec::from_iter(others.filter(|&it| keepers.note_append(it)));
                 // A log that has readers gives no early answers.
                 let has_readers = || {
@@ -131,7 +131,7 @@ impl Site<'_> {
         all.extend(&new);
         let all = Vec::from_iter(all);
         self.transact(|change| list_keepers(change, inode, &all)).await?;
-        let commit = self.node.storage.last_commit(Owner::Inode(inode));
+        let commit = self.hosts.node.storage.last_commit(Owner::Inode(inode));
         let listings = new.into_iter().map(|it| (it, Listing { commit, last_append: now() }));
         keepers.listed.borrow_mut().extend(listings);
         Ok(())
@@ -152,8 +152,9 @@ impl Hosts {
             let Some(_pass) = deferred.enter(tenure) else { return };
             keepers.listed.borrow_mut().retain(|_, it| it.last_append.elapsed() < LONGEST_IDLENESS);
             let all = Vec::from_iter(keepers.all());
-            let write = async || self.transact(|change| list_keepers(change, inode, &all)).await;
-            if Box::pin(self.call_patiently(write)).await.is_ok() && all.is_empty() {
+            let write =
+                async || self.node.transact(|change| list_keepers(change, inode, &all)).await;
+            if Box::pin(self.node.call_patiently(write)).await.is_ok() && all.is_empty() {
                 keepers.may_have_a_list.set(false);
                 return keepers.reviewed_in.set(None);
             }
