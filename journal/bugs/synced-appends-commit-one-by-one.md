@@ -19,7 +19,7 @@ A node that has just been struck off by a sync is listed again only at its secon
 
 An earlier patch kept the separate commit, and let all who were waiting share it. It made 282 to 355 lines a second, since each line still waited for three commits.
 
-FIGURES
+Side by side on 24 nodes, with quick builds on a crowded machine, the old code made 125 and 103 lines a second, and the new 531 and 615.
 
 ## The tests
 
