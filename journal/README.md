@@ -920,6 +920,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`symlink` of a name that existed gave `ESTALE`](bugs/symlink-gives-estale.md)
 - [`fsync` gave 0 though another node's crash had lost a change to that file](bugs/sync-hides-other-nodes-loss.md)
 - [`fsync` did not cover what another node had changed](bugs/sync-misses-other-nodes-changes.md)
+- [Synced appends to a shared log did not share commits](bugs/synced-appends-commit-one-by-one.md)
 - [A mapper whose stores were safe was killed for a lost `touch`](bugs/synced-stores-kill-mapper.md)
 - [A `syncfs` failed once the mount point had gone](bugs/syncfs-after-lazy-umount-fails.md)
 - [`sync` and `syncfs` confirmed nothing before Linux 6.18, or without loop devices](bugs/syncfs-without-loop-device.md)
