@@ -1,5 +1,6 @@
 //! What the kernel has been given, and how it is taken back.
 
+use std::cell::Cell;
 use std::convert::Infallible;
 use std::ops::Range;
 use std::rc::Rc;
@@ -44,6 +45,8 @@ pub struct KernelCache {
     pub background: BackgroundLimit,
     pub closes: Rc<Closes>,
     pub unsent_claims: UnsentClaims,
+    /// None of this incarnation's locks will move without proof that the kernel shows nothing old.
+    pub is_proof_awaited: Cell<bool>,
     most_directories: usize,
     has_too_many_directories: Notify,
 }
@@ -61,6 +64,7 @@ impl KernelCache {
             pages,
             background: BackgroundLimit::default(),
             unsent_claims: Rc::default(),
+            is_proof_awaited: Cell::new(false),
             most_directories: FEWEST_DIRECTORIES.max(buffer_bytes as usize / BYTES_PER_DIRECTORY),
             has_too_many_directories: Notify::new(),
         })
@@ -125,6 +129,16 @@ impl KernelCache {
 }
 
 impl UpperCache for KernelCache {
+    fn may_outlast_lease(&self) -> bool {
+        // An old kernel cannot expire a name without detaching what is beneath it. A file server's
+        // threads look names up while they have the directory locked.
+        let kernel = self.gateway.kernel.get();
+        self.is_proof_awaited.get()
+            && kernel.expires_names
+            && !kernel.writes_from_copies
+            && !self.gateway.callers.is_file_server()
+    }
+
     fn recall_metadata(&self, inode: InodeId) -> LocalBoxFuture<'static, ()> {
         self.send_claims(inode);
         let recalled = self.metadata.names.take_back_metadata(inode);

@@ -132,8 +132,10 @@ async fn live(environment: &Environment, mut settings: NodeSettings) -> Result<(
                     source,
                 })?;
             if can_be_asked {
+                let cache = mount.cache();
                 relief.spawn(async move {
                     member.proof_is_awaited().await;
+                    cache.is_proof_awaited.set(true);
                     let _or_a_lapse_hides =
                         leftovers.proof.set(Word::Guarded, member.incarnation());
                 });

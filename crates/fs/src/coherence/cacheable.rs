@@ -5,7 +5,7 @@ use std::time::Duration;
 use glockworks_cluster::Mode;
 
 use super::{InodeState, Locks};
-use crate::interface::Cacheable;
+use crate::interface::{Cacheable, LONG_TIMEOUT};
 
 /// The kernel's timers start late and overshoot.
 const LEASE_MARGIN: Duration = Duration::from_millis(50);
@@ -19,6 +19,8 @@ impl Locks {
         } else {
             Duration::ZERO
         };
-        Cacheable { value, keep_for }
+        let is_long =
+            !keep_for.is_zero() && state.mode() == Mode::Shared && self.upper.may_outlast_lease();
+        Cacheable { value, keep_for: if is_long { LONG_TIMEOUT } else { keep_for } }
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! While a local call waits in a directory, its names can be recalled only by waiting out their
 //! time, and other calls may have to wait too. So in a directory that other nodes may soon want,
-//! that time grows with how long they have left it alone.
+//! that time grows with how long they have left it alone. One that this node has only read, and has
+//! not lost lately, is taken to be part of a library.
 
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
@@ -12,7 +13,7 @@ use glockworks_runtime::{Instant, now, wall_clock};
 use rustc_hash::FxHashMap;
 
 use super::{InodeState, Locks};
-use crate::interface::{Cacheable, InodeId};
+use crate::interface::{Cacheable, InodeId, LONG_TIMEOUT};
 use crate::node::lock_of;
 
 /// A directory that has not changed for this long is unlikely to be wanted by a writer.
@@ -57,7 +58,7 @@ impl Locks {
             Duration::ZERO
         } else if self.lost_directories.was_lost_lately(directory.id) {
             undisturbed.saturating_sub(PROBATION) / 8
-        } else if age >= QUIET.as_secs() as i64 {
+        } else if age >= QUIET.as_secs() as i64 || answer.keep_for == LONG_TIMEOUT {
             return answer;
         } else if directory.only_here.get() {
             (undisturbed + HEAD_START) / 2

@@ -4,14 +4,12 @@
 //! checks a directory's attributes before it looks at a name, and those do end with the lease. So in
 //! a directory that is searched like that, the names need not. See [`super::lapses`] for their end.
 //!
-//! Names that exist would gain nothing, since their own attributes must be renewed anyway.
+//! Names that exist gain nothing unless their own attributes outlast the lease too.
 
 use std::time::Duration;
 
 use super::timeouts::Names;
 
-/// At worst, this node's calls in the directory wait this long.
-pub const LASTING_TIMEOUT: Duration = Duration::from_secs(15);
 /// A directory is on a search path once this many of its missing names have earned such a timeout.
 const TELLING_MISSES: u32 = 16;
 const TELLING_TIMEOUT: Duration = Duration::from_millis(200);

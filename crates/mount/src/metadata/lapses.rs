@@ -4,10 +4,9 @@
 //! for the very glock that is being given up. So the glock does not wait. The names *lapse*: every
 //! walk checks the directory's attributes first, and those are withheld until the names have expired.
 //!
-//! A call that holds the kernel lock makes the same check, and we cannot tell it from a walk. So
-//! whoever asks is also let through if all the names are in fact still right. Only if one is wrong
-//! can calls have to wait for its timeout, and then only on this node. So they can if the names are
-//! too many to check.
+//! A call that holds the kernel lock makes the same check. So whoever asks is let through if all the
+//! names are in fact still right, or if it is seen to have finished its walks. Only for a holder that
+//! cannot be seen must calls wait for a wrong name's timeout, and then only on this node.
 
 use std::rc::Rc;
 
@@ -142,10 +141,12 @@ impl NameCache {
         })?
     }
 
-    /// After a fencing. All other names have ended with the lease.
-    pub fn let_all_absences_lapse(&self) {
-        let inodes = self.records.all();
-        inodes.into_iter().for_each(|inode| self.let_absences_lapse(inode));
+    /// After a fencing, since not every name has ended with the lease.
+    pub fn let_all_lapse(&self) {
+        let has_names = |&it: &InodeId| self.records.existing(it, |it| it.outlasts_lease());
+        for directory in self.records.all().into_iter().filter(|it| has_names(it) == Some(true)) {
+            drop(self.take_back_metadata(directory));
+        }
     }
 
     pub(super) fn let_absences_lapse(&self, directory: InodeId) {

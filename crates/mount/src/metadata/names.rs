@@ -101,6 +101,7 @@ impl NameCache {
     pub fn sweep(&self) {
         self.records.sweep(|it, now| if it.prune(now) { Need::ForAWhile } else { Need::None });
         self.protections.borrow_mut().sweep();
+        self.familiarity.borrow_mut().sweep();
     }
 
     /// Await at the start of each open.

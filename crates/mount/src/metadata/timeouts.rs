@@ -6,11 +6,11 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, join_all};
 use glockworks_fs::access::Protection;
-use glockworks_fs::interface::{Deadline, InodeId, Renamed};
+use glockworks_fs::interface::{Deadline, InodeId, LONG_TIMEOUT, Renamed};
 use glockworks_runtime::{Instant, now, timeout_at};
 use rustc_hash::FxHashMap;
 
-use super::absences::{Absences, LASTING_TIMEOUT};
+use super::absences::Absences;
 use super::changes::{Place, Unseen};
 use super::lapses::Lapse;
 use super::names::NameCache;
@@ -28,8 +28,8 @@ pub(super) type Names = FxHashMap<Bytes, Given>;
 #[derive(Default)]
 pub struct Metadata {
     attributes: Option<Given>,
-    /// For the supervisor to end their timeout, if the daemon dies.
-    listing: Option<Listing>,
+    /// For the supervisor to end their timeout if the daemon dies, or with the lease if the flag is set.
+    listing: Option<(Listing, bool)>,
     pub(super) names: Names,
     pub(super) absences: Absences,
     pub(super) lapses: Vec<Lapse>,
@@ -47,13 +47,15 @@ pub(crate) struct Given {
     pub child: Option<InodeId>,
     /// The lock of its directory does not cover it: it has lapsed, or a rename has brought it here.
     is_stray: bool,
-    /// It is missing, and may stay so in the kernel past the lease.
+    /// It is among the [`Absences`].
     is_lasting: bool,
+    /// It may stay in the kernel past the lease.
+    is_long: bool,
 }
 
 impl Given {
     fn new(timeout: Duration, child: Option<InodeId>) -> Self {
-        Self { at: now(), timeout, child, is_stray: false, is_lasting: false }
+        Self { at: now(), timeout, child, is_stray: false, is_lasting: false, is_long: false }
     }
 
     /// Stands for a directory's entry, which matters until it has gone, whatever its timeout.
@@ -83,13 +85,18 @@ impl Given {
     /// Replies can be taken in out of order, so the older one may be the one that stays.
     fn renewed(self, newer: Self) -> Self {
         let left = (self.at + self.timeout) - newer.at;
-        Self { timeout: newer.timeout.max(left), ..newer }
+        let is_long = newer.is_long || self.is_long && self.may_be_cached(newer.at);
+        Self { timeout: newer.timeout.max(left), is_long, ..newer }
     }
 }
 
 impl Metadata {
     fn withholds_attributes(&self) -> bool {
         self.withheld > 0 || !self.lapses.is_empty()
+    }
+
+    pub(super) fn outlasts_lease(&self) -> bool {
+        !self.absences.lasting.is_empty() || self.names.values().any(|given| given.is_long)
     }
 
     /// Forgets what has run out, and says whether anything is left.
@@ -111,7 +118,7 @@ impl Metadata {
 
 /// Leaves room for the kernel's rounding and the caller's delay before the lease ends.
 fn with_margin(keep_for: Duration) -> Duration {
-    keep_for / 8 * 7
+    if keep_for == LONG_TIMEOUT { keep_for } else { keep_for / 8 * 7 }
 }
 
 impl NameCache {
@@ -131,7 +138,7 @@ impl NameCache {
         {
             return Duration::ZERO;
         }
-        let given = Given::new(timeout, None);
+        let given = Given { is_long: timeout == LONG_TIMEOUT, ..Given::new(timeout, None) };
         self.note_attributes(inode, given);
         self.await_receipt_of(caller, |answer| answer.attributes = Some((inode, given)));
         timeout
@@ -152,10 +159,14 @@ impl NameCache {
         }
         let is_lasting = child.is_none()
             && self.records.existing(directory, |cached| cached.absences.has_room()) == Some(true);
-        let earned = self.familiarity.borrow_mut().earned(directory, name, now());
-        let timeout = if is_lasting { LASTING_TIMEOUT } else { with_margin(keep_for).min(earned) };
+        let mut familiarity = self.familiarity.borrow_mut();
+        let timeout = match is_lasting || keep_for == LONG_TIMEOUT && familiarity.take_on_trust() {
+            true => LONG_TIMEOUT,
+            false => with_margin(keep_for).min(familiarity.earned(directory, name, now())),
+        };
         if !timeout.is_zero() {
-            let given = Given { is_lasting, ..Given::new(timeout, child) };
+            let is_long = keep_for == LONG_TIMEOUT;
+            let given = Given { is_lasting, is_long, ..Given::new(timeout, child) };
             self.note_name(directory, name, given);
             let name = Some((directory, name.clone(), given));
             self.await_receipt_of(caller, |answer| answer.name = name);
@@ -178,11 +189,14 @@ impl NameCache {
 
     fn note_attributes(&self, inode: InodeId, given: Given) {
         self.records.change(inode, now(), |cached| {
-            cached
-                .listing
-                .get_or_insert_with(|| self.gateway.link.list_timed(self.gateway.node_of(inode)));
-            let attributes = &mut cached.attributes;
-            *attributes = Some(attributes.unwrap_or(given).renewed(given));
+            let attributes = cached.attributes.unwrap_or(given).renewed(given);
+            cached.attributes = Some(attributes);
+            if cached.listing.as_ref().is_none_or(|it| it.1 != attributes.is_long) {
+                let (link, node) = (&self.gateway.link, self.gateway.node_of(inode));
+                let is_long = attributes.is_long;
+                let listing = if is_long { link.list_attributes(node) } else { link.list_timed(node) };
+                cached.listing = Some((listing, is_long));
+            }
         });
     }
 
@@ -195,7 +209,7 @@ impl NameCache {
             }
             let old = names.get(name).copied();
             let is_new = |old: Given| old.timeout < given.timeout / 2;
-            if given.child.is_none() && old.is_none_or(is_new) {
+            if given.child.is_none() && !given.is_long && old.is_none_or(is_new) {
                 absences.count(given.timeout);
             }
             names.insert(name.clone(), old.unwrap_or(given).renewed(given));
@@ -272,7 +286,9 @@ impl NameCache {
             let names = FxHashMap::from_iter([(name.clone(), given)]);
             let arrived =
                 if (directory, name) == to { Some(renamed.moved) } else { renamed.exchanged };
-            let Some(child) = arrived.filter(|_| given.child == arrived && !is_late) else {
+            // Other nodes must not wait for a long timeout.
+            let must_lapse = is_late || given.is_stray && given.is_long;
+            let Some(child) = arrived.filter(|_| given.child == arrived && !must_lapse) else {
                 self.lapse(directory, names.clone(), awaited.clone());
                 let expiry = self.lapsed_in(directory).map(|lapsed| lapsed.expiry);
                 self.overtake(directory, &names, join_all(expiry).map(drop));

@@ -14,6 +14,7 @@ use super::entries::LEAVES_THE_ENTRY;
 use super::file_handles::fail_if_by_handle;
 use super::pairs::Trail;
 use crate::admission::deadlines::in_time;
+use crate::barriers::guards::Guard;
 use crate::callers::call::{Call, Outcome};
 use crate::callers::watches::{Caller, SystemCall};
 use crate::metadata::changes::Place;
@@ -30,10 +31,21 @@ const SMALLEST_LISTED_BYTES: usize = size_of::<DirectoryEntryOut>() + 8;
 const MOST_FREEZES: u32 = 8;
 /// Names that take longer than this to expire may be queued behind the very call that waits.
 const USUAL_EXPIRY: Duration = Duration::from_millis(2);
+/// Then the caller is looked at.
+const PATIENCE_WITH_EXPIRY: Duration = Duration::from_millis(10);
 
 fn missing_entry(timeout: Duration) -> EntryOut {
     let (name_seconds, name_nanoseconds) = (timeout.as_secs(), timeout.subsec_nanos());
     EntryOut { name_seconds, name_nanoseconds, ..EntryOut::default() }
+}
+
+/// Waits for names to expire, unless the caller has found all of its names already. It may then have
+/// the directory locked, and so be what the expiry is waiting for.
+pub(crate) async fn hold_if_walking(call: &Call, expiry: Guard) -> Outcome {
+    if timeout(PATIENCE_WITH_EXPIRY, expiry.clone()).await.is_err() && !call.is_past_walks().await {
+        in_time(expiry).await?;
+    }
+    Ok(())
 }
 
 impl<F: Operations> Names<F> {
@@ -327,18 +339,18 @@ impl<F: Operations> Names<F> {
         self.paths.note_place(call, place, child);
     }
 
-    /// Ends when a walk that is under way can find no name in `directory` that is out of date.
-    pub(crate) async fn see_past(&self, directory: InodeId, lapsed: Lapsed) -> Outcome {
+    /// Ends when a walk that is under way can find no name in the call's directory that is out of date.
+    pub(crate) async fn see_past(&self, call: &Call, lapsed: Lapsed) -> Outcome {
         let Lapsed { names, expiry, expiry_of_unlisted } = lapsed;
-        in_time(expiry_of_unlisted).await?;
+        hold_if_walking(call, expiry_of_unlisted).await?;
         if timeout(USUAL_EXPIRY, expiry.clone()).await.is_ok() {
             return Ok(());
         }
         let is_right = async |(name, child): &(Bytes, Option<InodeId>)| {
-            self.cx.filesystem.resolve(directory, name).await == Ok(*child)
+            self.cx.filesystem.resolve(call.inode, name).await == Ok(*child)
         };
         if join_all(names.iter().map(is_right)).await.contains(&false) {
-            in_time(expiry).await?;
+            hold_if_walking(call, expiry).await?;
         }
         Ok(())
     }

@@ -90,6 +90,7 @@ impl Daemon {
             agreed.expect("the model's handshake is valid");
             self.service.connect(&incarnation, "/".as_ref(), 0).await;
         }
+        self.service.rely_on_the_purge();
         match self.service.serve(filesystem, &incarnation, stop, async {}).await {
             Ok(Ended::Fenced) => return Some(self),
             Ok(Ended::Stopped) => {}
