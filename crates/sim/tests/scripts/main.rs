@@ -22,6 +22,7 @@ mod late_replies;
 mod late_writes;
 mod long_queues;
 mod long_scans;
+mod long_timeouts;
 mod lost_masters;
 mod lost_races;
 mod moves;
