@@ -194,7 +194,8 @@ impl NameCache {
             if cached.listing.as_ref().is_none_or(|it| it.1 != attributes.is_long) {
                 let (link, node) = (&self.gateway.link, self.gateway.node_of(inode));
                 let is_long = attributes.is_long;
-                let listing = if is_long { link.list_attributes(node) } else { link.list_timed(node) };
+                let listing =
+                    if is_long { link.list_attributes(node) } else { link.list_timed(node) };
                 cached.listing = Some((listing, is_long));
             }
         });

@@ -78,7 +78,10 @@ fn a_fenced_node_shows_nothing_whose_timeout_is_still_running() {
         let change_and_look = async {
             world().sleep(MOMENT).await;
             stage.call(&root, Call::SetTimes("/other".into(), 1)).await.unwrap();
-            stage.call(&root, Call::Rename("/d/file".into(), "/d/missing".into(), 0)).await.unwrap();
+            stage
+                .call(&root, Call::Rename("/d/file".into(), "/d/missing".into(), 0))
+                .await
+                .unwrap();
             assert!(world().now() - began < Duration::from_secs(9), "it has not been fenced");
             assert_eq!(stage.call(&user, stat("file")).await, Err(Errno::ENOENT));
             stage.call(&user, stat("missing")).await.unwrap();
