@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::join;
+use glockworks_fs::interface::LONG_TIMEOUT;
 use glockworks_fuse::abi::opcode;
 use glockworks_sim::devices::Host;
 use glockworks_sim::farm::Fault;
@@ -19,7 +20,7 @@ use crate::stage::{ROOMY, seconds};
 pub const USER: u32 = 1;
 pub const MOMENT: Duration = Duration::from_millis(100);
 
-/// The script is given root on the second node, and a user on the first who is inside `/d`.
+/// The script is given root on the second node, and a user on the first who is inside `/d`. Every timeout has run out.
 pub fn play(script: impl AsyncFn(&Rc<Simulation>, &Stage, [Actor; 2]) + Copy + 'static) {
     play_under(Upper::RealMount, script);
 }
@@ -36,7 +37,7 @@ fn play_under(
             let [root, user] = [(1, 0), (0, USER)].map(|it| stage.cast(it.0, it.1, Temper::PROMPT));
             stage.call(&root, Call::MakeDirectory("/d".into(), 0o755)).await.unwrap();
             stage.call(&user, Call::ChangeDirectory("/d".into())).await.unwrap();
-            seconds(3).await;
+            seconds(1 + LONG_TIMEOUT.as_secs()).await;
             script(&simulation, &stage, [root, user]).await;
             simulation.stop().await;
         });
