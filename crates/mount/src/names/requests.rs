@@ -42,10 +42,15 @@ fn missing_entry(timeout: Duration) -> EntryOut {
 /// Waits for names to expire, unless the caller has found all of its names already. It may then have
 /// the directory locked, and so be what the expiry is waiting for.
 pub(crate) async fn hold_if_walking(call: &Call, expiry: Guard) -> Outcome {
-    if timeout(PATIENCE_WITH_EXPIRY, expiry.clone()).await.is_err() && !call.is_past_walks().await {
-        in_time(expiry).await?;
-    }
-    Ok(())
+    let hold = async {
+        if timeout(PATIENCE_WITH_EXPIRY, expiry.clone()).await.is_err()
+            && !call.is_past_walks().await
+        {
+            expiry.await;
+        }
+    };
+    // Even the patience must end with the deadline, since thousands of overdue calls may be queued.
+    Ok(in_time(hold).await?)
 }
 
 impl<F: Operations> Names<F> {
