@@ -109,6 +109,7 @@ struct Handle {
     opener: Opener,
     /// That of its file's contents, if it is being run.
     version: Option<i64>,
+    since: Instant,
     /// Keeps the kernel's size of the file up with its growth, and the handle on the board.
     _while_open: Box<dyn Any>,
     /// Not open in this incarnation, and never will be.
@@ -186,6 +187,7 @@ impl Handles {
             claim,
             opener,
             version: None,
+            since: glockworks_runtime::now(),
             _while_open: Box::new(while_open(number)),
             broken: false,
             is_astray: false,
@@ -495,6 +497,11 @@ impl Handles {
 
     pub fn is_open(&self, inode: InodeId) -> bool {
         self.files.contains_key(&inode)
+    }
+
+    /// Of its oldest handle.
+    pub fn open_since(&self, inode: InodeId) -> Option<Instant> {
+        Some(self.handles[self.files.get(&inode)?.handles.first()?].since)
     }
 
     pub fn has_claim(&self, inode: InodeId, claim: Claim) -> bool {
