@@ -11,6 +11,7 @@ use std::rc::Rc;
 
 use futures::future::join_all;
 use glockworks_cluster::Mode;
+use glockworks_net::LEVEL_OF_0_7;
 
 use super::{Hosts, Site, Work};
 use crate::coherence::spans::PageLocks;
@@ -33,6 +34,12 @@ impl Hosts {
             }
         }
         Ok(())
+    }
+
+    /// An earlier release lets a page's lock go before it has recorded that page's loss.
+    pub(crate) fn can_gather_by_pages(&self, inode: InodeId) -> bool {
+        self.member.view().level >= LEVEL_OF_0_7
+            && self.inodes.get(inode).is_some_and(|state| state.is_deferred())
     }
 
     /// A page's last holder has made its stores durable, or recorded their loss, before its lock left.

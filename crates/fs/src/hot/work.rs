@@ -20,7 +20,7 @@ use crate::volume::entries::Child;
 use crate::volume::file::Layout;
 use crate::volume::losses::Statement;
 
-/// It is followed by the host's time, in nanoseconds, and from level 15 by [a verdict](Work::brings_a_verdict).
+/// It is followed by the host's time, in nanoseconds, and from level 16 by [a verdict](Work::brings_a_verdict).
 pub(crate) type Reply = Attempt<Answer>;
 
 /// Numbers work that must not be done twice. The host's receipt commits with the work itself.

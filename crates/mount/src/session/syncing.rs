@@ -46,7 +46,7 @@ impl<F: Operations> Session<F> {
         let is_of_a_file = call.request.header.opcode == opcode::FSYNC;
         let may_be_of_a_tile = is_of_a_file
             && flags & ONLY_DATA != 0
-            && self.filesystem.is_hot(call.inode)
+            && self.filesystem.can_gather_by_pages(call.inode)
             && self.handles.borrow().can_map(handle);
         let tile = match may_be_of_a_tile {
             true => {
