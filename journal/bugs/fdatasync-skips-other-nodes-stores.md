@@ -18,7 +18,8 @@ Every sync of a file calls its storers. The syncs that reach the host during one
 
 ## The cost
 
-An `msync` of a hot file takes every node's writable pages of it away. It needs the host, and waits for a storer that is silent until that is fenced. [The record of losses](../a-record-of-losses.md#what-it-costs) has the figures.
+A sync of a hot file takes every node's writable pages of it away. It needs the host, and waits for a storer that is silent until that is fenced. [The record of losses](../a-record-of-losses.md#what-it-costs) has the figures.
+For a tile's `msync` that made the main job collapse, so such a call now [goes by its pages' locks](../syncing-a-tile.md).
 
 ## The test
 

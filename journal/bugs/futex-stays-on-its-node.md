@@ -30,7 +30,7 @@ A word that has changed and changed back wakes nobody. For a mutex that means a 
 ## The cost
 
 A wake-up from another node takes from 10 ms to about 2 s. A process's first takes longer where a search of the machine takes over 10 ms, since searches get a hundredth of a processor, and where more than eight nodes share a machine.
-Searches run only while writable pages are being recalled, and three more times. Idle waiters on two nodes pass their page to and fro once a second. `inotify` sees the waker open and close the file.
+Searches run only while writable pages are being recalled, and three more times. Only [a file that has been open for a second](../syncing-a-tile.md) counts, which can add 1.25 s to a wake-up in that second. Idle waiters on two nodes pass their page to and fro once a second. `inotify` sees the waker open and close the file.
 [Some kinds of wait](priority-mutex-stays-on-its-node.md) are not covered.
 
 ## The test
