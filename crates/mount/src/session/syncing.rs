@@ -41,13 +41,13 @@ async fn process_of(worker: &dyn Worker, thread: u32) -> Option<u32> {
 impl<F: Operations> Session<F> {
     pub(crate) async fn sync(self: &Rc<Self>, call: &mut Call) -> Outcome {
         let (handle, flags): (u64, u32) = (call.request.take()?, call.request.take().unwrap_or(0));
-        self.check_handle(handle).await?;
+        self.files.check_handle(handle).await?;
         self.try_to_acquit_predecessor().await;
         let is_of_a_file = call.request.header.opcode == opcode::FSYNC;
         let may_be_of_a_tile = is_of_a_file
             && flags & ONLY_DATA != 0
-            && self.filesystem.can_gather_by_pages(call.inode)
-            && self.handles.borrow().can_map(handle);
+            && self.cx.filesystem.can_gather_by_pages(call.inode)
+            && self.files.handles.borrow().can_map(handle);
         let tile = match may_be_of_a_tile {
             true => {
                 timeout(LONGEST_LOOK, Box::pin(self.own_tile(call, handle))).await.ok().flatten()
@@ -57,18 +57,19 @@ impl<F: Operations> Session<F> {
         let mut has_stayed = false;
         match tile.clone() {
             Some(pages) => {
-                has_stayed = Box::pin(self.filesystem.gather_stores_to(call.inode, pages)).await?;
+                has_stayed =
+                    Box::pin(self.cx.filesystem.gather_stores_to(call.inode, pages)).await?;
             }
-            None if is_of_a_file => Box::pin(self.filesystem.gather_stores(call.inode)).await?,
+            None if is_of_a_file => Box::pin(self.cx.filesystem.gather_stores(call.inode)).await?,
             None => {}
         }
-        self.merge_late_stores(call.inode, WHOLE_FILE).await?;
-        let synced = self.make_durable(call.inode, F::sync).await;
-        let is_unblemished =
-            has_stayed && self.filesystem.losses_at_hand(call.inode) == Some(LossTally::default());
+        self.data.merge_late_stores(call.inode, WHOLE_FILE).await?;
+        let synced = self.data.make_durable(call.inode, F::sync).await;
+        let is_unblemished = has_stayed
+            && self.cx.filesystem.losses_at_hand(call.inode) == Some(LossTally::default());
         if is_of_a_file
             && !is_unblemished
-            && !self.filesystem.is_snapshot()
+            && !self.cx.filesystem.is_snapshot()
             && !matches!(synced, Err(Failure::Filesystem(Error::Unavailable(_) | Error::Fenced)))
         {
             Box::pin(self.read_record_of_losses(call, handle, tile.is_some())).await?;
@@ -81,11 +82,13 @@ impl<F: Operations> Session<F> {
     }
 
     async fn read_record_of_losses(&self, call: &Call, handle: u64, is_of_a_tile: bool) -> Outcome {
-        let tally = self.filesystem.count_losses(call.inode).await?;
-        self.handles.borrow_mut().pass_over_own_deaths(call.inode, tally);
+        let tally = self.cx.filesystem.count_losses(call.inode).await?;
+        self.files.handles.borrow_mut().pass_over_own_deaths(call.inode, tally);
         let (counts, deaths) = (tally.counts, Loss::DEATHS);
         let mut kinds = vec![Loss::Dropped, Loss::NoSpace];
-        if deaths.iter().any(|&death| self.handles.borrow().is_news(call.inode, counts, death))
+        if deaths
+            .iter()
+            .any(|&death| self.files.handles.borrow().is_news(call.inode, counts, death))
             && !is_of_a_tile
             && self.own_tile(call, handle).await.is_none()
         {
@@ -104,7 +107,7 @@ impl<F: Operations> Session<F> {
     /// call would have one crash end the job of every other tile of a frame.
     async fn own_tile(&self, call: &Call, handle: u64) -> Option<Range<u64>> {
         let addresses = call.addresses_of_msync().await?;
-        let (thread, file) = (call.thread(), (self.cache.device.get(), call.inode));
+        let (thread, file) = (call.thread(), (self.gateway.device.get(), call.inode));
         let look = async move |worker: &dyn Worker| {
             let regions = match worker.region_around(thread, addresses.clone()).await {
                 Some(region) => vec![region],
@@ -116,11 +119,11 @@ impl<F: Operations> Session<F> {
             let shared = regions.iter().filter(|it| it.is_shared && (it.device, it.inode) == file);
             Some(RangeSet::from_iter(shared.filter_map(|it| it.pages_at(&addresses))))
         };
-        let pages = in_time(self.cache.machine.start_in(Lane::Memory, look)).await.ok()??;
-        let whole = 0..self.cache.size_bounds(call.inode).floor.div_ceil(PAGE_BYTES);
+        let pages = in_time(self.gateway.machine.start_in(Lane::Memory, look)).await.ok()??;
+        let whole = 0..self.sizes.size_bounds(call.inode).floor.div_ceil(PAGE_BYTES);
         let span = pages.first()?.start..pages.last()?.end;
         (pages.gaps(&whole).next().is_some()
-            && pages.iter().all(|run| self.handles.borrow().has_stored_to(handle, run)))
+            && pages.iter().all(|run| self.files.handles.borrow().has_stored_to(handle, run)))
         .then_some(span)
     }
 
