@@ -23,7 +23,7 @@ pub(crate) fn start_serving(reaper: &Rc<Reaper>) {
         let reaper = reaper.upgrade();
         async move {
             let mut is_unblemished = false;
-            let reply: Reply = match (node, postcard::from_bytes::<Message<Work>>(&request)) {
+            let reply: Reply = match (this, postcard::from_bytes::<Message<Work>>(&request)) {
                 (Some(node), Ok(message)) if !message.is_well_formed(&node.geometry) => {
                     Err(Error::Invalid.into())
                 }

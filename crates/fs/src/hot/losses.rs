@@ -300,18 +300,20 @@ impl Hosts {
     /// The host's side: whether the file has never lost anything. Its answers say so, which spares
     /// nearly all opens and syncs a call of their own.
     pub(crate) fn is_unblemished(&self, inode: InodeId, tenure: Tenure) -> bool {
-        let lives = |it| self.member.is_member(it);
+        let lives = |it| self.node.member.is_member(it);
         let count =
             |at: &mut Transaction| Ok(settle(&mut record_of(at, inode)?, Reader::Host(&lives)));
-        let deferred = self.inodes.get(inode).and_then(|state| state.deferred());
+        let deferred = self.locks.inodes.get(inode).and_then(|state| state.deferred());
         deferred.is_some_and(|it| it.tenure.get() == Some(tenure))
-            && (self.storage.attempt(View::Current, &self.space, count))
+            && (self.node.storage.attempt(View::Current, &self.node.space, count))
                 .is_ok_and(|tally| tally == LossTally::default())
     }
 
     /// For such an answer, to a call that was sent in this epoch of the `roster`.
     pub(super) fn note_verdict(&self, inode: InodeId, roster: u64, is_unblemished: bool) {
-        let Some(state) = self.inodes.get(inode).filter(|it| it.is_deferred()) else { return };
+        let Some(state) = self.locks.inodes.get(inode).filter(|it| it.is_deferred()) else {
+            return;
+        };
         let (exposure, none) = (state.notes_of_mode.get::<Exposure>(), LossTally::default());
         exposure.is_doubted.update(|is_doubted| is_doubted || !is_unblemished);
         if exposure.counts.get().is_none_or(|(_, tally)| tally == none) {

@@ -38,8 +38,8 @@ impl Hosts {
 
     /// An earlier release lets a page's lock go before it has recorded that page's loss.
     pub(crate) fn can_gather_by_pages(&self, inode: InodeId) -> bool {
-        self.member.view().level >= LEVEL_OF_0_7
-            && self.inodes.get(inode).is_some_and(|state| state.is_deferred())
+        self.node.member.view().level >= LEVEL_OF_0_7
+            && self.locks.inodes.get(inode).is_some_and(|state| state.is_deferred())
     }
 
     /// A page's last holder has made its stores durable, or recorded their loss, before its lock left.
@@ -49,8 +49,8 @@ impl Hosts {
         pages: Range<u64>,
     ) -> Attempt<bool> {
         if pages.end - pages.start <= MOST_PAGES_LOOKED_AT {
-            let held = self.lock(inode, Mode::Shared).await?;
-            let is_away = |&page: &u64| !PageLocks::is_here(&*self.member, inode, page);
+            let held = self.locks.lock(inode, Mode::Shared).await?;
+            let is_away = |&page: &u64| !PageLocks::is_here(&*self.node.member, inode, page);
             let away = Vec::from_iter(pages.filter(is_away).take(MOST_PAGES_FETCHED + 1));
             if held.is_deferred() && away.len() <= MOST_PAGES_FETCHED {
                 for &page in &away {
