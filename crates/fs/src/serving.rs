@@ -23,19 +23,19 @@ pub(crate) fn start_serving(reaper: &Rc<Reaper>) {
         let reaper = reaper.upgrade();
         async move {
             let mut is_unblemished = false;
-            let reply: Reply = match (this, postcard::from_bytes::<Message<Work>>(&request)) {
-                (Some(node), Ok(message)) if !message.is_well_formed(&node.geometry) => {
+            let reply: Reply = match (reaper, postcard::from_bytes::<Message<Work>>(&request)) {
+                (Some(reaper), Ok(message)) if !message.is_well_formed(&reaper.node.geometry) => {
                     Err(Error::Invalid.into())
                 }
-                (Some(node), Ok(Message::Call(call))) => {
-                    let reply = node.serve(caller, &call).await;
+                (Some(reaper), Ok(Message::Call(call))) => {
+                    let reply = reaper.hosts.serve(caller, &call).await;
                     is_unblemished = reply.is_ok()
                         && call.work.brings_a_verdict()
-                        && node.is_unblemished(call.inode, call.tenure);
+                        && reaper.hosts.is_unblemished(call.inode, call.tenure);
                     reply
                 }
-                (Some(node), Ok(Message::Moving { from, to })) => {
-                    let receipt = node.upper.directory_will_move(from, to);
+                (Some(reaper), Ok(Message::Moving { from, to })) => {
+                    let receipt = reaper.locks.upper.directory_will_move(from, to);
                     return postcard::to_stdvec(&receipt).unwrap_or_default().into();
                 }
                 (Some(reaper), Ok(Message::HeardInTime { directory, receipt })) => {
