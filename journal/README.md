@@ -178,6 +178,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Spans of pages, which split where nodes meet](spans-of-pages.md)
 - [Spares and tips](spares-and-tips.md): every message of a render task, and those that went
 - [Streaming one file](streaming-one-file.md)
+- [Syncing a tile by its pages' locks](syncing-a-tile.md): why release 0.6.0 collapsed at the peak
 - [The peak, as the hot path was redesigned](the-peak-after-the-redesign.md): every run at full size while the hot path was redesigned, and where a task's time then went
 - [Timing release 0.5.0](timing-release-0-5.md): every run of f5e8b610, in turn with two earlier releases, the floor and a local disk
 - [Waiting only for a page's own writes](waiting-only-for-a-pages-own-writes.md): a tile's tail on a slow disk
