@@ -22,11 +22,18 @@ pub(crate) fn start_serving(reaper: &Rc<Reaper>) {
     member.serve(Rc::new(move |caller, request: Bytes| {
         let reaper = reaper.upgrade();
         async move {
+            let mut is_unblemished = false;
             let reply: Reply = match (reaper, postcard::from_bytes::<Message<Work>>(&request)) {
                 (Some(reaper), Ok(message)) if !message.is_well_formed(&reaper.node.geometry) => {
                     Err(Error::Invalid.into())
                 }
-                (Some(reaper), Ok(Message::Call(call))) => reaper.hosts.serve(caller, &call).await,
+                (Some(reaper), Ok(Message::Call(call))) => {
+                    let reply = reaper.hosts.serve(caller, &call).await;
+                    is_unblemished = reply.is_ok()
+                        && call.work.brings_a_verdict()
+                        && reaper.hosts.is_unblemished(call.inode, call.tenure);
+                    reply
+                }
                 (Some(reaper), Ok(Message::Moving { from, to })) => {
                     let receipt = reaper.locks.upper.directory_will_move(from, to);
                     return postcard::to_stdvec(&receipt).unwrap_or_default().into();
@@ -94,7 +101,8 @@ pub(crate) fn start_serving(reaper: &Rc<Reaper>) {
             if let Err(Setback::Failed(Error::Fenced | Error::Unavailable(_))) = reply {
                 return Bytes::new();
             }
-            encode(&(reply.map(Answer::packed), now().as_nanoseconds()))
+            // Earlier releases do not look past the time.
+            encode(&(reply.map(Answer::packed), now().as_nanoseconds(), is_unblemished))
         }
         .boxed_local()
     }));
