@@ -1434,3 +1434,13 @@ These were not read independently.
 | `inode-goes-back` waits for its three lines in the log | It failed the third whole run with the right answers. The kept log has all three lines, which a thread writes a moment later |
 | `task-counts-rise` allows 2.5 times its lock requests, and 1.75 times its reads of `/proc` | **Weaker, and eased after a failure.** [Those counts move with the machine](counting-a-tasks-events.md) |
 | `snapshot-shares-stores-reserve` tries a write of its first fill again after `ENOSPC` | **Eased after a failure**, in its setup only. Sizes and verdict are unchanged. The refusal is [an open bug](bugs/btrfs-store-refuses-for-a-moment.md), which 0.6.0 has too |
+
+## With long timeouts
+
+These were not read independently. [Names can now be cached for 15 s](long-timeouts.md), so each setup that waited for them to run out waits longer. No verdict or limit changed.
+
+| Change | Why |
+|---|---|
+| `outsider-detaches-mounts` waits 15.5 s in place of 2.5 | Its setup failed, since the outsider found its names still cached |
+| So do `late-rename-revives-path`, `slow-rename-revives-path`, `cached-source-gives-einval` and `stuck-move-gives-einval` | They say that no name may be cached when they lock a directory |
+| The simulator's `late_replies::play` begins after 16 s in place of 3 | `a_reply_from_a_daemon_that_has_since_frozen_is_not_believed` failed, since its caller sent no request to be starved after |

@@ -1,4 +1,4 @@
-# needs: kind=waits cores=2 seconds=14
+# needs: kind=waits cores=2 seconds=27
 """A user outside the daemon's process namespace looks at two files and a directory. Before Linux 7.3, EACCES makes the kernel discard such an entry,
 so a program inside loses a mount on it, or sees it as deleted. Right: nothing changes inside. tests/guest/outsiders.sh tries the older kernels."""
 from tools import *
@@ -43,7 +43,7 @@ def is_harmful():
     container = fork(contain)
     theirs.close()
     (root,) = socket.recv_fds(ours, 1, 1)[1]
-    time.sleep(2.5)
+    outwait_timeouts()
     outside = wait(fork(look, USER))
     os.close(root), ours.send(b".")
     assert (outcomes := {outside, wait(container)}) <= {0, 1}

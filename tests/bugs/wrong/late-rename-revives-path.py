@@ -1,4 +1,4 @@
-# needs: kind=waits cores=2 seconds=8
+# needs: kind=waits cores=2 seconds=21
 """Node 0 renames a directory, and its reply waits for node 2, whose kernel cannot follow. Node 1 meanwhile removes the directory under its new name.
 After that `rmdir` has returned, `getcwd` on node 0 gives a path again for a moment. Right: it gives ENOENT from then on."""
 from watch import *
@@ -11,7 +11,7 @@ def ask():
 def main():
     for n in range(ROUNDS): os.makedirs(f"{M[0]}/parent/old-{n}")
     _known = [os.open(f"{M[2]}/parent/old-{n}", os.O_RDONLY) for n in range(ROUNDS)]
-    time.sleep(2.5); unlock = lock_folders([M[2] + "/parent"])   # once the names have run out, so that no recall needs the lock
+    outwait_timeouts(); unlock = lock_folders([M[2] + "/parent"])   # once the names have run out, so that no recall needs the lock
     for n in range(ROUNDS):
         old, new = f"/parent/old-{n}", f"/parent/new-{n}"
         os.chdir(M[0] + old); is_removed[0] = is_over[0] = False; began = time.monotonic()
