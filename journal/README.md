@@ -169,6 +169,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Fewer requests for each task](fewer-requests-for-each-task.md)
 - [Hot means several writers](hot-means-several-writers.md): one writer that others watch
 - [Locks ahead of a sweep](locks-ahead-of-a-sweep.md): `rm -r` and `chmod -R` on another node's files
+- [Long timeouts, from first sight](long-timeouts.md)
 - [Looks from the event loop](looks-from-the-event-loop.md)
 - [Moves between directories: one host for both](moves-between-hot-directories.md)
 - [TLS records in shared buffers](records-in-shared-buffers.md): rustls works in buffers that a thread's connections share; records of our own gained 2.5% more, and were left
