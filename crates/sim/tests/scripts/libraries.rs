@@ -84,9 +84,9 @@ fn neighbouring_inodes_that_no_master_has_are_read_together() {
         let (directory, files) = make_library(&a, "library").await;
         let a = restart(simulation).await;
         let before = simulation.farm.disk.reads();
-        for number in 0..FILES {
+        for (number, &file) in files.iter().enumerate() {
             let found = a.does(Call::Lookup(Name::new(directory, number.to_string()))).await;
-            assert_eq!(found.status().inode, files[number]);
+            assert_eq!(found.status().inode, file);
         }
         // Each took two: one for itself, and one for its witness.
         let reads = simulation.farm.disk.reads() - before;

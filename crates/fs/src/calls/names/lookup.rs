@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use glockworks_cluster::Mode;
+use glockworks_cluster::{Kind, Mode};
 
 use super::Names;
 use super::scout::Scout;
@@ -12,6 +12,7 @@ use crate::access::Credentials;
 use crate::coherence::InodeState;
 use crate::hot::{Work, answer};
 use crate::interface::{Attributes, Cacheable, Error, InodeId, Listed};
+use crate::node::lock_of;
 use crate::setback::{Attempt, Setback};
 use crate::volume::entries::{Child, check_name};
 
@@ -80,7 +81,9 @@ impl Names {
             // The order of locks is by id, so the directory's cannot be kept.
             drop(held);
             directory.notes.get::<Scout>().note_lookup();
-            if self.locks.inodes.get(child.inode).is_none() {
+            if self.locks.inodes.get(child.inode).is_none()
+                && self.node.member.cached_mode(lock_of(Kind::Inode, child.inode)) == Mode::Unlocked
+            {
                 self.note_cold_lookup(&directory);
             }
             let held = self.locks.lock(child.inode, Mode::Shared).await?;
