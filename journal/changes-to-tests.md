@@ -1434,3 +1434,13 @@ These were not read independently.
 | `inode-goes-back` waits for its three lines in the log | It failed the third whole run with the right answers. The kept log has all three lines, which a thread writes a moment later |
 | `task-counts-rise` allows 2.5 times its lock requests, and 1.75 times its reads of `/proc` | **Weaker, and eased after a failure.** [Those counts move with the machine](counting-a-tasks-events.md) |
 | `snapshot-shares-stores-reserve` tries a write of its first fill again after `ENOSPC` | **Eased after a failure**, in its setup only. Sizes and verdict are unchanged. The refusal is [an open bug](bugs/btrfs-store-refuses-for-a-moment.md), which 0.6.0 has too |
+
+## With the deletion of level 14
+
+These were not read independently.
+
+| Change | Why |
+|---|---|
+| `etcd-backup-lowers-level`, `idle-raise-is-forgotten`, `stopped-upgrade-keeps-old-level` and `old-volume-cannot-publish` begin with a folder of 0.6.0, in place of 0.5.0 | Out of date: they need a cluster that runs at an older level, which is now 15. Their steps and verdicts are the same |
+| `mapper-from-before-raise-hides-loss` is deleted | It needs a cluster at level 14 |
+| Four tests of the sentry sign their datagrams | Out of date: they tested the unsigned form. The forger now copies the prefix too, so it must be stopped by the signature and not only by the filter |

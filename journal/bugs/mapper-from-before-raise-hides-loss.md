@@ -23,4 +23,4 @@ Mappers fault their pages in again, once.
 
 ## The test
 
-[`mapper-from-before-raise-hides-loss`](../../tests/bugs/lost/mapper-from-before-raise-hides-loss.py) begins its cluster with a copy of the program that speaks only level 14.
+There is none any more. The script began its cluster at level 14, which release 0.7.0 does not speak, and the fix went with that level.

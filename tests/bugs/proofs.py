@@ -34,7 +34,7 @@ def registered_with_a_ring(path):
 
 
 def expect_no_proof():
-    """Has the supervisors hide the ends of files at a mere lapse, as they do until the protocol's level has been raised to 15."""
+    """Has the supervisors hide the ends of files at a mere lapse, as they do if the node had no room for its proof file."""
     proofs = glob.glob(f"/run/glockworks/{os.stat('/proc/self/ns/pid').st_ino}-{open('/proc/1/stat').read().rsplit(')')[-1].split()[19]}-*.proof"); assert proofs
     for path in proofs:
         with open(path, "r+b") as file: file.seek(72), file.write(bytes(8))   # `Word::Guarded`

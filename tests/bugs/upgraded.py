@@ -1,4 +1,4 @@
-"""A cluster that release 0.5.0 has made, and so is at level 14."""
+"""A cluster that release 0.6.0 has made, and so is at level 15."""
 from rig import *
 import re
 
@@ -7,7 +7,7 @@ CHECKOUT = os.path.dirname(sys.modules["rig"].__file__) + "/../.."
 
 def unpack(*parts):
     os.makedirs(DIR, 0o755, exist_ok=True)
-    subprocess.run(["tar", "-xf", CHECKOUT + "/tests/volumes/1b0ceb9c-full.tar.xz", "-C", DIR, *parts], check=True)
+    subprocess.run(["tar", "-xf", CHECKOUT + "/tests/volumes/16e49e38-full.tar.xz", "-C", DIR, *parts], check=True)
 
 
 def level():

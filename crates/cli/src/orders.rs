@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use glockworks_cluster::{Duty, Incarnation, Order, StoreError, View, give_order, read_view};
-use glockworks_net::{Build, LEVEL_OF_0_6};
+use glockworks_net::Build;
 use glockworks_runtime::{block_on, now, sleep, timeout};
 
 use crate::config::ConfigArgument;
@@ -77,7 +77,7 @@ pub fn fence(arguments: &FenceArguments) -> Result<()> {
 /// With no `node`, this is about the members of earlier eras.
 async fn take_as_off(wiring: &Wiring, node: Option<&str>) -> Result<()> {
     let view = current_view(wiring).await?;
-    ensure!(view.level >= LEVEL_OF_0_6, "run `glockworks raise-level` first");
+
     let is_meant = |duty: &Duty| match (duty, node) {
         (Duty::Fence(id), Some(node)) => named(&view, node).any(|it| it == *id),
         (Duty::Fence(_), None) | (Duty::Sweep, Some(_)) => false,

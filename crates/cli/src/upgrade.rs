@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::future::join_all;
-use glockworks_cluster::{StoreError, inspect, read_view, replace_earlier_view};
+use glockworks_cluster::{inspect, read_view, replace_earlier_view};
 use glockworks_disk::Disk;
 use glockworks_format::{
     FORMAT_VERSION, Features, SuperblockError, Upgrade, check_cluster, read_cluster_area,
@@ -57,18 +57,23 @@ pub struct Arguments {
 pub fn run(arguments: &Arguments) -> Result<()> {
     let config = arguments.config.load()?;
     block_on(async {
-        refuse_other_masters(&config).await?;
+        let has_masters = refuse_other_masters(&config).await?;
         let still_mounted = upgrade_volume(arguments, &config).await?;
         // `up` does this by itself, once it has started etcd.
         if config.local.is_none() {
-            let upgraded = upgrade_view(arguments, &config, still_mounted).await;
+            let upgraded = upgrade_view(arguments, &config, still_mounted, has_masters).await;
             upgraded.context("the volume is ready, but not the view in etcd, so run this again")?;
         }
         Ok(())
     })
 }
 
-async fn upgrade_view(arguments: &Arguments, config: &Config, still_mounted: usize) -> Result<()> {
+async fn upgrade_view(
+    arguments: &Arguments,
+    config: &Config,
+    still_mounted: usize,
+    has_masters: bool,
+) -> Result<()> {
     let store = Wiring::new(config, None)?.view_store()?;
     match read_view(&*store).await {
         Ok(Some(view)) if view.level < Build::this().levels.newest => println!(
@@ -77,7 +82,9 @@ async fn upgrade_view(arguments: &Arguments, config: &Config, still_mounted: usi
             view.level
         ),
         Ok(_) => println!("The view in etcd needs no change."),
-        Err(StoreError::EarlierView) => {
+        Err(error) if error.is_of_an_earlier_release() => {
+            // A master can share a level with this release, and yet be running a cluster at an older one.
+            ensure!(!has_masters, "a master is running; first {}", how_to_stop(config));
             refuse_mounted(arguments, still_mounted)?;
             replace_earlier_view(&*store).await?;
             println!("The view in etcd is replaced.");
@@ -87,10 +94,12 @@ async fn upgrade_view(arguments: &Arguments, config: &Config, still_mounted: usi
     Ok(())
 }
 
-async fn refuse_other_masters(config: &Config) -> Result<()> {
+/// Returns whether any master answers.
+async fn refuse_other_masters(config: &Config) -> Result<bool> {
     let (network, masters) = (Wiring::new(config, None)?.network(), &config.masters.addresses);
     let ask = |&address| timeout(MASTER_PATIENCE, inspect(&*network, address, 0));
-    for (address, answer) in masters.iter().zip(join_all(masters.iter().map(ask)).await) {
+    let answers = join_all(masters.iter().map(ask)).await;
+    for (address, answer) in masters.iter().zip(&answers) {
         if let Ok(Err(NetError::WrongVersion { ours, theirs })) = answer {
             bail!(
                 "the master at {address} is of another release, with protocol {theirs} and not \
@@ -99,7 +108,7 @@ async fn refuse_other_masters(config: &Config) -> Result<()> {
             );
         }
     }
-    Ok(())
+    Ok(answers.iter().any(|it| matches!(it, Ok(Ok(_)))))
 }
 
 fn how_to_stop(config: &Config) -> String {

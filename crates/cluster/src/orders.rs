@@ -21,7 +21,7 @@ pub enum Order {
     Serve,
     /// Speak this level from now on. It is forgotten at once if some master or member cannot.
     RaiseLevel(u16),
-    /// From level 15. The machines that this duty waits for have been off.
+    /// The machines that this duty waits for have been off.
     TakeAsOff(Duty),
 }
 

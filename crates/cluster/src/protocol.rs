@@ -61,15 +61,15 @@ pub enum ToMaster {
     Probe(Bytes),
     /// Asks the master to vouch for a lease from now, which is this time on the member's clock.
     Plea(u64),
-    /// From level 15. Repeated with each pulse, until the view has passed that duty on.
+    /// Repeated with each pulse, until the view has passed that duty on.
     HandBack(HandBack),
-    /// From level 15. It is about to give up, and has given its kernel nothing.
+    /// It is about to give up, and has given its kernel nothing.
     ServedNothing,
-    /// From level 15. The disk is silent at this address. Repeated for as long as that lasts.
+    /// The disk is silent at this address. Repeated for as long as that lasts.
     CannotReach(u64),
     /// Answers [`ToMember::TryToReach`].
     Reached(u64),
-    /// From level 15. If it has changed, it comes before each pulse and each message about a lock.
+    /// If it has changed, it comes before each pulse and each message about a lock.
     Saw(Sighting),
     /// From level 16. It has read its renewal of this number back from a device.
     ReadBack(u64),
@@ -103,9 +103,9 @@ pub enum ToMember {
     /// Grants the plea of that time.
     Vouched(u64),
     RevokedCertificates(Vec<glockworks_net::Serial>),
-    /// That member has left cleanly, though the view may not say so yet. From level 15.
+    /// That member has left cleanly, though the view may not say so yet.
     Left(Incarnation),
-    /// From level 15. Another member cannot reach this address of the disk.
+    /// Another member cannot reach this address of the disk.
     TryToReach(u64),
     /// What another member saw of the store. It comes before each echo and each message about a
     /// lock, but before level 16 only to a member that has sent [`ToMaster::Saw`].

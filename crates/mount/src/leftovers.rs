@@ -128,24 +128,26 @@ impl Leftovers {
         self.proof.note_use()
     }
 
-    /// Call before `member` is served. Returns whether its neighbours can ask about it.
+    /// Call before `member` is served.
     pub fn note_member(
         &self,
         cluster_id: u128,
         node: &str,
         member: Incarnation,
         has_power_switch: bool,
-    ) -> io::Result<bool> {
+    ) -> io::Result<()> {
         self.has_power_switch.set(has_power_switch);
         // A file that had no room for its origin proves nothing, and must go on so.
         if !self.can_be_found || self.proof.origin().is_none() {
-            return Ok(false);
+            return Ok(());
         }
         self.tenant.get_or_init(|| (cluster_id, node.to_owned()));
         if has_power_switch {
             self.proof.set(Word::Switched, member)?;
         }
-        self.proof.set(Word::Member, member).map(|()| true)
+        self.proof.set(Word::Member, member)?;
+        let _or_a_lapse_hides = self.proof.set(Word::Guarded, member);
+        Ok(())
     }
 
     /// Whether the connection has ended, though the kernel may still have pages of it. That is so

@@ -119,25 +119,19 @@ async fn live(environment: &Environment, mut settings: NodeSettings) -> Result<(
             let (relief, filesystem) = (Tasks::default(), node.filesystem.clone());
             relief.spawn(relieve_the_starved(filesystem.clone(), mount.cache()));
             relief.spawn(show_life(Rc::clone(&node.member), mount.cache()));
-            let (member, leftovers) = (Rc::clone(&node.member), Rc::clone(&mount.leftovers));
-            let can_be_asked = leftovers
+            mount
+                .leftovers
                 .note_member(
                     settings.cluster_id,
                     &settings.member.name,
-                    member.incarnation(),
+                    node.member.incarnation(),
                     has_power_switch,
                 )
                 .map_err(|source| MountError::Mount {
                     path: settings.mount.mount_point.clone(),
                     source,
                 })?;
-            if can_be_asked {
-                relief.spawn(async move {
-                    member.proof_is_awaited().await;
-                    let _or_a_lapse_hides =
-                        leftovers.proof.set(Word::Guarded, member.incarnation());
-                });
-            }
+
             match mount.serve(filesystem, &node, stop.clone()).await? {
                 Ended::Stopped => return Ok(()),
                 Ended::Fenced if node.was_aborted().await => return Err(MountError::Aborted),

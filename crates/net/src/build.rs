@@ -9,10 +9,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 /// Raise `newest` with a release's first new message. Raise `oldest` only in a later release than that.
-const LEVELS: Levels = Levels { oldest: 14, newest: LEVEL_OF_0_7 };
-
-/// What release 0.5.0 cannot understand may be sent once the view has this level.
-pub const LEVEL_OF_0_6: u16 = 15;
+const LEVELS: Levels = Levels { oldest: 15, newest: LEVEL_OF_0_7 };
 
 /// What release 0.6.0 cannot understand may be sent once the view has this level.
 pub const LEVEL_OF_0_7: u16 = 16;
@@ -83,11 +80,17 @@ pub struct WrongLevel {
 }
 
 impl WrongLevel {
+    /// Whether it is the cluster that is behind.
+    pub fn is_too_old(&self) -> bool {
+        self.level < self.build.levels.oldest
+    }
+
     fn remedy(&self) -> &'static str {
-        if self.level > self.build.levels.newest {
-            "install the cluster's release on this machine"
+        if self.is_too_old() {
+            "run `glockworks raise-level` from the cluster's release first, and skip no release; or \
+             stop every node and master, and run `glockworks upgrade`"
         } else {
-            "run `glockworks raise-level` from the cluster's release first, and skip no release"
+            "install the cluster's release on this machine"
         }
     }
 }

@@ -32,8 +32,6 @@ const PURGE_TRUSTED: usize = 6;
 const OFFICE: usize = 7;
 /// A [`Farewell`].
 const FAREWELL: usize = 8;
-/// When a daemon that had no lease last heard its masters.
-const LAST_IN_TOUCH: usize = 9;
 /// The member that is being served, or zero once that is over.
 const MEMBER: usize = 10;
 const HEADER_WORDS: usize = 11;
@@ -110,17 +108,6 @@ impl Board {
         let end = now + lease_left();
         self.words()[LAST_SEEN].store(now.as_nanos() as u64, SeqCst);
         self.words()[LEASE_END].store(end.as_nanos() as u64, SeqCst);
-    }
-
-    pub fn publish_silence(&self, silence: Duration) {
-        let heard = self.machine.uptime().saturating_sub(silence);
-        self.words()[LAST_IN_TOUCH].store(heard.as_nanos() as u64, SeqCst);
-    }
-
-    /// For how long the node could have been fenced without its daemon knowing.
-    pub fn time_out_of_touch(&self) -> Duration {
-        let [lease, masters] = [LEASE_END, LAST_IN_TOUCH].map(|it| self.words()[it].load(SeqCst));
-        self.machine.uptime().saturating_sub(Duration::from_nanos(lease.max(masters)))
     }
 
     pub fn publish_oldest_call(&self, age: Option<Duration>) {

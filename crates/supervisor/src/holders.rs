@@ -1,12 +1,12 @@
-//! Killing the holders of locks when the daemon cannot: it is dead, frozen, cut off or revoked.
+//! Killing the holders of locks when the daemon cannot: it is dead, or frozen and fenced.
 
 use std::cell::RefCell;
-use std::convert::Infallible;
+
 use std::fs::File;
 use std::rc::Rc;
 use std::time::Duration;
 
-use glockworks_runtime::{sleep, timeout};
+use glockworks_runtime::timeout;
 
 use super::board::Board;
 use super::channel::Charge;
@@ -17,11 +17,8 @@ use glockworks_machine::linux::killer::{Barred, Tree};
 use glockworks_machine::linux::stakes::Stake;
 use glockworks_machine::linux::{blocking, killer};
 
-/// A node that has had neither a lease nor a word from its masters for so long has been fenced,
-/// unless the whole farm is down. Only one whose locks can move without proof has to guess.
-const LONGEST_DOUBT: Duration = Duration::from_secs(20);
-/// For a daemon that has just woken with its machine. After both, calls are failing too.
-const LAST_CHANCE: Duration = Duration::from_secs(5);
+/// For how long calls are refused at a time, while the killing goes on.
+const TURN_OF_REFUSALS: Duration = Duration::from_secs(5);
 /// The last purge waits for this, so it takes only a part of the lease that is left.
 const LONGEST_LISTING: Duration = Duration::from_millis(200);
 /// To read those that are waiting. A file that was closed just before a crash must not cost the power.
@@ -65,26 +62,6 @@ impl Holders {
         self.families.take();
     }
 
-    /// For as long as the node is not `guarded`, that is, its locks can move without proof.
-    pub async fn kill_when_left_out(
-        &self,
-        board: &Board,
-        guarded: impl Fn() -> bool,
-    ) -> Infallible {
-        let patience = || LONGEST_DOUBT.saturating_sub(board.time_out_of_touch());
-        let mut are_dead = false;
-        loop {
-            while !patience().is_zero() {
-                are_dead = false;
-                sleep(patience()).await;
-            }
-            sleep(LAST_CHANCE).await;
-            if patience().is_zero() && !are_dead && !guarded() {
-                are_dead = are_all_dead(self.kill().await);
-            }
-        }
-    }
-
     /// Runs the last purge, and kills the holders meanwhile. Any that are left are the next daemon's.
     pub async fn end_with_the_mount(&self, machine: &Rc<dyn Machine>, board: &Board) -> Cover {
         let tree = self.tree(LONGEST_LISTING.min(board.lease_left() / 4)).await;
@@ -94,7 +71,7 @@ impl Holders {
             tokio::select! {
                 biased;
                 barred = &mut killing => break are_all_dead(barred),
-                () = last_purge::refuse_for(machine, &mut cover, LAST_CHANCE) => {}
+                () = last_purge::refuse_for(machine, &mut cover, TURN_OF_REFUSALS) => {}
             }
         };
         if cover.has_open_files(board) {

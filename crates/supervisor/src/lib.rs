@@ -192,7 +192,7 @@ async fn supervise_over(
             }
         }
     };
-    let holders_board = Board::open(&file, Rc::clone(&machine))?;
+
     let background = BackgroundLimit::default();
     background.attach(connection);
     let mut supervisor = Supervisor {
@@ -206,14 +206,14 @@ async fn supervise_over(
         proof: Some(Rc::clone(&proof)),
         holders: Rc::clone(&holders),
     };
-    let is_guarded = || proof.member_if(Word::Guarded).is_some();
+
     supervisor.report(Report::Watching);
     tokio::select! {
         biased;
         () = died => {}
         outcome = supervisor.watch() => outcome?,
         never = replace_undertakers => never,
-        never = holders.kill_when_left_out(&holders_board, is_guarded) => match never {},
+
     }
     supervisor.background.widen();
     let cover = holders.end_with_the_mount(&supervisor.machine, &supervisor.board).await;

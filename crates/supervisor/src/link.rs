@@ -212,11 +212,6 @@ impl Link {
         self.until(|| self.0.reports_awaited.get() == 0 || self.0.gone.get()).await;
     }
 
-    /// Call while there is no lease, with the masters' silence.
-    pub fn publish_silence(&self, silence: Duration) {
-        self.0.board.publish_silence(silence);
-    }
-
     /// Another node may now change a word on which one of this machine's threads is waiting.
     pub fn note_writable_page_left(&self) {
         self.0.writable_page_left.notify_one();

@@ -31,7 +31,7 @@ const TENANCY_OFFSET: u64 = 128;
 pub enum Word {
     /// The last to be served.
     Member = 64,
-    /// Its locks will not move without proof.
+    /// A neighbour can ask here for a clean kernel, so a mere lapse need not hide the ends of files.
     Guarded = 72,
     /// It will never have a lease again, and the kernel is to be made clean.
     Fenced = 80,

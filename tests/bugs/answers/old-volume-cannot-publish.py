@@ -1,5 +1,5 @@
 # needs: kind=waits cores=2 seconds=20
-"""A full volume of release 0.5.0 gets a gateway, by the steps of the upgrade.
+"""A full volume of release 0.6.0 gets a gateway, by the steps of the upgrade.
 
 Right: workstations can read at once. No folder gets a side until `upgrade` has shut out the releases that would ignore it. Then one that is handed over can be published, with no room to spare.
 

@@ -292,14 +292,16 @@ impl Up {
     async fn take_over_view(&self, wiring: &Wiring, was_running: bool) -> Result<()> {
         let store = wiring.view_store()?;
         match read_view(&*store).await {
-            Err(StoreError::EarlierView) if was_running => bail!(
+            Err(error) if error.is_of_an_earlier_release() && was_running => bail!(
                 "an earlier release has started this cluster; run `glockworks down {}`, and then this again",
                 self.folder.0.display()
             ),
-            Err(StoreError::EarlierView) => Ok(replace_earlier_view(&*store).await.map(drop)?),
-            Err(unknown @ (StoreError::UnknownView | StoreError::WrongLevel(_))) => bail!(unknown),
+            Err(error) if error.is_of_an_earlier_release() => {
+                Ok(replace_earlier_view(&*store).await.map(drop)?)
+            }
             // etcd may have been paused on purpose.
             Ok(_) | Err(StoreError::Unavailable(_)) => Ok(()),
+            Err(unknown) => bail!(unknown),
         }
     }
 

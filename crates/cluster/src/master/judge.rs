@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use glockworks_lock::{Incarnation, MasterId};
-use glockworks_net::{Build, LEVEL_OF_0_6};
+use glockworks_net::Build;
 use glockworks_runtime::Instant;
 
 use super::evidence::{Evidence, Trouble, Witness};
@@ -357,7 +357,7 @@ impl Hearing<'_> {
         };
         let cut = (view.power_cut().filter(|&epoch| are_silent(epoch)))
             .or_else(|| shows_now().then_some(before.epoch));
-        if view.level >= LEVEL_OF_0_6 && cut != view.power_cut() {
+        if cut != view.power_cut() {
             self.draft.push(Change::PowerCut(cut));
         }
     }

@@ -6,9 +6,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use glockworks_disk::hearsay::Hearsay;
 use glockworks_lock::Incarnation;
-use glockworks_net::{
-    Connection, LEVEL_OF_0_6, LEVEL_OF_0_7, Revoked, Sender, Serial, full_size_padding,
-};
+use glockworks_net::{Connection, LEVEL_OF_0_7, Revoked, Sender, Serial, full_size_padding};
 use glockworks_runtime::{now, random, sleep, timeout, yield_now};
 
 use super::{Evidence, Server, State};
@@ -201,10 +199,7 @@ fn handle(server: &Server, state: &mut State, member: Incarnation, message: ToMa
             }
         }
         ToMaster::HandBack(back) => {
-            if state.view.level >= LEVEL_OF_0_6
-                && back.is_well_formed()
-                && state.view.holder_of(back.duty) == Some(member)
-            {
+            if back.is_well_formed() && state.view.holder_of(back.duty) == Some(member) {
                 state.evidence.handed_back(member, back);
                 server.news.notify_one();
             }
@@ -259,7 +254,7 @@ fn echo(state: &mut State, member: Incarnation) {
     let echo = Echo { epoch: view.epoch, grade, wants_comparison, wants_flush, wants_relief };
     links.entry(member).and_modify(|link| link.pass_on(&evidence.hearsay));
     links[&member].send(&ToMember::Echo(echo));
-    for &place in evidence.compared_places.iter().filter(|_| view.level >= LEVEL_OF_0_6) {
+    for &place in evidence.compared_places.iter() {
         links[&member].send(&ToMember::TryToReach(place));
     }
 }
@@ -294,8 +289,7 @@ pub async fn watch(server: Rc<Server>) {
 /// Only the view store can take a member out of the view, and nobody must wait for that.
 fn leave_of(state: &State, member: Incarnation) -> Option<ToMember> {
     let State { view, evidence, .. } = state;
-    (view.level >= LEVEL_OF_0_6 && view.is_live(member) && evidence.has_left(member))
-        .then_some(ToMember::Left(member))
+    (view.is_live(member) && evidence.has_left(member)).then_some(ToMember::Left(member))
 }
 
 fn unlink(state: &mut State, member: Incarnation) {

@@ -22,7 +22,7 @@ use std::pin::pin;
 use std::rc::Rc;
 
 use glockworks_lock::{self as lock, Fault, Incarnation, MasterAction, MasterId};
-use glockworks_net::{LEVEL_OF_0_6, NetError, Network, Service, WrongLevel};
+use glockworks_net::{NetError, Network, Service, WrongLevel};
 use glockworks_runtime::{Instant, Tasks, now, random, sleep};
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
@@ -341,8 +341,7 @@ impl Server {
     async fn is_said_to_live(&self, member: Incarnation, machine: IpAddr) -> bool {
         let view = self.view();
         // A member could name any address, so no datagram goes to one that it has not come from.
-        let may_ask = view.level >= LEVEL_OF_0_6
-            && self.state.borrow().evidence.has_come_from(member, machine);
+        let may_ask = self.state.borrow().evidence.has_come_from(member, machine);
         match view.members.get(&member).and_then(|entry| entry.sentry).filter(|_| may_ask) {
             Some(sentry) => sentry.says_alive(self.judge.address.ip(), machine, member).await,
             None => false,

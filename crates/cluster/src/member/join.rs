@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use glockworks_disk::{Disk, DiskError, DiskFuture, HoldableDisk, Key};
 use glockworks_lock::{Client, ClientSettings};
-use glockworks_net::{Build, LEVEL_OF_0_6, NetError, Network, Service, WrongLevel};
+use glockworks_net::{Build, NetError, Network, Service, WrongLevel};
 use glockworks_runtime::{Instant, Tasks, now, random, sleep, timeout};
 use tokio::sync::Notify;
 
@@ -190,9 +190,7 @@ impl Member {
     /// [`leave`](Self::leave). The others replay its slot, but its key does not outlast it.
     /// The owner must have served nothing under it, so its machine keeps its power.
     pub async fn abandon(&self) {
-        if self.view().level >= LEVEL_OF_0_6 {
-            self.core.life.masters.broadcast(&ToMaster::ServedNothing);
-        }
+        self.core.life.masters.broadcast(&ToMaster::ServedNothing);
         self.give_up("it was stopped while it was starting");
         withdraw_key(&*self.core.life.disk, Key(self.incarnation().0)).await;
     }
@@ -281,7 +279,7 @@ impl Member {
         let began = now();
         environment.outwait_agents().await;
         let view = first_view(&*environment.store, &settings.name).await?;
-        environment.power_cut.update(|known| known.or_else(|| PowerCut::shown_by(&view, settings)));
+
         let disk = (environment.open_disk)().await?;
         if settings.slots > ledger::capacity(&*disk) {
             return Err(JoinError::TooManySlots(settings.slots));

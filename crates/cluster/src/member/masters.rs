@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::future::{AbortHandle, abortable};
 use glockworks_disk::hearsay::Sighting;
 use glockworks_lock::{DEFAULT_WAIT, LockId, MasterId, ShardId, ToClient};
-use glockworks_net::{Connection, LEVEL_OF_0_6, NetError, Sender, Service};
+use glockworks_net::{Connection, NetError, Sender, Service};
 use glockworks_runtime::{Instant, beat, next_beat, random, timeout, timeout_at};
 
 use super::{Core, Life};
@@ -458,8 +458,7 @@ impl Life {
     /// So that whoever has a lock next, or fences this member, refuses a store that lacks what this
     /// one has written. `None` is for every master.
     pub(super) fn tell_of_store(&self, to: Option<MasterId>) {
-        let sighting = self.disk.sighting().filter(|_| self.view.borrow().level >= LEVEL_OF_0_6);
-        let Some(sighting) = sighting else { return };
+        let Some(sighting) = self.disk.sighting() else { return };
         for (&master, link) in self.masters.links.borrow_mut().iter_mut() {
             if let Some(sender) = link.sender.as_ref().filter(|_| to.is_none_or(|to| to == master))
                 && link.sighting.replace(sighting) != Some(sighting)

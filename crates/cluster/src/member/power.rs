@@ -17,12 +17,12 @@ use std::time::Duration;
 use futures::future::join_all;
 use glockworks_disk::Key;
 use glockworks_lock::Incarnation;
-use glockworks_net::{LEVEL_OF_0_6, Service};
+use glockworks_net::Service;
 use glockworks_runtime::{Instant, now, sleep, timeout, timeout_at};
 
 use super::duties::{Failure, finish_all};
 use super::turns::{RunOut, Turn};
-use super::{Fencer, Member, MemberSettings};
+use super::{Fencer, Member};
 use crate::ledger::{self, Ledger, Renewal, Use};
 use crate::protocol::is_refusal;
 use crate::timing::{ABANDONED, ATTEMPT, Backoff, PULSE, STORE_POLL};
@@ -31,22 +31,12 @@ use crate::{Cause, FenceAgent, Leash, MemberEntry, MemberState, View};
 /// For a machine that may be running to join again, once its kernel's cache is empty.
 const RESTART_PATIENCE: Duration = Duration::from_secs(3);
 
-/// The masters record one in the view. Below level 15 they cannot, so a member concludes it if its
-/// own machine's member from before the boot is still there: nobody was left to fence that.
+/// The masters record one in the view.
 #[derive(Clone, Copy)]
 pub struct PowerCut {
     /// Those who had joined by then get until this time to come back with a new boot as their proof.
     epoch: u64,
     until: Instant,
-}
-
-impl PowerCut {
-    pub fn shown_by(view: &View, settings: &MemberSettings) -> Option<Self> {
-        let until = now() + settings.timing.boot;
-        let is_shown = view.level < LEVEL_OF_0_6
-            && view.shows_boot(settings.origin, &view.predecessors_of(settings));
-        is_shown.then_some(Self { epoch: view.epoch, until })
-    }
 }
 
 impl Member {

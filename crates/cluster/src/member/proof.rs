@@ -10,12 +10,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
-use glockworks_net::LEVEL_OF_0_6;
 use glockworks_runtime::{sleep, timeout};
 use tokio::sync::oneshot;
 
+use super::Fencer;
 use super::turns::{RunOut, Turn};
-use super::{Fencer, Member};
 use crate::sentry::Asker;
 use crate::timing::{LATE, PULSE};
 use crate::{Duty, Era, Incarnation, MemberEntry, Origin};
@@ -42,42 +41,24 @@ pub trait Neighbours {
     fn has_stranger(&self, name: &str, era: Era) -> LocalBoxFuture<'static, bool>;
 }
 
-impl Member {
-    /// Resolves once it is certain that none of this member's locks will move without proof.
-    pub async fn proof_is_awaited(&self) {
-        let core = &self.core;
-        core.life
-            .until(|| {
-                core.life.candidate.origin.is_some() && core.life.view().level >= LEVEL_OF_0_6
-            })
-            .await;
-    }
-}
-
 impl Fencer {
     /// Only a member with a sentry has pages in a kernel. One with no origin cannot give proof, and
     /// does not count on being asked for it.
     pub(super) fn needs_proof_from(&self, entry: &MemberEntry) -> bool {
         entry.sentry.is_some()
             && entry.origin.is_some()
-            && self.life.view.borrow().level >= LEVEL_OF_0_6
             && !self.agent().is_some_and(|agent| agent.cuts_power())
     }
 
     /// Nothing says where the members of earlier eras ran, so an agent needs a list of all machines.
     pub(super) fn needs_proof_from_strangers(&self) -> bool {
         self.life.candidate.origin.is_some()
-            && self.life.view.borrow().level >= LEVEL_OF_0_6
             && !self.agent().is_some_and(|it| it.cuts_power() && !it.machines().is_empty())
     }
 
     /// Not with our own sentry's port, which is kept for the wait that safety needs.
     pub(super) fn asker(&self) -> Asker {
-        Asker {
-            ip: self.life.candidate.address.ip(),
-            sentry: None,
-            level: self.life.view.borrow().level,
-        }
+        Asker { ip: self.life.candidate.address.ip(), sentry: None }
     }
 
     /// A farewell is proof, so where that is needed this asks for as long as anybody is waiting.
@@ -100,9 +81,7 @@ impl Fencer {
         self.life
             .until(|| self.life.view.borrow().members.values().all(|it| it.sentry != entry.sentry))
             .await;
-        if self.life.view.borrow().level >= LEVEL_OF_0_6 {
-            sentry.dismiss(self.life.candidate.address.ip(), machine).await;
-        }
+        sentry.dismiss(self.life.candidate.address.ip(), machine).await;
     }
 
     /// Call once its lease is over.

@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use glockworks_disk::{Disk, DiskError};
-use glockworks_net::LEVEL_OF_0_6;
 use glockworks_runtime::{beat, now, sleep, timeout};
 
 use super::Life;
@@ -53,7 +52,7 @@ impl Life {
         while let Some(&(place, _)) = probes.first() {
             let is_silent = still_pulses >= STILL_PULSES_OF_A_SILENCE;
             self.reach.silent_place.set(is_silent.then_some(place));
-            if is_silent && self.view().level >= LEVEL_OF_0_6 {
+            if is_silent {
                 self.masters.broadcast(&ToMaster::CannotReach(place));
             }
             let (ahead, renewals) = look();

@@ -14,7 +14,6 @@ use std::pin::pin;
 use std::time::Duration;
 
 use glockworks_disk::DiskError;
-use glockworks_net::LEVEL_OF_0_6;
 use glockworks_runtime::{Instant, now, sleep, timeout};
 
 use super::Fencer;
@@ -64,9 +63,7 @@ impl Turn {
 impl Fencer {
     /// While the disk is away from this member, it is either away from all, or the member will be fenced.
     fn may_hand_back(&self) -> bool {
-        let view = self.life.view.borrow();
-        view.level >= LEVEL_OF_0_6
-            && view.live().nth(1).is_some()
+        self.life.view.borrow().live().nth(1).is_some()
             && now() < self.life.lease.key_good_until.get()
     }
 

@@ -1,7 +1,7 @@
 //! What a sentry and its askers send, and the sockets that take nothing else.
 //!
-//! From level 15 each datagram is signed with the sentry's secrets, which are not sent, and an answer
-//! has its question's number. Before that, one secret began every datagram, and the other was the farewell.
+//! Each datagram is signed with the sentry's secrets, which are not sent, and an answer
+//! has its question's number.
 
 use std::io;
 use std::net::SocketAddr;
@@ -14,7 +14,7 @@ use socket2::{Domain, SockFilter, Socket, Type};
 use super::{Remains, Sentry};
 
 pub const MOST_BYTES: usize = 80;
-const PREFIX_BYTES: usize = 8;
+pub const PREFIX_BYTES: usize = 8;
 const SIGNATURE_BYTES: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,19 +39,6 @@ impl Sentry {
         postcard::from_bytes(body).ok()
     }
 
-    pub(super) fn unsigned_question(self) -> [u8; 8] {
-        self.question.to_le_bytes()
-    }
-
-    pub(super) fn unsigned_answer(self, remains: Remains) -> Vec<u8> {
-        let word = match remains {
-            Remains::Leased => 0,
-            Remains::BeingDropped => 1,
-            Remains::Nothing => self.farewell,
-        };
-        [self.question, word].map(u64::to_le_bytes).concat()
-    }
-
     fn signature(self, body: &[u8]) -> hmac::Tag {
         let key = [self.question, self.farewell].map(u64::to_le_bytes).concat();
         hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &key), body)
@@ -68,15 +55,19 @@ impl Sentry {
         let load = |offset| SockFilter::new(0x20, 0, 0, UDP_HEADER_BYTES + offset);
         let skip_unless = |word, steps| SockFilter::new(0x15, 0, steps, word);
         let keep = |bytes| SockFilter::new(0x06, 0, 0, bytes);
-        let keep_if = |prefix| {
-            // A filter reads its words with the high byte first.
-            let words = u64::from_be_bytes(prefix);
-            let (first, second) = ((words >> 32) as u32, words as u32);
-            [load(0), skip_unless(first, 3), load(4), skip_unless(second, 1), keep(u32::MAX)]
-        };
-        let steps = [self.prefix(), self.unsigned_question()].into_iter().flat_map(keep_if);
+        // A filter reads its words with the high byte first.
+        let words = u64::from_be_bytes(self.prefix());
+        let (first, second) = ((words >> 32) as u32, words as u32);
+        let steps = [
+            load(0),
+            skip_unless(first, 3),
+            load(4),
+            skip_unless(second, 1),
+            keep(u32::MAX),
+            keep(0),
+        ];
         let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
-        socket.attach_filter(&Vec::from_iter(steps.chain([keep(0)])))?;
+        socket.attach_filter(&steps)?;
         socket.set_reuse_port(address.port() != 0)?;
         socket.bind(&address.into())?;
         Ok(socket)

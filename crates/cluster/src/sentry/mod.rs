@@ -7,7 +7,7 @@
 //! When the daemon is dead and the kernel has nothing left, the sentry says that too. Nothing can then
 //! use the lease, so the locks need not wait for it.
 //!
-//! From level 15, a master that is refused at a member's port also asks it whether that member lives.
+//! A master that is refused at a member's port also asks it whether that member lives.
 //!
 //! Only those who have the secrets in the view can ask or answer: see [`datagram`].
 
@@ -19,7 +19,6 @@ use std::ops::Range;
 use std::time::Duration;
 
 use glockworks_lock::Incarnation;
-use glockworks_net::LEVEL_OF_0_6;
 use glockworks_runtime::{now, random, sleep, timeout};
 use serde::{Deserialize, Serialize};
 
@@ -56,8 +55,6 @@ pub(crate) struct Asker {
     pub ip: IpAddr,
     /// Its own, whose port it shares if there is no free one.
     pub sentry: Option<Sentry>,
-    /// Of its view.
-    pub level: u16,
 }
 
 impl Sentry {
@@ -85,7 +82,6 @@ impl Sentry {
             let Ok((length, asker)) = socket.recv_from(&mut room) else { continue };
             let (heard, remains) = (&room[..length], remains());
             let (answer, is_of_remains) = match self.verify(heard) {
-                None if heard == self.unsigned_question() => (self.unsigned_answer(remains), true),
                 Some((number, Saying::WhatRemains)) => {
                     (self.sign(number, Saying::Remains(remains)), true)
                 }
@@ -129,12 +125,12 @@ impl Sentry {
         Ok(())
     }
 
-    /// From level 15. Whether `machine` says that `member` lives. No answer counts as a no.
+    /// Whether `machine` says that `member` lives. No answer counts as a no.
     pub(crate) async fn says_alive(self, ip: IpAddr, machine: IpAddr, member: Incarnation) -> bool {
         self.insist(ip, machine, Saying::DoesItLive(member)).await == Some(Saying::Lives(true))
     }
 
-    /// From level 15. Lets a sentry go that has stayed for its farewell.
+    /// Lets a sentry go that has stayed for its farewell.
     pub(crate) async fn dismiss(self, ip: IpAddr, machine: IpAddr) {
         self.insist(ip, machine, Saying::Dismissed).await;
     }
@@ -156,7 +152,7 @@ impl Sentry {
 
     /// Says it a few times, until there is an answer or no sentry.
     async fn insist(self, ip: IpAddr, machine: IpAddr, saying: Saying) -> Option<Saying> {
-        let asker = Asker { ip, sentry: None, level: LEVEL_OF_0_6 };
+        let asker = Asker { ip, sentry: None };
         let mut talk = self.connect(asker, machine, Duration::ZERO).await.ok()?;
         for _ in 0..UNANSWERED_AT_FIRST {
             if let Some(answer) = talk.ask(saying).await.ok()? {
@@ -179,15 +175,15 @@ impl Sentry {
         };
         socket.set_nonblocking(true)?;
         socket.connect(SocketAddr::new(machine, self.port))?;
-        let (first, is_signed) = (random() >> 1, asker.level >= LEVEL_OF_0_6);
-        Ok(Talk { sentry: self, socket, is_signed, open: first..first })
+        let first = random() >> 1;
+        Ok(Talk { sentry: self, socket, open: first..first })
     }
 }
 
 struct Talk {
     sentry: Sentry,
     socket: UdpSocket,
-    is_signed: bool,
+
     /// The numbers of the questions since the last that was answered. So no answer counts twice.
     open: Range<u64>,
 }
@@ -195,10 +191,7 @@ struct Talk {
 impl Talk {
     /// Fails if the machine says that no sentry is there.
     async fn ask(&mut self, saying: Saying) -> io::Result<Option<Saying>> {
-        let _as_if_lost = match self.is_signed {
-            true => self.socket.send(&self.sentry.sign(self.open.end, saying)),
-            false => self.socket.send(&self.sentry.unsigned_question()),
-        };
+        let _as_if_lost = self.socket.send(&self.sentry.sign(self.open.end, saying));
         self.open.end += 1;
         sleep(ASKING_INTERVAL).await;
         let (mut latest, mut refusal, mut room) = (None, None, [0; MOST_BYTES]);
@@ -219,12 +212,6 @@ impl Talk {
     }
 
     fn answer_in(&mut self, datagram: &[u8]) -> Option<Saying> {
-        if !self.is_signed {
-            let mut all = [Remains::Leased, Remains::BeingDropped, Remains::Nothing].into_iter();
-            return all
-                .find(|&it| datagram == self.sentry.unsigned_answer(it))
-                .map(Saying::Remains);
-        }
         let (number, saying) = self.sentry.verify(datagram)?;
         // Our own question is signed too, and could be sent back.
         let is_answer = matches!(saying, Saying::Remains(_) | Saying::Lives(_));
@@ -244,51 +231,55 @@ mod tests {
 
     use glockworks_runtime::block_on;
 
+    use super::datagram::PREFIX_BYTES;
     use super::*;
 
     const HERE: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 
-    const ASKER: Asker = Asker { ip: HERE, sentry: None, level: LEVEL_OF_0_6 };
-    const OLD_ASKER: Asker = Asker { level: LEVEL_OF_0_6 - 1, ..ASKER };
+    const ASKER: Asker = Asker { ip: HERE, sentry: None };
 
     const LIMIT: Duration = Duration::from_millis(500);
 
-    /// A sentry whose port always gives this reply. Also returns how often it has been asked.
-    fn always(reply: fn(Sentry) -> Vec<u8>) -> (Sentry, Arc<AtomicU32>) {
+    /// A sentry whose port gives every question the same answer, signed with the secrets that `signer`
+    /// makes of the true ones. Also returns how often it has been asked.
+    fn always(remains: Remains, signer: fn(Sentry) -> Sentry) -> (Sentry, Arc<AtomicU32>) {
         let (sentry, socket) = Sentry::bind(HERE).unwrap();
         let asked = Arc::new(AtomicU32::new(0));
         let count = Arc::clone(&asked);
         std::thread::spawn(move || {
-            while let Ok((_, asker)) = socket.recv_from(&mut [0; 8]) {
+            let mut room = [0; MOST_BYTES];
+            while let Ok((length, asker)) = socket.recv_from(&mut room) {
                 count.fetch_add(1, SeqCst);
-                let _asked_again = socket.send_to(&reply(sentry), asker);
+                let (number, _) = sentry.verify(&room[..length]).unwrap();
+                let mut answer = signer(sentry).sign(number, Saying::Remains(remains));
+                // Anybody can copy the part that passes the asker's filter.
+                answer[..PREFIX_BYTES].copy_from_slice(&room[..PREFIX_BYTES]);
+                let _asked_again = socket.send_to(&answer, asker);
             }
         });
         (sentry, asked)
     }
 
     fn outwait(sentry: Sentry) -> io::Result<()> {
-        let wait = sentry.outwait(OLD_ASKER, HERE, LIMIT);
+        let wait = sentry.outwait(ASKER, HERE, LIMIT);
         block_on(async { timeout(Duration::from_secs(60), wait).await }).unwrap()
     }
 
     #[test]
     fn a_stranger_on_the_sentrys_port_cannot_hold_the_locks() {
-        let (sentry, asked) = always(|it| {
-            Sentry { question: !it.question, ..it }.unsigned_answer(Remains::BeingDropped)
-        });
+        let (sentry, asked) =
+            always(Remains::BeingDropped, |it| Sentry { question: !it.question, ..it });
         assert!(outwait(sentry).is_ok() && asked.load(SeqCst) <= UNANSWERED_AT_FIRST);
     }
 
     #[test]
-    fn only_the_secret_that_was_never_sent_ends_a_lease_early() {
-        let hears = |reply, limit| block_on(always(reply).0.hears_farewell(OLD_ASKER, HERE, limit));
-        assert!(hears(|it| it.unsigned_answer(Remains::Nothing), 100 * LIMIT));
-        assert!(!hears(|it| it.unsigned_answer(Remains::Leased), LIMIT));
-        assert!(!hears(
-            |it| Sentry { farewell: it.question, ..it }.unsigned_answer(Remains::Nothing),
-            LIMIT
-        ));
+    fn only_a_farewell_that_is_signed_with_both_secrets_ends_a_lease_early() {
+        let hears = |remains, signer, limit| {
+            block_on(always(remains, signer).0.hears_farewell(ASKER, HERE, limit))
+        };
+        assert!(hears(Remains::Nothing, |it| it, 100 * LIMIT));
+        assert!(!hears(Remains::Leased, |it| it, LIMIT));
+        assert!(!hears(Remains::Nothing, |it| Sentry { farewell: it.question, ..it }, LIMIT));
     }
 
     #[test]
@@ -296,20 +287,23 @@ mod tests {
         let (sentry, socket) = Sentry::bind(HERE).unwrap();
         let asker = UdpSocket::bind((HERE, 0)).unwrap();
         asker.connect((HERE, sentry.port)).unwrap();
-        for bit in 0..64 {
-            asker.send(&(sentry.question ^ 1 << bit).to_le_bytes()).unwrap();
+        let question = sentry.sign(0, Saying::WhatRemains);
+        for bit in 0..8 * PREFIX_BYTES {
+            let mut other = question.clone();
+            other[bit / 8] ^= 1 << (bit % 8);
+            asker.send(&other).unwrap();
         }
-        asker.send(&sentry.question.to_le_bytes()).unwrap();
-        let mut heard = [0; 8];
+        asker.send(&question).unwrap();
+        let mut heard = [0; MOST_BYTES];
         socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
-        socket.recv(&mut heard).unwrap();
-        assert_eq!(heard, sentry.question.to_le_bytes());
+        let length = socket.recv(&mut heard).unwrap();
+        assert_eq!(heard[..length], question);
     }
 
     /// The wait may also end because the sentry's thread is too late to be heard.
     #[test]
     fn an_endless_purge_does_not_hold_the_locks_for_good() {
-        let _ends_either_way = outwait(always(|it| it.unsigned_answer(Remains::BeingDropped)).0);
+        let _ends_either_way = outwait(always(Remains::BeingDropped, |it| it).0);
     }
 
     /// What an asker makes of `answer`, which is given its datagram, to each of two questions.

@@ -38,6 +38,15 @@ pub enum StoreError {
 }
 
 impl StoreError {
+    /// Whether [`replace_earlier_view`] is the remedy, once the cluster has stopped.
+    pub fn is_of_an_earlier_release(&self) -> bool {
+        match self {
+            Self::EarlierView => true,
+            Self::WrongLevel(refusal) => refusal.is_too_old(),
+            Self::Unavailable(_) | Self::UnknownView => false,
+        }
+    }
+
     pub(crate) fn late() -> Self {
         Self::Unavailable("no answer in time; does etcd have a quorum?".into())
     }
@@ -68,7 +77,7 @@ pub async fn replace_earlier_view(store: &dyn ViewStore) -> Result<bool, StoreEr
     while let Some(stored) = bounded(store.read()).await? {
         match decode(&stored) {
             Ok(_) => break,
-            Err(StoreError::EarlierView) => has_tried = true,
+            Err(error) if error.is_of_an_earlier_release() => has_tried = true,
             Err(error) => return Err(error),
         }
         bounded(store.swap(Some(stored), encode(&dawn(0)))).await?;

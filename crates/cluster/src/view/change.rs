@@ -57,14 +57,13 @@ pub enum Change {
     /// As `Bench`, at the master's own wish.
     Drain(MasterId),
     RaiseLevel(u16),
-    /// From level 15. Unlike `AssignRecovery`, it displaces nobody.
+    /// Unlike `AssignRecovery`, it displaces nobody.
     PassOn {
         back: HandBack,
         to: Incarnation,
     },
-    /// From level 15.
     Proof(Duty),
-    /// From level 15. `None` once it is over.
+    /// `None` once it is over.
     PowerCut(Option<u64>),
 }
 

@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use glockworks_lock::Incarnation;
-use glockworks_net::LEVEL_OF_0_6;
 use serde::{Deserialize, Serialize};
 
 use super::{Cause, MemberState, View};
@@ -53,7 +52,7 @@ pub struct Course {
     pub has_proof: bool,
 }
 
-/// The part of the view that only level 15 and later have.
+/// Who has which duty, and what the duties wait for.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rota {
     courses: BTreeMap<Duty, Course>,
@@ -119,7 +118,7 @@ impl View {
             Duty::Fence(member) => self.members.contains_key(&member),
             Duty::Sweep => !self.swept,
         };
-        self.level >= LEVEL_OF_0_6 && is_ahead && !self.course_of(duty).has_proof
+        is_ahead && !self.course_of(duty).has_proof
     }
 
     pub(super) fn note_proof(&mut self, duty: Duty) {
@@ -136,7 +135,6 @@ impl View {
     pub(super) fn note_absence(&mut self, member: Incarnation) {
         if let Some(entry) = self.members.get(&member).filter(|it| it.has_mount)
             && matches!(entry.state, MemberState::Dead { cause, .. } if cause != Cause::ProcessGone)
-            && self.level >= LEVEL_OF_0_6
             && self.live().all(|(_, it)| it.name != entry.name)
         {
             self.rota.absentees.insert(entry.name.clone());

@@ -3,7 +3,7 @@
 
 mod change;
 mod duty;
-mod encoding;
+
 mod history;
 mod origin;
 mod shards;
@@ -48,7 +48,6 @@ impl Era {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(remote = "Self")]
 pub struct View {
     /// Of the protocol. All members and masters speak it. It comes first, so that any release can read it.
     pub level: u16,
@@ -66,7 +65,6 @@ pub struct View {
     /// By shard number. `None` only while no master is serving.
     pub shards: Vec<Option<(MasterId, Epoch)>>,
     history: History,
-    #[serde(skip)]
     rota: Rota,
 }
 
@@ -114,7 +112,7 @@ pub struct MemberEntry {
     /// If so, its machine's kernel caches pages of the volume.
     pub has_mount: bool,
     pub sentry: Option<crate::Sentry>,
-    /// Release 0.5.0 gives one only on a farm with a fence agent.
+    /// A member with no kernel behind it has none.
     pub origin: Option<Origin>,
     /// The earlier members of its machine that it answers for.
     pub predecessors: Vec<Incarnation>,

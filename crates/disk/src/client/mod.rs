@@ -191,7 +191,6 @@ impl Disk for StoreDisk {
         let decode = |mut answer: Bytes| {
             let mut next = || answer.try_get_u64().ok();
             let headroom = Headroom::new(next()?, next()?, next()?);
-            // Release 0.5.0 neither sends this nor looks for it.
             Some(Headroom { charges_overwrites: next() == Some(1), ..headroom })
         };
         Box::pin(self.session.submit(Operation::Headroom).map_ok(decode))

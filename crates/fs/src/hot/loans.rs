@@ -15,7 +15,6 @@ use bytes::Bytes;
 use futures::future::join_all;
 use glockworks_cluster::Kind;
 use glockworks_format::extents;
-use glockworks_net::LEVEL_OF_0_6;
 use glockworks_runtime::sleep;
 use rangemap::RangeSet;
 use tokio::sync::RwLock;
@@ -115,8 +114,7 @@ impl Hosts {
         first: u64,
         data: &Bytes,
     ) -> Attempt<()> {
-        let has_older_host = state.is_deferred() && self.node.member.view().level < LEVEL_OF_0_6;
-        if has_older_host || !may_lack_a_block(first, data) {
+        if !may_lack_a_block(first, data) {
             return Ok(());
         }
         for pages in pieces_of(pages_of(first * PAGE_BYTES, data.len())) {

@@ -16,14 +16,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use futures::{StreamExt, stream};
 use glockworks_cluster::{Incarnation, Kind, Mode};
-use glockworks_net::LEVEL_OF_0_6;
 use glockworks_runtime::{Instant, now, sleep};
 use tokio::sync::Mutex;
 
 use super::{Hosts, Site, Work, answer};
-use crate::coherence::{ALL_PAGES, InodeState};
+use crate::coherence::InodeState;
 use crate::interface::{Error, InodeId, Loss, LossCounts, LossTally, Result};
 use crate::node::lock_of;
 use crate::peers::messages::Message;
@@ -37,7 +35,6 @@ const REVIEW_INTERVAL: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// For each node, of blocks from the room that is kept for deletions.
 const MOST_SHARES: usize = 1024;
-const RECALLS_AT_ONCE: usize = 16;
 
 /// This node's part in one file's record, until the lock's mode falls.
 #[derive(Default)]
@@ -56,10 +53,6 @@ struct Exposure {
 }
 
 impl Hosts {
-    pub(super) fn keeps_records(&self) -> bool {
-        self.node.member.view().level >= LEVEL_OF_0_6
-    }
-
     /// A node that is fenced loses its watches, but not its handles.
     fn may_be_open_elsewhere(&self, state: &InodeState) -> bool {
         state.is_deferred()
@@ -73,7 +66,6 @@ impl Hosts {
 
     fn must_expose(&self, state: &InodeState, unsaved: Unsaved) -> bool {
         state.notes_of_mode.find::<Exposure>().is_none_or(|it| it.entered.get() < unsaved)
-            && self.keeps_records()
     }
 
     /// Call within the write's transaction, under the exclusive lock. If not, [`Self::expose`] first.
@@ -99,26 +91,6 @@ impl Hosts {
             exposure.entered.set(Unsaved::Writes);
             let node = Rc::clone(self);
             self.node.tasks.spawn(async move { node.try_to_withdraw(&state, &exposure).await });
-        }
-    }
-
-    /// Pages that were handed out below the level that has records are in none, and need no fill.
-    pub(crate) async fn recall_unrecorded_pages(self: Rc<Self>) {
-        if !self.keeps_records() {
-            self.node.member.await_level(LEVEL_OF_0_6).await;
-            let recall = async |state: Rc<InodeState>| {
-                // A fill that is under way may hand out more.
-                while self.locks.upper.may_store(state.id)
-                    && self.must_expose(&state, Unsaved::Stores)
-                {
-                    self.locks.recall_pages(&state, ALL_PAGES, true).await;
-                    sleep(RETRY_PAUSE).await;
-                }
-            };
-            let mapped =
-                self.locks.inodes.all().into_iter().filter(|it| self.locks.upper.may_store(it.id));
-            stream::iter(Vec::from_iter(mapped)).for_each_concurrent(RECALLS_AT_ONCE, recall).await;
-            let _fenced = self.node.storage.commit_all().await;
         }
     }
 
@@ -296,9 +268,7 @@ impl Hosts {
 
     /// For a change that this node has answered for, and has now dropped.
     pub(crate) fn record_loss(self: &Rc<Self>, inode: InodeId, loss: Loss) {
-        if self.keeps_records()
-            && self.refusals.note_unrecorded(inode, (loss, self.node.next_number()))
-        {
+        if self.refusals.note_unrecorded(inode, (loss, self.node.next_number())) {
             let node = Rc::clone(self);
             self.node.tasks.spawn(async move {
                 if let Err(error) = node.insist(async || node.enter_losses(inode).await).await {
@@ -328,9 +298,6 @@ impl Hosts {
 
     /// Counts that include every death that this node knows of, if they can be had without waiting.
     pub(crate) fn losses_at_hand(&self, inode: InodeId) -> Option<LossTally> {
-        if !self.keeps_records() {
-            return Some(LossTally::default());
-        }
         let state = self.locks.inodes.get(inode)?;
         match state.mode() {
             Mode::Unlocked => None,
@@ -360,7 +327,7 @@ impl Hosts {
     pub(crate) async fn count_losses(self: &Rc<Self>, inode: InodeId) -> Attempt<LossTally> {
         self.enter_losses(inode).await?;
         let is_hot = self.locks.inodes.get(inode).is_some_and(|it| it.is_deferred());
-        match self.losses_at_hand(inode).filter(|_| !(is_hot && self.keeps_records())) {
+        match self.losses_at_hand(inode).filter(|_| !is_hot) {
             Some(counts) => Ok(counts),
             None => self.count_under_lock(&*self.locks.lock(inode, Mode::Shared).await?).await,
         }

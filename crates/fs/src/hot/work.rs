@@ -115,13 +115,12 @@ pub(crate) enum Work {
     Reserve(Box<Reservation>),
     /// As `Describe`, but a directory's times may be behind, so it waits for nothing.
     Outline,
-    /// Changes the sender's entry in the file's record of [losses](super::losses). From level 15.
+    /// Changes the sender's entry in the file's record of [losses](super::losses).
     Declare(Statement),
-    /// From level 15.
     CountLosses,
-    /// Gives [blocks](super::loans) to the holes among these pages. From level 15.
+    /// Gives [blocks](super::loans) to the holes among these pages.
     Lend(Range<u64>),
-    /// Makes holes again of those that are still unwritten. From level 15.
+    /// Makes holes again of those that are still unwritten.
     Repay(Vec<Range<u64>>),
     /// A second look at bytes that did not match their sums, which no write can overtake. The sender
     /// holds their pages' locks. From level 16.

@@ -64,7 +64,7 @@ pub struct Legacy {
 struct Predecessor {
     lists: [File; 2],
     mark: File,
-    /// Release 0.5.0 leaves none.
+    /// It is missing if there was no room to make it.
     voucher: Option<File>,
     inodes: Vec<InodeId>,
     is_acquitted: bool,

@@ -116,7 +116,7 @@ impl Site<'_> {
         pieces.extend(followers.iter().rev().zip(offsets_before(offset, followers)).map(piece));
         pieces.reverse();
         let is_listed = |it: &Piece| deferred.tails.keepers.has(it.caller);
-        if self.hosts.keeps_records() && !pieces.iter().all(is_listed) {
+        if !pieces.iter().all(is_listed) {
             return false;
         }
         let is_admitted = deferred.tails.uncommitted.borrow_mut().admit(pieces, durable.size.get());

@@ -56,7 +56,7 @@ impl Site<'_> {
     ) -> Attempt<()> {
         let keepers = &deferred.tails.keepers;
         match work {
-            Work::Append { data, .. } if data.len() <= MOST_BYTES && self.hosts.keeps_records() => {
+            Work::Append { data, .. } if data.len() <= MOST_BYTES => {
                 let mut new = Vec::new();
                 for sender in followers.iter().map(|it| it.caller).chain([self.caller]) {
                     match keepers.listed.borrow_mut().get_mut(&sender) {
