@@ -19,7 +19,6 @@ use crate::cache::KernelCache;
 use crate::{Ended, FileServer, Membership, Mount, MountError, MountSettings, publishing};
 use glockworks_machine::linux::blocking::Lane;
 use glockworks_machine::linux::starvation::{self, Reliever, Report};
-use glockworks_supervisor::Word;
 
 /// Of the node's memory: once for data read ahead, once for the backlog, and once for the kernel's
 /// dirty pages, which it may hand us all at once.
