@@ -147,7 +147,13 @@ impl Up {
                 self.wait_for_etcd(&wiring, member).await?;
             }
         }
-        self.take_over_view(&wiring, was_running).await?;
+        if self.take_over_view(&wiring, was_running).await? {
+            // A master that has read the earlier view has ended, or is about to.
+            let masters = Vec::from_iter(self.masters().filter(|it| servers.contains(it)));
+            let stuck = self.folder.lock().and_then(|_lock| self.folder.clear(&masters))?;
+            ensure!(stuck.is_empty(), "what is left of {} will not die", some_of(&stuck));
+            self.start(&masters).await?;
+        }
         self.start(&nodes).await?;
         let view = self.wait_for_masters(&wiring, &servers).await?;
         self.wait_for_mounts(&nodes).await?;
@@ -289,7 +295,8 @@ impl Up {
         }
     }
 
-    async fn take_over_view(&self, wiring: &Wiring, was_running: bool) -> Result<()> {
+    /// Returns whether it has replaced an earlier release's view.
+    async fn take_over_view(&self, wiring: &Wiring, was_running: bool) -> Result<bool> {
         let store = wiring.view_store()?;
         match read_view(&*store).await {
             Err(error) if error.is_of_an_earlier_release() && was_running => bail!(
@@ -297,10 +304,10 @@ impl Up {
                 self.folder.0.display()
             ),
             Err(error) if error.is_of_an_earlier_release() => {
-                Ok(replace_earlier_view(&*store).await.map(drop)?)
+                Ok(replace_earlier_view(&*store).await?)
             }
             // etcd may have been paused on purpose.
-            Ok(_) | Err(StoreError::Unavailable(_)) => Ok(()),
+            Ok(_) | Err(StoreError::Unavailable(_)) => Ok(false),
             Err(unknown) => bail!(unknown),
         }
     }

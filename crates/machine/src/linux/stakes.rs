@@ -11,9 +11,10 @@ use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
 use super::tags;
 
-/// Release 0.6.0 disregards the time and the tag of a stake that lacks this.
-const HAS_A_TAG: u64 = 1 << 63;
+/// Release 0.5.0 had a handle's number in that word, and a thread's in the tag's.
+const OF_THIS_RELEASE: u64 = 1 << 63;
 
+/// The lists of release 0.5.0 also have the kinds 1 and 6, which are no losses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, TryFromBytes, IntoBytes, Immutable)]
 #[repr(u16)]
 pub enum Kind {
@@ -43,7 +44,7 @@ impl Kind {
 pub struct Stake {
     pub device: u64,
     pub inode: u64,
-    /// [`HAS_A_TAG`], and below that bit what [`Self::taker_let_go_at`] gives.
+    /// [`OF_THIS_RELEASE`], and below that bit what [`Self::taker_let_go_at`] gives.
     pub until: u64,
     /// When the lock was taken, in [`ticks`]. What its holders have started since then ends with them.
     pub since: u64,
@@ -101,16 +102,19 @@ impl Stake {
 
     /// For a process that does not have the set of tags of the node that listed it.
     pub fn inherited(self) -> Self {
-        Self { tag: if self.tag == 0 { 0 } else { tags::ANY }, ..self }
+        match self.until & OF_THIS_RELEASE {
+            0 => Self { until: u64::MAX, tag: 0, ..self },
+            _ => Self { tag: if self.tag == 0 { 0 } else { tags::ANY }, ..self },
+        }
     }
 
     /// When its taker handed the description on, in [`ticks`]. Its later children are spared.
     pub fn taker_let_go_at(&self) -> Option<u64> {
-        (self.until != u64::MAX).then_some(self.until & !HAS_A_TAG)
+        (self.until != u64::MAX).then_some(self.until & !OF_THIS_RELEASE)
     }
 
     pub fn let_go_at(self, time: u64) -> Self {
-        Self { until: HAS_A_TAG | time, ..self }
+        Self { until: OF_THIS_RELEASE | time, ..self }
     }
 
     pub fn listed_in(mut list: &File) -> io::Result<Vec<Self>> {
