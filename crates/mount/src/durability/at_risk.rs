@@ -18,8 +18,7 @@ use glockworks_fs::interface::InodeId;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::exposure::Change;
-use super::losses::MOST_AUTHORS;
+use super::risks::{Change, MOST_AUTHORS};
 use super::slots::Slots;
 
 pub type InodeSlots = Slots<1>;
@@ -42,12 +41,12 @@ type Stores = (Change, Option<Change>);
 struct List {
     inodes: InodeSlots,
     authors: AuthorSlots,
-    listed: FxHashMap<InodeId, Risk>,
+    listed: FxHashMap<InodeId, Listed>,
     /// The slots of the authors of lost changes, who have not been told.
     owed: BTreeMap<(InodeId, u32), usize>,
 }
 
-struct Risk {
+struct Listed {
     slot: usize,
     /// Shared with each change that has been accepted, but has not reached the file system.
     on_the_way: Rc<()>,
@@ -116,9 +115,9 @@ impl AtRisk {
     /// It stays listed until [`Self::note_told`], and so does each of its authors.
     pub fn note_loss(&self, inode: InodeId) -> io::Result<()> {
         self.change(|list| {
-            let risk = list.enter(inode)?;
-            risk.has_untold_loss = true;
-            for (thread, slot) in std::mem::take(&mut risk.authors) {
+            let listed = list.enter(inode)?;
+            listed.has_untold_loss = true;
+            for (thread, slot) in std::mem::take(&mut listed.authors) {
                 if let Some(twin) = list.owed.insert((inode, thread), slot) {
                     list.authors.remove(twin);
                 }
@@ -138,7 +137,7 @@ impl AtRisk {
     /// With no `thread`, none of its authors will be told any more.
     pub fn note_told(&self, inode: InodeId, thread: Option<u32>) {
         if let Some(List { listed, owed, authors, .. }) = self.list.borrow_mut().as_mut() {
-            listed.entry(inode).and_modify(|risk| risk.has_untold_loss = false);
+            listed.entry(inode).and_modify(|it| it.has_untold_loss = false);
             let told = (inode, thread.unwrap_or(0))..=(inode, thread.unwrap_or(u32::MAX));
             owed.extract_if(told, |_, _| true).for_each(|(_, slot)| authors.remove(slot));
         }
@@ -163,9 +162,9 @@ impl AtRisk {
             && let Entry::Occupied(entry) = list.listed.entry(inode)
             && entry.get().ends_with_a_commit()
         {
-            let risk = entry.remove();
-            risk.authors.iter().for_each(|&(_, slot)| list.authors.remove(slot));
-            list.inodes.remove(risk.slot);
+            let listed = entry.remove();
+            listed.authors.iter().for_each(|&(_, slot)| list.authors.remove(slot));
+            list.inodes.remove(listed.slot);
         }
     }
 
@@ -173,7 +172,7 @@ impl AtRisk {
         let mut durable = Vec::new();
         if let Some(List { listed, .. }) = self.list.borrow_mut().as_mut() {
             listed.shrink_to(4 * listed.len());
-            let waiting = listed.iter().filter(|(_, risk)| risk.ends_with_a_commit());
+            let waiting = listed.iter().filter(|(_, it)| it.ends_with_a_commit());
             durable.extend(waiting.map(|(&inode, _)| inode).filter(|&inode| is_durable(inode)));
         }
         durable.into_iter().for_each(|inode| self.note_durable(inode));
@@ -185,20 +184,20 @@ impl AtRisk {
     }
 }
 
-impl Risk {
+impl Listed {
     fn ends_with_a_commit(&self) -> bool {
         Rc::strong_count(&self.on_the_way) == 1 && !self.has_untold_loss
     }
 }
 
 impl List {
-    fn enter(&mut self, inode: InodeId) -> io::Result<&mut Risk> {
+    fn enter(&mut self, inode: InodeId) -> io::Result<&mut Listed> {
         Ok(match self.listed.entry(inode) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
                 let (slot, (on_the_way, authors)) =
                     (self.inodes.add([inode.0])?, Default::default());
-                entry.insert(Risk { slot, on_the_way, has_untold_loss: false, authors })
+                entry.insert(Listed { slot, on_the_way, has_untold_loss: false, authors })
             }
         })
     }

@@ -24,7 +24,6 @@ use std::rc::Rc;
 
 use glockworks_cluster::Incarnation;
 use glockworks_fs::interface::InodeId;
-use rustc_hash::FxHashMap;
 
 use super::at_risk::{AtRisk, AuthorSlots, InodeSlots, PUBLISHER};
 use glockworks_machine::linux::procfs::{self, Unseen};
@@ -35,18 +34,15 @@ const SAFE: u64 = 1;
 /// A mount point's files, in the order in which they are replaced.
 const KINDS: [&str; 4] = ["voucher", "authors", "inodes", "mark"];
 
-/// An inode may be changed for as long as this lives.
-pub type Change = Rc<()>;
-
 #[derive(Default)]
 pub struct Exposure {
     mark: Option<File>,
     voucher: Option<File>,
-    is_safe: bool,
+    pub(super) is_safe: bool,
     is_refusing: bool,
     /// While every loss that is known here has been inherited from it.
     predecessor: Option<Predecessor>,
-    changed: FxHashMap<InodeId, Change>,
+
     at_risk: Rc<AtRisk>,
 }
 
@@ -246,7 +242,7 @@ impl Exposure {
         }
     }
 
-    /// Call just before [`Self::begin_change`]. It fails if a crash could hide the change's loss.
+    /// Call just before [`super::Durability::begin_change`]. It fails if a crash could hide the change's loss.
     pub fn admit_change(&mut self) -> io::Result<()> {
         let admitted = self.set_safe(false).and_then(|()| self.at_risk.make_room());
         if !std::mem::replace(&mut self.is_refusing, admitted.is_err())
@@ -255,12 +251,6 @@ impl Exposure {
             tracing::error!(%error, "refusing changes, which cannot be listed in {FOLDER}; make room there");
         }
         admitted
-    }
-
-    /// Call before the change can be answered.
-    pub fn begin_change(&mut self, inode: InodeId) -> Change {
-        let _was_admitted = self.set_safe(false);
-        Rc::clone(self.changed.entry(inode).or_default())
     }
 
     /// No sync will report the loss of the `forgotten` inode any more.
@@ -278,15 +268,12 @@ impl Exposure {
         self.at_risk.note_told(inode, thread);
     }
 
-    /// A loss that nobody has heard of would be forgotten in a crash, and so counts too.
-    pub fn review(&mut self, is_durable: impl Fn(InodeId) -> bool, has_untold_loss: bool) {
-        self.changed.retain(|&inode, change| Rc::strong_count(change) > 1 || !is_durable(inode));
+    pub(super) fn review(&mut self, is_durable: impl Fn(InodeId) -> bool, is_exposed: bool) {
         self.at_risk.review(is_durable);
-        self.changed.shrink_to(4 * self.changed.len());
-        let _is_tried_again = self.set_safe(self.changed.is_empty() && !has_untold_loss);
+        let _is_tried_again = self.set_safe(!is_exposed);
     }
 
-    fn set_safe(&mut self, is_safe: bool) -> io::Result<()> {
+    pub(super) fn set_safe(&mut self, is_safe: bool) -> io::Result<()> {
         if let Some(mark) = self.mark.as_ref().filter(|_| self.is_safe != is_safe) {
             mark.set_len(if is_safe { SAFE } else { EXPOSED })?;
         }
@@ -304,18 +291,5 @@ mod tests {
         let mark = File::open("/dev/null").ok();
         let mut exposure = Exposure { mark, is_safe: true, ..Exposure::default() };
         assert!(exposure.admit_change().is_err() && exposure.admit_change().is_err());
-    }
-
-    #[test]
-    fn a_node_is_safe_once_its_changes_have_ended_and_are_durable_and_its_losses_are_told() {
-        let mut exposure = Exposure::default();
-        let change = exposure.begin_change(InodeId(7));
-        exposure.review(|_| true, false);
-        assert!(!exposure.is_safe);
-        drop(change);
-        for (is_durable, has_untold_loss) in [(false, false), (true, true), (true, false)] {
-            exposure.review(|_| is_durable, has_untold_loss);
-            assert_eq!(exposure.is_safe, is_durable && !has_untold_loss);
-        }
     }
 }

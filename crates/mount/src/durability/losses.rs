@@ -16,20 +16,15 @@ use std::collections::VecDeque;
 use glockworks_fs::interface::InodeId;
 use nix::errno::Errno;
 use rustc_hash::{FxHashMap, FxHashSet};
-use smallvec::SmallVec;
 
 /// Several fencings' worth. Beyond it, the oldest is left for `syncfs` alone to report.
 const MOST_LOSSES: usize = 100_000;
-/// For an inode that is changed so often that it is never found durable.
-pub const MOST_AUTHORS: usize = 256;
 
 /// Handles are numbered in the order of their opening.
 pub type HandleNumber = u64;
 
 #[derive(Default)]
 pub struct Losses {
-    /// The threads that have changed each inode since it was last found durable, oldest first.
-    authors: FxHashMap<InodeId, SmallVec<[u32; 4]>>,
     of_inodes: FxHashMap<InodeId, Loss>,
     oldest_first: VecDeque<InodeId>,
     of_the_mount: Option<Loss>,
@@ -68,29 +63,17 @@ impl Loss {
 }
 
 impl Losses {
-    /// Call once the change has been made, so that no sweep can find the inode durable without it.
-    pub fn note_author(&mut self, inode: InodeId, thread: u32) {
-        let authors = self.authors.entry(inode).or_default();
-        if !authors.contains(&thread) {
-            if authors.len() == MOST_AUTHORS {
-                authors.remove(0);
-            }
-            authors.push(thread);
-        }
-    }
-
-    /// Forgets the authors of changes that can no longer be lost.
-    pub fn sweep(&mut self, may_be_lost: impl Fn(InodeId) -> bool) {
-        self.authors.retain(|&inode, _| may_be_lost(inode));
-        self.authors.shrink_to(4 * self.authors.len());
-    }
-
     /// Returns the inode whose loss was forgotten to make room.
-    pub fn note(&mut self, inode: InodeId, error: Errno, newest: HandleNumber) -> Option<InodeId> {
-        let authors = self.authors.get(&inode).map_or(&[][..], |authors| authors);
+    pub fn note(
+        &mut self,
+        inode: InodeId,
+        error: Errno,
+        newest: HandleNumber,
+        authors: &[u32],
+    ) -> Option<InodeId> {
         self.alarms += 1;
         self.of_the_mount = Some(Loss::new(error, newest, self.of_the_mount.take(), authors));
-        self.note_for_inode(inode, error, newest)
+        self.note_for_inode(inode, error, newest, authors)
     }
 
     /// As [`Self::note`], but no `syncfs` hears of it.
@@ -99,8 +82,8 @@ impl Losses {
         inode: InodeId,
         error: Errno,
         newest: HandleNumber,
+        authors: &[u32],
     ) -> Option<InodeId> {
-        let authors = self.authors.get(&inode).map_or(&[][..], |authors| authors);
         let earlier = self.of_inodes.remove(&inode);
         if earlier.is_none() {
             self.oldest_first.push_back(inode);
@@ -118,9 +101,10 @@ impl Losses {
         inode: InodeId,
         error: Errno,
         newest: HandleNumber,
+        authors: &[u32],
     ) -> Option<InodeId> {
         let happened_at = self.of_inodes.get(&inode).map_or(0, |own| own.happened_at);
-        let forgotten = self.note_for_inode(inode, error, newest);
+        let forgotten = self.note_for_inode(inode, error, newest, authors);
         self.of_inodes.entry(inode).and_modify(|loss| loss.happened_at = happened_at);
         forgotten
     }
@@ -210,7 +194,7 @@ mod tests {
     #[test]
     fn each_handle_that_was_open_at_the_first_report_is_told_once() {
         let mut losses = Losses::default();
-        losses.note(FILE, Errno::EIO, 1);
+        losses.note(FILE, Errno::EIO, 1, &[]);
         assert_eq!((losses.on_closing(FILE, 1), losses.on_closing(FILE, 2)), (LOST, Ok(())));
         for handle in [3, 2, 1] {
             assert_eq!(losses.tell(Some(FILE), (handle, 50), 3), LOST);
@@ -224,9 +208,7 @@ mod tests {
     fn a_stranger_cannot_use_up_the_error_of_a_thread_that_lost_a_change() {
         for inode in [Some(FILE), None] {
             let mut losses = Losses::default();
-            losses.note_author(FILE, 60);
-            losses.sweep(|_| true);
-            losses.note(FILE, Errno::EIO, 0);
+            losses.note(FILE, Errno::EIO, 0, &[60]);
             assert_eq!(losses.tell(inode, (1, 50), 1), LOST);
             assert_eq!(losses.tell(inode, (2, 60), 2), LOST);
             assert_eq!(losses.tell(inode, (3, 60), 3), Ok(()));

@@ -22,7 +22,7 @@ const TIME_FOR_A_RELEASE: Duration = Duration::from_millis(10);
 impl<F: Operations> OpenFiles<F> {
     /// Call for each flush. That must not wait for the look, which an `exec` blocks until it has its reply.
     pub(crate) fn note_close(self: &Rc<Self>, handle: u64, thread: u32) {
-        let locks = self.handles.borrow().locks_with_takers(handle);
+        let locks = self.locks_with_takers(handle);
         let process = || {
             let status = self.gateway.machine.glance(thread, "status").ok()?;
             field_of(&status, "Tgid:")?.parse().ok()
@@ -51,7 +51,7 @@ impl<F: Operations> OpenFiles<F> {
             sleep(TIME_FOR_A_RELEASE).await;
             let mut locks = Vec::new();
             for (handle, closed_at) in closes {
-                let taken = self.handles.borrow().locks_with_takers(handle);
+                let taken = self.locks_with_takers(handle);
                 let own = taken.into_iter().filter(|(_, it)| it.taker == taker);
                 locks.extend(own.map(|(locker, stake)| (handle, closed_at, locker, stake)));
             }
@@ -69,7 +69,7 @@ impl<F: Operations> OpenFiles<F> {
                     && !has_closed_again
                     && self.is_healthy()
                 {
-                    self.handles.borrow_mut().locked.note_letting_go(locker, stake, closed_at);
+                    self.holders.borrow_mut().locked.note_letting_go(locker, stake, closed_at);
                 }
             }
         }

@@ -21,8 +21,8 @@ use nix::errno::Errno;
 use tokio::sync::oneshot;
 
 use super::OpenFiles;
+use super::holders::Taker;
 use super::lockers::Locker;
-use super::table::Taker;
 use crate::admission::deadlines::in_time;
 use crate::barriers::own_calls::Purpose;
 use crate::callers::call::{Call, Failure, Outcome};
@@ -234,7 +234,7 @@ impl<F: Operations> OpenFiles<F> {
         self.lock_calls.update(|count| count - 1);
         // After fencing, the record must stay, to show which handles have lost a lock.
         if !self.records.are_lost() && !self.records.holds_any(wanted.target, wanted.owner.id) {
-            self.handles.borrow_mut().remove_locker(call.inode, wanted.locker());
+            self.remove_locker(call.inode, wanted.locker());
         }
         match outcome {
             // Only an unlock is still owed its reply.
@@ -252,7 +252,7 @@ impl<F: Operations> OpenFiles<F> {
             self.place_lock(call, request).await?;
         if range.first == 0 && range.last >= LAST_BYTE {
             // Its caller has given the lock up, even if a fencing fails this call.
-            self.handles.borrow_mut().locked.remove_locker(call.inode, wanted.locker());
+            self.holders.borrow_mut().locked.remove_locker(call.inode, wanted.locker());
         }
         self.records.unlock(target, owner, range).await.map_err(errno)?;
         // An unlock may be the only call that a program makes through the handle.
@@ -267,7 +267,7 @@ impl<F: Operations> OpenFiles<F> {
         };
         let locker = self.wanted(call, request).locker();
         let now = ticks(self.gateway.machine.uptime());
-        let listed = self.handles.borrow_mut().list_lock(request.handle, locker, taker, now);
+        let listed = self.list_lock(request.handle, locker, taker, now);
         if listed.is_err() || !call.deliver(&[], &[]) {
             set.undo();
         }
@@ -276,7 +276,7 @@ impl<F: Operations> OpenFiles<F> {
 
     /// A description that cannot be tagged may still be locked. Its twins then die with its holders.
     async fn tag_description(&self, call: &Call, handle: u64, process: u32) -> Outcome {
-        let Some(tag) = self.handles.borrow_mut().tag_to_attach(handle) else { return Ok(()) };
+        let Some(tag) = self.tag_to_attach(handle) else { return Ok(()) };
         let (own, inode, device) =
             (self.gateway.own_calls.clone(), call.inode, self.gateway.device.get());
         let attach =
@@ -346,16 +346,16 @@ impl<F: Operations> OpenFiles<F> {
     /// An owner that has locked only through other handles may be a closed description, whose number
     /// the caller's has taken. The caller must neither inherit its locks, nor lose one to its release.
     fn part_from_namesake(&self, (inode, handle): (InodeId, u64), locker: Locker, taker: Taker) {
-        if !self.handles.borrow().has_locked_only_elsewhere(inode, locker, handle) {
+        if !self.has_locked_only_elsewhere(inode, locker, handle) {
             return;
         }
         if taker.is_a_description {
             // It has only one handle.
-            let closed = self.handles.borrow_mut().remove_locker(inode, locker);
+            let closed = self.remove_locker(inode, locker);
             drop(self.drop_locks(inode, closed));
         } else {
             // The release of another handle must not undo this call.
-            self.handles.borrow_mut().add_locker(handle, locker);
+            self.add_locker(handle, locker);
         }
     }
 

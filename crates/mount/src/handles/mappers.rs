@@ -25,7 +25,7 @@ const EXIT_POLL: Duration = Duration::from_millis(5);
 impl<F: Operations> OpenFiles<F> {
     /// Call in the same poll in which pages are handed out.
     pub(crate) fn may_mappers_go_on(&self, inode: InodeId) -> bool {
-        let Some(outlived) = self.handles.borrow().storers_outlived(inode) else { return true };
+        let Some(outlived) = self.storers_outlived(inode) else { return true };
         let is_no_news = |it: LossTally| it.counts.of(Loss::DeadStorer) <= outlived;
         self.cx.filesystem.losses_at_hand(inode).is_some_and(is_no_news)
     }
@@ -33,12 +33,12 @@ impl<F: Operations> OpenFiles<F> {
     pub(crate) async fn judge_mappers(&self, inode: InodeId) -> Outcome {
         let dead = self.cx.filesystem.count_losses(inode).await?.counts.of(Loss::DeadStorer);
         let _alone = self.killing_mappers.lock().await;
-        if self.handles.borrow().storers_outlived(inode).is_none_or(|outlived| dead <= outlived) {
+        if self.storers_outlived(inode).is_none_or(|outlived| dead <= outlived) {
             return Ok(());
         }
-        self.handles.borrow_mut().condemn_mappers(inode);
+        self.condemn_mappers(inode);
         self.kill_the_condemned().await;
-        self.handles.borrow_mut().note_mappers_killed(inode, dead, now());
+        self.note_mappers_killed(inode, dead, now());
         Ok(())
     }
 
@@ -51,7 +51,7 @@ impl<F: Operations> OpenFiles<F> {
             }
         }
         let is_recent = |killed: Instant| killed.elapsed() < LONGEST_EXIT;
-        while self.handles.borrow().locked_mappers_killed_at(inode).is_some_and(is_recent) {
+        while self.locked_mappers_killed_at(inode).is_some_and(is_recent) {
             sleep(EXIT_POLL).await;
         }
     }
@@ -59,7 +59,7 @@ impl<F: Operations> OpenFiles<F> {
     /// The review goes on if the result is dropped.
     fn review_mappers(self: &Rc<Self>, inode: InodeId) -> oneshot::Receiver<()> {
         let (session, (done, review)) = (Rc::clone(self), oneshot::channel());
-        if self.handles.borrow().storers_outlived(inode).is_some() {
+        if self.storers_outlived(inode).is_some() {
             self.cx.parked.spawn(async move {
                 session.outwait_doomed_mappers(inode).await;
                 drop(done);

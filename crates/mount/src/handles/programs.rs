@@ -201,11 +201,11 @@ impl<F: Operations> OpenFiles<F> {
             let taken = in_time(self.try_lock(&Claim::Wal.lock(inode), !call.account())).await?;
             let taken = taken.map(drop);
             self.drop_unused_claim(inode, Claim::Wal);
-            let last = self.handles.borrow().last_wal_complaint;
+            let last = self.last_wal_complaint.get();
             if taken == Err(RecordError::WouldBlock)
                 && last.is_none_or(|it| it.elapsed() > COMPLAINT_INTERVAL)
             {
-                self.handles.borrow_mut().last_wal_complaint = Some(now());
+                self.last_wal_complaint.set(Some(now()));
                 tracing::warn!(
                     file = %String::from_utf8_lossy(&name).escape_debug(),
                     "refused SQLite's WAL mode, since another node has this database open; \

@@ -36,12 +36,12 @@ fn may_pass(failure: &Failure) -> bool {
 impl<F: Operations> OpenFiles<F> {
     /// Tries each handle once before it returns.
     pub async fn reopen_files(self: &Rc<Self>) {
-        self.handles.borrow_mut().note_incarnation(self.cx.filesystem.incarnation());
-        let survivors = self.handles.borrow_mut().survivors();
+        self.durability.borrow_mut().note_incarnation(self.cx.filesystem.incarnation());
+        let survivors = self.survivors();
         let (_, left) = self.reopen_each(&survivors).await;
         // A directory's lock may have been taken since its last holder was killed.
-        if !self.handles.borrow_mut().directories.shut_all() {
-            self.handles.borrow_mut().lose_locks();
+        if !self.holders.borrow_mut().directories.shut_all() {
+            self.holders.borrow_mut().lose_locks();
         }
         survivors.iter().for_each(|&(handle, _)| self.claim_in_background(handle));
         let mut open = Vec::from_iter(survivors.into_iter().map(|(_, inode)| inode));
@@ -59,24 +59,25 @@ impl<F: Operations> OpenFiles<F> {
 
     /// Call as a stop begins. A holder may end on the errors that follow, and leave its work running.
     pub async fn note_holders(&self) {
-        if self.handles.borrow().locked.stakes().next().is_some() {
+        if self.holders.borrow().locked.stakes().next().is_some() {
             let tree = self.gateway.machine.start(async |it| it.family_tree().await).await;
-            self.handles.borrow_mut().families = tree;
+            self.holders.borrow_mut().families = tree;
         }
-        self.handles.borrow_mut().locked.keep_ended_locks();
+        self.holders.borrow_mut().locked.keep_ended_locks();
     }
 
     /// Call before any call is served again. See [`super::locked_files`].
     pub async fn kill_the_condemned(&self) {
-        let stakes = self.handles.borrow().condemned_on(self.gateway.device.get());
+        let stakes =
+            self.holders.borrow().condemned_on(&self.handles.borrow(), self.gateway.device.get());
         if !stakes.is_empty() {
             let (lost, tree) =
-                (stakes.clone(), std::mem::take(&mut self.handles.borrow_mut().families));
+                (stakes.clone(), std::mem::take(&mut self.holders.borrow_mut().families));
             let barred =
                 self.gateway.machine.start(async |it| it.kill_losers(lost, tree).await).await;
-            self.handles.borrow_mut().barred.add(barred);
+            self.holders.borrow_mut().barred.add(barred);
         }
-        self.handles.borrow_mut().note_killed(&stakes);
+        self.holders.borrow_mut().note_killed(&stakes);
     }
 
     /// Call before a handle is used.
@@ -95,7 +96,7 @@ impl<F: Operations> OpenFiles<F> {
             Box::pin(self.reopen(handle)).await?;
         }
         // `keep_reopening` kills it.
-        while self.handles.borrow().has_condemned_program(inode) {
+        while self.holders.borrow().has_condemned_program(inode) {
             in_time(sleep(RETRY_PAUSE / 10)).await?;
         }
         Ok(())
@@ -131,14 +132,14 @@ impl<F: Operations> OpenFiles<F> {
             Ok(()) => self.cx.filesystem.close(inode),
             Err(_) if self.handles.borrow().file_to_reopen(handle).is_none() => {}
             Err(failure) if may_pass(&failure) => return Err(failure),
-            Err(_) => self.handles.borrow_mut().break_handle(handle),
+            Err(_) => self.break_handle(handle),
         }
         Ok(())
     }
 
     async fn open_and_claim(self: &Rc<Self>, handle: u64, inode: InodeId) -> Outcome {
         let file = self.cx.filesystem.open(Credentials::ROOT, inode, Rights::NONE).await?;
-        self.handles.borrow_mut().pass_over_own_deaths(inode, file.losses);
+        self.pass_over_own_deaths(inode, file.losses);
         // This needs requests to be served, which they may not be yet, so it must not be waited for.
         drop(self.upper.follow_growth(inode, file.size));
         // Another node may have begun to run or to write the file meanwhile.

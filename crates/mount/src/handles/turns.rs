@@ -22,8 +22,8 @@ use tokio::sync::Notify;
 
 use super::OpenFiles;
 use super::directories::NODE;
+use super::holders::Holders;
 use super::locks::Wanted;
-use super::table::Handles;
 use crate::admission::deadlines::in_time;
 use crate::barriers::own_calls::Purpose;
 use glockworks_machine::Guard;
@@ -78,7 +78,7 @@ impl<F: Operations> OpenFiles<F> {
         (inode, handle): (InodeId, u64),
         account: u32,
     ) -> Result<(), Errno> {
-        let is_known = self.handles.borrow().directories.has(inode);
+        let is_known = self.holders.borrow().directories.has(inode);
         let guard = match is_known {
             true => None,
             false => match in_time(self.open_guard(inode)).await? {
@@ -89,7 +89,7 @@ impl<F: Operations> OpenFiles<F> {
             },
         };
         let time = ticks(self.gateway.machine.uptime());
-        self.handles.borrow_mut().directories.add((inode, handle), guard, account, time)?;
+        self.holders.borrow_mut().directories.add((inode, handle), guard, account, time)?;
         let unopened = scopeguard::guard((), |()| self.close_for_locks(handle));
         // If the turn is not here, this only decides whether a waiter dies with the node.
         let is_listed = self.list_directory(inode);
@@ -103,7 +103,7 @@ impl<F: Operations> OpenFiles<F> {
                 is_listed?;
                 break;
             }
-            if self.handles.borrow_mut().directories.shut(inode) {
+            if self.holders.borrow_mut().directories.shut(inode) {
                 self.turns.expect_waiters();
                 break;
             }
@@ -116,8 +116,8 @@ impl<F: Operations> OpenFiles<F> {
 
     /// The kernel has dropped the handle's lock by now.
     pub(crate) fn close_for_locks(&self, handle: u64) {
-        let Some(inode) = self.handles.borrow_mut().directories.remove(handle) else { return };
-        self.handles.borrow_mut().locked.remove_locker(inode, NODE);
+        let Some(inode) = self.holders.borrow_mut().directories.remove(handle) else { return };
+        self.holders.borrow_mut().locked.remove_locker(inode, NODE);
         if self.turns.is_held(inode) {
             self.give_up_turn(inode);
         }
@@ -127,7 +127,7 @@ impl<F: Operations> OpenFiles<F> {
     pub(super) fn offer_turn(&self, inode: InodeId) {
         if let Some(Turn::HeldSince(time)) = self.turns.of(inode)
             && time.elapsed() >= SHORTEST_TURN
-            && self.handles.borrow_mut().directories.shut(inode)
+            && self.holders.borrow_mut().directories.shut(inode)
         {
             self.give_up_turn(inode);
             self.turns.expect_waiters();
@@ -137,7 +137,7 @@ impl<F: Operations> OpenFiles<F> {
     /// Asks for the turns that programs are waiting for.
     pub async fn watch_for_waiters(self: &Rc<Self>) -> Infallible {
         loop {
-            let mut guarded = Vec::from_iter(self.handles.borrow().directories.inodes());
+            let mut guarded = Vec::from_iter(self.holders.borrow().directories.inodes());
             guarded.retain(|&inode| !self.turns.is_held(inode));
             if guarded.is_empty() {
                 self.turns.shut.notified().await;
@@ -154,7 +154,7 @@ impl<F: Operations> OpenFiles<F> {
             let awaited = look.await;
             for inode in guarded.into_iter().filter(|&inode| !self.turns.is_held(inode)) {
                 // A holder from before a fencing may only just have died.
-                self.handles.borrow_mut().directories.shut(inode);
+                self.holders.borrow_mut().directories.shut(inode);
                 if awaited.contains(&inode) {
                     self.ask_for_turn(inode, 0);
                 }
@@ -173,7 +173,7 @@ impl<F: Operations> OpenFiles<F> {
 
     /// Fails if nobody has it open.
     fn list_directory(&self, inode: InodeId) -> Result<(), Errno> {
-        let Handles { directories, locked, .. } = &mut *self.handles.borrow_mut();
+        let Holders { directories, locked, .. } = &mut *self.holders.borrow_mut();
         directories.list(inode, locked)
     }
 
@@ -190,7 +190,7 @@ impl<F: Operations> OpenFiles<F> {
             let is_granted = session.try_lock(&wanted, account).await.is_ok();
             if is_granted && !session.cx.closing.get() && session.list_directory(inode).is_ok() {
                 session.turns.all.borrow_mut().insert(inode, Turn::HeldSince(now()));
-                session.handles.borrow_mut().directories.lift_guard(inode);
+                session.holders.borrow_mut().directories.lift_guard(inode);
             } else {
                 session.give_up_turn(inode);
             }

@@ -28,11 +28,11 @@ pub async fn answer<F: Operations>(session: &Rc<Session<F>>, rings: Option<&Ring
 
 async fn judge<F: Operations>(session: &Rc<Session<F>>, ring: &Ring) -> Result<u64, Errno> {
     let Ok(Ok(())) = session.commit_everything().await else { return Err(Errno::EIO) };
-    let alarms = || session.files.handles.borrow().losses.alarms();
+    let alarms = || session.files.durability.borrow().losses.alarms();
     // Whoever unmounts has had the error, so the next mount need not inherit it.
     if ring.sounded == Some(alarms()) {
-        let _was_reported = session.files.handles.borrow_mut().report_any_loss(0);
-    } else if session.files.handles.borrow().losses.has_any() {
+        let _was_reported = session.files.durability.borrow_mut().report_any_loss(0);
+    } else if session.files.durability.borrow().losses.has_any() {
         let device = session.gateway.device.get();
         let search = async move |worker: &dyn Worker| {
             let running = worker.processes().await.ok()?;
@@ -40,11 +40,11 @@ async fn judge<F: Operations>(session: &Rc<Session<F>>, ring: &Ring) -> Result<u
         };
         let found = in_time(session.gateway.machine.start(search)).await;
         let (syncers, running) = found.ok().flatten().ok_or(Errno::EIO)?;
-        let mut handles = session.files.handles.borrow_mut();
+        let mut durability = session.files.durability.borrow_mut();
         for syncer in syncers {
-            let owed_to_process = handles.losses.tell_process(syncer.process, running.clone());
-            if handles.report_any_loss(syncer.thread).and(owed_to_process).is_err() {
-                handles.losses.note_alarm();
+            let owed_to_process = durability.losses.tell_process(syncer.process, running.clone());
+            if durability.report_any_loss(syncer.thread).and(owed_to_process).is_err() {
+                durability.losses.note_alarm();
             }
         }
     }

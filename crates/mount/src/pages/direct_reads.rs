@@ -153,7 +153,7 @@ impl<F: Operations> FileData<F> {
                     self.cx.filesystem.write(file, at, data, false).await?;
                     self.pages.retained.borrow_mut().excuse(file, &bytes);
                     self.metadata.names.attributes_changed(file);
-                    self.files.handles.borrow_mut().losses.note_author(file, call.thread());
+                    self.files.durability.borrow_mut().risks.note_author(file, call.thread());
                 }
             }
             Destination::Unknown(files) => {

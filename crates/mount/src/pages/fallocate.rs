@@ -132,7 +132,7 @@ impl<F: Operations> FileData<F> {
             drop((held, hold));
         });
         // This outlives a fencing, as the wipe can.
-        let (cache, handles) = (Rc::clone(&self.sizes), Rc::clone(&self.files.handles));
+        let (cache, durability) = (Rc::clone(&self.sizes), Rc::clone(&self.files.durability));
         let session = Rc::downgrade(self);
         spawn(async move {
             cache.see_landed(inode, |it| it.number == wipe).await;
@@ -146,7 +146,7 @@ impl<F: Operations> FileData<F> {
             if punch.may_zero_stores() || punch.may_drop_stores.get() && has_dropped_stores().await
             {
                 tracing::warn!(inode = inode.0, "a punch has wiped stores that raced with it");
-                handles.borrow_mut().note_loss(inode, Errno::EIO);
+                durability.borrow_mut().note_loss(inode, Errno::EIO);
                 session.upgrade().inspect(|it| it.cx.filesystem.record_loss(inode));
             }
         });

@@ -65,7 +65,7 @@ impl<F: Operations> FileData<F> {
         if let Err(error) = &synced
             && !matches!(error, Error::Unavailable(_) | Error::Fenced | Error::Stale)
         {
-            self.files.handles.borrow_mut().note_loss(inode, Errno::from_raw(error.errno()));
+            self.files.durability.borrow_mut().note_loss(inode, Errno::from_raw(error.errno()));
         }
         Ok(synced?)
     }

@@ -403,7 +403,7 @@ impl<F: Operations> FileData<F> {
 
     pub(super) fn lose_late_stores(&self, inode: InodeId, why: &str) {
         tracing::warn!(inode = inode.0, why, "a store to a pinned page of a mapping may be lost");
-        self.files.handles.borrow_mut().note_loss(inode, Errno::EIO);
+        self.files.durability.borrow_mut().note_loss(inode, Errno::EIO);
         self.cx.filesystem.record_loss(inode);
     }
 

@@ -48,25 +48,23 @@ impl<F: Operations> Session<F> {
         }
         // Afterwards, since it may be another call that learns of a loss meanwhile.
         self.collect_losses();
-        self.files.handles.borrow_mut().report_loss(call.inode, handle, call.thread())?;
+        self.files.durability.borrow_mut().report_loss(call.inode, handle, call.thread())?;
         synced?;
         call.reply(&())
     }
 
     async fn read_record_of_losses(&self, call: &Call, handle: u64) -> Outcome {
         let tally = self.cx.filesystem.count_losses(call.inode).await?;
-        self.files.handles.borrow_mut().pass_over_own_deaths(call.inode, tally);
+        self.files.pass_over_own_deaths(call.inode, tally);
         let (counts, deaths) = (tally.counts, Loss::DEATHS);
         let mut kinds = vec![Loss::Dropped, Loss::NoSpace];
-        if deaths
-            .iter()
-            .any(|&death| self.files.handles.borrow().is_news(call.inode, counts, death))
+        if deaths.iter().any(|&death| self.files.is_news(call.inode, counts, death))
             && !self.syncs_own_tile(call, handle).await
         {
             kinds.extend(deaths);
         }
-        self.files.handles.borrow_mut().note_recorded_losses(call.inode, counts, &kinds);
-        let known = self.files.handles.borrow().known_losses(call.inode);
+        self.files.note_recorded_losses(call.inode, counts, &kinds);
+        let known = self.files.known_losses(call.inode);
         if known.has_more_than(tally.told) {
             self.spare_later_openers(call.inode, known).await;
         }
@@ -97,7 +95,7 @@ impl<F: Operations> Session<F> {
     /// For a truncate to nothing, as by a job that is run again. What was lost before would be gone anyway.
     pub(crate) fn note_emptied(self: &Rc<Self>, inode: InodeId) {
         self.pages.at_risk.tell_publisher(inode);
-        let known = self.files.handles.borrow_mut().pass_over_earlier_losses(inode);
+        let known = self.files.pass_over_earlier_losses(inode);
         if let Some(known) = known {
             let session = Rc::clone(self);
             self.cx.start(None, async move { session.spare_later_openers(inode, known).await });
@@ -139,7 +137,7 @@ impl<F: Operations> Session<F> {
     /// Whatever the last mount here had listed counts as lost. But if that was only detached, its node
     /// can be made to save it all.
     async fn try_to_acquit_predecessor(&self) {
-        let hopeful = self.files.handles.borrow().exposure.hopeful_predecessor();
+        let hopeful = self.files.durability.borrow().exposure.hopeful_predecessor();
         let Some((node, inodes)) = hopeful else { return };
         let is_saved = async |inode| {
             self.cx.filesystem.gather_stores(inode).await?;
@@ -157,7 +155,7 @@ impl<F: Operations> Session<F> {
             Outcome::Ok(in_time(self.cx.filesystem.is_answered_by(node)).await?)
         };
         if let Ok(has_lived) = Box::pin(trial).await {
-            self.files.handles.borrow_mut().exposure.judge_predecessor(has_lived);
+            self.files.durability.borrow_mut().exposure.judge_predecessor(has_lived);
         }
     }
 
@@ -166,30 +164,31 @@ impl<F: Operations> Session<F> {
         // A record that came after this call's report would fail the next `syncfs` too.
         self.await_superblock().await?;
         if call.is_from_outside() {
-            self.files.handles.borrow().losses.latest()?;
+            self.files.durability.borrow().losses.latest()?;
         }
         // It would use up the error, and `sync; umount` would report nothing.
-        if self.files.handles.borrow().losses.has_any()
+        if self.files.durability.borrow().losses.has_any()
             && call.system_call().await? == SystemCall::Sync
         {
             return Ok(());
         }
         let (thread, mut owed_to_process) = (call.thread(), Ok(()));
-        if self.files.handles.borrow().losses.has_any() {
+        if self.files.durability.borrow().losses.has_any() {
             let look = async move |worker: &dyn Worker| {
                 process_of(worker, thread).await.zip(worker.processes().await.ok())
             };
             // Without a look there is no telling whether this process is owed the error.
             let (process, running) =
                 in_time(self.gateway.machine.start(look)).await?.ok_or(Errno::EIO)?;
-            owed_to_process = self.files.handles.borrow_mut().losses.tell_process(process, running);
+            owed_to_process =
+                self.files.durability.borrow_mut().losses.tell_process(process, running);
         }
-        self.files.handles.borrow_mut().report_any_loss(thread).and(owed_to_process)?;
+        self.files.durability.borrow_mut().report_any_loss(thread).and(owed_to_process)?;
         Ok(synced?)
     }
 
     pub(crate) async fn await_superblock(&self) -> Outcome {
-        let recording = self.files.handles.borrow().superblock.recording();
+        let recording = self.files.durability.borrow().superblock.recording();
         if let Some(recording) = recording {
             in_time(recording).await?;
         }
@@ -221,41 +220,39 @@ impl<F: Operations> Session<F> {
         // First, since an inode whose pages were refused counts as durable.
         self.collect_losses();
         self.data.review_mapped_files();
-        self.files
-            .handles
-            .borrow_mut()
-            .review_exposure(|inode| self.cx.filesystem.is_durable(inode));
+        self.files.durability.borrow_mut().review(|inode| self.cx.filesystem.is_durable(inode));
     }
 
     /// Call when a request has succeeded, with the nodes that it was to change.
     pub(crate) fn note_author(&self, changed: [Option<u64>; 2], thread: u32) {
         for node in changed.into_iter().flatten() {
-            self.files.handles.borrow_mut().losses.note_author(self.gateway.inode_of(node), thread);
+            self.files
+                .durability
+                .borrow_mut()
+                .risks
+                .note_author(self.gateway.inode_of(node), thread);
         }
     }
 
     /// Call when such a request has ended, since a touch may have come while it waited.
     pub(crate) fn note_more_than_a_touch(&self, changed: [Option<u64>; 2]) {
         for node in changed.into_iter().flatten() {
-            self.files.handles.borrow_mut().only_touched.remove(&self.gateway.inode_of(node));
+            self.files
+                .durability
+                .borrow_mut()
+                .risks
+                .note_more_than_a_touch(self.gateway.inode_of(node));
         }
     }
 
     /// Takes over what the file system knows to be lost, which must outlive this incarnation.
     /// It also drops what a detached predecessor has saved after all.
     pub fn collect_losses(&self) {
-        let mut handles = self.files.handles.borrow_mut();
-        if handles.exposure.take_acquittal() {
-            handles
-                .losses
-                .forget_all()
-                .into_iter()
-                .for_each(|it| handles.exposure.note_told(it, None));
-        }
+        self.files.durability.borrow_mut().review_inheritance();
         for (inode, error) in self.cx.filesystem.take_losses() {
-            handles.note_loss(inode, Errno::from_raw(error.errno()));
+            self.files.durability.borrow_mut().note_loss(inode, Errno::from_raw(error.errno()));
             if error == Error::Fenced {
-                handles.note_fenced_with_changes(inode);
+                self.files.note_fenced_with_changes(inode);
             }
         }
     }
