@@ -1444,3 +1444,12 @@ These were not read independently.
 | `etcd-backup-lowers-level`, `idle-raise-is-forgotten`, `stopped-upgrade-keeps-old-level` and `old-volume-cannot-publish` begin with a folder of 0.6.0, in place of 0.5.0 | Out of date: they need a cluster that runs at an older level, which is now 15. Their steps and verdicts are the same |
 | `mapper-from-before-raise-hides-loss` is deleted | It needs a cluster at level 14 |
 | Four tests of the sentry sign their datagrams | Out of date: they tested the unsigned form. The forger now copies the prefix too, so it must be stopped by the signature and not only by the filter |
+## With long timeouts
+
+These were not read independently. [Names can now be cached for 15 s](long-timeouts.md), so each setup that waited for them to run out waits longer. No verdict or limit changed.
+
+| Change | Why |
+|---|---|
+| `outsider-detaches-mounts` waits 15.5 s in place of 2.5 | Its setup failed, since the outsider found its names still cached |
+| So do `late-rename-revives-path`, `slow-rename-revives-path`, `cached-source-gives-einval` and `stuck-move-gives-einval` | They say that no name may be cached when they lock a directory |
+| The simulator's `late_replies::play` begins after 16 s in place of 3 | `a_reply_from_a_daemon_that_has_since_frozen_is_not_believed` failed, since its caller sent no request to be starved after |

@@ -128,18 +128,18 @@ impl Leftovers {
         self.proof.note_use()
     }
 
-    /// Call before `member` is served.
+    /// Call before `member` is served. Returns whether its neighbours can ask about it.
     pub fn note_member(
         &self,
         cluster_id: u128,
         node: &str,
         member: Incarnation,
         has_power_switch: bool,
-    ) -> io::Result<()> {
+    ) -> io::Result<bool> {
         self.has_power_switch.set(has_power_switch);
         // A file that had no room for its origin proves nothing, and must go on so.
         if !self.can_be_found || self.proof.origin().is_none() {
-            return Ok(());
+            return Ok(false);
         }
         self.tenant.get_or_init(|| (cluster_id, node.to_owned()));
         if has_power_switch {
@@ -147,7 +147,7 @@ impl Leftovers {
         }
         self.proof.set(Word::Member, member)?;
         let _or_a_lapse_hides = self.proof.set(Word::Guarded, member);
-        Ok(())
+        Ok(true)
     }
 
     /// Whether the connection has ended, though the kernel may still have pages of it. That is so

@@ -118,7 +118,7 @@ async fn live(environment: &Environment, mut settings: NodeSettings) -> Result<(
             let (relief, filesystem) = (Tasks::default(), node.filesystem.clone());
             relief.spawn(relieve_the_starved(filesystem.clone(), mount.cache()));
             relief.spawn(show_life(Rc::clone(&node.member), mount.cache()));
-            mount
+            let can_be_asked = mount
                 .leftovers
                 .note_member(
                     settings.cluster_id,
@@ -130,7 +130,7 @@ async fn live(environment: &Environment, mut settings: NodeSettings) -> Result<(
                     path: settings.mount.mount_point.clone(),
                     source,
                 })?;
-
+            mount.cache().is_proof_awaited.set(can_be_asked);
             match mount.serve(filesystem, &node, stop.clone()).await? {
                 Ended::Stopped => return Ok(()),
                 Ended::Fenced if node.was_aborted().await => return Err(MountError::Aborted),
