@@ -19,8 +19,9 @@ pub mod order;
 pub mod salvage;
 mod scratch;
 mod steps;
+mod waits;
 
-pub use client::StoreClient;
+pub use client::{StoreClient, waits_for_store};
 pub use device::{DeviceClient, Fencing};
 pub use error::DiskError;
 pub use holdable::HoldableDisk;
@@ -28,3 +29,4 @@ pub use interface::{Disk, DiskFuture, Headroom, Key, MOST_OPEN_PROBES, OnRot, ch
 pub use memory::{MemoryDisk, MemoryMedium};
 pub use scratch::Scratch;
 pub use steps::Steps;
+pub use waits::Waits;

@@ -22,7 +22,6 @@ mod tape;
 mod traffic;
 mod volatile;
 mod volume;
-mod waits;
 
 use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
@@ -40,7 +39,6 @@ use self::loops::{Loops, Message};
 pub use self::provenance::is_original;
 pub use self::reserve::RESERVE_FILE;
 pub use self::traffic::Traffic;
-pub use self::waits::Waits;
 
 const MOST_EVENT_LOOPS: usize = 8;
 
@@ -146,7 +144,7 @@ impl Store {
     }
 
     /// Of the host's disk, for each batch of the log.
-    pub fn log_waits(&self) -> Waits {
+    pub fn log_waits(&self) -> glockworks_disk::Waits {
         self.export.volume.log_waits()
     }
 

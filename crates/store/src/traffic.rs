@@ -4,7 +4,9 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use super::{MOST_EVENT_LOOPS, Waits};
+use glockworks_disk::Waits;
+
+use super::MOST_EVENT_LOOPS;
 use glockworks_disk::nbd::{Request, command, error};
 
 /// Since the store started.

@@ -8,8 +8,9 @@ use std::time::Duration;
 use glockworks_cluster::observer::Histogram;
 use glockworks_cluster::observer::{Load, Observer, Programs, Summary};
 use glockworks_cluster::{MasterReport, View, inspect};
+use glockworks_disk::{Waits, waits_for_store};
 use glockworks_runtime::timeout;
-use glockworks_store::{Store, Waits};
+use glockworks_store::Store;
 
 use super::Page;
 use crate::wiring::Wiring;
@@ -59,8 +60,7 @@ pub fn store(page: &mut Page, store: &Store, folder: &Path) {
         ("write", traffic.write_waits, "Time to serve a write or a commit."),
         ("log", store.log_waits(), "Time that its own disk took for a batch of its log."),
     ] {
-        let waits = (&waits.counts[..], Duration::from_nanos(waits.nanoseconds));
-        page.histogram(&format!("glockworks_store_{name}_seconds"), Waits::bounds(), waits, help);
+        disk_waits(page, &format!("glockworks_store_{name}_seconds"), waits, help);
     }
     if let Ok(space) = nix::sys::statvfs::statvfs(folder) {
         let bytes = |blocks| blocks * space.fragment_size();
@@ -69,6 +69,11 @@ pub fn store(page: &mut Page, store: &Store, folder: &Path) {
             "backing_free_bytes" bytes(space.blocks_available()), "Room left there.";
         }
     }
+}
+
+fn disk_waits(page: &mut Page, name: &str, waits: Waits, help: &str) {
+    let waits = (&waits.counts[..], Duration::from_nanos(waits.nanoseconds));
+    page.histogram(name, Waits::bounds(), waits, help);
 }
 
 /// It asks as `status` does, which also proves that the master takes connections.
@@ -140,9 +145,21 @@ pub async fn node(page: &mut Page, observer: &Observer, wiring: &Wiring) {
         family.add(&[("operation", operation)], count);
     }
     programs(page, &observer.programs());
-    let help = "Waits for locks that were not cached, or not free.";
-    let waits = (&totals.lock_waits.counts[..], totals.lock_waits.sum);
-    page.histogram("glockworks_node_lock_wait_seconds", Histogram::BOUNDS, waits, help);
+    for (name, waits, help) in [
+        ("lock", totals.lock_waits, "Waits for locks that were not cached, or not free."),
+        ("host", totals.host_waits, "Waits for the answers of hosts, and of other nodes."),
+    ] {
+        let name = format!("glockworks_node_{name}_wait_seconds");
+        page.histogram(&name, Histogram::BOUNDS, (&waits.counts[..], waits.sum), help);
+    }
+    let (reads, writes) = waits_for_store();
+    disk_waits(
+        page,
+        "glockworks_node_read_wait_seconds",
+        reads,
+        "Waits for a block store's reads.",
+    );
+    disk_waits(page, "glockworks_node_write_wait_seconds", writes, "Waits for its other requests.");
 
     let Some(Summary { lease_left, disk_silent_for, longest_wait, locks, is_elder, .. }) = summary
     else {

@@ -267,8 +267,9 @@ impl Calling {
                 let mut peers = self.calls.peers.borrow_mut();
                 let Some(peer) = peers.get_mut(&from) else { return };
                 if let CallFrame::Reply { number, body, .. } = frame
-                    && let Some((.., caller)) = peer.unanswered.0.remove(&number)
+                    && let Some((sent, .., caller)) = peer.unanswered.0.remove(&number)
                 {
+                    self.environment.observer.note_answer(sent.elapsed());
                     let _ = caller.send(body.ok_or(CallError::TooLarge));
                 }
                 peer.heard(path);

@@ -64,6 +64,9 @@ pub struct Totals {
     pub calls_hosted: u64,
     pub reads_from_peers: u64,
     pub lock_waits: Histogram,
+    /// Only for this process's metrics. Earlier releases could not read it.
+    #[serde(skip)]
+    pub host_waits: Histogram,
     /// What its kernel has been found to lack, each with its cost.
     pub shortfalls: Vec<String>,
 }

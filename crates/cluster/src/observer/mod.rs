@@ -137,6 +137,10 @@ impl Observer {
         self.tally(lock.inode(), wait);
     }
 
+    pub(crate) fn note_answer(&self, waited: Duration) {
+        self.totals.borrow_mut().host_waits.add(waited);
+    }
+
     pub(crate) fn note_handoff(&self, lock: LockId) {
         self.tally(lock.inode(), Activity { handoffs: 1, ..Activity::default() });
     }

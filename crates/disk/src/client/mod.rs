@@ -22,6 +22,7 @@ use glockworks_runtime::Tasks;
 use self::memory::Memory;
 use self::requests::Operation;
 use self::session::Session;
+pub use self::session::waits_for_store;
 use crate::extents::{Content, split};
 use crate::hearsay::{Milestone, Sighting};
 use crate::interface::check_range;

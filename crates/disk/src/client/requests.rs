@@ -173,6 +173,10 @@ impl<Caller> Requests<Caller> {
         self.in_flight.values().chain(&self.waiting).map(|request| request.submitted).min()
     }
 
+    pub fn submitted(&self, cookie: u64) -> Option<Instant> {
+        Some(self.in_flight.get(&cookie)?.submitted)
+    }
+
     /// The length of the data that a successful reply must carry, if that is known.
     pub fn expected_bytes(&self, cookie: u64) -> Option<u64> {
         match self.in_flight.get(&cookie)?.operation {

@@ -3,8 +3,9 @@
 use std::cell::{Cell, RefCell};
 use std::io;
 use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
@@ -23,7 +24,7 @@ use super::sideline::Sideline;
 use super::wire::{self, Signs};
 use crate::extents::Content;
 use crate::nbd::{self, Attach, Attached, Refusal, Reply, Request, Witness, command, command_flag};
-use crate::{DiskError, Key, MOST_OPEN_PROBES};
+use crate::{DiskError, Key, MOST_OPEN_PROBES, Waits};
 
 /// Short enough that calls work within five seconds of the end of whatever held an attempt up.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
@@ -45,6 +46,14 @@ const STREAM_BYTES: u64 = 16 << 20;
 const LONG_STREAM_BYTES: u64 = 32 << 20;
 
 type Caller = oneshot::Sender<Result<Bytes, DiskError>>;
+
+static READS: LazyLock<Waits<AtomicU64>> = LazyLock::new(Waits::default);
+static OTHERS: LazyLock<Waits<AtomicU64>> = LazyLock::new(Waits::default);
+
+/// How long this process has waited for block stores: for reads, and for all other requests.
+pub fn waits_for_store() -> (Waits, Waits) {
+    (Waits::sum([&*READS]), Waits::sum([&*OTHERS]))
+}
 
 pub struct Session {
     client: StoreClient,
@@ -322,7 +331,11 @@ impl Session {
             code => Err(DiskError::Failed(format!("error {code}; see the block store's log"))),
         };
         self.memory().observe(Witness { position: reply.position, ..run });
-        self.step(|requests| requests.handle_reply(reply.cookie, result, now()));
+        let now = now();
+        if let Some(submitted) = self.requests.borrow().submitted(reply.cookie) {
+            if expected.is_some() { &READS } else { &OTHERS }.note(now - submitted);
+        }
+        self.step(|requests| requests.handle_reply(reply.cookie, result, now));
         self.requests
             .borrow()
             .failure()

@@ -18,11 +18,11 @@ use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
 use super::ring::{Cursor, HEADER_BYTES, Record, Ring};
 use super::stripes::STRIPE_BYTES;
-use crate::Waits;
 use crate::buffer::{ALIGNMENT, Buffer};
 use crate::error::crash;
 use crate::host::checksum;
 use crate::reserve::{FULL_HOST_PAUSE, MayBeLackOfSpace, Need, Reserve};
+use glockworks_disk::Waits;
 
 /// The room that each lane has in batches not yet written. It bounds how long one commit takes.
 const LANE_BYTES: [usize; 2] = [4 << 20, 1 << 20];

@@ -38,6 +38,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::future::join_all;
 use glockworks_disk::Headroom;
+use glockworks_disk::Waits;
 use glockworks_disk::extents::{Content, Extent, split};
 use glockworks_disk::hearsay::RunEnds;
 use glockworks_disk::nbd::{Refusal, Witness};
@@ -58,7 +59,6 @@ use super::buffer::{ALIGNMENT, Buffer};
 use super::error::{AtPath, StoreError};
 use super::host::{Workers, blocking};
 use super::reserve::{MayBeLackOfSpace, Need, Reserve, Space};
-use super::waits::Waits;
 
 pub const LOG_FILE: &str = "log";
 /// Transfers this long are taken to be parts of a stream.

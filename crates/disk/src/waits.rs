@@ -20,7 +20,7 @@ impl Waits {
         (0..COUNTS - 1).map(|index| Duration::from_nanos(SHORTEST_NANOSECONDS << index))
     }
 
-    pub(crate) fn sum<'a>(all: impl IntoIterator<Item = &'a Waits<AtomicU64>>) -> Self {
+    pub fn sum<'a>(all: impl IntoIterator<Item = &'a Waits<AtomicU64>>) -> Self {
         all.into_iter().fold(Self::default(), |sum, next| Self {
             counts: std::array::from_fn(|at| sum.counts[at] + next.counts[at].load(Relaxed)),
             nanoseconds: sum.nanoseconds + next.nanoseconds.load(Relaxed),
@@ -29,7 +29,7 @@ impl Waits {
 }
 
 impl Waits<AtomicU64> {
-    pub(crate) fn note(&self, wait: Duration) {
+    pub fn note(&self, wait: Duration) {
         let nanoseconds = wait.as_nanos() as u64;
         let index = nanoseconds.div_ceil(SHORTEST_NANOSECONDS).next_power_of_two().ilog2();
         self.counts[(index as usize).min(COUNTS - 1)].fetch_add(1, Relaxed);
