@@ -103,6 +103,9 @@ fn prometheus_scrapes_every_role_fills_every_panel_and_notices_a_frozen_node() {
     prometheus.finds(
         "sum(glockworks_node_calls_to_hosts_total) == sum(glockworks_node_calls_hosted_total) > 0",
     );
+    for awaited in ["host", "read", "write"] {
+        prometheus.finds(&format!("sum(glockworks_node_{awaited}_wait_seconds_sum) > 0"));
+    }
     let dashboard = fs::read(format!("{MONITORING}/grafana-dashboard.json")).unwrap();
     for panel in serde_json::from_slice::<Value>(&dashboard).unwrap()["panels"].as_array().unwrap()
     {

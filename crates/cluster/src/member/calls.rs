@@ -268,7 +268,7 @@ impl Calling {
                 if let CallFrame::Reply { number, body, .. } = frame
                     && let Some((sent, .., caller)) = peer.unanswered.0.remove(&number)
                 {
-                    self.environment.observer.note_answer(sent.elapsed());
+                    self.life.environment.observer.note_answer(sent.elapsed());
                     let _ = caller.send(body.ok_or(CallError::TooLarge));
                 }
                 peer.heard(path);
