@@ -190,6 +190,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [What the fixes of 0.6.0 cost](what-the-fixes-cost.md): the main job on 96 nodes, before and after
 - [What the rules for right answers cost](what-the-rules-cost.md): checksums, witnesses, commits at close and notes, timed together beside 0.6.0
 - [Where the main job's time goes](where-the-main-jobs-time-goes.md)
+- [Where the time goes](where-the-time-goes.md): the main job at full size beside its limit: phases, the long tail, computing and waiting, and why the last were last
 
 **Proof**
 - [A model of the kernel](a-model-of-the-kernel.md): the simulator runs the real mount under it
