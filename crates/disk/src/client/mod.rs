@@ -22,6 +22,7 @@ use glockworks_runtime::Tasks;
 use self::memory::Memory;
 use self::requests::Operation;
 use self::session::Session;
+pub use self::session::waits_for_store;
 use crate::extents::{Content, split};
 use crate::hearsay::{Milestone, Sighting};
 use crate::interface::check_range;
@@ -191,7 +192,6 @@ impl Disk for StoreDisk {
         let decode = |mut answer: Bytes| {
             let mut next = || answer.try_get_u64().ok();
             let headroom = Headroom::new(next()?, next()?, next()?);
-            // Release 0.5.0 neither sends this nor looks for it.
             Some(Headroom { charges_overwrites: next() == Some(1), ..headroom })
         };
         Box::pin(self.session.submit(Operation::Headroom).map_ok(decode))
