@@ -352,6 +352,11 @@ impl Cache {
         self.unplaced.first().map(|&(commit, _)| commit)
     }
 
+    /// Whether `count` blocks or more are waiting to be placed, all since before `commit`.
+    pub(super) fn has_old_backlog(&self, count: usize, commit: u64) -> bool {
+        self.unplaced.len() >= count && self.unplaced.last().is_some_and(|&(it, _)| it < commit)
+    }
+
     /// Whether blocks that cannot be evicted yet take too much of the cache.
     pub(super) fn is_crowded(&self) -> bool {
         self.unplaced.len() * super::BLOCK > self.budget_bytes / 2

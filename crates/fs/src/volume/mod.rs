@@ -65,6 +65,8 @@ use crate::interface::{Error, InodeId, Result};
 use crate::signal::{Queue, Signal};
 
 const BLOCK: usize = BLOCK_BYTES as usize;
+/// Fewer blocks than this can be placed in one write when they are wanted.
+const LARGE_BACKLOG: usize = 256;
 
 /// What a block belongs to, and so which lock covers it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -338,6 +340,14 @@ impl Storage {
             self.ask(|demand| demand.place_before(old));
         }
         cache.gathering()
+    }
+
+    /// Has a writer's many blocks placed, if it has changed no other since `commit` was gathered. It
+    /// has probably finished, and each file's first reader would otherwise wait for that write.
+    pub(crate) fn place_if_finished(&self, commit: u64) {
+        if self.cache.borrow().has_old_backlog(LARGE_BACKLOG, commit) {
+            self.ask(|demand| demand.place_before(commit));
+        }
     }
 
     /// Leaves the journal with nothing to replay. Nothing may change meanwhile.

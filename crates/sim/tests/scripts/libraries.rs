@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::join;
+use glockworks_disk::Disk;
+use glockworks_format::read_superblock;
 use glockworks_fs::interface::InodeId;
 use glockworks_sim::devices::Host;
 use glockworks_sim::farm::Fault;
@@ -139,6 +141,26 @@ fn nor_does_one_that_is_on_its_way_when_its_writer_its_master_or_a_reader_fails(
                 a.does(Call::Truncate(file, 5)).await;
                 assert_eq!((size(&b, file).await, size(&c, file).await), (5, 5));
             }
+        }
+    });
+}
+
+#[test]
+fn a_writer_that_has_finished_places_its_inodes_before_anybody_asks() {
+    let volume = Volume { journal_bytes: 4 << 20, ..Volume::ROOMY };
+    tell_once(Shape { volume, ..ROOMY }, async |simulation, [a, _, _]| {
+        let (directory, mut files) = (a.make_directory("library").await, Vec::new());
+        for number in 0..5 * FILES {
+            files.push(a.create(directory, number).await);
+        }
+        a.does(Call::Sync(directory)).await;
+        seconds(7).await;
+        let disk = simulation.farm.disk.medium().open();
+        let geometry = read_superblock(&disk).await.unwrap().unwrap();
+        for file in files {
+            let place = geometry.inode_place(file.0);
+            let sector = disk.read(place.address, geometry.sector_bytes()).await.unwrap();
+            assert_eq!(geometry.verify(&sector, place), Ok(()));
         }
     });
 }
