@@ -156,7 +156,7 @@ fn a_writer_that_has_finished_places_its_inodes_before_anybody_asks() {
         a.does(Call::Sync(directory)).await;
         seconds(7).await;
         let disk = simulation.farm.disk.medium().open();
-        let geometry = read_superblock(&disk).await.unwrap().unwrap();
+        let geometry = read_superblock(&*disk).await.unwrap().unwrap();
         for file in files {
             let place = geometry.inode_place(file.0);
             let sector = disk.read(place.address, geometry.sector_bytes()).await.unwrap();
