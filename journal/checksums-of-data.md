@@ -85,6 +85,6 @@ The second build also had the commit at each `close`. It was a `quick` build, so
 | Reading it on another node: reads | 343, 286, 557 | 496, 473, 403 |
 
 **A wrong guess:** the textures were meant to keep their sums in their inodes. One that `dd` writes does, up to 300 KiB. But 439 of the job's 512 have a leaf, which each node reads once, and that is probably most of the extra reads.
-They are written in four pieces beside other writers, and an inode has room for only three extents beside 64 sums. Whether that is the cause was not traced.
+They are written in four pieces beside other writers, and an inode has room for only three extents beside 64 sums. That was the cause, and [windows](windows-for-growing-files.md) end it.
 
 With the holding back of overwrites, the dropping of sums and their share of the reserve all taken out, five of the six stories in `sim/tests/scripts/sums.rs` fail. The sixth is about rot.
