@@ -15,7 +15,7 @@ With 12 nodes at 3 tasks a second each, a node's first task took 153 ms, its sec
 | Cause | How it showed | Cure |
 |---|---|---|
 | Its first tile starts a search of every thread on the machine, for waiters on a futex | 8,400 of the 11,000 lines of the trace | [Only files that stay open count](syncing-a-tile.md) |
-| Names had to earn their timeouts | 38 lookups a task, against 23 later | Timeouts from first sight |
+| Names had to earn their timeouts | 38 lookups a task, against 23 later | [Timeouts from first sight](long-timeouts.md) |
 | Each new texture costs a read of its leaf | 1.9 reads of the disk for each read, in place of 1.3 | [Windows](windows-for-growing-files.md) |
 | Each texture's first reader waits for its writer | 0.52 callbacks for each read | [A guess asks the writer to share](guessing-without-waiters.md) |
 | The writer then puts the inode and its witness in place | 4.6 places written for each read | Below |
