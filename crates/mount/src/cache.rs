@@ -115,6 +115,7 @@ impl KernelCache {
     pub fn take_late_threads(&self) -> FxHashSet<u32> {
         self.gateway
             .callers
+            .replies
             .take_late()
             .into_iter()
             .chain(self.metadata.names.stragglers())

@@ -7,6 +7,7 @@ pub(crate) mod detentions;
 pub(crate) mod file_servers;
 pub(crate) mod glances;
 pub(crate) mod intents;
+pub(crate) mod replies;
 pub(crate) mod stacks;
 mod system_calls;
 mod turns;
@@ -19,6 +20,7 @@ use rustc_hash::FxHashSet;
 
 use self::detentions::Detentions;
 use self::file_servers::FileServer;
+use self::replies::Replies;
 use self::turns::Turns;
 use glockworks_machine::Machine;
 
@@ -26,7 +28,7 @@ use glockworks_machine::Machine;
 pub struct Callers {
     machine: Rc<dyn Machine>,
     answered: RefCell<FxHashSet<u32>>,
-    late: RefCell<FxHashSet<u32>>,
+    pub replies: Rc<Replies>,
     looks: Turns,
     detentions: Detentions,
     /// On a gateway's mount, every caller is this.
@@ -35,8 +37,15 @@ pub struct Callers {
 
 impl Callers {
     pub fn new(machine: Rc<dyn Machine>) -> Self {
-        let (answered, late, looks, detentions, file_server) = Default::default();
-        Self { machine, answered, late, looks, detentions, file_server }
+        let (answered, looks, detentions, file_server) = Default::default();
+        Self {
+            replies: Replies::new(Rc::clone(&machine)),
+            machine,
+            answered,
+            looks,
+            detentions,
+            file_server,
+        }
     }
 
     pub fn note_answer(&self, thread: u32) {
@@ -46,11 +55,6 @@ impl Callers {
     /// The threads that have had a reply since the last call.
     pub fn take_answered(&self) -> FxHashSet<u32> {
         self.answered.take()
-    }
-
-    /// Those that a watch has been waiting long for, likewise.
-    pub fn take_late(&self) -> FxHashSet<u32> {
-        self.late.take()
     }
 
     pub fn sweep(&self) {

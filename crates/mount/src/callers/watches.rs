@@ -19,12 +19,6 @@ use glockworks_machine::{Machine, Worker, is_a_wait_for_a_page};
 /// A thread that takes longer than this is a *straggler*, which no recall waits for.
 pub const USUAL_RECEIPT: Duration = Duration::from_secs(1);
 
-/// Between looks at a thread. The pause doubles up to the second, and then grows with the wait.
-pub const FIRST_PAUSE: Duration = Duration::from_micros(100);
-const USUAL_PAUSE: Duration = Duration::from_millis(4);
-/// Shorter than a round of loans, so that each round knows that the thread is still awaited.
-const LONGEST_PAUSE: Duration = Duration::from_millis(100);
-
 /// The kernel adds to a running thread's time at least this often.
 pub const TICK: Duration = Duration::from_millis(10);
 
@@ -118,26 +112,6 @@ impl Callers {
             if self.machine.start(is_killed).await {
                 return;
             }
-        }
-    }
-
-    /// Ends when the thread has run, or `gives_up` holds. True in the first case.
-    pub async fn await_run(
-        &self,
-        watch: &mut Watch,
-        mut gives_up: impl FnMut(&Watch) -> bool,
-    ) -> bool {
-        let (began, mut pause) = (now(), FIRST_PAUSE);
-        loop {
-            let has_run = watch.has_run(&*self.machine);
-            if has_run || gives_up(watch) {
-                return has_run;
-            }
-            if began.elapsed() >= LONGEST_PAUSE {
-                self.late.borrow_mut().insert(watch.caller.thread);
-            }
-            sleep(pause).await;
-            pause = (pause * 2).min((began.elapsed() / 16).clamp(USUAL_PAUSE, LONGEST_PAUSE));
         }
     }
 

@@ -12,7 +12,8 @@ use glockworks_runtime::now;
 
 use super::names::NameCache;
 use super::timeouts::{Given, Names};
-use crate::callers::watches::{Caller, Watch};
+use crate::callers::replies::Reply;
+use crate::callers::watches::Caller;
 
 /// A directory, and a name in it.
 pub type Place<'a> = (InodeId, &'a Bytes);
@@ -21,7 +22,7 @@ pub type Name = (InodeId, Bytes);
 
 /// A change that has been answered, but that its caller may not have taken in.
 pub(super) struct Unseen {
-    watch: Watch,
+    reply: Reply,
     pub names: Names,
 }
 
@@ -52,7 +53,7 @@ impl NameCache {
         places.iter().for_each(|&place| self.forget_overtaken(place));
         // The kernel lets one change into a directory at a time, so any earlier one has been seen.
         for (directory, names) in self.cached_names(places) {
-            let unseen = Unseen { watch: Watch::new(caller, now()), names };
+            let unseen = Unseen { reply: self.gateway.callers.replies.track(caller), names };
             // A directory's entry needs no timeout, so its parent may have no record yet.
             self.records.change(directory, now(), |cached| cached.unseen = Some(Box::new(unseen)));
         }
@@ -77,25 +78,26 @@ impl NameCache {
         self.directories_changed(places);
     }
 
-    /// Nearly always the next to walk through is the thread that made the change, or nobody. So
-    /// proof is sought only when another `thread` needs it.
+    /// Nearly always the thread that made the change has been heard from by the next walk. So proof is
+    /// sought only when another `thread` needs it sooner.
     pub(crate) fn guard_unseen_change(&self, directory: InodeId, thread: u32) {
         let unseen = self.take_unseen(directory);
-        if let Some(unseen) = unseen.filter(|unseen| unseen.watch.caller.thread != thread) {
+        if let Some(unseen) = unseen.filter(|unseen| unseen.reply.caller().thread != thread) {
             let cache = self.shared();
             self.hold_walks(directory, async move { cache.see_change_in(directory, unseen).await });
         }
     }
 
     fn take_unseen(&self, directory: InodeId) -> Option<Unseen> {
-        self.records.existing(directory, |cached| cached.unseen.take())?.map(|unseen| *unseen)
+        let unseen = self.records.existing(directory, |cached| cached.unseen.take())??;
+        (!unseen.reply.is_followed()).then_some(*unseen)
     }
 
     /// Either proof will do. An expiry can queue behind a call that we are holding back, and a
     /// thread that keeps busy takes two clock ticks to show that it has run.
-    async fn see_change_in(&self, directory: InodeId, Unseen { mut watch, names }: Unseen) {
-        let has_run = self.gateway.callers.await_run(&mut watch, |_| false);
-        select(Box::pin(self.expire_or_outlast(directory, names)), Box::pin(has_run)).await;
+    async fn see_change_in(&self, directory: InodeId, Unseen { mut reply, names }: Unseen) {
+        select(Box::pin(self.expire_or_outlast(directory, names)), Box::pin(reply.taken_in()))
+            .await;
     }
 
     /// Makes the next walk through each ask for its attributes, which is what can be held back.

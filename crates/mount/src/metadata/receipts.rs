@@ -17,7 +17,8 @@ use rustc_hash::FxHashMap;
 use super::names::NameCache;
 use super::timeouts::Given;
 use crate::barriers::guards::{Guard, start_guard};
-use crate::callers::watches::{Caller, FIRST_PAUSE, USUAL_RECEIPT, Watch};
+use crate::callers::replies::{FIRST_PAUSE, Reply};
+use crate::callers::watches::{Caller, USUAL_RECEIPT};
 use glockworks_supervisor::Listing;
 
 /// Three of these, which a busy thread needs, are less than a straggler's delay.
@@ -47,7 +48,7 @@ struct Guarded {
 
 #[derive(Clone)]
 pub(crate) struct Answer {
-    watch: Watch,
+    reply: Reply,
     /// With its directory.
     pub name: Option<(InodeId, Bytes, Given)>,
     pub attributes: Option<(InodeId, Given)>,
@@ -61,7 +62,8 @@ impl Answer {
     }
 
     fn puts_elsewhere(&self, directory: InodeId, parent: InodeId) -> bool {
-        self.describes == Some(directory) && ![parent, directory].contains(&self.watch.caller.inode)
+        self.describes == Some(directory)
+            && ![parent, directory].contains(&self.reply.caller().inode)
     }
 
     pub fn has_attributes_of(&self, inode: InodeId) -> bool {
@@ -71,12 +73,12 @@ impl Answer {
 
 impl NameCache {
     pub fn has_stragglers(&self) -> bool {
-        self.receipts.awaited.borrow().values().any(|answer| answer.watch.is_straggler())
+        self.receipts.awaited.borrow().values().any(|answer| answer.reply.is_straggler())
     }
 
     pub fn stragglers(&self) -> Vec<u32> {
         let awaited = self.receipts.awaited.borrow();
-        awaited.iter().filter(|(_, it)| it.watch.is_straggler()).map(|(&id, _)| id).collect()
+        awaited.iter().filter(|(_, it)| it.reply.is_straggler()).map(|(&id, _)| id).collect()
     }
 
     /// Call for every request.
@@ -84,7 +86,7 @@ impl NameCache {
         // It has no guard or listing either, then.
         let Some(answer) = self.receipts.awaited.borrow_mut().remove(&thread) else { return };
         let is_guarded = self.receipts.guarded.borrow_mut().remove(&thread).is_some();
-        if is_guarded || answer.watch.is_straggler() {
+        if is_guarded || answer.reply.is_straggler() {
             if let Some((inode, _)) = answer.attributes {
                 self.gateway.expire_attributes(inode);
             }
@@ -121,8 +123,8 @@ impl NameCache {
     }
 
     pub(crate) fn await_receipt_of(&self, caller: Caller, fill: impl FnOnce(&mut Answer)) {
-        let watch = Watch::new(caller, now());
-        let blank = || Answer { watch, name: None, attributes: None, describes: None };
+        let track = || self.gateway.callers.replies.track(caller);
+        let blank = || Answer { reply: track(), name: None, attributes: None, describes: None };
         fill(self.receipts.awaited.borrow_mut().entry(caller.thread).or_insert_with(blank));
         if !self.receipts.is_reviewing.replace(true) {
             let cache = self.shared();
@@ -137,7 +139,8 @@ impl NameCache {
 
     /// Whether a lookup's reply with a timeout for these attributes may not have been taken in yet.
     pub(crate) fn may_arrive_with_attributes(&self, inode: InodeId) -> bool {
-        let brings_it = |it: &Answer| it.has_attributes_of(inode) && it.watch.caller.inode != inode;
+        let brings_it =
+            |it: &Answer| it.has_attributes_of(inode) && it.reply.caller().inode != inode;
         self.receipts.awaited.borrow().values().any(brings_it)
     }
 
@@ -159,7 +162,7 @@ impl NameCache {
     /// Ends when the answers that have been given so far, and that `matter`, have been taken in.
     pub(super) async fn outwait(&self, matter: impl Fn(&Answer) -> bool) {
         let began = now();
-        let is_awaited = |answer: &Answer| answer.watch.answered <= began && matter(answer);
+        let is_awaited = |answer: &Answer| answer.reply.answered() <= began && matter(answer);
         while self.receipts.awaited.borrow().values().any(is_awaited) {
             sleep(URGENT_INTERVAL).await;
             self.review(is_awaited).await;
@@ -176,10 +179,11 @@ impl NameCache {
     /// Ends when each of `answers` has been taken in, or is guarded against. The clock bounds that,
     /// whatever the threads do, and however long the looks at them take.
     pub(crate) async fn see_in(&self, answers: Vec<Answer>) {
-        let watches = answers.iter().map(|it| (it.watch.caller.thread, it.watch.answered));
-        let watches: FxHashMap<_, _> = watches.collect();
-        let is_one = |it: &Answer| watches.get(&it.watch.caller.thread) == Some(&it.watch.answered);
-        let is_due = |it: &Answer| self.is_awaited(it) && !it.watch.is_straggler();
+        let replies = answers.iter().map(|it| (it.reply.caller().thread, it.reply.answered()));
+        let replies: FxHashMap<_, _> = replies.collect();
+        let is_one =
+            |it: &Answer| replies.get(&it.reply.caller().thread) == Some(&it.reply.answered());
+        let is_due = |it: &Answer| self.is_awaited(it) && !it.reply.is_straggler();
         let look = async {
             let mut pause = FIRST_PAUSE;
             self.review(is_one).await;
@@ -195,18 +199,20 @@ impl NameCache {
         answers.iter().filter(|it| self.is_awaited(it)).for_each(|it| self.guard(it.clone()));
     }
 
-    fn is_awaited(&self, Answer { watch, .. }: &Answer) -> bool {
+    fn is_awaited(&self, Answer { reply, .. }: &Answer) -> bool {
         let awaited = self.receipts.awaited.borrow();
-        awaited.get(&watch.caller.thread).is_some_and(|it| it.watch.answered == watch.answered)
+        awaited
+            .get(&reply.caller().thread)
+            .is_some_and(|it| it.reply.answered() == reply.answered())
     }
 
     /// For an answer that is awaited. Its thread's next request or a review ends the wait.
     fn guard(&self, answer: Answer) {
-        let Answer { watch, name, attributes, .. } = answer;
-        let directory = name.as_ref().map_or(watch.caller.inode, |(directory, ..)| *directory);
+        let Answer { reply, name, attributes, .. } = answer;
+        let directory = name.as_ref().map_or(reply.caller().inode, |(directory, ..)| *directory);
         let place = (directory, name.as_ref().map(|(_, name, _)| name.clone()));
         let mut guarded = self.receipts.guarded.borrow_mut();
-        let guarded = guarded.entry(watch.caller.thread).or_default();
+        let guarded = guarded.entry(reply.caller().thread).or_default();
         if guarded.iter().any(|it| it.place == place) {
             return;
         }
@@ -237,7 +243,7 @@ impl NameCache {
         while !self.receipts.awaited.borrow().is_empty() {
             let quiet_since = now();
             sleep(REVIEW_INTERVAL).await;
-            self.review(|answer| answer.watch.answered <= quiet_since).await;
+            self.review(|answer| answer.reply.answered() <= quiet_since).await;
         }
         self.receipts.is_reviewing.set(false);
     }
@@ -245,21 +251,21 @@ impl NameCache {
     /// Takes one look at the threads that were given the `chosen` answers.
     async fn review(&self, chosen: impl Fn(&Answer) -> bool) {
         let awaited = &self.receipts.awaited;
-        let watches: Vec<_> =
-            awaited.borrow().values().filter(|it| chosen(it)).map(|it| it.watch).collect();
-        for (index, mut watch) in watches.into_iter().enumerate() {
+        let replies: Vec<_> =
+            awaited.borrow().values().filter(|it| chosen(it)).map(|it| it.reply.clone()).collect();
+        for (index, mut reply) in replies.into_iter().enumerate() {
             if index % LOOKS_AT_A_TIME == LOOKS_AT_A_TIME - 1 {
                 next_turn().await;
             }
-            let has_run = watch.has_run(&*self.gateway.machine);
+            let (thread, has_run) = (reply.caller().thread, reply.is_taken_in());
             let is_current = awaited
                 .borrow_mut()
-                .get_mut(&watch.caller.thread)
-                .filter(|answer| answer.watch.answered == watch.answered)
-                .map(|answer| answer.watch = watch)
+                .get_mut(&thread)
+                .filter(|answer| answer.reply.answered() == reply.answered())
+                .map(|answer| answer.reply = reply)
                 .is_some();
             if is_current && has_run {
-                self.heard_from(watch.caller.thread);
+                self.heard_from(thread);
             }
         }
     }

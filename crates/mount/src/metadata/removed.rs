@@ -13,7 +13,8 @@ use rustc_hash::FxHashMap;
 
 use super::names::Follower;
 use crate::barriers::own_calls::Purpose;
-use crate::callers::watches::{Caller, Watch};
+use crate::callers::replies::Reply;
+use crate::callers::watches::Caller;
 
 const LOOK_AGAIN: Duration = Duration::from_millis(1);
 /// Nearly every hold is that of a call in progress, and has ended long before this.
@@ -29,10 +30,10 @@ pub(crate) struct Holds {
 }
 
 /// The directories that a call here has renamed on the volume, with that call and its reply.
-pub(crate) type LateRenames = RefCell<FxHashMap<InodeId, (Caller, Reply)>>;
-type Reply = Shared<oneshot::Receiver<()>>;
+pub(crate) type LateRenames = RefCell<FxHashMap<InodeId, (Caller, UnsentReply)>>;
+type UnsentReply = Shared<oneshot::Receiver<()>>;
 
-fn is_unsent(reply: &Reply) -> bool {
+fn is_unsent(reply: &UnsentReply) -> bool {
     reply.clone().now_or_never().is_none()
 }
 
@@ -141,7 +142,9 @@ impl Follower {
             follower
                 .gateway
                 .callers
-                .await_run(&mut Watch::new(mover, now()), Watch::is_straggler)
+                .replies
+                .track(mover)
+                .taken_in_unless(Reply::is_straggler)
                 .await;
             follower.discard(directory).await;
         }
@@ -173,7 +176,9 @@ impl Follower {
             follower
                 .gateway
                 .callers
-                .await_run(&mut Watch::new(discarder, now()), Watch::is_straggler)
+                .replies
+                .track(discarder)
+                .taken_in_unless(Reply::is_straggler)
                 .await;
         }
     }

@@ -13,15 +13,13 @@ use std::cell::RefCell;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use futures::channel::oneshot;
-use futures::future::select;
 use glockworks_fs::interface::{Deadline, Error, InodeId, Operations, Result, Unlinked};
-use glockworks_runtime::{now, sleep, spawn};
+use glockworks_runtime::{sleep, spawn};
 
 use super::Paths;
 use crate::barriers::own_calls::Purpose;
 use crate::callers::call::Call;
-use crate::callers::watches::Watch;
+
 use glockworks_machine::Worker;
 
 const PAUSE: Duration = Duration::from_millis(1);
@@ -30,18 +28,11 @@ const MOST_TRIES: u32 = 32;
 
 #[derive(Default)]
 pub struct Recounts {
-    /// By thread. Each is dropped at its next request, which is the quickest proof that it has run.
-    unheard: RefCell<Vec<(u32, oneshot::Sender<()>)>>,
     /// The inodes whose counts the kernel may be about to lower, each for as long as its token lives.
     falling: RefCell<Vec<(InodeId, Weak<()>)>>,
 }
 
 impl Recounts {
-    /// Call for every request.
-    pub fn heard_from(&self, thread: u32) {
-        self.unheard.borrow_mut().retain(|(it, unheard)| *it != thread && !unheard.is_canceled());
-    }
-
     /// Keep the result until the kernel has lowered its counts of `inodes`, or is sure not to.
     pub fn expect_fall(&self, inodes: &[InodeId]) -> Arc<()> {
         let (token, mut falling) = (Arc::new(()), self.falling.borrow_mut());
@@ -119,8 +110,8 @@ impl<F: Operations> Paths<F> {
 
     /// Call before the reply that makes the kernel lower its count for `inode`.
     pub(super) fn recount(&self, call: &Call, inode: InodeId) {
-        let (unheard, heard) = oneshot::channel();
-        let (caller, cache) = (call.caller(), self.sizes.clone());
+        let (mut reply, cache) =
+            (self.gateway.callers.replies.track(call.caller()), self.sizes.clone());
         let (own, node) = (cache.gateway.own_calls.clone(), cache.gateway.node_of(inode));
         let falling = self.walks.recounts.expect_fall(&[inode]);
         let refresh = async move |worker: &dyn Worker| {
@@ -132,11 +123,9 @@ impl<F: Operations> Paths<F> {
         };
         // This starts only after the reply. Until then the caller is asleep, as if it had run.
         spawn(async move {
-            let mut watch = Watch::new(caller, now());
-            select(heard, Box::pin(cache.gateway.callers.await_run(&mut watch, |_| false))).await;
+            reply.taken_in().await;
             drop(falling);
             cache.gateway.machine.start(refresh).await;
         });
-        self.walks.recounts.unheard.borrow_mut().push((call.thread(), unheard));
     }
 }

@@ -22,7 +22,7 @@ use rustc_hash::FxHashMap;
 use super::Paths;
 use crate::barriers::own_calls::Purpose;
 use crate::callers::call::Call;
-use crate::callers::watches::Watch;
+
 use crate::metadata::changes::Place;
 use crate::metadata::lapses::Withheld;
 use crate::metadata::tree::DISCARDED;
@@ -167,11 +167,12 @@ impl<F: Operations> Paths<F> {
         if !self.metadata.names.tree.borrow().is_alive(directory) {
             return;
         }
-        let (cache, caller) = (self.sizes.clone(), call.caller());
+        let (cache, mut reply) =
+            (self.sizes.clone(), self.gateway.callers.replies.track(call.caller()));
         // This starts only after the reply. Until then the caller is asleep, as if it had run.
         spawn(async move {
             let (own, node) = (cache.gateway.own_calls.clone(), cache.gateway.node_of(directory));
-            cache.gateway.callers.await_run(&mut Watch::new(caller, now()), |_| false).await;
+            reply.taken_in().await;
             let is_detached = cache.gateway.machine.start(async move |worker| {
                 let _own = own.enter(worker, directory, Purpose::Probe);
                 worker.shown_name(node).await.is_ok_and(|name| name.ends_with(DISCARDED))

@@ -107,7 +107,6 @@ impl<F: Operations> Names<F> {
 
     /// Call for each request that is its thread's next step. Returns the trail that led to it, if it ends one.
     pub(crate) fn advance_walk(&self, call: &mut Call) -> Option<Trail> {
-        self.paths.walks.recounts.heard_from(call.thread());
         self.advance_search(call);
         self.paths.begin_step(call);
         let trail = self.paths.walks.trails.borrow_mut().advance(call);

@@ -13,7 +13,6 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::channel::oneshot;
 use glockworks_fs::access::{Credentials, Rights};
 use glockworks_fs::interface::{Deadline, Error, InodeId, Kept, Operations};
 use glockworks_runtime::{Instant, next_turn, now, sleep, spawn, timeout};
@@ -94,8 +93,7 @@ pub struct SecondPass {
     frozen: RefCell<Vec<InodeId>>,
     steps_taken: Cell<u32>,
     steps_ended: Cell<u32>,
-    /// Dropped at the next step, which ends the watch for the thread's leaving.
-    silence: Cell<Option<oneshot::Sender<()>>>,
+
     /// Since its latest step, the thread has been seen to be neither starved nor queued in the kernel.
     has_left: Cell<bool>,
     watch: Cell<Option<Watch>>,
@@ -299,7 +297,7 @@ impl<F: Operations> Paths<F> {
         let Some(retry) = retries.0.get_mut(&call.thread()) else { return };
         let Some(pass) = retry.pass.take().filter(|pass| pass.advance(call)) else { return };
         pass.steps_taken.update(|steps| steps + 1);
-        pass.silence.take();
+
         pass.has_left.take();
         pass.watch.take();
         retry.last_seen = now();
@@ -386,29 +384,26 @@ impl<F: Operations> Paths<F> {
         if pass.kept.borrow().has_ended() {
             return;
         }
-        let (silence, mut broken) = oneshot::channel();
-        pass.silence.set(Some(silence));
-        let (caller, answered) = (call.caller(), now());
-        let cache = self.sizes.clone();
+        let (caller, machine) = (call.caller(), Rc::clone(&self.gateway.machine));
+        let [mut reply, mut blocked] = [false, true]
+            .map(|may_block| self.gateway.callers.replies.track(Caller { may_block, ..caller }));
         let has_left = async move {
-            let mut is_heard = |_: &Watch| broken.try_recv().is_err();
-            let look = SystemCall::of(&*cache.gateway.machine, caller.thread);
-            let mut blocked = Watch::new(Caller { may_block: true, ..caller }, answered);
+            let look = SystemCall::of(&*machine, caller.thread);
+            reply.taken_in().await;
             // A rename may be queueing for the kernel's locks. No other sleep is worth waiting for,
             // since a program can choose to sleep in any call for as long as it likes.
-            cache.gateway.callers.await_run(&mut Watch::new(caller, answered), &mut is_heard).await
-                && (look.await.is_ok_and(|it| it != SystemCall::Rename)
-                    || cache.gateway.callers.await_run(&mut blocked, &mut is_heard).await)
+            if !reply.is_followed() && !look.await.is_ok_and(|it| it != SystemCall::Rename) {
+                blocked.taken_in().await;
+            }
         };
         let (steps, pass) = (pass.steps_taken.get(), Rc::downgrade(&pass));
         spawn(async move {
-            if has_left.await {
-                sleep(NEXT_STEP).await;
-                // Its next request may be waiting to be read.
-                next_turn().await;
-                if let Some(pass) = pass.upgrade().filter(|pass| pass.steps_taken.get() == steps) {
-                    pass.kept.take();
-                }
+            has_left.await;
+            sleep(NEXT_STEP).await;
+            // Its next request may be waiting to be read.
+            next_turn().await;
+            if let Some(pass) = pass.upgrade().filter(|pass| pass.steps_taken.get() == steps) {
+                pass.kept.take();
             }
         });
     }

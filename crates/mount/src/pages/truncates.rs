@@ -14,14 +14,14 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use glockworks_fs::interface::InodeId;
-use glockworks_runtime::{now, sleep, spawn};
+use glockworks_runtime::{sleep, spawn};
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock, oneshot};
 
 use super::sizes::Effect;
 use super::sizes::SizeCache;
 use crate::barriers::own_calls::Purpose;
-use crate::callers::watches::{Caller, Watch};
+use crate::callers::watches::Caller;
 use glockworks_fuse::request::Request;
 use glockworks_machine::OwnFile;
 
@@ -63,8 +63,8 @@ impl SizeCache {
         // would keep a recall waiting for it, and this node would be fenced.
         let thread = self.truncates.answered.borrow().get(&inode).copied();
         if let Some(thread) = thread.filter(|&thread| self.may_be_truncating(inode, thread)) {
-            let mut watch = Watch::new(Caller { thread, inode, may_block: false }, now());
-            self.gateway.callers.await_run(&mut watch, |_| false).await;
+            let caller = Caller { thread, inode, may_block: false };
+            self.gateway.callers.replies.track(caller).taken_in().await;
             self.truncates.answered.borrow_mut().remove(&inode);
         }
         turn

@@ -9,12 +9,12 @@ use std::future::pending;
 use std::time::Duration;
 
 use glockworks_fs::interface::InodeId;
-use glockworks_runtime::{now, sleep, spawn, timeout};
+use glockworks_runtime::{sleep, spawn, timeout};
 
 use super::SizeCache;
 use super::ledger::{Effect, Pending};
 use crate::barriers::own_calls::Purpose;
-use crate::callers::watches::{Caller, Watch};
+use crate::callers::watches::Caller;
 use glockworks_fuse::abi::opcode;
 use glockworks_fuse::request::Request;
 use glockworks_machine::OwnFile;
@@ -130,14 +130,13 @@ impl SizeCache {
         if effect == Effect::Seek {
             return drop(self.next_run(caller).await);
         }
-        let mut watch = Watch::new(caller, now());
+        let mut reply = self.gateway.callers.replies.track(caller);
+        reply.taken_in().await;
         // A write may wait for pages that it must drop before it extends the size.
-        while self.gateway.callers.await_run(&mut watch, |_| false).await
-            && effect.extends()
-            && (self.is_blocked_on_a_page(thread).await
-                || !self.gateway.callers.await_run(&mut watch, |_| true).await)
+        while effect.extends() && (self.is_blocked_on_a_page(thread).await || !reply.is_taken_in())
         {
             sleep(USUAL_SILENCE).await;
+            reply.taken_in().await;
         }
     }
 }
