@@ -12,6 +12,7 @@ use nix::unistd::Pid;
 
 use super::NAME;
 use super::undertaker::{self, Life, life_of};
+use glockworks_machine::linux::census;
 use glockworks_machine::linux::{abort_switch, mount_table, procfs};
 
 /// To the supervisor.
@@ -81,7 +82,7 @@ fn roots_processes() -> impl Iterator<Item = u32> {
     let is_roots = |&process: &u32| {
         procfs::status_of(process, ["Uid:"]).is_ok_and(|[users]| users.starts_with("0\t"))
     };
-    procfs::processes().into_iter().flatten().filter(is_roots)
+    census::processes().into_iter().flatten().filter(is_roots)
 }
 
 fn keepers(connection: u64, name: &str) -> Vec<u32> {

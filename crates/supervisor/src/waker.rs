@@ -18,7 +18,7 @@ use tokio::sync::Notify;
 use super::{channel, reap, start_as};
 use glockworks_machine::linux::blocking::Lane;
 use glockworks_machine::linux::futexes::{Waiter, waiters_in};
-use glockworks_machine::linux::{crowding, procfs};
+use glockworks_machine::linux::{census, procfs};
 
 /// Its first argument, by which this program knows its part.
 pub const NAME: &str = "waker";
@@ -99,7 +99,7 @@ pub async fn tend(
                 continue;
             };
             if is_whole {
-                search_at = now() + LONGEST_PAUSE.max(SEARCH_SHARE * cost).max(crowding::rest());
+                search_at = now() + LONGEST_PAUSE.max(SEARCH_SHARE * cost).max(census::rest());
                 searches_owed -= 1;
                 known.retain(|&process| procfs::status_of(process, []).is_ok());
             }
@@ -120,9 +120,9 @@ pub async fn tend(
 
 /// With the processor time that it took.
 fn search(among: Option<Vec<u32>>, device: u64) -> io::Result<(Vec<Waiter>, Duration)> {
-    let (before, processes) = (crowding::time_used(), among.map_or_else(procfs::processes, Ok)?);
+    let (before, processes) = (census::time_used(), among.map_or_else(census::processes, Ok)?);
     let waiters = processes.into_iter().flat_map(|process| waiters_in(process, device)).collect();
-    Ok((waiters, crowding::time_used() - before))
+    Ok((waiters, census::time_used() - before))
 }
 
 /// Whether any word had changed. `None` if none was seen to, but some could not be looked at.

@@ -25,6 +25,7 @@ use rustix::fs::{Mode, OFlags, openat};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 use zerocopy::IntoBytes;
 
+use super::census;
 use super::own_mount::Root;
 use super::{blocking, mount_table, procfs};
 use glockworks_fuse::abi::{
@@ -141,7 +142,7 @@ fn open_through_a_program(connection: u64) -> io::Result<File> {
             .filter(|&it| procfs::device_behind(process, it).is_ok_and(|it| it == connection))
             .find_map(|descriptor| open_beside(|| borrow(process, descriptor)).ok())
     };
-    let file = procfs::processes()?.into_iter().find_map(through);
+    let file = census::processes()?.into_iter().find_map(through);
     file.ok_or_else(|| io::Error::other("the mount cannot be reached"))
 }
 

@@ -11,6 +11,7 @@ use nix::sys::ptrace::{self, Options};
 use nix::unistd::Pid;
 use tokio::sync::{Semaphore, oneshot};
 
+use super::census;
 use super::procfs::{self, Unseen};
 use super::regions::Region;
 use crate::Detention;
@@ -112,7 +113,7 @@ pub fn mappers(device: u64, inode: InodeId, pages: &Range<u64>) -> Option<Vec<u3
             && overlap(&(it.offset / PAGE_BYTES..end / PAGE_BYTES), pages)
     };
     let mut mappers = Vec::new();
-    for process in procfs::processes().ok()? {
+    for process in census::processes().ok()? {
         let maps = maps_of(process)?;
         if String::from_utf8_lossy(&maps).lines().filter_map(Region::parse).any(can_store) {
             mappers.extend(procfs::threads_of(process));

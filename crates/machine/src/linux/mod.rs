@@ -6,7 +6,7 @@ mod anchors;
 pub mod background;
 pub mod bell;
 pub mod blocking;
-pub mod crowding;
+pub mod census;
 mod detention;
 pub mod futexes;
 pub mod guards;

@@ -14,6 +14,8 @@ use std::path::PathBuf;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use procfs_core::FromRead;
+use procfs_core::process::Stat;
 use rustc_hash::FxHashMap;
 use rustix::fs::{AtFlags, Dir, Mode, OFlags, StatxFlags, openat, readlinkat, statx};
 use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsmount, fsopen};
@@ -165,21 +167,18 @@ pub fn status_of<const COUNT: usize>(
 }
 
 /// The value of a line of `status`. The thread's own name, which is on another line, need not be text.
+/// `procfs-core` would refuse the whole file then, and so any thread could hide.
 pub fn field_of<'a>(status: &'a [u8], name: &str) -> Option<&'a str> {
     let mut lines = status.split(|&byte| byte == b'\n');
     str::from_utf8(lines.find_map(|line| line.strip_prefix(name.as_bytes()))?.trim_ascii()).ok()
 }
 
-pub fn processes() -> io::Result<Vec<u32>> {
-    numbers_in(".")
+/// In ticks since boot. This waits for a process that is in the middle of an `exec`.
+pub fn birth_of(process: u32) -> Option<u64> {
+    Some(Stat::from_read(open_about_thread(process, "stat").ok()?).ok()?.starttime)
 }
 
 /// Leaves out what cannot be listed, so it does not prove that a thread has ended.
-pub fn all_threads() -> impl Iterator<Item = u32> {
-    processes().unwrap_or_default().into_iter().flat_map(threads_of)
-}
-
-/// As [`all_threads`], for one process.
 pub fn threads_of(process: u32) -> Vec<u32> {
     numbers_in(&format!("{process}/task")).unwrap_or_default()
 }
@@ -218,6 +217,6 @@ mod tests {
     fn it_shares_no_inode_with_the_procfs_that_users_see() {
         let ours = open("self/status").unwrap().metadata().unwrap();
         assert_ne!(ours.dev(), std::fs::metadata("/proc/self/status").unwrap().dev());
-        assert!(processes().unwrap().contains(&std::process::id()));
+        assert!(numbers_in(".").unwrap().contains(&std::process::id()));
     }
 }

@@ -77,6 +77,7 @@ impl Region {
         })
     }
 
+    /// Not with `procfs-core`, which panics on a short path that begins with `/SYSV`.
     pub fn parse(line: &str) -> Option<Self> {
         let hexadecimal = |text| u64::from_str_radix(text, 16).ok();
         let mut fields = line.split_ascii_whitespace();

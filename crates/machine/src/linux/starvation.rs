@@ -27,9 +27,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::thread::{CapabilitySet, capabilities};
 use tokio::sync::oneshot;
 
-use super::crowding::{self, Budget};
+use super::census::{self, Budget};
 use super::loan_book::{Loan, LoanBook};
-use super::procfs::{all_threads, read_about_thread, status_of, threads_of};
+use super::procfs::{read_about_thread, status_of, threads_of};
 use crate::is_a_wait_for_a_page;
 
 /// A caller that can run, and has not from one round to the next, is starved.
@@ -246,9 +246,9 @@ impl Relief {
                 (self.late, is_held_up, is_idle) = (report.late, report.is_held_up, report.is_idle);
             }
             // A node may have slept through the mounting of all the others.
-            let nodes = if was_idle && !crowding::is_crowded() { 1 } else { crowding::nodes() };
+            let nodes = if was_idle && !census::is_crowded() { 1 } else { census::nodes() };
             if !is_idle && is_due(&mut self.last_count, nodes * BETWEEN_COUNTS) {
-                crowding::count_nodes();
+                census::count_nodes();
             }
             self.round(is_held_up);
             let is_done =
@@ -300,8 +300,8 @@ impl Relief {
             && is_due(&mut self.last_listing, BETWEEN_LISTINGS)
         {
             // In a crowd, to list the suspects costs less than to see whether anybody is queued.
-            self.silent.retain(|&thread| !crowding::is_crowded() && state_of(thread) == Some('D'));
-            if is_any_queued || !self.silent.is_empty() || crowding::is_crowded() {
+            self.silent.retain(|&thread| !census::is_crowded() && state_of(thread) == Some('D'));
+            if is_any_queued || !self.silent.is_empty() || census::is_crowded() {
                 self.watch_possible_holders();
             } else {
                 self.last_listing = None;
@@ -312,15 +312,15 @@ impl Relief {
 
     /// The threads that may hold what is waited for.
     fn suspects(&mut self) -> Vec<u32> {
-        if !crowding::is_crowded() {
-            return all_threads().collect();
+        let mut threads = census::suspects();
+        if !census::is_crowded() {
+            return threads;
         }
-        let mut threads = crowding::callers();
-        threads.extract_if(.., |it| policy_of(*it) < 0).for_each(crowding::forget_caller);
+        threads.extract_if(.., |it| policy_of(*it) < 0).for_each(census::forget_caller);
         if self.held_up_since.is_some_and(|it| it.elapsed() >= LAST_RESORT)
-            && is_due(&mut self.last_search_for_strangers, crowding::rest())
+            && is_due(&mut self.last_search_for_strangers, census::rest())
         {
-            let strangers = all_threads().filter(|&it| !crowding::has_called(it));
+            let strangers = census::all_threads().filter(|&it| !census::has_called(it));
             threads.extend(strangers.filter(|&it| has_low_priority(it)));
         }
         threads

@@ -94,8 +94,7 @@ impl Predecessor {
 pub fn path_of(mount_point: &Path, kind: &str) -> PathBuf {
     let namespace =
         procfs::open("self/ns/pid").and_then(|it| it.metadata()).map_or(0, |it| it.ino());
-    let first = String::from_utf8_lossy(&procfs::read("1/stat").unwrap_or_default()).into_owned();
-    let start = first.rsplit(')').next().and_then(|it| it.split_whitespace().nth(19)).unwrap_or("");
+    let start = procfs::birth_of(1).map(|ticks| ticks.to_string()).unwrap_or_default();
     // The next daemon may be of another version, so no library's hash will do.
     let mix = |hash: u64, &byte: &u8| hash.wrapping_mul(1_000_003) ^ u64::from(byte);
     let place = mount_point.as_os_str().as_bytes().iter().fold(0, mix);

@@ -18,6 +18,7 @@ use rustix::process::{Pid, PidfdFlags, Signal, kill_process, pidfd_open, pidfd_s
 use super::looks::unless_ended;
 use super::{LONGEST_LOOK, MOST_GENERATIONS, MOST_ROUNDS, has_kill};
 use crate::linux::blocking::Lane;
+use crate::linux::census;
 use crate::linux::procfs::{self, Unseen};
 use crate::linux::stakes::{Stake, ticks};
 use crate::linux::tags;
@@ -73,7 +74,7 @@ impl Tree {
     /// No program can block this.
     pub fn at_present() -> Result<Self, Unseen> {
         let mut tree = Self::default();
-        for process in procfs::processes()? {
+        for process in census::processes()? {
             let fields = ["State:", "Threads:", "PPid:", "NSpgid:", "NSsid:"];
             if let Some([state, threads, kin @ ..]) =
                 unless_ended(procfs::status_of(process, fields))?
@@ -282,11 +283,7 @@ fn uptime() -> Duration {
 
 /// In ticks since boot. It leaves out those that do not say in time, as in the middle of an `exec`.
 fn births_of(processes: impl Iterator<Item = u32>) -> FxHashMap<u32, u64> {
-    let birth_of = |process| {
-        let figures = procfs::read_about_thread(process, "stat").ok()?;
-        let figures = String::from_utf8_lossy(&figures);
-        Some((process, figures.rsplit(')').next()?.split_whitespace().nth(19)?.parse().ok()?))
-    };
+    let birth_of = |process| Some((process, procfs::birth_of(process)?));
     let (tell, told) = channel();
     for process in processes {
         let tell = tell.clone();

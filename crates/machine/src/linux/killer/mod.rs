@@ -21,6 +21,7 @@ use super::blocking::Lane;
 use super::procfs::{self, Unseen, field_of};
 use super::stakes::{Stake, Suspect, Verdict};
 use super::tags;
+use crate::linux::census;
 use glockworks_fuse::abi::opcode;
 use glockworks_fuse::request::Request;
 
@@ -185,7 +186,7 @@ pub fn kill_losers(stakes: Vec<Stake>, earlier: Tree, daemon: u32) -> Barred {
     let search = Arc::new(Search { losses: Losses::new(stakes), spared, waited: Mutex::default() });
     let (mut seen, mut barred) = (FxHashSet::from_iter(spared), Barred::default());
     for _ in 0..MOST_ROUNDS {
-        let Ok(mut new) = procfs::processes() else {
+        let Ok(mut new) = census::processes() else {
             barred.has_missed_some = true;
             std::thread::sleep(LONGEST_LOOK / 10);
             continue;

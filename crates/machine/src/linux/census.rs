@@ -1,9 +1,13 @@
-//! Which threads a daemon may search, and how much of the machine it may spend on helping them.
+//! Listing the machine's processes and threads, and how much of the machine may be spent on that.
+//!
+//! A search that an answer depends on takes a new list of them all. One that only helps, or only dates
+//! a call, makes do with the [`suspects`], and is paced by [`rest`] or a [`Budget`].
 //!
 //! Daemons that share a machine would all search the same threads, at a cost that grows with the
 //! square of their number. So on a *crowded* machine each looks only at its own mount's callers.
 //! A real farm has a few nodes on a machine at most, and is never crowded.
 
+use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::{Duration, Instant};
@@ -12,7 +16,7 @@ use nix::sched::{CpuSet, sched_getaffinity};
 use nix::time::ClockId;
 use nix::unistd::Pid;
 
-use super::{blocking, mount_table};
+use super::{blocking, mount_table, procfs};
 
 const MOST_NODES_WITHOUT_A_CROWD: u32 = 8;
 /// For each node of a crowd, so that the machine as a whole searches at one rate.
@@ -31,6 +35,20 @@ static NODES: AtomicU32 = AtomicU32::new(1);
 static IS_COUNTING: AtomicBool = AtomicBool::new(false);
 /// One bit for each thread that has sent a request. A number that is used again may keep its bit.
 static CALLERS: [AtomicU64; (MOST_THREADS / u64::BITS) as usize] = [const { AtomicU64::new(0) }; _];
+
+pub fn processes() -> io::Result<Vec<u32>> {
+    procfs::numbers_in(".")
+}
+
+/// Leaves out what cannot be listed, so it does not prove that a thread has ended.
+pub fn all_threads() -> impl Iterator<Item = u32> {
+    processes().unwrap_or_default().into_iter().flat_map(procfs::threads_of)
+}
+
+/// The threads that may be using this mount.
+pub fn suspects() -> Vec<u32> {
+    if is_crowded() { callers() } else { all_threads().collect() }
+}
 
 /// As of the last [`count_nodes`].
 pub fn nodes() -> u32 {
@@ -82,7 +100,7 @@ pub fn has_called(thread: u32) -> bool {
     word.load(Relaxed) & bit != 0
 }
 
-pub fn callers() -> Vec<u32> {
+fn callers() -> Vec<u32> {
     let words = (0..).zip(&CALLERS).filter(|(_, word)| word.load(Relaxed) != 0);
     let near = words.flat_map(|(index, _)| index * u64::BITS..(index + 1) * u64::BITS);
     near.filter(|&thread| has_called(thread)).collect()
