@@ -10,7 +10,10 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, join_all};
 use glockworks_fs::interface::{InodeId, Interest, MovedDirectory, UpperCache};
+use glockworks_machine::Machine;
+use glockworks_machine::linux::background::BackgroundLimit;
 use glockworks_runtime::sleep;
+use glockworks_supervisor::{HIDDEN_END, Link};
 use nix::errno::Errno;
 use rustc_hash::FxHashSet;
 use tokio::sync::Notify;
@@ -22,9 +25,6 @@ use crate::metadata::MetadataCache;
 use crate::metadata::changes::Name;
 use crate::pages::cache::PageCache;
 use crate::pages::sizes::SizeCache;
-use glockworks_machine::Machine;
-use glockworks_machine::linux::background::BackgroundLimit;
-use glockworks_supervisor::{HIDDEN_END, Link};
 
 /// What one costs in the tree.
 const BYTES_PER_DIRECTORY: usize = 500;

@@ -15,12 +15,12 @@ use std::time::Duration;
 
 use glockworks_cluster::timing::LONGEST_PURGE;
 use glockworks_cluster::{Incarnation, Origin};
-use nix::sys::memfd::{MFdFlags, memfd_create};
-
-use crate::durability::exposure::{make_anew, path_of};
 use glockworks_fuse::device::Device;
 use glockworks_machine::linux::abort_switch;
 use glockworks_supervisor::{Proof, Tenancy, Word};
+use nix::sys::memfd::{MFdFlags, memfd_create};
+
+use crate::durability::exposure::{make_anew, path_of};
 
 /// For the processes of a mount that has been taken away to notice. They may also go on serving it.
 const LINGERING: Duration = Duration::from_millis(500);

@@ -15,13 +15,13 @@ use std::time::{Duration, Instant};
 
 use futures::future::LocalBoxFuture;
 use glockworks_cluster::{Era, Former, Incarnation, Neighbours, Origin};
+use glockworks_machine::linux::loop_device::Badge;
+use glockworks_machine::linux::{abort_switch, blocking, mount_table};
+use glockworks_supervisor::{Proof, Tenancy, Word, wake_keepers};
 use rustix::fs::{Dir, Mode, OFlags, openat};
 use rustix::io::Errno;
 
 use crate::durability::exposure::path_of;
-use glockworks_machine::linux::loop_device::Badge;
-use glockworks_machine::linux::{abort_switch, blocking, mount_table};
-use glockworks_supervisor::{Proof, Tenancy, Word, wake_keepers};
 
 /// For a supervisor that is running to answer.
 const PATIENCE: Duration = Duration::from_millis(250);

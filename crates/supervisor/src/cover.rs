@@ -5,6 +5,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use glockworks_fuse::abi::{self, TransferIn, opcode};
+use glockworks_fuse::request::Request;
+use glockworks_machine::Machine;
+use glockworks_machine::linux::killer::{Barred, has_been_killed};
 use nix::errno::Errno;
 use rustc_hash::{FxHashMap, FxHashSet};
 use zerocopy::IntoBytes;
@@ -15,10 +19,6 @@ use super::ends;
 use super::kept::Kept;
 use super::pinned::MaybePinned;
 use super::purge::Purge;
-use glockworks_fuse::abi::{self, TransferIn, opcode};
-use glockworks_fuse::request::Request;
-use glockworks_machine::Machine;
-use glockworks_machine::linux::killer::{Barred, has_been_killed};
 
 /// How long a truncate may hold up the writeback, and so the purge, of its file.
 const TRUNCATE_PATIENCE: Duration = Duration::from_millis(100);

@@ -9,10 +9,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use glockworks_fs::interface::{LARGEST_FILE, PAGE_BYTES};
+use glockworks_machine::Machine;
 use glockworks_runtime::sleep;
 
 use super::board::{Board, Row};
-use glockworks_machine::Machine;
 
 /// The least hidden size. It leaves room for appends, which the kernel counts on from there.
 pub const HIDDEN_END: u64 = LARGEST_FILE + 1;

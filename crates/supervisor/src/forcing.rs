@@ -7,13 +7,13 @@ use std::io::{self, Write};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use glockworks_machine::linux::census;
+use glockworks_machine::linux::{abort_switch, mount_table, procfs};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
 use super::NAME;
 use super::undertaker::{self, Life, life_of};
-use glockworks_machine::linux::census;
-use glockworks_machine::linux::{abort_switch, mount_table, procfs};
 
 /// To the supervisor.
 pub(super) const ORDER: Signal = Signal::SIGUSR2;

@@ -1,21 +1,20 @@
 //! Killing the holders of locks when the daemon cannot: it is dead, or frozen and fenced.
 
 use std::cell::RefCell;
-
 use std::fs::File;
 use std::rc::Rc;
 use std::time::Duration;
 
+use glockworks_machine::Machine;
+use glockworks_machine::linux::killer::{Barred, Tree};
+use glockworks_machine::linux::stakes::Stake;
+use glockworks_machine::linux::{blocking, killer};
 use glockworks_runtime::timeout;
 
 use super::board::Board;
 use super::channel::Charge;
 use super::cover::Cover;
 use super::last_purge;
-use glockworks_machine::Machine;
-use glockworks_machine::linux::killer::{Barred, Tree};
-use glockworks_machine::linux::stakes::Stake;
-use glockworks_machine::linux::{blocking, killer};
 
 /// For how long calls are refused at a time, while the killing goes on.
 const TURN_OF_REFUSALS: Duration = Duration::from_secs(5);

@@ -8,9 +8,8 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::rc::Rc;
 
-use nix::fcntl::{FallocateFlags, fallocate};
-
 use glockworks_fuse::request::Request;
+use nix::fcntl::{FallocateFlags, fallocate};
 
 const WORD: u64 = size_of::<u64>() as u64;
 

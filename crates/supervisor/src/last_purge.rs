@@ -6,13 +6,13 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use glockworks_machine::Machine;
 use glockworks_runtime::timeout;
 use nix::errno::Errno;
 
 use super::board::Board;
 use super::cover::Cover;
 use super::{ends, next_request};
-use glockworks_machine::Machine;
 
 /// Another of the node's processes may take a request, and then stop without answering it.
 const RESEND_INTERVAL: Duration = Duration::from_secs(1);

@@ -8,11 +8,10 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use glockworks_fs::interface::PAGE_BYTES;
-use zerocopy::IntoBytes;
-
 use glockworks_fuse::abi::{InHeader, TransferIn};
 use glockworks_fuse::request::Request;
 use glockworks_machine::{Frame, View};
+use zerocopy::IntoBytes;
 
 /// Each takes twice its size in memory, and every 16 take a descriptor.
 const MOST_PAGES: usize = 4096;

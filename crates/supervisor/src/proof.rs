@@ -14,10 +14,9 @@ use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use glockworks_cluster::{Incarnation, Origin};
+use glockworks_fuse::device::Device;
 use glockworks_runtime::{now, sleep};
 use serde::{Deserialize, Serialize};
-
-use glockworks_fuse::device::Device;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(20);
 /// The first byte is one of these, and the [`Origin`] follows.

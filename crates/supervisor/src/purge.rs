@@ -12,15 +12,15 @@ use std::time::Duration;
 use futures::future::LocalBoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use glockworks_fuse::abi::{DECOY_NODE, LengthOut};
+use glockworks_machine::Machine;
+use glockworks_machine::linux::blocking::Lane;
+use glockworks_machine::runs::{overlap, without};
 use glockworks_runtime::{Instant, now, timeout};
 use rustc_hash::{FxHashMap, FxHashSet};
 use zerocopy::IntoBytes;
 
 use super::board::{Board, Row};
-use glockworks_fuse::abi::{DECOY_NODE, LengthOut};
-use glockworks_machine::Machine;
-use glockworks_machine::linux::blocking::Lane;
-use glockworks_machine::runs::{overlap, without};
 
 const PATIENCE: Duration = Duration::from_millis(20);
 const PARTS: u64 = 4;

@@ -12,13 +12,13 @@ use std::io;
 use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
+use glockworks_machine::linux::blocking::Lane;
+use glockworks_machine::linux::futexes::{Waiter, waiters_in};
+use glockworks_machine::linux::{census, procfs};
 use glockworks_runtime::{block_on, now, sleep, sleep_until};
 use tokio::sync::Notify;
 
 use super::{channel, reap, start_as};
-use glockworks_machine::linux::blocking::Lane;
-use glockworks_machine::linux::futexes::{Waiter, waiters_in};
-use glockworks_machine::linux::{census, procfs};
 
 /// Its first argument, by which this program knows its part.
 pub const NAME: &str = "waker";

@@ -6,11 +6,10 @@ mod patch;
 mod relayed;
 
 use bytes::Bytes;
+pub use etcd::{EtcdSettings, EtcdStore, EtcdTls};
 use futures::future::LocalBoxFuture;
 use glockworks_net::{Build, WrongLevel};
 use glockworks_runtime::{random, timeout};
-
-pub use etcd::{EtcdSettings, EtcdStore, EtcdTls};
 pub use memory::MemoryStore;
 pub use relayed::RelayedStore;
 

@@ -7,12 +7,12 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use glockworks_fuse::device::Device;
 use nix::fcntl::{OFlag, openat};
 use nix::sys::stat::Mode;
 
 use super::bell::Bell;
 use super::mount_table;
-use glockworks_fuse::device::Device;
 
 pub struct AbortSwitch {
     /// Unlike a path or a number, this never comes to mean another mount. It needs the rights of the

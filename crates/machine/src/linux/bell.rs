@@ -20,6 +20,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use glockworks_fs::interface::{Deadline, PAGE_BYTES};
+use glockworks_fuse::abi::{self, InHeader, TransferIn, opcode};
+use glockworks_fuse::device::Device;
+use glockworks_fuse::request::Request;
 use memmap2::{MmapMut, MmapOptions, MmapRaw};
 use nix::errno::Errno;
 use nix::sys::memfd::{MFdFlags, memfd_create};
@@ -32,9 +35,6 @@ use zerocopy::IntoBytes;
 
 use super::loop_device::{Badge, LoopDevice};
 use super::{abort_switch, alarm, blocking, mount_table, procfs};
-use glockworks_fuse::abi::{self, InHeader, TransferIn, opcode};
-use glockworks_fuse::device::Device;
-use glockworks_fuse::request::Request;
 
 /// They take turns, so that a sync which waits for one is not overtaken by the next. No request spans both.
 const SECTOR_OFFSETS: [u64; 2] = [0, 2 * PAGE_BYTES];

@@ -7,9 +7,8 @@ use std::io;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
-use memmap2::{MmapOptions, MmapRaw};
-
 use glockworks_fuse::doorstep::Doorstep;
+use memmap2::{MmapOptions, MmapRaw};
 
 /// The kernel's numbers for threads have at most 22 bits.
 const NUMBER_BITS: u32 = 22;

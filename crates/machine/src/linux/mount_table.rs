@@ -7,6 +7,7 @@ use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 
+use glockworks_fuse::device::Device;
 use nix::errno::Errno;
 use nix::fcntl::OFlag;
 use nix::mount::{MntFlags, MsFlags};
@@ -21,7 +22,6 @@ use rustix::mount::{
 
 use super::loop_device::LoopDevice;
 use super::{abort_switch, procfs};
-use glockworks_fuse::device::Device;
 
 /// What the mount table calls our mounts: those with a block device, and those without, which are
 /// placeholders or of earlier releases.

@@ -12,6 +12,9 @@ use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
+use glockworks_fuse::abi::ROOT_NODE;
+use glockworks_fuse::device::Device;
+use glockworks_fuse::generations::Generations;
 use nix::errno::Errno;
 use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, openat, statx};
 use rustix::mount::{
@@ -21,9 +24,6 @@ use rustix::mount::{
 
 use super::mount_table::{Restrictions, device_number, restrictions_at};
 use super::procfs;
-use glockworks_fuse::abi::ROOT_NODE;
-use glockworks_fuse::device::Device;
-use glockworks_fuse::generations::Generations;
 
 /// Its methods block, and their requests come to the session. All fail until [`Self::attach`].
 #[derive(Clone, Default)]

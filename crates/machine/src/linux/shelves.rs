@@ -13,12 +13,12 @@ use std::os::fd::BorrowedFd;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use glockworks_fs::interface::PAGE_BYTES;
+use glockworks_fuse::pipe::LongPipe;
 use nix::errno::Errno;
 use nix::fcntl::{PosixFadviseAdvice, SpliceFFlags, posix_fadvise, splice, tee};
 use rustix::buffer::spare_capacity;
 
 use crate::{Frame, View};
-use glockworks_fuse::pipe::LongPipe;
 
 const AT_ONCE: SpliceFFlags = SpliceFFlags::SPLICE_F_NONBLOCK;
 const PAGE: usize = PAGE_BYTES as usize;

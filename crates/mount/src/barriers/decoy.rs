@@ -9,12 +9,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use glockworks_fs::interface::InodeId;
+use glockworks_fuse::abi::{DECOY_NODE, EntryOut, ROOT_NODE, Stat};
+use glockworks_machine::Machine;
 use glockworks_runtime::{Instant, now, random, sleep, timeout};
 
 use super::guards::start_guard;
 use super::own_calls::{OwnCalls, Purpose};
-use glockworks_fuse::abi::{DECOY_NODE, EntryOut, ROOT_NODE, Stat};
-use glockworks_machine::Machine;
 
 /// Planting takes a job and three requests. Meanwhile each lookup costs only one request more.
 const REST: Duration = Duration::from_millis(100);

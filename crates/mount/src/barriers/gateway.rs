@@ -4,14 +4,14 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use glockworks_fs::interface::InodeId;
-
-use super::own_calls::{Detours, OwnCalls};
-use crate::callers::Callers;
 use glockworks_fuse::abi;
 use glockworks_fuse::generations::Generations;
 use glockworks_fuse::handshake::Kernel;
 use glockworks_machine::Machine;
 use glockworks_supervisor::Link;
+
+use super::own_calls::{Detours, OwnCalls};
+use crate::callers::Callers;
 
 /// It knows nothing of what the kernel has cached.
 pub struct Gateway {

@@ -6,13 +6,12 @@ use std::rc::Rc;
 use bytes::Bytes;
 use glockworks_cluster::observer::Errand;
 use glockworks_fs::interface::{Error, InodeId, NewInode, Side};
-use nix::errno::Errno;
-use zerocopy::{Immutable, IntoBytes};
-
 use glockworks_fuse::abi::{InHeader, opcode};
 use glockworks_fuse::request::Request;
 use glockworks_machine::Machine;
 use glockworks_supervisor::Listing;
+use nix::errno::Errno;
+use zerocopy::{Immutable, IntoBytes};
 
 /// Fails with `EIO` if it is dropped unanswered, as all are when the node is fenced.
 pub struct Call {

@@ -7,11 +7,11 @@ use std::ops::Range;
 
 use glockworks_fs::access::{Capabilities, Details, Namespace};
 use glockworks_fs::interface::{Error, Result};
-
-use super::call::Call;
 use glockworks_fuse::abi::InHeader;
 use glockworks_machine::Worker;
 use glockworks_machine::linux::procfs::Unseen;
+
+use super::call::Call;
 
 impl Call {
     /// `None` for a thread that the kernel is running under another's credentials, as overlayfs does.

@@ -14,13 +14,13 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, Shared, join_all};
 use glockworks_fs::interface::InodeId;
+use glockworks_machine::{Detention, Lane, Worker, is_a_wait_for_a_page};
 use glockworks_runtime::timeout;
 use rustc_hash::FxHashMap;
 use tokio::sync::Mutex;
 
 use super::Callers;
 use super::stacks::WAITING_FOR_FUSE;
-use glockworks_machine::{Detention, Lane, Worker, is_a_wait_for_a_page};
 
 /// A program can block a tracer, or a look at its mappings, for as long as it likes.
 const LONGEST_LOOK: Duration = Duration::from_secs(1);

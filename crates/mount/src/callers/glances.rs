@@ -8,10 +8,10 @@
 use std::time::Duration;
 
 use glockworks_fs::interface::Deadline;
+use glockworks_machine::{Machine, Unseen, Worker};
 use glockworks_runtime::sleep;
 
 use super::stacks::WAITING_FOR_FUSE;
-use glockworks_machine::{Machine, Unseen, Worker};
 
 const FIRST_PAUSE: Duration = Duration::from_micros(20);
 /// The pause doubles up to this, so all those before it take as long again.

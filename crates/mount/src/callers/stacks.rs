@@ -5,9 +5,10 @@
 //! kernel shows these functions. A look that fails all the same loses no data: it makes `getcwd` late,
 //! a call wait a little or give a false error, or a dynamic loader busy.
 
+use glockworks_machine::Worker;
+
 use super::call::Call;
 use super::glances::{Patience, read_once_asleep};
-use glockworks_machine::Worker;
 
 pub const LOADING: &str = "load_elf_binary";
 /// An `io_uring` has a thread do its work here, at the end of any call.

@@ -3,10 +3,10 @@
 use std::ops::Range;
 
 use glockworks_fs::interface::Error;
+use glockworks_machine::{Machine, Unseen};
 
 use super::call::Call;
 use super::glances::{Patience, glance_at_sleeper, is_seen_in, read_on_a_worker, read_once_asleep};
-use glockworks_machine::{Machine, Unseen};
 
 /// What a thread is doing, where its requests would be the same for calls that need different answers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -7,14 +7,14 @@
 use std::time::Duration;
 
 use glockworks_fs::interface::InodeId;
+use glockworks_machine::linux::killer::has_been_killed;
+use glockworks_machine::linux::procfs::{Unseen, field_of};
+use glockworks_machine::{Machine, Worker, is_a_wait_for_a_page};
 use glockworks_runtime::{Instant, now, sleep};
 
 use super::Callers;
 use super::call::Call;
 pub use super::system_calls::SystemCall;
-use glockworks_machine::linux::killer::has_been_killed;
-use glockworks_machine::linux::procfs::{Unseen, field_of};
-use glockworks_machine::{Machine, Worker, is_a_wait_for_a_page};
 
 /// A thread that takes longer than this is a *straggler*, which no recall waits for.
 pub const USUAL_RECEIPT: Duration = Duration::from_secs(1);
@@ -197,10 +197,10 @@ mod tests {
     use std::fs::File;
     use std::os::fd::OwnedFd;
 
+    use glockworks_machine::linux::machine::Linux;
     use rustix::process::{Resource, Rlimit, setrlimit};
 
     use super::*;
-    use glockworks_machine::linux::machine::Linux;
 
     /// The test program runs again, since the limit on descriptors is for a whole process.
     #[test]

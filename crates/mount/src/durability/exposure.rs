@@ -24,9 +24,9 @@ use std::rc::Rc;
 
 use glockworks_cluster::Incarnation;
 use glockworks_fs::interface::InodeId;
+use glockworks_machine::linux::procfs::{self, Unseen};
 
 use super::at_risk::{AtRisk, AuthorSlots, InodeSlots, PUBLISHER};
-use glockworks_machine::linux::procfs::{self, Unseen};
 
 pub const FOLDER: &str = "/run/glockworks";
 const EXPOSED: u64 = 0;

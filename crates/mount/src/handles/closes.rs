@@ -12,13 +12,13 @@ use std::time::Duration;
 
 use futures::future::OptionFuture;
 use glockworks_fs::interface::InodeId;
+use glockworks_machine::OwnFile;
+use glockworks_machine::linux::blocking::Lane;
 use glockworks_runtime::sleep;
 use tokio::sync::{Notify, oneshot};
 
 use crate::barriers::gateway::Gateway;
 use crate::barriers::own_calls::Purpose;
-use glockworks_machine::OwnFile;
-use glockworks_machine::linux::blocking::Lane;
 
 /// The handles of the directories that we open ourselves are numbered from here.
 const FIRST_MARKER: u64 = 1 << 63;

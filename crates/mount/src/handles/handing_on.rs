@@ -8,13 +8,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use glockworks_fs::interface::Operations;
+use glockworks_machine::linux::blocking::Lane;
+use glockworks_machine::linux::procfs::field_of;
+use glockworks_machine::linux::stakes::{Stake, ticks};
 use glockworks_runtime::sleep;
 use rustc_hash::FxHashMap;
 
 use super::OpenFiles;
-use glockworks_machine::linux::blocking::Lane;
-use glockworks_machine::linux::procfs::field_of;
-use glockworks_machine::linux::stakes::{Stake, ticks};
 
 /// Most closes are the last, and the release that follows spares us the look.
 const TIME_FOR_A_RELEASE: Duration = Duration::from_millis(10);

@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use glockworks_fs::interface::InodeId;
+use glockworks_machine::linux::stakes::{Kind, Stake};
 use glockworks_runtime::{now, sleep};
 use nix::errno::Errno;
 use rustix::fs::{FlockOperation, fcntl_lock};
@@ -19,7 +20,6 @@ use zerocopy::IntoBytes;
 
 use super::lockers::Locker;
 use crate::durability::exposure::{FOLDER, make_anew, path_of};
-use glockworks_machine::linux::stakes::{Kind, Stake};
 
 const SLOT_BYTES: usize = size_of::<Stake>();
 /// So many locks can be listed however full something else makes the folder.

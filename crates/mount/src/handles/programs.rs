@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use glockworks_cluster::records::{Family, Owner, Range, RecordError, RecordMode, Target};
 use glockworks_fs::interface::{Deadline, InodeId, Operations};
+use glockworks_fuse::abi;
 use glockworks_runtime::{now, random, sleep};
 use nix::errno::Errno;
 
@@ -21,7 +22,6 @@ use super::table::Access;
 use crate::admission::deadlines::in_time;
 use crate::barriers::own_calls::Purpose;
 use crate::callers::call::{Call, Outcome};
-use glockworks_fuse::abi;
 
 /// The byte of a `-shm` file that each of SQLite's connections keeps locked.
 const WAL_IN_USE: u64 = 128;

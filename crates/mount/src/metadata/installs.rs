@@ -18,11 +18,11 @@ use futures::FutureExt;
 use futures::future::{LocalBoxFuture, Shared};
 use glockworks_fs::access::Protection;
 use glockworks_fs::interface::InodeId;
+use glockworks_machine::OwnFile;
 use glockworks_runtime::{now, sleep, spawn};
 
 use super::MetadataCache;
 use crate::barriers::own_calls::Purpose;
-use glockworks_machine::OwnFile;
 
 /// Only a program that keeps changing the inode on this node can have every reply dropped.
 const PATIENCE: Duration = Duration::from_secs(5);

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use futures::channel::oneshot;
 use glockworks_fs::interface::InodeId;
 use glockworks_runtime::{next_turn, now, sleep, spawn, timeout};
+use glockworks_supervisor::Listing;
 use rustc_hash::FxHashMap;
 
 use super::names::NameCache;
@@ -19,7 +20,6 @@ use super::timeouts::Given;
 use crate::barriers::guards::{Guard, start_guard};
 use crate::callers::replies::{FIRST_PAUSE, Reply};
 use crate::callers::watches::{Caller, USUAL_RECEIPT};
-use glockworks_supervisor::Listing;
 
 /// Three of these, which a busy thread needs, are less than a straggler's delay.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(250);

@@ -14,13 +14,12 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use glockworks_fs::interface::{Deadline, Error, InodeId, Operations, Result, Unlinked};
+use glockworks_machine::Worker;
 use glockworks_runtime::{sleep, spawn};
 
 use super::Paths;
 use crate::barriers::own_calls::Purpose;
 use crate::callers::call::Call;
-
-use glockworks_machine::Worker;
 
 const PAUSE: Duration = Duration::from_millis(1);
 /// The kernel drops our answer if a write ends meanwhile. A count of zero may also be the truth.

@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use glockworks_fs::interface::{InodeId, MovedDirectory, Operations};
+use glockworks_fuse::abi::{EntryOut, Stat};
 use glockworks_runtime::{Instant, now, spawn};
 use nix::errno::Errno;
 use rustc_hash::FxHashMap;
@@ -22,11 +23,9 @@ use rustc_hash::FxHashMap;
 use super::Paths;
 use crate::barriers::own_calls::Purpose;
 use crate::callers::call::Call;
-
 use crate::metadata::changes::Place;
 use crate::metadata::lapses::Withheld;
 use crate::metadata::tree::DISCARDED;
-use glockworks_fuse::abi::{EntryOut, Stat};
 
 /// On every kernel, this fails the check of an entry without discarding it. It is passed on to the
 /// caller, so only our own threads are given it, and outsiders, who are refused anyway.

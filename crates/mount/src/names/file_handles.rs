@@ -9,6 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use glockworks_fs::interface::{Error, InodeId, Kept, Operations, Result};
+use glockworks_fuse::abi::opcode;
 use glockworks_runtime::{sleep, spawn};
 use nix::errno::Errno;
 use rustc_hash::FxHashMap;
@@ -16,7 +17,6 @@ use rustc_hash::FxHashMap;
 use super::Names;
 use crate::callers::call::{Call, Failure, Outcome};
 use crate::callers::watches::SystemCall;
-use glockworks_fuse::abi::opcode;
 
 const LOOK_AGAIN: Duration = Duration::from_millis(1);
 /// The kernel turns every other error of a search into `ESTALE`, which says that the directory has gone.

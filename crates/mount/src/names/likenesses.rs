@@ -11,6 +11,8 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use glockworks_fs::access::Credentials;
 use glockworks_fs::interface::{Error, InodeId, Listed, Operations, Result};
+use glockworks_fuse::abi::{EntryOut, Stat, opcode};
+use glockworks_fuse::inodes::{attributes_out, has_type};
 use glockworks_runtime::{Instant, now};
 use nix::errno::Errno;
 use rustc_hash::FxHashMap;
@@ -19,8 +21,6 @@ use super::Names;
 use crate::callers::call::{Call, Outcome};
 use crate::metadata::changes::Place;
 use crate::metadata::shown::stat_of;
-use glockworks_fuse::abi::{EntryOut, Stat, opcode};
-use glockworks_fuse::inodes::{attributes_out, has_type};
 
 /// A likeness's number ends with just so many zeros, as no inode's, stand-in's or decoy's does.
 const ZEROS: u32 = 43;

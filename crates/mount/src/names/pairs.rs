@@ -21,6 +21,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use glockworks_fs::access::{Credentials, Protection};
 use glockworks_fs::interface::{Attributes, Error, InodeId, MovedDirectory, Operations};
+use glockworks_fuse::abi::opcode;
 use glockworks_runtime::{Instant, now};
 use nix::errno::Errno;
 use rustc_hash::FxHashMap;
@@ -31,7 +32,6 @@ use crate::callers::call::{Call, Outcome};
 use crate::callers::watches::SystemCall;
 use crate::metadata::changes::{Name, Place};
 use crate::metadata::lapses::Withheld;
-use glockworks_fuse::abi::opcode;
 
 /// Longer than any call lasts.
 const TRAIL_LIFE: Duration = Duration::from_secs(60);

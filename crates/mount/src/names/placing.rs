@@ -13,6 +13,8 @@ use futures::future::poll_fn;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use glockworks_fs::interface::{Error, InodeId, MovedDirectory, Operations, Result};
+use glockworks_fuse::abi::{EntryOut, opcode};
+use glockworks_machine::linux::blocking::Lane;
 use glockworks_runtime::sleep;
 use nix::errno::Errno;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -23,8 +25,6 @@ use crate::barriers::own_calls::Purpose;
 use crate::callers::call::{Call, Outcome};
 use crate::metadata::changes::{Name, Place};
 use crate::metadata::tree::Version;
-use glockworks_fuse::abi::{EntryOut, opcode};
-use glockworks_machine::linux::blocking::Lane;
 
 /// A directory that is a mount point cannot be renamed, so only a lucky lookup moves it.
 const MOST_TRIES: u32 = 200;

@@ -9,6 +9,7 @@
 use glockworks_fs::interface::{
     Error, Expected, InodeId, MovedDirectory, Operations, RenameMode, Renamed, Result, Unlinked,
 };
+use glockworks_fuse::abi::{RenameFlagsIn, opcode};
 use glockworks_runtime::{sleep, spawn};
 use nix::errno::Errno;
 
@@ -20,7 +21,6 @@ use super::retries::Race;
 use crate::admission::deadlines::in_time;
 use crate::callers::call::{Call, Outcome};
 use crate::metadata::changes::Place;
-use glockworks_fuse::abi::{RenameFlagsIn, opcode};
 
 impl<F: Operations> Names<F> {
     pub(crate) async fn unlink(&self, call: &mut Call, trail: Option<Trail>) -> Outcome {

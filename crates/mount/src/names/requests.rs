@@ -5,6 +5,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use glockworks_fs::interface::{Attributes, Entry, Error, InodeId, Operations, Result, Side};
+use glockworks_fuse::abi::{
+    DirectoryEntryOut, EntryOut, MakeDirectoryIn, MakeNodeIn, TransferIn, opcode,
+};
+use glockworks_fuse::inodes::has_type;
 use glockworks_runtime::timeout;
 use nix::errno::Errno;
 use zerocopy::IntoBytes;
@@ -20,10 +24,6 @@ use crate::callers::watches::{Caller, SystemCall};
 use crate::metadata::changes::Place;
 use crate::metadata::lapses::Lapsed;
 use crate::pages::sizes::Bounds;
-use glockworks_fuse::abi::{
-    DirectoryEntryOut, EntryOut, MakeDirectoryIn, MakeNodeIn, TransferIn, opcode,
-};
-use glockworks_fuse::inodes::has_type;
 
 /// A listed entry with a short name.
 const SMALLEST_LISTED_BYTES: usize = size_of::<DirectoryEntryOut>() + 8;

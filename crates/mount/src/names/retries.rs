@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use glockworks_fs::access::{Credentials, Rights};
 use glockworks_fs::interface::{Deadline, Error, InodeId, Kept, Operations};
+use glockworks_fuse::abi::opcode;
 use glockworks_runtime::{Instant, next_turn, now, sleep, spawn, timeout};
 use nix::errno::Errno;
 use rustc_hash::FxHashMap;
@@ -24,7 +25,6 @@ use crate::callers::call::{Call, Outcome};
 use crate::callers::watches::{Caller, SystemCall, Watch};
 use crate::metadata::changes::{Name, Place};
 use crate::metadata::lapses::Withheld;
-use glockworks_fuse::abi::opcode;
 
 const RETRY_WINDOW: Duration = Duration::from_secs(3);
 /// After a silence this long, we begin to look whether a thread has left its call.

@@ -8,13 +8,13 @@
 use std::cell::RefCell;
 
 use glockworks_fs::interface::{Attributes, InodeId, MovedDirectory, Operations};
+use glockworks_fuse::abi::{EntryOut, Stat};
 use rustc_hash::FxHashMap;
 
 use super::Names;
 use super::retries::Race;
 use crate::callers::call::{Call, Outcome};
 use crate::metadata::changes::{Name, Place};
-use glockworks_fuse::abi::{EntryOut, Stat};
 
 /// An inode's number ends with its address, and these bits would be that of the volume's header.
 const ADDRESS_BITS: u32 = 41;

@@ -7,13 +7,13 @@ use std::convert::Infallible;
 use std::rc::Rc;
 
 use glockworks_fs::interface::{Deadline, Operations};
+use glockworks_machine::Worker;
+use glockworks_machine::linux::bell::{Ring, Rings};
 use nix::errno::Errno;
 
 use super::syncers;
 use crate::admission::deadlines::in_time;
 use crate::session::Session;
-use glockworks_machine::Worker;
-use glockworks_machine::linux::bell::{Ring, Rings};
 
 pub async fn answer<F: Operations>(session: &Rc<Session<F>>, rings: Option<&Rings>) -> Infallible {
     while let Some(rings) = rings

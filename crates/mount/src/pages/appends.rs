@@ -16,6 +16,7 @@
 use bytes::Bytes;
 use futures::future::OptionFuture;
 use glockworks_fs::interface::{Error, InodeId, Operations, WriteAt};
+use glockworks_supervisor::HIDDEN_END;
 use nix::errno::Errno;
 
 use super::file_data::FileData;
@@ -25,7 +26,6 @@ use crate::callers::call::{Call, Outcome};
 use crate::callers::glances::is_seen_in;
 use crate::callers::intents::{Direction, Intent, Piece, Proof};
 use crate::handles::long_appends::{Rest, SEGMENTS_IN_A_PIECE, Unfinished, WRITTEN};
-use glockworks_supervisor::HIDDEN_END;
 
 /// The kernel's function for `write`.
 const PLAIN_WRITE: &str = "ksys_write";

@@ -20,6 +20,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{join, join_all};
 use glockworks_fs::interface::{Attributes, Deadline, InodeId, Operations, PAGE_BYTES, SizeHold};
+use glockworks_fuse::abi::TransferIn;
+use glockworks_fuse::request::{Request, pages_under};
+use glockworks_machine::is_a_wait_for_a_page;
+use glockworks_machine::runs::without;
 use glockworks_runtime::{sleep, spawn, timeout};
 use nix::errno::Errno;
 use rangemap::RangeSet;
@@ -33,10 +37,6 @@ use super::sizes::gate::LONGEST_HOLD;
 use crate::admission::deadlines::in_time;
 use crate::callers::call::{Call, Outcome};
 use crate::callers::intents::Plan;
-use glockworks_fuse::abi::TransferIn;
-use glockworks_fuse::request::{Request, pages_under};
-use glockworks_machine::is_a_wait_for_a_page;
-use glockworks_machine::runs::without;
 
 const FIRST_LOOK: Duration = Duration::from_micros(100);
 /// Most writers have sent their piece, or blocked, long before this.

@@ -14,6 +14,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, Shared, join, join_all};
 use glockworks_fs::interface::{InodeId, PAGE_BYTES};
+use glockworks_machine::{Frame, Lane, OwnFile};
 use glockworks_runtime::{spawn, timeout};
 use tokio::sync::oneshot;
 
@@ -23,7 +24,6 @@ use super::retained::FrameId;
 use crate::barriers::own_calls::Purpose;
 use crate::callers::detentions::Detained;
 use crate::callers::watches::Sleeper;
-use glockworks_machine::{Frame, Lane, OwnFile};
 
 /// The kernel cannot reclaim them, and every 16 take a descriptor.
 const MOST_PAGES: u64 = 1 << 15;

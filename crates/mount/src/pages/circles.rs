@@ -9,10 +9,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use glockworks_fs::interface::{Deadline, InodeId};
+use glockworks_machine::runs::overlap;
 use glockworks_runtime::{Instant, now, random};
 use rustc_hash::FxHashMap;
-
-use glockworks_machine::runs::overlap;
 
 /// A source and a target may each cross a page's edge.
 const MOST_PAGES: usize = 4;

@@ -11,7 +11,6 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use glockworks_runtime::{now, sleep_until, timeout_at};
-
 use glockworks_supervisor::Link;
 
 /// It doubles, since each read that is slow keeps a thread.

@@ -14,6 +14,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use glockworks_fs::interface::{InodeId, Operations, PAGE_BYTES, WriteAt};
+use glockworks_fuse::abi::TransferIn;
 use nix::errno::Errno;
 
 use super::WHOLE_FILE;
@@ -21,7 +22,6 @@ use super::file_data::FileData;
 use crate::admission::deadlines::in_time;
 use crate::callers::call::{Call, Outcome};
 use crate::callers::intents::{Direction, Look, Piece, Proof, Region};
-use glockworks_fuse::abi::TransferIn;
 
 /// A ring repeats a read for as long as it gives `EAGAIN`, so after this many it gets another error.
 const MOST_REFUSALS: u32 = 2;

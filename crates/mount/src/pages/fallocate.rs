@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use futures::future::{OptionFuture, join, join_all};
 use glockworks_fs::interface::{Error, InodeId, Operations, PAGE_BYTES, SpaceChange};
+use glockworks_fuse::abi::AllocateIn;
+use glockworks_machine::runs::overlap;
 use glockworks_runtime::{sleep, spawn, timeout};
 use nix::errno::Errno;
 
@@ -17,8 +19,6 @@ use super::sizes::gate::LONGEST_HOLD;
 use crate::admission::deadlines::in_time;
 use crate::callers::call::{Call, Outcome};
 use crate::callers::detentions::Detained;
-use glockworks_fuse::abi::AllocateIn;
-use glockworks_machine::runs::overlap;
 
 /// For a thread that is using a page to ask for it again, once it has been recalled.
 const USUAL_RETURN: Duration = Duration::from_millis(1);

@@ -18,6 +18,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use glockworks_fs::interface::{InodeId, Operations, PAGE_BYTES};
+use glockworks_machine::linux::blocking::Lane;
+use glockworks_machine::{Frame, OwnFile, View};
 use glockworks_runtime::{next_beat, now, timeout, timeout_at, yield_now};
 use nix::errno::Errno;
 use rangemap::RangeSet;
@@ -33,8 +35,6 @@ use crate::admission::deadlines::in_time;
 use crate::barriers::own_calls::Purpose;
 use crate::callers::call::Outcome;
 use crate::callers::intents::{Pins, may_have_pinned};
-use glockworks_machine::linux::blocking::Lane;
-use glockworks_machine::{Frame, OwnFile, View};
 
 /// Other nodes see a late store after this long, if no call on this one needs it sooner.
 const MERGE_INTERVAL: Duration = Duration::from_secs(1);

@@ -19,12 +19,12 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use glockworks_fs::interface::{InodeId, PAGE_BYTES};
+use glockworks_machine::runs::overlap;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
 use super::cache::PageCache;
 use crate::callers::detentions::Stragglers;
-use glockworks_machine::runs::overlap;
 
 pub type Punches = RefCell<FxHashMap<InodeId, Rc<Punch>>>;
 

@@ -18,13 +18,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use glockworks_fs::interface::{InodeId, PAGE_BYTES};
+use glockworks_machine::{Frame, View};
 use glockworks_runtime::{Instant, now};
 use rangemap::RangeSet;
 
 use super::WHOLE_FILE;
 use super::catches::Catches;
 use super::merging::LateStore;
-use glockworks_machine::{Frame, View};
 
 const PAGE: usize = PAGE_BYTES as usize;
 /// A smaller limit would be reached by one write-back, and a greater one take too many descriptors.

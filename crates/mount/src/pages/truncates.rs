@@ -14,6 +14,8 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use glockworks_fs::interface::InodeId;
+use glockworks_fuse::request::Request;
+use glockworks_machine::OwnFile;
 use glockworks_runtime::{sleep, spawn};
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock, oneshot};
@@ -22,8 +24,6 @@ use super::sizes::Effect;
 use super::sizes::SizeCache;
 use crate::barriers::own_calls::Purpose;
 use crate::callers::watches::Caller;
-use glockworks_fuse::request::Request;
-use glockworks_machine::OwnFile;
 
 /// A notice that stands for longer belongs to a thread that is starved, or that will not truncate.
 const USUAL_NOTICE: Duration = Duration::from_millis(50);

@@ -10,13 +10,13 @@ use std::io::{self, BufRead, BufReader, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 
 use glockworks_fs::interface::PAGE_BYTES;
+use glockworks_machine::linux::loop_device::{Badge, LoopDevice};
+use glockworks_machine::linux::{procfs, starvation};
 use nix::unistd::{SysconfVar, sysconf};
 
 use self::trial::Findings;
 use crate::callers::stacks::{LOADING, WORKING_FOR_A_RING};
 use crate::durability::exposure::FOLDER;
-use glockworks_machine::linux::loop_device::{Badge, LoopDevice};
-use glockworks_machine::linux::{procfs, starvation};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Unfit {

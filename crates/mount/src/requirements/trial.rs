@@ -9,6 +9,14 @@ use std::sync::mpsc::{Sender, channel};
 use std::thread;
 use std::time::Duration;
 
+use glockworks_fuse::abi::{
+    self, AttributesOut, EntryOut, LengthOut, OpenOut, Stat, opcode, opened,
+};
+use glockworks_fuse::device::{BUFFER_BYTES, Device};
+use glockworks_fuse::handshake::{self, Kernel};
+use glockworks_fuse::request::Request;
+use glockworks_machine::linux::loop_device::LoopDevice;
+use glockworks_machine::linux::{Linux, mount_table, procfs};
 use nix::errno::Errno;
 use nix::sched::{CloneFlags, unshare};
 use rustix::event::{PollFd, PollFlags, poll};
@@ -18,14 +26,6 @@ use zerocopy::IntoBytes;
 use super::Unfit;
 use crate::callers::stacks::{Stack, WAITING_FOR_FUSE};
 use crate::handles::long_appends::WRITTEN;
-use glockworks_fuse::abi::{
-    self, AttributesOut, EntryOut, LengthOut, OpenOut, Stat, opcode, opened,
-};
-use glockworks_fuse::device::{BUFFER_BYTES, Device};
-use glockworks_fuse::handshake::{self, Kernel};
-use glockworks_fuse::request::Request;
-use glockworks_machine::linux::loop_device::LoopDevice;
-use glockworks_machine::linux::{Linux, mount_table, procfs};
 
 /// No volume has such an inode, so no search for a lost file's users can take us for one.
 const FILE: u64 = u64::MAX - 1;

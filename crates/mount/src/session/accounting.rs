@@ -2,11 +2,11 @@
 
 use glockworks_cluster::observer::{Load, Program};
 use glockworks_fs::interface::Operations;
-
-use super::Session;
 use glockworks_fuse::abi::{TransferIn, opcode};
 use glockworks_fuse::request::Request;
 use glockworks_machine::linux::procfs::status_of;
+
+use super::Session;
 
 impl<F: Operations> Session<F> {
     pub(super) fn account_for(&self, request: &Request, inode: u64) {

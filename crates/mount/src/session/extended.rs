@@ -9,13 +9,13 @@ use std::rc::Rc;
 use bytes::Bytes;
 use glockworks_fs::access::{AccessList, Credentials, ListKind, Tag};
 use glockworks_fs::interface::{Error, ExtendedAttributeMode, Operations};
+use glockworks_fuse::abi::{GetExtendedAttributeIn, LengthOut, SetExtendedAttributeIn};
 use nix::errno::Errno;
 
 use crate::admission::deadlines::in_time;
 use crate::callers::call::{Call, Outcome};
 use crate::pages::WHOLE_FILE;
 use crate::session::Session;
-use glockworks_fuse::abi::{GetExtendedAttributeIn, LengthOut, SetExtendedAttributeIn};
 
 const CAPABILITIES: &[u8] = b"security.capability";
 /// Each further one means that a list has been removed and set again meanwhile.

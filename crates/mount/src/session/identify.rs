@@ -13,11 +13,11 @@ use futures::FutureExt;
 use futures::future::join;
 use glockworks_cluster::observer::{Identifier, Identities, Process, Unknowns};
 use glockworks_fs::interface::InodeId;
+use glockworks_machine::linux::own_mount::{OwnMount, Root};
+use glockworks_machine::linux::{blocking, procfs};
 use glockworks_runtime::timeout;
 
 use crate::cache::KernelCache;
-use glockworks_machine::linux::own_mount::{OwnMount, Root};
-use glockworks_machine::linux::{blocking, procfs};
 
 /// Opening the mount is a call like any other, and waits if the root's lock or the disk is stuck.
 const PATIENCE: Duration = Duration::from_millis(600);

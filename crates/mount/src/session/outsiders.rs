@@ -8,13 +8,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use glockworks_fs::interface::Operations;
+use glockworks_fuse::abi::{InHeader, opcode};
 use glockworks_runtime::now;
 use nix::errno::Errno;
 
 use super::Session;
 use crate::callers::call::Call;
 use crate::names::entries::LEAVES_THE_ENTRY;
-use glockworks_fuse::abi::{InHeader, opcode};
 
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(60);
 

@@ -8,12 +8,12 @@ use std::rc::Rc;
 
 use glockworks_fs::access::{ListKind, Protection};
 use glockworks_fs::interface::{Operations, Side};
+use glockworks_fuse::abi::{LockIn, ROOT_NODE, opcode};
+use glockworks_fuse::request::Request;
 use nix::errno::Errno;
 
 use crate::callers::call::{Call, Outcome};
 use crate::session::Session;
-use glockworks_fuse::abi::{LockIn, ROOT_NODE, opcode};
-use glockworks_fuse::request::Request;
 
 impl<F: Operations> Session<F> {
     /// Whether the request would change, open for writing or lock what is another side's.

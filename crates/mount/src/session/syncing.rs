@@ -8,6 +8,10 @@ use futures::future::join_all;
 use glockworks_fs::interface::{
     Error, InodeId, Loss, LossCounts, LossTally, Operations, PAGE_BYTES,
 };
+use glockworks_fuse::abi::opcode;
+use glockworks_machine::linux::procfs::{Unseen, field_of};
+use glockworks_machine::linux::regions::Region;
+use glockworks_machine::{Lane, Worker};
 use glockworks_runtime::timeout;
 use nix::errno::Errno;
 use rangemap::RangeSet;
@@ -19,10 +23,6 @@ use crate::durability::at_risk::PUBLISHER;
 use crate::names::pairs::Trail;
 use crate::pages::WHOLE_FILE;
 use crate::session::Session;
-use glockworks_fuse::abi::opcode;
-use glockworks_machine::linux::procfs::{Unseen, field_of};
-use glockworks_machine::linux::regions::Region;
-use glockworks_machine::{Lane, Worker};
 
 const SAVED_AT_ONCE: usize = 64;
 /// An `msync` comes with this flag, as an `fdatasync` does.

@@ -12,6 +12,8 @@ use std::cell::RefCell;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
+use glockworks_fuse::abi::opcode;
+use glockworks_fuse::request::Request;
 use rustc_hash::FxHashSet;
 
 pub use self::families::Tree;
@@ -22,8 +24,6 @@ use super::procfs::{self, Unseen, field_of};
 use super::stakes::{Stake, Suspect, Verdict};
 use super::tags;
 use crate::linux::census;
-use glockworks_fuse::abi::opcode;
-use glockworks_fuse::request::Request;
 
 /// The node serves no call meanwhile.
 const LONGEST_SEARCH: Duration = Duration::from_secs(5);

@@ -9,11 +9,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use glockworks_fs::interface::Deadline;
-use glockworks_runtime::Instant;
-use rustc_hash::{FxHashMap, FxHashSet};
-
 use glockworks_fuse::abi::opcode;
 use glockworks_machine::BlockedThread;
+use glockworks_runtime::Instant;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 /// A rename within a directory asks for its attributes four times, and looks up in it as often.
 const MOST_REPEATS: usize = 4;

@@ -3,6 +3,7 @@
 //! The kernel turns a range into offsets by its own size and position, which may be old, and does not
 //! say that it has. Nor does it say whether the lock is a process's or an open file description's.
 
+use glockworks_machine::Worker;
 use nix::errno::Errno;
 
 use super::arguments_of;
@@ -10,7 +11,6 @@ use super::decode::Arguments;
 use super::memory::Process;
 use crate::callers::Callers;
 use crate::callers::call::Call;
-use glockworks_machine::Worker;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LockIntent {

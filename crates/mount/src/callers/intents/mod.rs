@@ -23,6 +23,9 @@ use std::collections::hash_map::Entry;
 use std::ops::Range;
 
 use glockworks_fs::interface::{Deadline, InodeId};
+use glockworks_machine::Worker;
+use glockworks_machine::linux::blocking::Lane;
+use glockworks_machine::linux::procfs::Unseen;
 use nix::errno::Errno;
 use rustc_hash::FxHashMap;
 
@@ -36,9 +39,6 @@ use super::Callers;
 use crate::callers::call::Call;
 use crate::callers::glances::{Patience, read_once_asleep};
 use crate::callers::stacks::{WORKING_FOR_A_RING, WRITING};
-use glockworks_machine::Worker;
-use glockworks_machine::linux::blocking::Lane;
-use glockworks_machine::linux::procfs::Unseen;
 
 /// A program decides how much there is to look through. Beyond these, its intents count as unknown.
 const LONGEST_BATCH: u64 = 4096;

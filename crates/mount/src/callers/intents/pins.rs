@@ -25,6 +25,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use glockworks_fs::interface::{InodeId, PAGE_BYTES};
+use glockworks_machine::linux::blocking::Lane;
+use glockworks_machine::linux::mount_table::device_number;
+use glockworks_machine::linux::procfs::field_of;
+use glockworks_machine::{Machine, Worker};
 use glockworks_runtime::timeout;
 use rangemap::RangeSet;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -34,10 +38,6 @@ use super::memory::{Process, Region};
 use super::{Direction, Intent, LONGEST_BATCH, MOST_QUEUES};
 use crate::callers::stacks::WAITING_FOR_FUSE;
 use crate::callers::turns::Turns;
-use glockworks_machine::linux::blocking::Lane;
-use glockworks_machine::linux::mount_table::device_number;
-use glockworks_machine::linux::procfs::field_of;
-use glockworks_machine::{Machine, Worker};
 
 /// A program can make a look at its memory block. It then keeps what it was last seen to have.
 const LONGEST_LOOK: Duration = Duration::from_millis(500);

@@ -11,6 +11,8 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use glockworks_fs::interface::InodeId;
+use glockworks_machine::linux::blocking::Lane;
+use glockworks_machine::{OwnFile, Worker};
 use glockworks_runtime::{sleep, spawn, timeout};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::{SmallVec, smallvec};
@@ -20,8 +22,6 @@ use super::SizeCache;
 use super::ledger::{Bounds, Effect, Ledger};
 use crate::barriers::own_calls::Purpose;
 use crate::callers::watches::waits_for_a_lock;
-use glockworks_machine::linux::blocking::Lane;
-use glockworks_machine::{OwnFile, Worker};
 
 /// Beyond this many, one range that covers them all is kept instead.
 const MOST_ENDS: usize = 32;

@@ -21,6 +21,8 @@ use futures::future::join_all;
 use glockworks_fs::interface::{
     Attributes, Cacheable, Error, InodeId, Operations, PAGE_BYTES, SizeHold,
 };
+use glockworks_fuse::inodes::has_type;
+use glockworks_machine::OwnFile;
 use glockworks_runtime::{sleep, timeout};
 use nix::errno::Errno;
 
@@ -35,8 +37,6 @@ use crate::handles::OpenFiles;
 use crate::handles::table::Access;
 use crate::metadata::MetadataCache;
 use crate::pages::cache::PageCache;
-use glockworks_fuse::inodes::has_type;
-use glockworks_machine::OwnFile;
 
 /// Other nodes wait meanwhile, and would have this one fenced after twice as long. If the cut takes
 /// longer, the file may grow under it. Pages that it would spoil are then refused.

@@ -9,15 +9,15 @@ use std::future::pending;
 use std::time::Duration;
 
 use glockworks_fs::interface::InodeId;
+use glockworks_fuse::abi::opcode;
+use glockworks_fuse::request::Request;
+use glockworks_machine::OwnFile;
 use glockworks_runtime::{sleep, spawn, timeout};
 
 use super::SizeCache;
 use super::ledger::{Effect, Pending};
 use crate::barriers::own_calls::Purpose;
 use crate::callers::watches::Caller;
-use glockworks_fuse::abi::opcode;
-use glockworks_fuse::request::Request;
-use glockworks_machine::OwnFile;
 
 /// Most callers are heard from again within this time.
 const USUAL_SILENCE: Duration = Duration::from_millis(1);

@@ -28,6 +28,8 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, ready};
 use glockworks_fs::interface::{Attributes, InodeId};
+use glockworks_machine::OwnFile;
+use glockworks_machine::linux::blocking::Lane;
 use glockworks_runtime::{Instant, sleep, spawn};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot};
@@ -46,8 +48,6 @@ use crate::barriers::own_calls::Purpose;
 use crate::callers::glances::is_seen_in;
 use crate::callers::watches::waits_for_a_page;
 use crate::metadata::MetadataCache;
-use glockworks_machine::OwnFile;
-use glockworks_machine::linux::blocking::Lane;
 
 const LOOK_INTERVAL: Duration = Duration::from_micros(50);
 /// After this many looks at a thread, the kernel is asked too. It may not say what threads wait for.

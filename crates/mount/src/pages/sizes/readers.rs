@@ -15,6 +15,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use glockworks_fs::interface::InodeId;
+use glockworks_machine::linux::blocking::Lane;
+use glockworks_machine::{Machine, Worker};
 use glockworks_runtime::{now, sleep, spawn};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Mutex, oneshot};
@@ -22,8 +24,6 @@ use tokio::sync::{Mutex, oneshot};
 use super::SizeCache;
 use crate::callers::stacks::is_outside_any_read;
 use crate::callers::watches::{Caller, Watch, processor_time_of};
-use glockworks_machine::linux::blocking::Lane;
-use glockworks_machine::{Machine, Worker};
 
 /// Stands for all of the machine's threads, among those that are awaited. No thread has this number.
 const EVERYONE: u32 = u32::MAX;

@@ -15,10 +15,10 @@ use futures::FutureExt;
 use futures::future::{LocalBoxFuture, OptionFuture, ready};
 use glockworks_fs::interface::{Deadline, InodeId, Interest};
 use glockworks_runtime::{now, timeout};
+use glockworks_supervisor::{HIDDEN_END, Listing};
 use tokio::sync::oneshot;
 
 use super::SizeCache;
-use glockworks_supervisor::{HIDDEN_END, Listing};
 
 /// The node that has shortened the file is waiting meanwhile.
 const LONGEST_REVIEW: Duration = Duration::from_millis(3200);
