@@ -52,6 +52,8 @@ pub struct Calls {
     pub left: RefCell<FxHashSet<Incarnation>>,
     /// Queues the frames that came through masters.
     pub relay_order: Mutex<()>,
+    /// Notices that wait for the next answer to their peer, with when the oldest must go by itself.
+    riders: RefCell<FxHashMap<Incarnation, (Instant, Vec<Bytes>)>>,
     last_number: Cell<u64>,
     late_hosts: RefCell<Vec<Weak<(Subject, Incarnation)>>>,
 }
@@ -187,6 +189,33 @@ impl Calling {
         }
     }
 
+    pub(super) fn notify_in_passing(
+        self: &Rc<Self>,
+        peers: Vec<Incarnation>,
+        body: &Bytes,
+        patience: Duration,
+    ) {
+        let (core, due) = (Rc::clone(self), now() + patience);
+        for &to in &peers {
+            let mut riders = self.calls.riders.borrow_mut();
+            let (first_due, bodies) = riders.entry(to).or_insert((due, Vec::new()));
+            *first_due = due.min(*first_due);
+            bodies.push(body.clone());
+        }
+        self.life.tasks.spawn(async move {
+            sleep(patience).await;
+            for to in peers {
+                if core.calls.riders.borrow().get(&to).is_some_and(|it| it.0 <= due) {
+                    core.take_riders(to).into_iter().for_each(|body| core.notify(to, body));
+                }
+            }
+        });
+    }
+
+    fn take_riders(&self, to: Incarnation) -> Vec<Bytes> {
+        self.calls.riders.borrow_mut().remove(&to).map(|it| it.1).unwrap_or_default()
+    }
+
     fn start_call(
         self: &Rc<Self>,
         to: Incarnation,
@@ -251,6 +280,10 @@ impl Calling {
                     let body = Some(body).filter(|body| body.len() <= MAX_BODY_BYTES);
                     let roster_epoch = core.life.view.borrow().roster_epoch;
                     path.send(&core, from, CallFrame::Reply { number, roster_epoch, body });
+                    for body in core.take_riders(from) {
+                        let number = NOT_TO_BE_ANSWERED;
+                        path.send(&core, from, CallFrame::Request { number, roster_epoch, body });
+                    }
                 });
             }
             CallFrame::Probe => path.send(self, from, CallFrame::ProbeAnswer),

@@ -373,6 +373,12 @@ impl Member {
         self.core.calling.notify(peer, request);
     }
 
+    /// As [`Self::notify`], for news that can wait. It shares a packet, and so a wake of its peer,
+    /// with the next answer to that peer, if there is one within `patience`.
+    pub fn notify_in_passing(&self, peers: Vec<Incarnation>, request: &Bytes, patience: Duration) {
+        self.core.calling.notify_in_passing(peers, request, patience);
+    }
+
     /// For a member that mounts nothing. Announcements go to every member, and wait for its answer.
     pub fn answer_calls_with_nothing(&self) {
         self.serve(Rc::new(|_, _| Box::pin(async { Bytes::new() })));

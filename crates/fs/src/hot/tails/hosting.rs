@@ -19,7 +19,9 @@ use crate::volume::losses::{dismiss_keepers, record_of};
 use crate::volume::{Owner, Transaction, View};
 
 /// Most hosts commit for some other reason within this time.
-const LONGEST_DELAY: Duration = Duration::from_millis(500);
+const LONGEST_DELAY: Duration = Duration::from_millis(400);
+/// Most keepers call their host again within this time. With the delay, it makes half a second.
+const NEWS_PATIENCE: Duration = Duration::from_millis(100);
 /// A greater group's one commit costs less than a tail for each.
 const MOST_FOLLOWERS: usize = 3;
 
@@ -164,8 +166,8 @@ impl Site<'_> {
                     return;
                 }
                 let message = Message::<()>::Durable { inode, series, size }.encode();
-                let others = keepers.into_iter().filter(|&keeper| keeper != own);
-                others.for_each(|keeper| this.node.member.notify(keeper, message.clone()));
+                let others = Vec::from_iter(keepers.into_iter().filter(|&keeper| keeper != own));
+                this.node.member.notify_in_passing(others, &message, NEWS_PATIENCE);
                 this.hear_of_commit(inode, series, size);
                 let uncommitted = tails.uncommitted.borrow();
                 if uncommitted.keepers.is_empty() && uncommitted.greatest_end == size {
