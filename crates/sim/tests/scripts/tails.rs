@@ -120,3 +120,19 @@ fn under_any_faults_each_line_of_a_log_that_nobody_reads_stays_at_its_offset() {
         }
     });
 }
+
+#[test]
+fn a_node_that_seldom_appends_is_answered_early_only_while_others_keep_the_log_in_use() {
+    tell_once(ROOMY, async |_, nodes| {
+        let (file, [_, seldom, often]) = log_with_a_tail(nodes).await;
+        for _ in 0..10 {
+            seconds(1).await;
+            often.append(file, bytes(4, 1)).await.unwrap();
+        }
+        seldom.append(file, bytes(5, 1)).await.unwrap();
+        assert!(!is_durable(&seldom, file).await);
+        seconds(4).await;
+        seldom.append(file, bytes(6, 1)).await.unwrap();
+        assert!(is_durable(&seldom, file).await);
+    });
+}

@@ -23,8 +23,12 @@ use crate::setback::{Attempt, Setback};
 use crate::volume::losses::list_keepers;
 use crate::volume::{Owner, Storage};
 
-/// One that stayed listed would raise a false alarm by going at about the same time as the host.
+/// A node that is listed would raise a false alarm by going at about the same time as the host.
+/// So all are struck off once the log has been idle for this long.
 const LONGEST_IDLENESS: Duration = Duration::from_secs(2);
+/// While others append, one may be idle for longer. Most of a farm's appends to one job's log come
+/// seconds after their node's last, and would each wait for a commit.
+const LONGEST_ABSENCE: Duration = Duration::from_secs(30);
 
 /// The host's side, for one tenure.
 #[derive(Default)]
@@ -52,6 +56,14 @@ impl Keepers {
 
     fn all(&self) -> BTreeSet<Incarnation> {
         self.listed.borrow().keys().copied().collect()
+    }
+
+    fn strike_the_idle_off(&self, is_member: impl Fn(Incarnation) -> bool) {
+        let mut listed = self.listed.borrow_mut();
+        let is_in_use = listed.values().any(|it| it.last_append.elapsed() < LONGEST_IDLENESS);
+        listed.retain(|&node, it| {
+            is_in_use && is_member(node) && it.last_append.elapsed() < LONGEST_ABSENCE
+        });
     }
 
     /// Returns whether `node` should be listed now.
@@ -150,7 +162,7 @@ impl Hosts {
             sleep(LONGEST_IDLENESS / 2).await;
             let _alone = keepers.changing.lock().await;
             let Some(_pass) = deferred.enter(tenure) else { return };
-            keepers.listed.borrow_mut().retain(|_, it| it.last_append.elapsed() < LONGEST_IDLENESS);
+            keepers.strike_the_idle_off(|it| self.node.member.is_member(it));
             let all = Vec::from_iter(keepers.all());
             let write =
                 async || self.node.transact(|change| list_keepers(change, inode, &all)).await;
