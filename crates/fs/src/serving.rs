@@ -86,6 +86,9 @@ pub(crate) fn start_serving(reaper: &Rc<Reaper>) {
                 (Some(reaper), Ok(Message::ReadChunk(inode, bytes))) => {
                     return encode(&Box::pin(reaper.peers.read_as_home(inode, bytes)).await);
                 }
+                (Some(node), Ok(Message::Adopt(inode))) => {
+                    return encode(&Box::pin(node.hosts.adopt(inode)).await);
+                }
                 (None, _) => Err(Setback::NotHost),
                 (_, Err(_)) => Err(Error::Invalid.into()),
             };

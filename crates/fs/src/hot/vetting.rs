@@ -101,6 +101,7 @@ impl Message<Work> {
             | Self::ReportTail(inode)
             | Self::Durable { inode, .. }
             | Self::Shrunk(inode)
+            | Self::Adopt(inode)
             | Self::SendStores(inode)
             | Self::ReportStores(inode)
             | Self::Removing(inode)

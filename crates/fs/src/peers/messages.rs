@@ -63,6 +63,8 @@ pub(crate) enum Message<W> {
     Recall(Recall),
     /// For the home of these bytes in the [shared cache](super::shared_cache).
     ReadChunk(InodeId, Range<u64>),
+    /// For a foster, from `hot::adoption`. The answer is the host, if it knows one. From level 16.
+    Adopt(InodeId),
 }
 
 impl<W: Serialize> Message<W> {

@@ -12,6 +12,7 @@ mod crowds;
 mod directory_locks;
 mod economy;
 mod followers;
+mod fosters;
 mod full;
 mod full_store;
 mod going_back;
