@@ -2,20 +2,29 @@
 //!
 //! The first to come *leads*: it waits for the commit before it, takes all that have come meanwhile,
 //! and writes their bytes ahead of its own. If anything is unusual, each is sent back to go alone.
+//!
+//! After that commit a small group can be answered early. A large one cannot, so it is written at once,
+//! or it would just miss the next commit, and wait for one more.
 
 use std::cell::{Cell, RefCell};
+use std::time::Duration;
 
 use bytes::Bytes;
 use glockworks_cluster::Incarnation;
-use glockworks_runtime::Instant;
+use glockworks_runtime::{Instant, now, yield_now};
 use tokio::sync::oneshot;
 
-use super::{Answer, Serial, Work};
+use super::{Answer, Serial, Work, tails};
+use crate::signal::Signal;
+use crate::volume::Storage;
 
 /// A longer append gains little, and would be copied once more.
 const LONGEST_JOINED: usize = 4096;
 /// With that length, this keeps the whole within the size of the longest write.
 const MOST_FOLLOWERS: usize = 255;
+/// While a commit has taken this long, no group is written. Its calls may fail, and should then have
+/// changed nothing.
+const STALL: Duration = Duration::from_millis(100);
 
 /// An append that is written by another's transaction.
 pub(crate) struct Follower {
@@ -29,7 +38,7 @@ pub(crate) struct Follower {
 
 pub(super) enum Part {
     Alone,
-    /// It must call [`Gathering::take`].
+    /// It must call [`Gathering::gather`].
     Leader,
     /// Fails if the append must go alone after all.
     Follower(oneshot::Receiver<Answer>),
@@ -40,7 +49,10 @@ pub(super) struct Gathering {
     /// The leader's slot and its followers, while there is a leader.
     group: RefCell<Option<(u32, Vec<Follower>)>>,
     /// The number of the last commit that an append has waited for.
-    pub(super) awaited_commit: Cell<u64>,
+    awaited_commit: Cell<u64>,
+    /// The oldest such commit that may not be durable, and since when it has been waited for.
+    oldest_awaited: Cell<(u64, Instant)>,
+    has_grown: Signal,
 }
 
 impl Gathering {
@@ -62,6 +74,9 @@ impl Gathering {
             Some((_, followers)) => {
                 let ((placed, offset), data) = (oneshot::channel(), data.clone());
                 followers.push(Follower { caller, until, serial, data, drop_privileges, placed });
+                if followers.len() == tails::MOST_FOLLOWERS + 1 {
+                    self.has_grown.raise();
+                }
                 Part::Follower(offset)
             }
             none => {
@@ -75,7 +90,25 @@ impl Gathering {
         self.group.borrow().is_some()
     }
 
-    pub(super) fn take(&self) -> Vec<Follower> {
+    pub(super) fn note_wait(&self, commit: u64, storage: &Storage) {
+        self.awaited_commit.set(commit);
+        if storage.is_durable(self.oldest_awaited.get().0) {
+            self.oldest_awaited.set((commit, now()));
+        }
+    }
+
+    pub(super) async fn gather(&self, storage: &Storage) -> Vec<Follower> {
+        let is_ripe = || {
+            let (commit, since) = self.oldest_awaited.get();
+            self.group.borrow().as_ref().is_some_and(|it| it.1.len() > tails::MOST_FOLLOWERS)
+                && (storage.is_durable(commit) || since.elapsed() < STALL)
+        };
+        yield_now().await;
+        tokio::select! {
+            biased;
+            _fenced = storage.commit_through(self.awaited_commit.get()) => {}
+            () = self.has_grown.until(is_ripe) => {}
+        }
         self.group.take().unwrap_or_default().1
     }
 }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use glockworks_cluster::{Deferral, Incarnation, Kind, Mode, Request, Tenure, Wait};
-use glockworks_runtime::{Instant, now, sleep, yield_now};
+use glockworks_runtime::{Instant, now, sleep};
 
 use super::appends::{Follower, Part, offsets_before};
 use super::sizes::Racer;
@@ -40,12 +40,7 @@ impl Hosts {
         let (until, mut followers) = (Instant::from_nanoseconds(until), Vec::new());
         match deferred.gathering.join(caller, until, work) {
             Part::Alone => {}
-            Part::Leader => {
-                yield_now().await;
-                let _fenced =
-                    self.node.storage.commit_through(deferred.gathering.awaited_commit.get()).await;
-                followers = deferred.gathering.take();
-            }
+            Part::Leader => followers = deferred.gathering.gather(&self.node.storage).await,
             Part::Follower(placed) => {
                 if let Ok(answer) = placed.await {
                     return Ok(answer);
@@ -118,7 +113,8 @@ impl Hosts {
                 && untold().is_none()
                 && site.admit_to_tail(&deferred, (work, offset), &followers);
             if !is_early {
-                deferred.gathering.awaited_commit.set(self.node.storage.last_commit(owner));
+                let storage = &self.node.storage;
+                deferred.gathering.note_wait(storage.last_commit(owner), storage);
             }
         }
         // Every other answer waits, an error too. So does a layout whose size the watchers are to be told.

@@ -8,7 +8,7 @@ use glockworks_cluster::{Incarnation, Kind, Tenure};
 use glockworks_format::{FileType, Inode};
 use glockworks_runtime::{random, timeout};
 
-use super::{Piece, Tail};
+use super::{MOST_FOLLOWERS, Piece, Tail};
 use crate::hot::appends::{Follower, offsets_before};
 use crate::hot::{Deferred, Site, Work};
 use crate::node::lock_of;
@@ -22,8 +22,6 @@ use crate::volume::{Owner, Transaction, View};
 const LONGEST_DELAY: Duration = Duration::from_millis(400);
 /// Most keepers call their host again within this time. With the delay, it makes half a second.
 const NEWS_PATIENCE: Duration = Duration::from_millis(100);
-/// A greater group's one commit costs less than a tail for each.
-const MOST_FOLLOWERS: usize = 3;
 
 impl Site<'_> {
     /// Call before any other work.

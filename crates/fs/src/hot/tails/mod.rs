@@ -34,6 +34,8 @@ use crate::volume::file::SIZE_MAX;
 /// Each early answer carries up to this much.
 const MOST_PIECES: usize = 16;
 const MOST_BYTES: usize = 4096;
+/// A greater group's one commit costs less than a tail for each.
+pub(super) const MOST_FOLLOWERS: usize = 3;
 
 /// One node's part in one hot file's tails.
 #[derive(Default)]
