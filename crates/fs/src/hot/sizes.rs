@@ -27,12 +27,14 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use glockworks_cluster::{Incarnation, Kind, Mode, Tenure};
 use glockworks_format::FileType;
-use glockworks_runtime::{Tasks, timeout};
+use glockworks_runtime::{Instant, Tasks, now, timeout};
 
 use super::{Deferred, Hosts, Work, answer};
 use crate::coherence::InodeState;
@@ -48,6 +50,10 @@ use crate::volume::losses::Unsaved;
 use crate::volume::{Owner, Step, Transaction, View};
 
 const REVIEWED_AT_ONCE: usize = 64;
+/// A log is busy if others have added so many lines since this node's last, with gaps this short on
+/// average. The last of a race then has the patience for a successor, and soon gets one.
+const BUSY_LINES: u64 = 16;
+const BUSY_GAP: Duration = Duration::from_micros(1500);
 
 /// One node's part in watching one file.
 #[derive(Default)]
@@ -68,6 +74,9 @@ pub(crate) struct Standing {
     lowered: Cell<u64>,
     /// What it is to be once the file is closed, if this node appends to it.
     when_closed: Cell<Option<Interest>>,
+    has_raced: Cell<bool>,
+    /// Where this node's last append ended, and when.
+    last_append: Cell<Option<(u64, Instant)>>,
 }
 
 impl Standing {
@@ -77,13 +86,23 @@ impl Standing {
     }
 
     /// An append has raced if it follows some that this node had not been told of.
-    pub(crate) fn note_append(&self, has_raced: bool) {
-        self.when_closed.set(Some(if has_raced { Interest::Appends } else { Interest::Nothing }));
+    ///
+    /// On a busy log one that has not raced stays a watcher too. Once all do, each append is relieved by
+    /// the next, and no open or close needs a message. The others' lines are guessed to be like its own.
+    pub(crate) fn note_append(&self, bytes: Range<u64>, has_raced: bool) {
+        let last = self.last_append.replace(Some((bytes.end, now())));
+        let is_busy = last.is_some_and(|(end, time)| {
+            let lines = bytes.start.saturating_sub(end) / (bytes.end - bytes.start).max(1);
+            lines >= BUSY_LINES && time.elapsed().div_f64(lines as f64) <= BUSY_GAP
+        });
+        self.has_raced.set(has_raced);
+        let interest = if has_raced || is_busy { Interest::Appends } else { Interest::Nothing };
+        self.when_closed.set(Some(interest));
     }
 
     /// Whether its last append has raced, so that the last of the race will tell it the size.
     pub(crate) fn is_racing(&self) -> bool {
-        self.when_closed.get() == Some(Interest::Appends)
+        self.has_raced.get()
     }
 
     fn lower(&self, word: Word) {

@@ -69,7 +69,8 @@ impl Data {
                 unanswered.1 = None;
                 let offset = answer!(Offset, answer?);
                 if let Some(deferred) = held.deferred() {
-                    deferred.standing.note_append(offset > deferred.last_seen.size());
+                    let has_raced = offset > deferred.last_seen.size();
+                    deferred.standing.note_append(offset..offset + length, has_raced);
                 }
                 offset
             }
