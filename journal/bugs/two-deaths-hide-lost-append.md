@@ -14,15 +14,15 @@ An append that was answered before its commit was in no record, since two nodes 
 
 ## The fix
 
-A host answers early only to the nodes that it has durably listed in the file's record (`fs::hot::tails::keepers`). It strikes one off at its sync or after 2 s without an append, and all as it resigns.
+A host answers early only to the nodes that it has durably listed in the file's record (`fs::hot::tails::keepers`). It strikes one off at its sync or after 30 s without an append, and all once the log has been idle for 2 s, or as it resigns.
 A new host that finds a list asks each for its tail, and counts a loss unless all answer. If the file has no host any more, the list counts as a loss.
 
 An entry for the host alone, or for the appender alone, would have raised a false alarm for a single death, which loses nothing. Neither was built.
 
 ## The cost
 
-A commit before a node's first append after a sync or a rest, unless the log has readers. [The figures](../a-record-of-losses.md#what-it-costs).
-One sync fails needlessly if a host dies, and a node that had appended in its last 3 s has gone too.
+A node's first append after a rest waits for its commit, and so do its first two after a sync. [The figures](../a-record-of-losses.md#what-it-costs).
+One sync fails needlessly if the host of a log that is in use dies, and a node that had appended in its last 31 s, with no sync, has gone too.
 
 ## The test
 
