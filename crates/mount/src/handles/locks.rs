@@ -211,7 +211,7 @@ impl<F: Operations> OpenFiles<F> {
     }
 
     /// Yields the call once it has succeeded, so that it can still be undone.
-    async fn ask_for(
+    pub(super) async fn ask_for(
         &self,
         wanted: &Wanted,
         wait: Waiting,

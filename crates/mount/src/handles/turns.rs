@@ -4,8 +4,9 @@
 //! turn is a record lock, and the guard is the daemon's own exclusive `flock`. A node gives the turn up
 //! when nobody has the directory open, or when it is asked to and its guard can have the lock.
 //!
-//! It asks for the turn at each open, and while a program waits for the lock. No call waits for another
-//! node's program. See journal/locks-on-directories.md.
+//! It asks for the turn at each open, and while a program waits for the lock. A listing, and a directory
+//! that merely stays open, take only a turn that is free. No call waits for another node's program.
+//! See journal/locks-on-directories.md.
 
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
@@ -13,7 +14,7 @@ use std::io;
 use std::rc::Rc;
 use std::time::Duration;
 
-use glockworks_cluster::records::{Owner, Range, RecordMode};
+use glockworks_cluster::records::{Owner, Range, RecordMode, Waiting};
 use glockworks_fs::interface::{Deadline, InodeId, Operations};
 use glockworks_runtime::{Instant, now, sleep, timeout, timeout_at};
 use nix::errno::Errno;
@@ -29,21 +30,39 @@ use crate::barriers::own_calls::Purpose;
 use crate::linux::stakes::ticks;
 use crate::machine::Guard;
 
-/// How `opendir` and the tools that walk trees open a directory. A guard would make them several times
-/// slower, so they have none: see journal/bugs/listing-handle-lock-two-holders.md.
-pub const FOR_A_LISTING: i32 = libc::O_DIRECTORY | libc::O_NONBLOCK;
+/// How `opendir` and the tools that walk trees open a directory.
+const FOR_A_LISTING: i32 = libc::O_DIRECTORY | libc::O_NONBLOCK;
 /// For a program to get from its open to its lock.
 const SHORTEST_TURN: Duration = Duration::from_millis(50);
-/// An open goes on under the guard after this, since the master or the other node may have failed.
-const LONGEST_ASKING: Duration = Duration::from_secs(2);
+/// No request tells of a refused `LOCK_NB` either, so a node that lacks the turn tries for it this often.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// No request tells of a waiter, so they are looked for, less often as the last open gets older.
 const SHORTEST_LOOK_INTERVAL: Duration = Duration::from_millis(5);
 const LONGEST_LOOK_INTERVAL: Duration = Duration::from_millis(250);
 
+/// Whether a program is going to lock the directory.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Need {
+    /// Such a turn is taken only if it is free, and is offered at once, so that `ls` fails no `flock -n`.
+    Possible,
+    Likely,
+}
+
+impl Need {
+    /// An open goes on under the guard after this, since the master or the other node may have failed.
+    fn longest_asking(self) -> Duration {
+        match self {
+            Self::Possible => Duration::from_millis(250),
+            Self::Likely => Duration::from_secs(2),
+        }
+    }
+}
+
 #[derive(Clone, Copy)]
 enum Turn {
-    AskedAt(Instant),
-    HeldSince(Instant),
+    LackedSince(Instant),
+    AskedAt(Instant, Need),
+    HeldSince(Instant, Need),
 }
 
 /// Those of one incarnation.
@@ -62,7 +81,22 @@ impl Turns {
     }
 
     fn is_held(&self, inode: InodeId) -> bool {
-        matches!(self.of(inode), Some(Turn::HeldSince(_)))
+        matches!(self.of(inode), Some(Turn::HeldSince(..)))
+    }
+
+    fn set(&self, inode: InodeId, turn: Turn) {
+        self.all.borrow_mut().insert(inode, turn);
+    }
+
+    fn need(&self, inode: InodeId) -> Need {
+        match self.of(inode) {
+            Some(Turn::AskedAt(_, need) | Turn::HeldSince(_, need)) => need,
+            Some(Turn::LackedSince(_)) | None => Need::Possible,
+        }
+    }
+
+    fn is_due_a_retry(&self, inode: InodeId) -> bool {
+        !matches!(self.of(inode), Some(Turn::LackedSince(time)) if time.elapsed() < RETRY_INTERVAL)
     }
 
     fn expect_waiters(&self) {
@@ -76,8 +110,10 @@ impl<F: Operations> OpenFiles<F> {
     pub(crate) async fn open_for_locks(
         self: &Rc<Self>,
         (inode, handle): (InodeId, u64),
+        flags: i32,
         account: u32,
     ) -> Result<(), Errno> {
+        let need = if flags & FOR_A_LISTING == FOR_A_LISTING { Need::Possible } else { Need::Likely };
         let is_known = self.handles.borrow().directories.has(inode);
         let guard = match is_known {
             true => None,
@@ -94,9 +130,9 @@ impl<F: Operations> OpenFiles<F> {
         // If the turn is not here, this only decides whether a waiter dies with the node.
         let is_listed = self.list_directory(inode);
         loop {
-            self.ask_for_turn(inode, account);
-            while let Some(Turn::AskedAt(time)) = self.turns.of(inode)
-                && timeout_at(time + LONGEST_ASKING, self.turns.answered.notified()).await.is_ok()
+            self.ask_for_turn(inode, need, account);
+            while let Some(Turn::AskedAt(time, _)) = self.turns.of(inode)
+                && timeout_at(time + need.longest_asking(), self.turns.answered.notified()).await.is_ok()
             {
             }
             if self.turns.is_held(inode) {
@@ -107,7 +143,7 @@ impl<F: Operations> OpenFiles<F> {
                 self.turns.expect_waiters();
                 break;
             }
-            // A handle that was opened for a listing has the lock.
+            // A holder from before a fencing has yet to die.
             in_time(sleep(SHORTEST_TURN)).await?;
         }
         scopeguard::ScopeGuard::into_inner(unopened);
@@ -118,15 +154,17 @@ impl<F: Operations> OpenFiles<F> {
     pub(crate) fn close_for_locks(&self, handle: u64) {
         let Some(inode) = self.handles.borrow_mut().directories.remove(handle) else { return };
         self.handles.borrow_mut().locked.remove_locker(inode, NODE);
-        if self.turns.is_held(inode) {
-            self.give_up_turn(inode);
+        match self.turns.of(inode) {
+            Some(Turn::HeldSince(..)) => self.give_up_turn(inode),
+            Some(Turn::LackedSince(_)) => self.note_lack(inode),
+            Some(Turn::AskedAt(..)) | None => {}
         }
     }
 
     /// For another node that has found this one in its way.
     pub(super) fn offer_turn(&self, inode: InodeId) {
-        if let Some(Turn::HeldSince(time)) = self.turns.of(inode)
-            && time.elapsed() >= SHORTEST_TURN
+        if let Some(Turn::HeldSince(time, need)) = self.turns.of(inode)
+            && (need == Need::Possible || time.elapsed() >= SHORTEST_TURN)
             && self.handles.borrow_mut().directories.shut(inode)
         {
             self.give_up_turn(inode);
@@ -134,7 +172,7 @@ impl<F: Operations> OpenFiles<F> {
         }
     }
 
-    /// Asks for the turns that programs are waiting for.
+    /// Asks for the turns that programs are waiting for, or may be polling for.
     pub async fn watch_for_waiters(self: &Rc<Self>) -> Infallible {
         loop {
             let mut guarded = Vec::from_iter(self.handles.borrow().directories.inodes());
@@ -156,7 +194,9 @@ impl<F: Operations> OpenFiles<F> {
                 // A holder from before a fencing may only just have died.
                 self.handles.borrow_mut().directories.shut(inode);
                 if awaited.contains(&inode) {
-                    self.ask_for_turn(inode, 0);
+                    self.ask_for_turn(inode, Need::Likely, 0);
+                } else if self.turns.is_due_a_retry(inode) {
+                    self.ask_for_turn(inode, Need::Possible, 0);
                 }
             }
         }
@@ -178,18 +218,24 @@ impl<F: Operations> OpenFiles<F> {
     }
 
     /// The asking goes on without its caller.
-    fn ask_for_turn(self: &Rc<Self>, inode: InodeId, account: u32) {
-        if self.turns.of(inode).is_some() || self.closing.get() {
-            return;
+    fn ask_for_turn(self: &Rc<Self>, inode: InodeId, need: Need, account: u32) {
+        match self.turns.of(inode) {
+            _ if self.closing.get() => return,
+            Some(Turn::AskedAt(_, had) | Turn::HeldSince(_, had)) if had >= need => return,
+            Some(Turn::AskedAt(time, _)) => return self.turns.set(inode, Turn::AskedAt(time, need)),
+            Some(Turn::HeldSince(..)) => return self.turns.set(inode, Turn::HeldSince(now(), need)),
+            Some(Turn::LackedSince(_)) | None => self.turns.set(inode, Turn::AskedAt(now(), need)),
         }
-        self.turns.all.borrow_mut().insert(inode, Turn::AskedAt(now()));
         let (target, owner) = (NODE.target(inode), Owner { id: NODE.owner, pid: 0 });
         let wanted = Wanted { target, owner, mode: Some(RecordMode::Write), range: Range::WHOLE };
         let session = Rc::clone(self);
         self.parked.spawn(Deadline::fresh().governs(Box::pin(async move {
-            let is_granted = session.try_lock(&wanted, account).await.is_ok();
+            let is_granted = need == Need::Possible
+                && session.ask_for(&wanted, Waiting::No, account).await.is_ok()
+                || session.turns.need(inode) == Need::Likely
+                    && session.try_lock(&wanted, account).await.is_ok();
             if is_granted && !session.closing.get() && session.list_directory(inode).is_ok() {
-                session.turns.all.borrow_mut().insert(inode, Turn::HeldSince(now()));
+                session.turns.set(inode, Turn::HeldSince(now(), session.turns.need(inode)));
                 session.handles.borrow_mut().directories.lift_guard(inode);
             } else {
                 session.give_up_turn(inode);
@@ -199,8 +245,15 @@ impl<F: Operations> OpenFiles<F> {
     }
 
     fn give_up_turn(&self, inode: InodeId) {
-        self.turns.all.borrow_mut().remove(&inode);
+        self.note_lack(inode);
         drop(self.drop_locks(inode, [NODE]));
+    }
+
+    fn note_lack(&self, inode: InodeId) {
+        match self.handles.borrow().directories.has(inode) {
+            true => self.turns.set(inode, Turn::LackedSince(now())),
+            false => _ = self.turns.all.borrow_mut().remove(&inode),
+        }
     }
 }
 
