@@ -27,8 +27,8 @@ use super::locks::Wanted;
 use super::table::Handles;
 use crate::admission::deadlines::in_time;
 use crate::barriers::own_calls::Purpose;
-use crate::linux::stakes::ticks;
-use crate::machine::Guard;
+use glockworks_machine::Guard;
+use glockworks_machine::linux::stakes::ticks;
 
 /// How `opendir` and the tools that walk trees open a directory.
 const FOR_A_LISTING: i32 = libc::O_DIRECTORY | libc::O_NONBLOCK;
