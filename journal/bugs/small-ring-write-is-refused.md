@@ -20,7 +20,7 @@ It takes a missing count for an equal one (`is_none_or`). So the new call is hel
 
 A short piece at which nobody looked is taken for its call's last, if the next write's extent cannot be seen.
 
-That leaves [a ring's `writev` of over 255 short segments](ring-writev-is-split.md) as it was in 0.6.0. Reading the count at every piece of a ring's worker would cover that too, but the quick path cannot tell such a worker without a look in `/proc`, which every small write would pay.
+That left [a ring's `writev` of over 255 short segments](ring-writev-is-split.md) as it was in 0.6.0. Reading the count at every piece of a ring's worker would cover that too, but the quick path cannot tell such a worker without a look in `/proc`, which every small write would pay. It now remembers the first look at each thread, and that rule has replaced this one.
 
 ## The test
 

@@ -11,6 +11,7 @@ pub(crate) mod stacks;
 mod system_calls;
 mod turns;
 pub(crate) mod watches;
+mod writers;
 
 use std::cell::{OnceCell, RefCell};
 use std::rc::Rc;
@@ -20,6 +21,7 @@ use rustc_hash::FxHashSet;
 use self::detentions::Detentions;
 use self::file_servers::FileServer;
 use self::turns::Turns;
+use self::writers::Writers;
 use glockworks_machine::Machine;
 
 /// The watches of one mount's callers, and the looks into their memory.
@@ -29,14 +31,15 @@ pub struct Callers {
     late: RefCell<FxHashSet<u32>>,
     looks: Turns,
     detentions: Detentions,
+    pub writers: Writers,
     /// On a gateway's mount, every caller is this.
     pub file_server: OnceCell<FileServer>,
 }
 
 impl Callers {
     pub fn new(machine: Rc<dyn Machine>) -> Self {
-        let (answered, late, looks, detentions, file_server) = Default::default();
-        Self { machine, answered, late, looks, detentions, file_server }
+        let (answered, late, looks, detentions, writers, file_server) = Default::default();
+        Self { machine, answered, late, looks, detentions, writers, file_server }
     }
 
     pub fn note_answer(&self, thread: u32) {
@@ -55,5 +58,6 @@ impl Callers {
 
     pub fn sweep(&self) {
         self.looks.sweep();
+        self.writers.sweep();
     }
 }

@@ -113,7 +113,8 @@ impl<F: Operations> OpenFiles<F> {
         flags: i32,
         account: u32,
     ) -> Result<(), Errno> {
-        let need = if flags & FOR_A_LISTING == FOR_A_LISTING { Need::Possible } else { Need::Likely };
+        let need =
+            if flags & FOR_A_LISTING == FOR_A_LISTING { Need::Possible } else { Need::Likely };
         let is_known = self.handles.borrow().directories.has(inode);
         let guard = match is_known {
             true => None,
@@ -132,9 +133,10 @@ impl<F: Operations> OpenFiles<F> {
         loop {
             self.ask_for_turn(inode, need, account);
             while let Some(Turn::AskedAt(time, _)) = self.turns.of(inode)
-                && timeout_at(time + need.longest_asking(), self.turns.answered.notified()).await.is_ok()
-            {
-            }
+                && timeout_at(time + need.longest_asking(), self.turns.answered.notified())
+                    .await
+                    .is_ok()
+            {}
             if self.turns.is_held(inode) {
                 is_listed?;
                 break;
@@ -222,8 +224,12 @@ impl<F: Operations> OpenFiles<F> {
         match self.turns.of(inode) {
             _ if self.closing.get() => return,
             Some(Turn::AskedAt(_, had) | Turn::HeldSince(_, had)) if had >= need => return,
-            Some(Turn::AskedAt(time, _)) => return self.turns.set(inode, Turn::AskedAt(time, need)),
-            Some(Turn::HeldSince(..)) => return self.turns.set(inode, Turn::HeldSince(now(), need)),
+            Some(Turn::AskedAt(time, _)) => {
+                return self.turns.set(inode, Turn::AskedAt(time, need));
+            }
+            Some(Turn::HeldSince(..)) => {
+                return self.turns.set(inode, Turn::HeldSince(now(), need));
+            }
             Some(Turn::LackedSince(_)) | None => self.turns.set(inode, Turn::AskedAt(now(), need)),
         }
         let (target, owner) = (NODE.target(inode), Owner { id: NODE.owner, pid: 0 });

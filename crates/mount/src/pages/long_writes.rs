@@ -5,6 +5,7 @@
 //!
 //! So that this is rare, a call that is seen to go on keeps the file's lock until its last piece.
 
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -46,7 +47,11 @@ impl<F: Operations> FileData<F> {
             return Ok(previous.map(|it| (LongWrite { next, ..it }, Some(keeper))));
         }
         let piece = LongWrite { thread, next, stay, call_end: None, count: None, kept: None };
-        if length < FULL_PIECE_BYTES && self.filesystem.may_write_at_once(inode) {
+        // This piece needs no look if one at the next could tell whether the call has gone on.
+        if length < FULL_PIECE_BYTES
+            && self.cache.callers.writers.shows_extents(thread) == Some(true)
+            && self.filesystem.may_write_at_once(inode)
+        {
             let Some(previous) = &previous else { return Ok(Some((piece, None))) };
             let keeper = self.filesystem.keep_file(inode).await?;
             if self.filesystem.stay(inode) == previous.stay {
@@ -63,21 +68,13 @@ impl<F: Operations> FileData<F> {
         mut piece: LongWrite,
         previous: Option<LongWrite>,
     ) -> Outcome<Admitted> {
-        // Without a look the call is still whole, though it is more often short.
-        let extent = self.cache.callers.extent_behind(call, write.piece()).await.unwrap_or(None);
-        // Another thread may have moved or replaced the descriptor.
-        let extent = extent.filter(|whole| whole.start <= write.offset && piece.next <= whole.end);
+        let extent = self.extent_of(call, write).await;
         if extent.is_none() {
             piece.count = in_time(self.cache.callers.io_count(piece.thread, WRITTEN)).await?;
         }
         let previous = previous.filter(|it| match &extent {
             Some(whole) => whole.start < write.offset,
-            None => match (it.count, piece.count) {
-                (Some(one), Some(other)) => one == other,
-                // Nobody looked at it, since it was short.
-                (None, Some(_)) => it.call_end.is_some(),
-                (_, None) => true,
-            },
+            None => it.count.zip(piece.count).is_none_or(|(one, other)| one == other),
         });
         piece.call_end = extent.map(|whole| whole.end);
         if previous.is_none() && !piece.may_go_on(write.data.len()) {
@@ -90,6 +87,19 @@ impl<F: Operations> FileData<F> {
         }
         piece.kept = piece.call_end.map(|_| self.keep_for_a_while(keeper.clone()));
         Ok(Some((piece, Some(keeper))))
+    }
+
+    /// Without it the call is still whole, though it is more often short.
+    async fn extent_of(&self, call: &Call, write: &Write) -> Option<Range<u64>> {
+        let (callers, length) = (&self.cache.callers, write.data.len() as u64);
+        if length < FULL_PIECE_BYTES && callers.writers.shows_extents(call.thread()) == Some(false)
+        {
+            return None;
+        }
+        let extent = callers.extent_behind(call, write.piece()).await.ok()?;
+        callers.writers.note_look(call.thread(), extent.is_some());
+        // Another thread may have moved or replaced the descriptor.
+        extent.filter(|whole| whole.start <= write.offset && write.offset + length <= whole.end)
     }
 
     pub(super) fn keep_for_a_while(&self, keeper: Keeper) -> Kept {
