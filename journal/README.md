@@ -242,7 +242,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 
 **Two holders of one lock**
 - [A lease (`F_SETLEASE`) can have a holder on each node](bugs/lease-two-holders.md)
-- [A `flock` through a listing's descriptor holds only within one node](bugs/listing-handle-lock-two-holders.md)
 
 **Stale or wrong data**
 - [The daemon still opens a mapped file in two cases](bugs/daemon-opens-mapped-file.md)
@@ -256,7 +255,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A store to a pinned page reaches the file late](bugs/late-store-is-merged-late.md)
 - [The file position is wrong after appends that race](bugs/racing-append-position-is-wrong.md)
 - [A write through an `io_uring` that races a growth is in doubt](bugs/racing-ring-write-is-in-doubt.md)
-- [A ring's `writev` of many short segments can be split](bugs/ring-writev-is-split.md)
 
 **What one user can do to others**
 - [A starved program keeps real-time priority](bugs/loan-outlives-undertaker.md)
@@ -292,7 +290,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A node with many open files grows past its memory budget](bugs/open-files-outgrow-memory-budget.md)
 - [A healthy node may be fenced](bugs/overlapping-faults-fence-nodes.md)
 - [A healthy node is fenced](bugs/paused-node-is-fenced.md)
-- [A poll for a directory's free `flock` never succeeds](bugs/polled-directory-lock-never-comes.md)
 - [A poor link slows the farm, and nobody is fenced](bugs/poor-links-are-not-graded.md)
 - [A mutex that inherits priority wakes no waiter on another node](bugs/priority-mutex-stays-on-its-node.md)
 - [A queued call that is woken over 32 times can outlast 30 s](bugs/queued-call-looks-young.md)
@@ -607,6 +604,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`link` can give `ENOENT` if its node stalls for a second](bugs/link-count-still-too-low.md)
 - [`link` gave `ENOENT` beside the removal of a name that the kernel had not counted](bugs/link-count-too-low.md)
 - [A check that overlaps a list's removal goes by the old mode](bugs/list-removal-lets-barred-user-in.md)
+- [A `flock` through a listing's descriptor held only within one node](bugs/listing-handle-lock-two-holders.md)
 - [A listing of a hot directory can be old just after its host changes](bugs/listing-misses-names-at-a-new-host.md)
 - [Files that were moved onto a volume without lists could be read by users whom those barred](bugs/listless-volume-widens-access.md)
 - [A copy of a mounted volume succeeded, and was damaged](bugs/live-image-is-damaged.md)
@@ -721,6 +719,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A rename or a removal was refused by a new mode and an old name](bugs/permission-refused-wrongly.md)
 - [A pinned page that the supervisor dropped lost its store in silence](bugs/pin-outlasts-paused-daemon.md)
 - [A store to a pinned page was lost](bugs/pinned-page-loses-store.md)
+- [A poll for a directory's free `flock` never succeeded](bugs/polled-directory-lock-never-comes.md)
 - [A program that polled a lock file freed a daemon that had lost the lock](bugs/polled-lock-frees-daemon.md)
 - [A ring that also polls loses a pinned store](bugs/polling-ring-loses-pinned-store.md)
 - [After a power cut, machines that are still booting can be switched off](bugs/power-cut-is-forgotten.md)
@@ -799,6 +798,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A ring's read into a mapping is refused](bugs/ring-read-into-mapping-is-refused.md)
 - [A ring's read overwrote a mapped file](bugs/ring-read-overwrites-mapped-file.md)
 - [A write through an `io_uring` gave `EAGAIN` at an old end](bugs/ring-write-gives-eagain.md): a write through an `io_uring` gave `EAGAIN` at an old end, and so did racing appends
+- [A ring's `writev` of many short segments could be split](bugs/ring-writev-is-split.md)
 - [One rotten sector fails reads of its sound neighbours](bugs/rot-fails-sound-neighbours.md)
 - [Rot in a journal's last record lost fsynced changes silently](bugs/rot-in-last-record.md)
 - [A rotten inode is taken for a deleted one](bugs/rotten-inode-looks-deleted.md)

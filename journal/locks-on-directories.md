@@ -39,7 +39,7 @@ already asks the holder's node to deal with its closes, and that now offers the 
 
 | In 044e067d | Now | Why |
 |---|---|---|
-| Every open was guarded | Not one with `O_DIRECTORY` and `O_NONBLOCK` | `ls` and `find` pay nothing. It leaves [a limit](bugs/listing-handle-lock-two-holders.md) |
+| Every open was guarded | Not one with `O_DIRECTORY` and `O_NONBLOCK` | `ls` and `find` pay nothing. That left two holders, so [they are guarded again](bugs/listing-handle-lock-two-holders.md) |
 | An open waited up to 150 ms for the turn | It asks once | Programs open a directory to `fsync` it, and those on different nodes must not queue |
 | The holder of a turn asked the master every 5 ms whether it was wanted | It is told | A directory can stay open for days |
 | The event loop read `/proc/locks` every 5 ms for each directory | A worker reads it for all, every 5 to 250 ms, and only while some guard has a lock | That read waits for every processor |
