@@ -31,7 +31,7 @@ impl<F: Operations> FileData<F> {
     /// The result must live until the piece is written, and then go to [`Self::note_piece`].
     pub(super) async fn admit_piece(&self, call: &Call, write: &Write) -> Outcome<Admitted> {
         let (inode, thread, length) = (call.inode, call.thread(), write.data.len() as u64);
-        let previous = self.handles.borrow_mut().replace_long_write(inode, None);
+        let previous = self.files.handles.borrow_mut().replace_long_write(inode, None);
         let previous = previous.filter(|it| (it.thread, it.next) == (thread, write.offset));
         if write.handle_appends
             || write.is_cached
@@ -39,7 +39,7 @@ impl<F: Operations> FileData<F> {
         {
             return Ok(None);
         }
-        let (next, stay) = (write.offset + length, self.filesystem.stay(inode));
+        let (next, stay) = (write.offset + length, self.cx.filesystem.stay(inode));
         // A keeper from before a fencing keeps nothing.
         if let Some(keeper) =
             previous.as_ref().filter(|it| it.stay == stay).and_then(LongWrite::keeper)
@@ -53,8 +53,8 @@ impl<F: Operations> FileData<F> {
             && self.filesystem.may_write_at_once(inode)
         {
             let Some(previous) = &previous else { return Ok(Some((piece, None))) };
-            let keeper = self.filesystem.keep_file(inode).await?;
-            if self.filesystem.stay(inode) == previous.stay {
+            let keeper = self.cx.filesystem.keep_file(inode).await?;
+            if self.cx.filesystem.stay(inode) == previous.stay {
                 return Ok(Some((LongWrite { stay: previous.stay, ..piece }, Some(keeper))));
             }
         }
@@ -70,7 +70,7 @@ impl<F: Operations> FileData<F> {
     ) -> Outcome<Admitted> {
         let extent = self.extent_of(call, write).await;
         if extent.is_none() {
-            piece.count = in_time(self.cache.callers.io_count(piece.thread, WRITTEN)).await?;
+            piece.count = in_time(self.gateway.callers.io_count(piece.thread, WRITTEN)).await?;
         }
         let previous = previous.filter(|it| match &extent {
             Some(whole) => whole.start < write.offset,
@@ -80,8 +80,8 @@ impl<F: Operations> FileData<F> {
         if previous.is_none() && !piece.may_go_on(write.data.len()) {
             return Ok(None);
         }
-        let keeper = self.filesystem.keep_file(call.inode).await?;
-        piece.stay = self.filesystem.stay(call.inode);
+        let keeper = self.cx.filesystem.keep_file(call.inode).await?;
+        piece.stay = self.cx.filesystem.stay(call.inode);
         if previous.is_some_and(|it| it.stay != piece.stay) {
             return Err(Errno::EAGAIN.into());
         }
@@ -105,7 +105,7 @@ impl<F: Operations> FileData<F> {
     pub(super) fn keep_for_a_while(&self, keeper: Keeper) -> Kept {
         let kept = Kept::new(Some(keeper).into());
         let lapsing = Rc::downgrade(&kept);
-        self.parked.spawn(async move {
+        self.cx.parked.spawn(async move {
             sleep(LONGEST_KEEPING).await;
             lapsing.upgrade().inspect(|kept| drop(kept.take()));
         });
@@ -114,6 +114,6 @@ impl<F: Operations> FileData<F> {
 
     pub(super) fn note_piece(&self, call: &Call, write: &Write, admitted: Admitted) {
         let piece = admitted.map(|it| it.0).filter(|it| it.may_go_on(write.data.len()));
-        self.handles.borrow_mut().replace_long_write(call.inode, piece);
+        self.files.handles.borrow_mut().replace_long_write(call.inode, piece);
     }
 }
