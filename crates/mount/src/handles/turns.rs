@@ -222,7 +222,7 @@ impl<F: Operations> OpenFiles<F> {
     /// The asking goes on without its caller.
     fn ask_for_turn(self: &Rc<Self>, inode: InodeId, need: Need, account: u32) {
         match self.turns.of(inode) {
-            _ if self.closing.get() => return,
+            _ if self.cx.closing.get() => return,
             Some(Turn::AskedAt(_, had) | Turn::HeldSince(_, had)) if had >= need => return,
             Some(Turn::AskedAt(time, _)) => {
                 return self.turns.set(inode, Turn::AskedAt(time, need));
@@ -235,12 +235,12 @@ impl<F: Operations> OpenFiles<F> {
         let (target, owner) = (NODE.target(inode), Owner { id: NODE.owner, pid: 0 });
         let wanted = Wanted { target, owner, mode: Some(RecordMode::Write), range: Range::WHOLE };
         let session = Rc::clone(self);
-        self.parked.spawn(Deadline::fresh().governs(Box::pin(async move {
+        self.cx.parked.spawn(Deadline::fresh().governs(Box::pin(async move {
             let is_granted = need == Need::Possible
                 && session.ask_for(&wanted, Waiting::No, account).await.is_ok()
                 || session.turns.need(inode) == Need::Likely
                     && session.try_lock(&wanted, account).await.is_ok();
-            if is_granted && !session.closing.get() && session.list_directory(inode).is_ok() {
+            if is_granted && !session.cx.closing.get() && session.list_directory(inode).is_ok() {
                 session.turns.set(inode, Turn::HeldSince(now(), session.turns.need(inode)));
                 session.handles.borrow_mut().directories.lift_guard(inode);
             } else {

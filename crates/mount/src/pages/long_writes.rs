@@ -49,8 +49,8 @@ impl<F: Operations> FileData<F> {
         let piece = LongWrite { thread, next, stay, call_end: None, count: None, kept: None };
         // This piece needs no look if one at the next could tell whether the call has gone on.
         if length < FULL_PIECE_BYTES
-            && self.cache.callers.writers.shows_extents(thread) == Some(true)
-            && self.filesystem.may_write_at_once(inode)
+            && self.gateway.callers.writers.shows_extents(thread) == Some(true)
+            && self.cx.filesystem.may_write_at_once(inode)
         {
             let Some(previous) = &previous else { return Ok(Some((piece, None))) };
             let keeper = self.cx.filesystem.keep_file(inode).await?;
@@ -91,7 +91,7 @@ impl<F: Operations> FileData<F> {
 
     /// Without it the call is still whole, though it is more often short.
     async fn extent_of(&self, call: &Call, write: &Write) -> Option<Range<u64>> {
-        let (callers, length) = (&self.cache.callers, write.data.len() as u64);
+        let (callers, length) = (&self.gateway.callers, write.data.len() as u64);
         if length < FULL_PIECE_BYTES && callers.writers.shows_extents(call.thread()) == Some(false)
         {
             return None;
