@@ -1,5 +1,6 @@
 //! Open files, and the locks and claims that programs hold through them.
 
+mod authors;
 pub(crate) mod closes;
 mod directories;
 mod handing_on;

@@ -13,6 +13,7 @@ use rangemap::RangeMap;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
+use super::authors::Authors;
 use super::directories::Directories;
 use super::locked_files::LockedFiles;
 use super::lockers::{Locker, Lockers};
@@ -107,6 +108,7 @@ struct Handle {
     access: Access,
     claim: Option<Claim>,
     opener: Opener,
+    authors: Authors,
     /// That of its file's contents, if it is being run.
     version: Option<i64>,
     /// Keeps the kernel's size of the file up with its growth, and the handle on the board.
@@ -185,6 +187,7 @@ impl Handles {
             access,
             claim,
             opener,
+            authors: Authors::default(),
             version: None,
             _while_open: Box::new(while_open(number)),
             broken: false,
@@ -415,8 +418,16 @@ impl Handles {
         }
     }
 
-    pub fn note_write(&mut self, inode: InodeId) {
+    pub fn note_write(&mut self, (inode, handle): (InodeId, u64), table: Option<u64>) {
         self.files.entry(inode).and_modify(|file| file.is_written_here = true);
+        self.handles.entry(handle).and_modify(|it| it.authors.note_write(table));
+    }
+
+    /// Returns whether its commit can be left to a later flush. Anybody may have stored to a mapping.
+    pub fn note_flush(&mut self, handle: u64, table: u64) -> bool {
+        self.handles.get_mut(&handle).is_some_and(|it| {
+            it.authors.note_flush(table) && self.files[&it.inode].last_write_back <= it.opened_at
+        })
     }
 
     pub fn may_have_written(&self, handle: u64) -> bool {

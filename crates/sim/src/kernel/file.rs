@@ -297,6 +297,7 @@ impl Thread {
         let mut written = 0;
         for part in data.chunks(LARGEST_TRANSFER) {
             let request = file.transfer(offset + written, part.len(), flags);
+            let request = TransferIn { owner: self.id.into(), ..request };
             match self.ask(opcode::WRITE, inode.node, &[request.as_bytes(), part]).await {
                 Ok(reply) => written += u64::from(parse::<LengthOut>(&reply).length),
                 Err(_) if written > 0 => break,
