@@ -14,6 +14,7 @@
 //! place while its lock is shared, so a reader can write that without disturbing the other readers.
 
 use bytes::Bytes;
+use glockworks_disk::{Disk, DiskError};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use crate::block::{view, view_mut};
@@ -93,6 +94,29 @@ impl Geometry {
             _ => return None,
         };
         Some(Place { address, kind, ..place })
+    }
+
+    pub fn is_inode_witness(&self, address: u64) -> bool {
+        let distance = (self.inodes_per_group() + 1) * self.sector_bytes() as u64;
+        let is_past_an_inode = |group| self.inode_table(group).contains(&(address - distance));
+        address >= distance && self.group_at(address).is_some_and(is_past_an_inode)
+    }
+
+    /// Takes the outcome of a write to `address`, and excuses an inode's first witness that found no room.
+    ///
+    /// A full pool of Ceph takes an inode that it has, but nothing that lengthens its object. Any other
+    /// witness must be replaced, since it may vouch for an inode that has been freed.
+    pub async fn excuse_first_witness(
+        &self,
+        disk: &dyn Disk,
+        address: u64,
+        outcome: Result<(), DiskError>,
+    ) -> Result<(), DiskError> {
+        let is_excused = outcome == Err(DiskError::NoSpace)
+            && self.is_inode_witness(address)
+            && (disk.read_sealed(address, self.sector_bytes()).await)
+                .is_ok_and(|sector| sector.iter().all(|&byte| byte == 0));
+        if is_excused { Ok(()) } else { outcome }
     }
 
     /// If `bytes` start with a block that needs a witness, the write that must go with putting it

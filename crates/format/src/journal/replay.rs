@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use glockworks_disk::Disk;
 use glockworks_runtime::random;
 
@@ -30,12 +30,17 @@ pub async fn replay(disk: &dyn Disk, slot: u32) -> Result<Replayed, VolumeError>
     let backlog = Backlog::read(disk, &geometry, slot).await?;
     if backlog.blocks() > 0 {
         // Even blocks that look right are written: an earlier run may have left them unflushed.
+        let geometry = &geometry;
         let write = |(start, span): (u64, Bytes)| {
             let witnesses = (0..span.len())
                 .step_by(geometry.sector_bytes())
                 .filter_map(|offset| geometry.witness_for(start + offset as u64, &span[offset..]));
             let writes = witnesses.chain([(start, span.clone())]);
-            try_join_all(writes.map(|(address, bytes)| disk.write(address, bytes))).map_ok(drop)
+            let submit = |(address, bytes)| {
+                let outcome = disk.write(address, bytes);
+                outcome.then(move |outcome| geometry.excuse_first_witness(disk, address, outcome))
+            };
+            try_join_all(writes.map(submit)).map_ok(drop)
         };
         backlog.patched(disk).try_for_each_concurrent(WRITES_IN_FLIGHT, write).await?;
         disk.flush().await?;

@@ -8,9 +8,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::try_join_all;
 use glockworks_cluster::Member;
-use glockworks_disk::{Disk, DiskError, DiskFuture, Steps};
+use glockworks_disk::{Disk, DiskError, Steps};
+use glockworks_format::Geometry;
 use glockworks_runtime::sleep;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
@@ -23,11 +25,12 @@ pub(crate) struct PatientDisk {
     disk: Rc<dyn Disk>,
     /// Tells the masters why this node's demotes are late.
     member: Rc<Member>,
+    geometry: Geometry,
 }
 
 impl PatientDisk {
-    pub(crate) fn new(member: Rc<Member>) -> Self {
-        Self { disk: member.disk(), member }
+    pub(crate) fn new(member: Rc<Member>, geometry: Geometry) -> Self {
+        Self { disk: member.disk(), member, geometry }
     }
 
     pub(super) fn writes_in_steps(&self) -> bool {
@@ -58,24 +61,42 @@ impl PatientDisk {
         self.persist(move || self.disk.write_in_steps(Rc::clone(&steps)))
     }
 
-    async fn write_each(&self, places: &[&[(u64, Bytes)]]) -> Outcome {
+    async fn write_each<'a>(&self, places: &[&'a [(u64, Bytes)]]) -> Outcome {
         let is_forced = places.len() <= FORCED_WRITES_MAX;
         let write = if is_forced { Disk::write_forced } else { Disk::write };
-        let submit = |pieces: &&[(u64, Bytes)]| {
-            let (address, bytes) = match pieces {
+        let write_piece = |&(address, ref bytes): &(u64, Bytes)| {
+            let bytes = bytes.clone();
+            self.persist(move || {
+                let excuse = move |it| self.geometry.excuse_first_witness(&*self.disk, address, it);
+                write(&*self.disk, address, bytes.clone()).then(excuse)
+            })
+        };
+        let submit = |&pieces: &&'a [(u64, Bytes)]| {
+            let (address, bytes): (_, Bytes) = match pieces {
                 [only] => only.clone(),
                 _ => {
                     (pieces[0].0, Vec::from_iter(pieces.iter().map(|it| &it.1[..])).concat().into())
                 }
             };
-            self.persist(move || write(&*self.disk, address, bytes.clone()))
+            let has_a_witness = || pieces.iter().any(|it| self.geometry.is_inode_witness(it.0));
+            self.persist(move || {
+                write(&*self.disk, address, bytes.clone()).then(move |outcome| async move {
+                    match outcome == Err(DiskError::NoSpace) && has_a_witness() {
+                        true => try_join_all(pieces.iter().map(write_piece)).await.map(drop),
+                        false => outcome,
+                    }
+                })
+            })
         };
         try_join_all(places.iter().map(submit)).await?;
         if is_forced { Ok(()) } else { self.persist(|| self.disk.flush()).await }
     }
 
     /// As with the disk itself, the request is submitted when this is called.
-    fn persist(&self, submit: impl Fn() -> DiskFuture<()>) -> impl Future<Output = Outcome> {
+    fn persist<F: Future<Output = Outcome>>(
+        &self,
+        submit: impl Fn() -> F,
+    ) -> impl Future<Output = Outcome> {
         let first = submit();
         async move {
             let (mut outcome, mut excuse) = (first.await, None);

@@ -154,6 +154,29 @@ fn a_pool_that_others_fill_to_the_brim_is_still_read_and_fences_nobody() {
     farm.stop_and_check();
 }
 
+/// The second file's witness lies past the first's, which is the end of their object.
+#[test]
+// needs: kind=busy cores=2 seconds=50
+fn an_inode_without_a_witness_changes_nodes_on_a_full_pool() {
+    let farm = Farm::start("--disk ceph --size 2G --nodes 2");
+    let admin = |script: &str| as_admin(&farm, script);
+    admin("head -c 8M /dev/urandom >mnt/0/filler; sync -f mnt/0").succeeds();
+    admin("mkdir mnt/1/shot; touch mnt/1/shot/first; stat mnt/0/shot/first").succeeds();
+    admin("touch mnt/1/shot/second mnt/1/shot/third; sync -f mnt/1").succeeds();
+    admin("ceph osd pool set-quota glockworks max_bytes 1M").succeeds();
+    eventually("Ceph calls it full", seconds(60), || {
+        admin("ceph osd pool ls detail").succeeds().contains("full_quota")
+    });
+    std::thread::sleep(seconds(5));
+    admin("stat mnt/0/shot/second").succeeds();
+    // The third is put in place by a replay.
+    farm.kill("node-1");
+    admin("stat mnt/0/shot/third").succeeds();
+    admin("ceph osd pool set-quota glockworks max_bytes 0").succeeds();
+    farm.up("").succeeds();
+    farm.stop_and_check();
+}
+
 #[test]
 // needs: kind=busy cores=2 seconds=40
 fn nodes_refuse_an_image_that_is_rolled_back_under_them() {
