@@ -12,7 +12,7 @@ use super::lockers::Locker;
 use glockworks_machine::Guard;
 use glockworks_machine::linux::stakes::{Kind, Stake};
 
-/// For each user. Each directory takes two of the daemon's descriptors.
+/// For each user. Each directory can take two of the daemon's descriptors.
 const MOST_DIRECTORIES: usize = 4096;
 /// The node itself, which owns its turns.
 pub const NODE: Locker = Locker { family: Family::Flock, owner: 0 };
@@ -24,8 +24,10 @@ pub struct Directories {
     count_by_account: FxHashMap<u32, usize>,
 }
 
+#[derive(Default)]
 struct Directory {
-    guard: Box<dyn Guard>,
+    /// None is opened while the node has the turn.
+    guard: Option<Box<dyn Guard>>,
     /// Whether the guard has the lock, so that no program here has it or can get it.
     is_shut: bool,
     handles: usize,
@@ -42,11 +44,18 @@ impl Directories {
         self.all.keys().copied()
     }
 
-    /// Needs a `guard` unless it [has](Self::has) the directory. `now` is in [`glockworks_machine::linux::stakes::ticks`].
+    pub fn lacks_guard(&self, inode: InodeId) -> bool {
+        self.all.get(&inode).is_some_and(|it| it.guard.is_none())
+    }
+
+    pub fn give_guard(&mut self, inode: InodeId, guard: Box<dyn Guard>) {
+        self.all.entry(inode).and_modify(|it| _ = it.guard.get_or_insert(guard));
+    }
+
+    /// `now` is in [`glockworks_machine::linux::stakes::ticks`].
     pub fn add(
         &mut self,
         (inode, handle): (InodeId, u64),
-        guard: Option<Box<dyn Guard>>,
         account: u32,
         now: u64,
     ) -> Result<(), Errno> {
@@ -55,10 +64,7 @@ impl Directories {
         if is_new && self.count_by_account.get(&account) >= Some(&MOST_DIRECTORIES) {
             return Err(Errno::ENFILE);
         }
-        let directory = self.all.entry(inode).or_insert_with(|| {
-            let guard = guard.expect("a directory's first handle brings its guard");
-            Directory { guard, is_shut: false, handles: 0, stakes: Vec::new() }
-        });
+        let directory = self.all.entry(inode).or_default();
         if is_new {
             *self.count_by_account.entry(account).or_default() += 1;
             let stake = Stake::new(Kind::DirectoryLock, inode.0, account);
@@ -94,27 +100,29 @@ impl Directories {
             .try_for_each(|&it| locked.add(NODE, it))
     }
 
-    /// Fails while a program here has the lock.
+    /// Fails while a program here has the lock, or there is no guard.
     pub fn shut(&mut self, inode: InodeId) -> bool {
         self.all.get_mut(&inode).is_none_or(Directory::shut)
     }
 
+    /// Those that have a guard.
     pub fn shut_all(&mut self) -> bool {
-        self.all.values_mut().map(Directory::shut).filter(|is_shut| !is_shut).count() == 0
+        let guarded = self.all.values_mut().filter(|it| it.guard.is_some());
+        guarded.map(Directory::shut).filter(|is_shut| !is_shut).count() == 0
     }
 
     /// Only for a node that has the turn.
     pub fn lift_guard(&mut self, inode: InodeId) {
         if let Some(directory) = self.all.get_mut(&inode) {
             directory.is_shut = false;
-            directory.guard.unlock();
+            directory.guard.iter().for_each(|guard| guard.unlock());
         }
     }
 }
 
 impl Directory {
     fn shut(&mut self) -> bool {
-        self.is_shut = self.is_shut || self.guard.try_lock();
+        self.is_shut = self.is_shut || self.guard.as_ref().is_some_and(|guard| guard.try_lock());
         self.is_shut
     }
 }

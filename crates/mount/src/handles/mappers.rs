@@ -72,8 +72,14 @@ impl<F: Operations> OpenFiles<F> {
         let session = Rc::downgrade(self);
         closes.set_reviewer(Box::new(move |inode| {
             let session = session.upgrade()?;
-            session.offer_turn(inode);
-            Some(session.review_mappers(inode))
+            let review = session.review_mappers(inode);
+            let (done, both) = oneshot::channel();
+            Rc::clone(&session).cx.parked.spawn(async move {
+                session.offer_turn(inode).await;
+                let _has_ended = review.await;
+                drop(done);
+            });
+            Some(both)
         }));
         loop {
             self.cx.filesystem.next_recovery().await;

@@ -39,10 +39,7 @@ impl<F: Operations> OpenFiles<F> {
         self.handles.borrow_mut().note_incarnation(self.cx.filesystem.incarnation());
         let survivors = self.handles.borrow_mut().survivors();
         let (_, left) = self.reopen_each(&survivors).await;
-        // A directory's lock may have been taken since its last holder was killed.
-        if !self.handles.borrow_mut().directories.shut_all() {
-            self.handles.borrow_mut().lose_locks();
-        }
+        self.guard_survivors();
         survivors.iter().for_each(|&(handle, _)| self.claim_in_background(handle));
         let mut open = Vec::from_iter(survivors.into_iter().map(|(_, inode)| inode));
         open.extend(self.metadata.protections.borrow().open_without_a_handle());

@@ -27,7 +27,6 @@ use super::locks::Wanted;
 use super::table::Handles;
 use crate::admission::deadlines::in_time;
 use crate::barriers::own_calls::Purpose;
-use glockworks_machine::Guard;
 use glockworks_machine::linux::stakes::ticks;
 
 /// How `opendir` and the tools that walk trees open a directory.
@@ -36,6 +35,8 @@ const FOR_A_LISTING: i32 = libc::O_DIRECTORY | libc::O_NONBLOCK;
 const SHORTEST_TURN: Duration = Duration::from_millis(50);
 /// No request tells of a refused `LOCK_NB` either, so a node that lacks the turn tries for it this often.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// One program that cannot end must not stop its node.
+const LONGEST_DYING: Duration = Duration::from_secs(10);
 /// No request tells of a waiter, so they are looked for, less often as the last open gets older.
 const SHORTEST_LOOK_INTERVAL: Duration = Duration::from_millis(5);
 const LONGEST_LOOK_INTERVAL: Duration = Duration::from_millis(250);
@@ -69,6 +70,8 @@ enum Turn {
 #[derive(Default)]
 pub struct Turns {
     all: RefCell<FxHashMap<InodeId, Turn>>,
+    /// See [`OpenFiles::guard_survivors`].
+    awaits_guards: Cell<bool>,
     answered: Notify,
     /// When a guard last took the lock, or had a handle opened under it.
     last_shut: Cell<Instant>,
@@ -95,6 +98,11 @@ impl Turns {
         }
     }
 
+    fn may_be_offered(&self, inode: InodeId) -> bool {
+        matches!(self.of(inode), Some(Turn::HeldSince(time, need))
+            if need == Need::Possible || time.elapsed() >= SHORTEST_TURN)
+    }
+
     fn is_due_a_retry(&self, inode: InodeId) -> bool {
         !matches!(self.of(inode), Some(Turn::LackedSince(time)) if time.elapsed() < RETRY_INTERVAL)
     }
@@ -115,18 +123,8 @@ impl<F: Operations> OpenFiles<F> {
     ) -> Result<(), Errno> {
         let need =
             if flags & FOR_A_LISTING == FOR_A_LISTING { Need::Possible } else { Need::Likely };
-        let is_known = self.handles.borrow().directories.has(inode);
-        let guard = match is_known {
-            true => None,
-            false => match in_time(self.open_guard(inode)).await? {
-                Ok(guard) => Some(guard),
-                // It is in no tree yet, so this is the kernel's own open, in search of a file handle's name.
-                Err(error) if error.raw_os_error() == Some(libc::ESTALE) => return Ok(()),
-                Err(error) => return Err(refuse(inode, &error)),
-            },
-        };
         let time = ticks(self.gateway.machine.uptime());
-        self.handles.borrow_mut().directories.add((inode, handle), guard, account, time)?;
+        self.handles.borrow_mut().directories.add((inode, handle), account, time)?;
         let unopened = scopeguard::guard((), |()| self.close_for_locks(handle));
         // If the turn is not here, this only decides whether a waiter dies with the node.
         let is_listed = self.list_directory(inode);
@@ -140,6 +138,16 @@ impl<F: Operations> OpenFiles<F> {
             if self.turns.is_held(inode) {
                 is_listed?;
                 break;
+            }
+            if self.handles.borrow().directories.lacks_guard(inode) {
+                match in_time(self.open_guard(inode)).await? {
+                    // The turn may have come meanwhile.
+                    Ok(()) if self.turns.is_held(inode) => continue,
+                    Ok(()) => {}
+                    // This is the kernel's own open, in search of a file handle's name.
+                    Err(error) if is_in_no_tree(&error) => return Ok(()),
+                    Err(error) => return Err(refuse(inode, &error)),
+                }
             }
             if self.handles.borrow_mut().directories.shut(inode) {
                 self.turns.expect_waiters();
@@ -164,13 +172,64 @@ impl<F: Operations> OpenFiles<F> {
     }
 
     /// For another node that has found this one in its way.
-    pub(super) fn offer_turn(&self, inode: InodeId) {
-        if let Some(Turn::HeldSince(time, need)) = self.turns.of(inode)
-            && (need == Need::Possible || time.elapsed() >= SHORTEST_TURN)
-            && self.handles.borrow_mut().directories.shut(inode)
+    pub(super) async fn offer_turn(&self, inode: InodeId) {
+        if self.turns.may_be_offered(inode) && self.handles.borrow().directories.lacks_guard(inode)
         {
+            let _or_the_turn_stays = self.open_guard(inode).await;
+        }
+        if self.turns.may_be_offered(inode) && self.handles.borrow_mut().directories.shut(inode) {
             self.give_up_turn(inode);
             self.turns.expect_waiters();
+        }
+    }
+
+    /// For a new incarnation, which has no turn. Programs' calls wait until every guard has its lock.
+    ///
+    /// That needs requests to be read: a guard's own open sends some, and a holder that has been killed
+    /// ends only once its last is answered. Another program may then get the lock first, and is killed too.
+    pub(super) fn guard_survivors(self: &Rc<Self>) {
+        let open = Vec::from_iter(self.handles.borrow().directories.inodes());
+        if open.is_empty() {
+            return;
+        }
+        self.turns.awaits_guards.set(true);
+        let session = Rc::clone(self);
+        self.cx.parked.spawn(async move {
+            for inode in open {
+                while session.handles.borrow().directories.lacks_guard(inode)
+                    && session.open_guard(inode).await.is_err_and(|error| !is_in_no_tree(&error))
+                {
+                    sleep(LONGEST_LOOK_INTERVAL).await;
+                }
+            }
+            let began = now();
+            while !session.handles.borrow_mut().directories.shut_all()
+                && began.elapsed() < LONGEST_DYING
+            {
+                session.handles.borrow_mut().lose_locks();
+                session.kill_the_condemned().await;
+                sleep(SHORTEST_LOOK_INTERVAL).await;
+            }
+            session.turns.awaits_guards.set(false);
+            session.turns.answered.notify_waiters();
+            session.turns.expect_waiters();
+        });
+    }
+
+    pub(crate) fn awaits_guards(&self) -> bool {
+        self.turns.awaits_guards.get()
+    }
+
+    pub(crate) async fn await_guards(&self, thread: u32) -> Result<(), Errno> {
+        let guarded = async {
+            while self.awaits_guards() {
+                self.turns.answered.notified().await;
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = in_time(guarded) => outcome,
+            () = self.gateway.callers.await_kill(thread) => Err(Errno::EIO),
         }
     }
 
@@ -204,13 +263,13 @@ impl<F: Operations> OpenFiles<F> {
         }
     }
 
-    async fn open_guard(&self, inode: InodeId) -> io::Result<Box<dyn Guard>> {
+    async fn open_guard(&self, inode: InodeId) -> io::Result<()> {
         let (own, node) = (self.gateway.own_calls.clone(), self.gateway.node_of(inode));
         let guard = self.gateway.machine.start(async move |worker| {
             let _own = own.enter(worker, inode, Purpose::Probe);
             worker.open_guard(node).await
         });
-        guard.await
+        guard.await.map(|guard| self.handles.borrow_mut().directories.give_guard(inode, guard))
     }
 
     /// Fails if nobody has it open.
@@ -222,7 +281,7 @@ impl<F: Operations> OpenFiles<F> {
     /// The asking goes on without its caller.
     fn ask_for_turn(self: &Rc<Self>, inode: InodeId, need: Need, account: u32) {
         match self.turns.of(inode) {
-            _ if self.cx.closing.get() => return,
+            _ if self.cx.closing.get() || self.awaits_guards() => return,
             Some(Turn::AskedAt(_, had) | Turn::HeldSince(_, had)) if had >= need => return,
             Some(Turn::AskedAt(time, _)) => {
                 return self.turns.set(inode, Turn::AskedAt(time, need));
@@ -261,6 +320,10 @@ impl<F: Operations> OpenFiles<F> {
             false => _ = self.turns.all.borrow_mut().remove(&inode),
         }
     }
+}
+
+fn is_in_no_tree(error: &io::Error) -> bool {
+    error.raw_os_error() == Some(libc::ESTALE)
 }
 
 fn refuse(inode: InodeId, error: &io::Error) -> Errno {
