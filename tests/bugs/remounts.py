@@ -13,11 +13,20 @@ def try_to_remount(node: int) -> bool:
     return libc.mount(None, M[node].encode(), None, ctypes.c_ulong(MS_REMOUNT | MS_RDONLY | MS_NOSUID | MS_NODEV), None) == 0
 
 
+def open_latch(node: int) -> None:
+    """As the helper does, after its own sync."""
+    def look_up_opener() -> None:
+        libc.setfsgid(ctypes.c_uint(0xffff_a1a2))
+        handle = struct.pack("5I", 12, 0x81, 2**32 - 1, 2**32 - 11, 0)
+        assert libc.open_by_handle_at(os.open(M[node], os.O_RDONLY), handle, os.O_PATH) == -1
+    assert wait(fork(look_up_opener)) == 0
+
+
 def remount_read_only(node: int, earlier_records: int) -> None:
     """A node keeps its mount busy for the moment that it needs to record a loss."""
     with contextlib.suppress(TimeoutError):
         until(lambda: records_of_losses(node) > earlier_records, 10)
-    until(lambda: try_to_remount(node))
+    until(lambda: open_latch(node) or try_to_remount(node))
     assert os.statvfs(M[node]).f_flag & os.ST_RDONLY
 
 

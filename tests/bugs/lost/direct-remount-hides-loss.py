@@ -4,7 +4,6 @@ from remounts import *
 
 
 def main() -> bool:
-    subprocess.run(["mount", "-t", "tmpfs", "none", "/run"], check=True)
     remount_read_only(0, lose_folders(0, signal.SIGSTOP))
     return subprocess.run(["umount.glockworks", M[0]], executable=BIN).returncode == 0
 

@@ -3,7 +3,6 @@
 Right: one of them fails. The remount takes effect all the same."""
 from tools import *
 def main():
-    subprocess.run(["mount", "-t", "tmpfs", "none", "/run"], check=True)
     os.mkdir(M[0] + "/d"); subprocess.run(["sync", "-f", M[0]], check=True)
     for n in range(20):
         os.mknod(f"{M[0]}/d/{n}")

@@ -26,7 +26,7 @@ use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open}
 use zerocopy::IntoBytes;
 
 use super::own_mount::Root;
-use super::{blocking, mount_table, procfs};
+use super::{blocking, latch, mount_table, procfs};
 use glockworks_fuse::abi::{
     self, AttributesOut, EntryOut, InHeader, LengthOut, OpenOut, Stat, TransferIn, opcode, opened,
 };
@@ -82,10 +82,22 @@ fn open(root: OwnedFd) -> io::Result<File> {
     open_beside(|| Ok(openat(root, ".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?))
 }
 
+/// Until the result is dropped, this thread's requests are answered here.
+pub(super) fn divert_requests() -> impl Drop {
+    scopeguard::guard(nix::unistd::setfsgid(GROUP.into()), |before| {
+        _ = nix::unistd::setfsgid(before)
+    })
+}
+
+/// For root. The node hears of no open, so this needs no master, and no guard outlasts it.
+pub fn open_root_unheard(mount_point: &Path) -> io::Result<File> {
+    let _diverted = divert_requests();
+    File::open(mount_point)
+}
+
 /// Any open file of the mount will do.
 fn open_beside(get_a_file: impl FnOnce() -> io::Result<OwnedFd>) -> io::Result<File> {
-    let before = nix::unistd::setfsgid(GROUP.into());
-    scopeguard::defer!(nix::unistd::setfsgid(before););
+    let _diverted = divert_requests();
     let root = Root(get_a_file()?.into(), Default::default());
     // A lookup waits for whoever is changing the top directory, so it is the second choice.
     let by_name = |_| openat(&root.0, NAME, OFlags::RDWR | OFlags::CLOEXEC, Mode::empty());
@@ -189,6 +201,7 @@ fn answer(device: &Device, request: &Request) {
         opcode::GETATTR => {
             reply(AttributesOut { keep_seconds, stat, ..AttributesOut::default() }.as_bytes());
         }
+        opcode::LOOKUP if let Some(entry) = latch::entry_for(node) => reply(entry.as_bytes()),
         opcode::LOOKUP => {
             let attributes_seconds = keep_seconds;
             reply(EntryOut { node: NUMBER, attributes_seconds, stat, ..<_>::default() }.as_bytes());

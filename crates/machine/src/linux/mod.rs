@@ -11,6 +11,7 @@ mod detention;
 pub mod futexes;
 pub mod guards;
 pub mod killer;
+pub mod latch;
 pub mod loan_book;
 pub mod loop_device;
 pub mod machine;
