@@ -1434,3 +1434,14 @@ These were not read independently.
 | `inode-goes-back` waits for its three lines in the log | It failed the third whole run with the right answers. The kept log has all three lines, which a thread writes a moment later |
 | `task-counts-rise` allows 2.5 times its lock requests, and 1.75 times its reads of `/proc` | **Weaker, and eased after a failure.** [Those counts move with the machine](counting-a-tasks-events.md) |
 | `snapshot-shares-stores-reserve` tries a write of its first fill again after `ENOSPC` | **Eased after a failure**, in its setup only. Sizes and verdict are unchanged. The refusal is [an open bug](bugs/btrfs-store-refuses-for-a-moment.md), which 0.6.0 has too |
+
+## With the guards of listings, and the latch
+
+These were not read independently.
+
+| Change | Why |
+|---|---|
+| `remounts.remount_read_only` opens the latch first | [A direct remount is now refused](bugs/loss-during-remount-is-hidden.md). Its three scripts keep their verdicts |
+| `loss-during-remount-is-hidden` lets the remount end at once, and then tries the helper and a plain unmount | The same. It no longer asks `umount` for the loss, which `syncfs` must now report |
+| It, `remount-hides-loss` and `direct-remount-hides-loss` no longer cover `/run` once the nodes have started | **Stricter.** That hid the nodes' marks, so `umount` failed whether or not anything was lost |
+| `listing-handle-lock-two-holders` demands that one lock is granted | Two refusals would have passed |

@@ -26,9 +26,9 @@ A `syncfs` waits for the record, since one that came later would fail the next c
 
 The alarm's file keeps the mount busy for a few milliseconds after a loss. A program with two old handles of the mount hears of the loss through each, as on a local disk.
 
-## What is left
+## What it left
 
-[A loss that comes to light during the remount](loss-during-remount-is-hidden.md).
+[A loss that comes to light during the remount](loss-during-remount-is-hidden.md). Such remounts are now refused.
 
 ## The tests
 

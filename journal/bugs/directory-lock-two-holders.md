@@ -70,7 +70,7 @@ A second reader of `fuse_dir_operations` agrees that it has no such operation.
 
 ## The fix
 
-[Nodes now take turns](../locks-on-directories.md#what-is-built), since a false refusal does less harm than a second holder. [A descriptor that was opened for a listing](listing-handle-lock-two-holders.md) is left out.
+[Nodes now take turns](../locks-on-directories.md#what-is-built), since a false refusal does less harm than a second holder. [A descriptor that was opened for a listing](listing-handle-lock-two-holders.md) was left out at first.
 
 ## The tests
 
