@@ -236,7 +236,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A store to a pinned page of a mapping is lost, though `msync` returns 0](bugs/unseen-pin-loses-store.md)
 - [A recent copy that is written over the store's folder is believed](bugs/copy-over-the-folder-believed.md)
 - [A SAN device that has gone back by a moment is believed](bugs/device-goes-back-unnoticed.md)
-- [A loss that comes to light during a read-only remount is hidden from `syncfs`](bugs/loss-during-remount-is-hidden.md)
 - [A replica of the disk that lags by a moment is believed after a crash of everything](bugs/recent-replica-of-disk-believed.md)
 - [An `msync` of a job's own pages hides another node's loss in them](bugs/shared-page-hides-loss.md)
 - [A punch can wipe the store of a mapper that it does not find](bugs/unseen-mapper-loses-store-to-punch.md)
@@ -314,7 +313,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A new era switches off a machine that had unmounted](bugs/unmounted-machine-is-off-in-new-era.md)
 - [A block that the disk cannot read stops a replay](bugs/unreadable-block-stops-replay.md)
 - [A wait of 10.9 s, 270 broken connections, an abort of the store and a soak that did not end were each seen once](bugs/untraced-failures.md)
-- [An inode's first witness cannot be written on a full pool](bugs/witness-waits-on-full-pool.md)
 - [A writable mapping is dropped whole](bugs/writable-mapping-is-dropped-whole.md)
 
 **False errors**
@@ -459,6 +457,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A read-only remount that bypassed the helper hid a loss from `syncfs`](bugs/direct-remount-hides-loss.md)
 - [A long append through an `io_uring` was torn if its file had `O_DIRECT`](bugs/direct-ring-append-is-torn.md)
 - [A node that walks many directories grows past its memory budget](bugs/directories-outgrow-memory-budget.md)
+- [A directory's `flock` had two holders just after a fencing](bugs/directory-lock-after-a-fencing.md)
 - [A `flock` on a directory holds only within one node](bugs/directory-lock-two-holders.md)
 - [After a repair had discarded a journal, a file held another user's bytes](bugs/discarded-journal-shows-other-file.md)
 - [A burst of discards stalled the block store, leases included](bugs/discards-stall-leases.md)
@@ -632,6 +631,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [An outage of every server kills programs whose locks were never lost](bugs/long-outage-kills-holders.md)
 - [Another node's truncate or write came between the pieces of a long write](bugs/long-write-is-split.md)
 - [A longer entry of an `io_uring` was believed for a shorter write](bugs/longer-ring-entry-misplaces-write.md)
+- [A loss that came to light during a read-only remount was hidden from `syncfs`](bugs/loss-during-remount-is-hidden.md): by a clear error
 - [A healthy node was fenced six seconds after the store's link had stopped losing packets](bugs/loss-leaves-connection-crawling.md)
 - [Records of losses used up the room that is kept for deletions](bugs/loss-records-use-up-reserve.md)
 - [A link that lost a quarter of the store's answers could take 8 s to be found out](bugs/lossy-link-is-graded-late.md)
@@ -982,6 +982,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A walk found a name that another node had renamed, beside a starved thread](bugs/walk-passes-late-guard.md)
 - [A fenced node's write could land, and a failed agent was ignored](bugs/weak-reservations-late-write.md)
 - [A new inode that the disk wiped could look deleted](bugs/wiped-young-inode-looks-deleted.md)
+- [An inode's first witness could not be written on a full pool](bugs/witness-waits-on-full-pool.md)
 - [A workstation's append brings an old page back](bugs/workstations-append-brings-old-page-back.md): as on ext4
 - [A workstation's append overwrites the farm's line](bugs/workstations-append-overwrites-line.md): as on ext4
 - [A workstation's `flock` does not exclude the farm's](bugs/workstations-flock-two-holders.md)
