@@ -49,7 +49,7 @@ already asks the holder's node to deal with its closes, and that now offers the 
 Three other ways were thought through and not built.
 
 - **Send each guard to the supervisor.** An open would then wait for that process, and a new supervisor would need them all again. The socket needs nobody's attention.
-- **Open the guard only when the turn is elsewhere.** That saves most of the cost. But a fenced node cannot open anything through its mount until it serves again, and by then it must be guarded.
+- **Open the guard only when the turn is elsewhere.** That saves most of the cost. But a fenced node cannot open anything through its mount until it serves again, and by then it must be guarded. This was [built later](bugs/listing-handle-lock-two-holders.md#the-cost).
 - **Open the guard on the mount itself.** It closes a moment after the program's descriptor, so `close` and then `umount` would give `EBUSY`. It is on a copy of the mount.
 
 ## The cost

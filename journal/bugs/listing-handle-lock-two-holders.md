@@ -28,12 +28,17 @@ Neither was built.
 
 ## The cost
 
-Two runs each, alternately, of a `quick` build on three cores of a crowded machine.
+At first every open brought its guard. Now **a guard is opened only when the turn is elsewhere**, so a listing pays one call to a master, and an unlock that it does not wait for.
+That had been [rejected](../locks-on-directories.md#what-is-built), since a fenced node can open nothing until it serves again. It now [holds programs' calls](directory-lock-after-a-fencing.md) until it has.
 
-| | Before | After |
-|---|---|---|
-| A cached listing of ten names, median | 76 and 213 µs | 528 and 574 µs |
-| `find` over 10,000 empty directories, cached | 1.6 and 3.3 s | 8.8 and 11.2 s |
+Two runs each, alternately with the old code, of a `quick` build on three cores of a crowded machine.
+
+| | Old | A guard for each open | Old, later | A guard only when needed |
+|---|---|---|---|---|
+| A cached listing of ten names, median in µs | 76, 213 | 528, 574 | 95, 87 | 167, 155 |
+| `find` over 10,000 empty directories, in s | 1.6, 3.3 | 8.8, 11.2 | 1.7, 1.3 | 3.3, 3.0 |
+
+A guard also outlasts its program's `close`, so the unmount helper could take the file system to be still in use. The helper's own open now goes unheard by the node.
 
 The main job lists nothing.
 

@@ -23,8 +23,8 @@ use tokio::sync::Notify;
 
 use super::OpenFiles;
 use super::directories::NODE;
+use super::holders::Holders;
 use super::locks::Wanted;
-use super::table::Handles;
 use crate::admission::deadlines::in_time;
 use crate::barriers::own_calls::Purpose;
 use glockworks_machine::linux::stakes::ticks;
@@ -124,7 +124,7 @@ impl<F: Operations> OpenFiles<F> {
         let need =
             if flags & FOR_A_LISTING == FOR_A_LISTING { Need::Possible } else { Need::Likely };
         let time = ticks(self.gateway.machine.uptime());
-        self.handles.borrow_mut().directories.add((inode, handle), account, time)?;
+        self.holders.borrow_mut().directories.add((inode, handle), account, time)?;
         let unopened = scopeguard::guard((), |()| self.close_for_locks(handle));
         // If the turn is not here, this only decides whether a waiter dies with the node.
         let is_listed = self.list_directory(inode);
@@ -139,7 +139,7 @@ impl<F: Operations> OpenFiles<F> {
                 is_listed?;
                 break;
             }
-            if self.handles.borrow().directories.lacks_guard(inode) {
+            if self.holders.borrow().directories.lacks_guard(inode) {
                 match in_time(self.open_guard(inode)).await? {
                     // The turn may have come meanwhile.
                     Ok(()) if self.turns.is_held(inode) => continue,
@@ -149,7 +149,7 @@ impl<F: Operations> OpenFiles<F> {
                     Err(error) => return Err(refuse(inode, &error)),
                 }
             }
-            if self.handles.borrow_mut().directories.shut(inode) {
+            if self.holders.borrow_mut().directories.shut(inode) {
                 self.turns.expect_waiters();
                 break;
             }
@@ -162,8 +162,8 @@ impl<F: Operations> OpenFiles<F> {
 
     /// The kernel has dropped the handle's lock by now.
     pub(crate) fn close_for_locks(&self, handle: u64) {
-        let Some(inode) = self.handles.borrow_mut().directories.remove(handle) else { return };
-        self.handles.borrow_mut().locked.remove_locker(inode, NODE);
+        let Some(inode) = self.holders.borrow_mut().directories.remove(handle) else { return };
+        self.holders.borrow_mut().locked.remove_locker(inode, NODE);
         match self.turns.of(inode) {
             Some(Turn::HeldSince(..)) => self.give_up_turn(inode),
             Some(Turn::LackedSince(_)) => self.note_lack(inode),
@@ -173,11 +173,11 @@ impl<F: Operations> OpenFiles<F> {
 
     /// For another node that has found this one in its way.
     pub(super) async fn offer_turn(&self, inode: InodeId) {
-        if self.turns.may_be_offered(inode) && self.handles.borrow().directories.lacks_guard(inode)
+        if self.turns.may_be_offered(inode) && self.holders.borrow().directories.lacks_guard(inode)
         {
             let _or_the_turn_stays = self.open_guard(inode).await;
         }
-        if self.turns.may_be_offered(inode) && self.handles.borrow_mut().directories.shut(inode) {
+        if self.turns.may_be_offered(inode) && self.holders.borrow_mut().directories.shut(inode) {
             self.give_up_turn(inode);
             self.turns.expect_waiters();
         }
@@ -188,7 +188,7 @@ impl<F: Operations> OpenFiles<F> {
     /// That needs requests to be read: a guard's own open sends some, and a holder that has been killed
     /// ends only once its last is answered. Another program may then get the lock first, and is killed too.
     pub(super) fn guard_survivors(self: &Rc<Self>) {
-        let open = Vec::from_iter(self.handles.borrow().directories.inodes());
+        let open = Vec::from_iter(self.holders.borrow().directories.inodes());
         if open.is_empty() {
             return;
         }
@@ -196,17 +196,17 @@ impl<F: Operations> OpenFiles<F> {
         let session = Rc::clone(self);
         self.cx.parked.spawn(async move {
             for inode in open {
-                while session.handles.borrow().directories.lacks_guard(inode)
+                while session.holders.borrow().directories.lacks_guard(inode)
                     && session.open_guard(inode).await.is_err_and(|error| !is_in_no_tree(&error))
                 {
                     sleep(LONGEST_LOOK_INTERVAL).await;
                 }
             }
             let began = now();
-            while !session.handles.borrow_mut().directories.shut_all()
+            while !session.holders.borrow_mut().directories.shut_all()
                 && began.elapsed() < LONGEST_DYING
             {
-                session.handles.borrow_mut().lose_locks();
+                session.holders.borrow_mut().lose_locks();
                 session.kill_the_condemned().await;
                 sleep(SHORTEST_LOOK_INTERVAL).await;
             }
@@ -236,7 +236,7 @@ impl<F: Operations> OpenFiles<F> {
     /// Asks for the turns that programs are waiting for, or may be polling for.
     pub async fn watch_for_waiters(self: &Rc<Self>) -> Infallible {
         loop {
-            let mut guarded = Vec::from_iter(self.handles.borrow().directories.inodes());
+            let mut guarded = Vec::from_iter(self.holders.borrow().directories.inodes());
             guarded.retain(|&inode| !self.turns.is_held(inode));
             if guarded.is_empty() {
                 self.turns.shut.notified().await;
@@ -253,7 +253,7 @@ impl<F: Operations> OpenFiles<F> {
             let awaited = look.await;
             for inode in guarded.into_iter().filter(|&inode| !self.turns.is_held(inode)) {
                 // A holder from before a fencing may only just have died.
-                self.handles.borrow_mut().directories.shut(inode);
+                self.holders.borrow_mut().directories.shut(inode);
                 if awaited.contains(&inode) {
                     self.ask_for_turn(inode, Need::Likely, 0);
                 } else if self.turns.is_due_a_retry(inode) {
@@ -269,12 +269,12 @@ impl<F: Operations> OpenFiles<F> {
             let _own = own.enter(worker, inode, Purpose::Probe);
             worker.open_guard(node).await
         });
-        guard.await.map(|guard| self.handles.borrow_mut().directories.give_guard(inode, guard))
+        guard.await.map(|guard| self.holders.borrow_mut().directories.give_guard(inode, guard))
     }
 
     /// Fails if nobody has it open.
     fn list_directory(&self, inode: InodeId) -> Result<(), Errno> {
-        let Handles { directories, locked, .. } = &mut *self.handles.borrow_mut();
+        let Holders { directories, locked, .. } = &mut *self.holders.borrow_mut();
         directories.list(inode, locked)
     }
 
@@ -301,7 +301,7 @@ impl<F: Operations> OpenFiles<F> {
                     && session.try_lock(&wanted, account).await.is_ok();
             if is_granted && !session.cx.closing.get() && session.list_directory(inode).is_ok() {
                 session.turns.set(inode, Turn::HeldSince(now(), session.turns.need(inode)));
-                session.handles.borrow_mut().directories.lift_guard(inode);
+                session.holders.borrow_mut().directories.lift_guard(inode);
             } else {
                 session.give_up_turn(inode);
             }
@@ -315,7 +315,7 @@ impl<F: Operations> OpenFiles<F> {
     }
 
     fn note_lack(&self, inode: InodeId) {
-        match self.handles.borrow().directories.has(inode) {
+        match self.holders.borrow().directories.has(inode) {
             true => self.turns.set(inode, Turn::LackedSince(now())),
             false => _ = self.turns.all.borrow_mut().remove(&inode),
         }
