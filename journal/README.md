@@ -151,6 +151,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [A cache for the short reads of handles that can write](a-cache-for-short-reads.md)
 - [A cheaper wake](a-cheaper-wake.md): hot code kept together saves 6% of a node's loop; a path with no future, and names cached at first sight, saved nothing clear
 - [A cold start](a-cold-start.md): the peak's first two seconds, which set its p99, and the cures that were tried and left
+- [A few warm hosts](a-few-warm-hosts.md): which node hosts a new hot inode, and the news of a tail's commit
 - [A guided build](a-guided-build.md): release builds are optimised for committed counts; huge pages, fixed addresses and spinning gained nothing
 - [A made-up root, and names at first sight](a-made-up-root-and-first-sights.md): built but not merged: a user who owns no folder makes 17 requests about lists in place of 57, and a cold start a quarter fewer lookups
 - [A shared cache of clean data](a-shared-cache.md): why a home takes the file's lock, and when it is asked
@@ -184,6 +185,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Timing release 0.5.0](timing-release-0-5.md): every run of f5e8b610, in turn with two earlier releases, the floor and a local disk
 - [Waiting only for a page's own writes](waiting-only-for-a-pages-own-writes.md): a tile's tail on a slow disk
 - [What a tile and the textures cost](what-a-tile-costs.md): every event of a tile and of a task's texture reads, and six changes that gained little
+- [What an append costs](what-an-append-costs.md): the calls, notices and commits of the main job's two appends, and why a node cannot batch its appends
 - [What limits a busy host](what-limits-a-busy-host.md): `append` and `hotdir` at full size
 - [What retaining pages costs, and why it stays](what-retaining-pages-costs.md)
 - [What the cures cost](what-the-cures-cost.md)
