@@ -12,6 +12,7 @@ pub(crate) mod stacks;
 mod system_calls;
 mod turns;
 pub(crate) mod watches;
+mod writers;
 
 use std::cell::{OnceCell, RefCell};
 use std::rc::Rc;
@@ -22,6 +23,7 @@ use self::detentions::Detentions;
 use self::file_servers::FileServer;
 use self::replies::Replies;
 use self::turns::Turns;
+use self::writers::Writers;
 use glockworks_machine::Machine;
 
 /// The watches of one mount's callers, and the looks into their memory.
@@ -31,21 +33,16 @@ pub struct Callers {
     pub replies: Rc<Replies>,
     looks: Turns,
     detentions: Detentions,
+    pub writers: Writers,
     /// On a gateway's mount, every caller is this.
     pub file_server: OnceCell<FileServer>,
 }
 
 impl Callers {
     pub fn new(machine: Rc<dyn Machine>) -> Self {
-        let (answered, looks, detentions, file_server) = Default::default();
-        Self {
-            replies: Replies::new(Rc::clone(&machine)),
-            machine,
-            answered,
-            looks,
-            detentions,
-            file_server,
-        }
+        let (answered, looks, detentions, writers, file_server) = Default::default();
+        let replies = Replies::new(Rc::clone(&machine));
+        Self { machine, answered, replies, looks, detentions, writers, file_server }
     }
 
     pub fn note_answer(&self, thread: u32) {
@@ -59,5 +56,6 @@ impl Callers {
 
     pub fn sweep(&self) {
         self.looks.sweep();
+        self.writers.sweep();
     }
 }
