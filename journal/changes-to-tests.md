@@ -1435,12 +1435,17 @@ These were not read independently.
 | `task-counts-rise` allows 2.5 times its lock requests, and 1.75 times its reads of `/proc` | **Weaker, and eased after a failure.** [Those counts move with the machine](counting-a-tasks-events.md) |
 | `snapshot-shares-stores-reserve` tries a write of its first fill again after `ENOSPC` | **Eased after a failure**, in its setup only. Sizes and verdict are unchanged. The refusal is [an open bug](bugs/btrfs-store-refuses-for-a-moment.md), which 0.6.0 has too |
 
+## With the guards of listings, and the latch
 ## With the deletion of level 14
 
 These were not read independently.
 
 | Change | Why |
 |---|---|
+| `remounts.remount_read_only` opens the latch first | [A direct remount is now refused](bugs/loss-during-remount-is-hidden.md). Its three scripts keep their verdicts |
+| `loss-during-remount-is-hidden` lets the remount end at once, and then tries the helper and a plain unmount | The same. It no longer asks `umount` for the loss, which `syncfs` must now report |
+| It, `remount-hides-loss` and `direct-remount-hides-loss` no longer cover `/run` once the nodes have started | **Stricter.** That hid the nodes' marks, so `umount` failed whether or not anything was lost |
+| `listing-handle-lock-two-holders` demands that one lock is granted | Two refusals would have passed |
 | `etcd-backup-lowers-level`, `idle-raise-is-forgotten`, `stopped-upgrade-keeps-old-level` and `old-volume-cannot-publish` begin with a folder of 0.6.0, in place of 0.5.0 | Out of date: they need a cluster that runs at an older level, which is now 15. Their steps and verdicts are the same |
 | `mapper-from-before-raise-hides-loss` is deleted | It needs a cluster at level 14 |
 | Four tests of the sentry sign their datagrams | Out of date: they tested the unsigned form. The forger now copies the prefix too, so it must be stopped by the signature and not only by the filter |
