@@ -14,6 +14,8 @@ pub struct Settings {
     /// How many clean pages a node loses when another changes one byte of a large file. Every node
     /// must have the same, so only the simulator changes it.
     pub zone_pages: u64,
+    /// How many pages of a hot file get their blocks together. Every node must have the same too.
+    pub stretch_pages: u64,
     /// If the disk is a snapshot's, when that was taken, since 1970. Nothing that is written to it lasts.
     pub snapshot_time: Option<Duration>,
 }
@@ -24,6 +26,7 @@ impl Default for Settings {
             memory_bytes: 256 << 20,
             far_round_trip: Duration::from_micros(250),
             zone_pages: 1 << 14,
+            stretch_pages: 1 << 12,
             snapshot_time: None,
         }
     }

@@ -93,6 +93,7 @@ impl Demoting {
                 async move {
                     deferred.resign().await;
                     self.hosts.strike_keepers_off(state.id, &deferred).await;
+                    self.hosts.repay_advances(state.id, &deferred).await;
                     self.hosts.claims.recaller.dismiss_the_idle(&self.hosts, state.id).await;
                     self.node.hand_over(Owner::Inode(state.id)).await?;
                     self.sizes.finish_telling(&state).await;
@@ -129,6 +130,7 @@ impl Demoting {
     /// The inode's lock must still be here, since the inode may be read into the cache.
     pub(super) async fn let_pages_go(&self, state: &InodeState, pages: Range<u64>) {
         self.settle_late_stores(state, pages.clone()).await;
+        self.hosts.forget_room(state, &pages);
         self.hosts.repay(state, &pages).await;
     }
 

@@ -151,6 +151,8 @@ impl<'a> Site<'a> {
                 self.note_storer()?;
                 self.locate(pages).await.map(Answer::Layout)
             }
+            Work::Prepare { pages, enters } => Box::pin(self.prepare(pages, *enters)).await,
+            Work::Withdraw => Box::pin(self.take_withdrawal()).await,
             Work::Move(work) => Box::pin(self.move_name(work)).await,
             Work::Attract(directory) => Box::pin(self.attract(*directory)).await,
             Work::Declare(it) => Box::pin(self.take_statement(*it)).await.map(Answer::Losses),
@@ -266,6 +268,8 @@ impl<'a> Site<'a> {
             | Work::CountLosses
             | Work::Lend(_)
             | Work::Repay(_)
+            | Work::Prepare { .. }
+            | Work::Withdraw
             | Work::Commit
             | Work::AwaitWatchers(_)
             | Work::Attract(_) => {

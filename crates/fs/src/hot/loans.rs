@@ -4,6 +4,8 @@
 //! gets an unwritten block before its page is handed out to be changed, or the fault fails. That block
 //! is a *loan* until the page is written back. If the page's lock leaves first, the block is given
 //! back, so a sparse file that is only read stays sparse. A crash leaves it with its file.
+//!
+//! A hot file's holes mostly have their blocks from an [advance](super::advances) instead.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -94,7 +96,7 @@ impl Loans {
 #[derive(Default)]
 struct Repaying(RwLock<()>);
 
-fn pieces_of(run: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+pub(super) fn pieces_of(run: Range<u64>) -> impl Iterator<Item = Range<u64>> {
     let end = run.end;
     run.step_by(MOST_PAGES as usize).map(move |start| start..end.min(start + MOST_PAGES))
 }
@@ -116,10 +118,11 @@ impl Hosts {
         data: &Bytes,
     ) -> Attempt<()> {
         let has_older_host = state.is_deferred() && self.node.member.view().level < LEVEL_OF_0_6;
-        if has_older_host || !may_lack_a_block(first, data) {
+        let pages = pages_of(first * PAGE_BYTES, data.len());
+        if has_older_host || self.has_room(state, &pages) || !may_lack_a_block(first, data) {
             return Ok(());
         }
-        for pages in pieces_of(pages_of(first * PAGE_BYTES, data.len())) {
+        for pages in pieces_of(pages) {
             let lent = answer!(Lent, self.perform(state, Work::Lend(pages)).await?);
             lent.into_iter().for_each(|run| self.loans.add(state.id, run));
         }
@@ -214,7 +217,7 @@ impl Site<'_> {
 }
 
 /// Returns the runs that were holes.
-fn fill_holes(
+pub(super) fn fill_holes(
     change: &mut Transaction,
     inode: InodeId,
     pages: &Range<u64>,

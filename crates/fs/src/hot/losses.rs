@@ -12,28 +12,33 @@
 //! each first write after a sync would wait for a commit. See journal/bugs/lone-writer-hides-loss.md.
 
 use std::cell::{Cell, RefCell};
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, pending};
 use futures::{StreamExt, stream};
 use glockworks_cluster::{Incarnation, Kind, Mode, Tenure};
-use glockworks_net::LEVEL_OF_0_6;
-use glockworks_runtime::{Instant, now, sleep};
-use tokio::sync::Mutex;
+use glockworks_net::{LEVEL_OF_0_6, LEVEL_OF_0_7};
+use glockworks_runtime::{Instant, now, sleep, timeout};
+use rangemap::RangeSet;
+use tokio::sync::{Mutex, MutexGuard, Notify};
 
-use super::{Hosts, Site, Work, answer};
+use super::{Answer, Hosts, Site, Work, answer};
 use crate::coherence::{ALL_PAGES, InodeState};
 use crate::interface::{Error, InodeId, Loss, LossCounts, LossTally, Result};
 use crate::node::lock_of;
 use crate::peers::messages::Message;
 use crate::setback::{Attempt, Setback};
+use crate::volume::file::Layout;
 use crate::volume::losses::{Reader, Statement, Unsaved, enter, record_of, settle};
 use crate::volume::{Owner, Step, Transaction, View};
 
 /// An entry that stays after its changes are durable would make a crash raise a false alarm. So it is
 /// withdrawn this long after the last write.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(2);
+/// Most hosts commit for some other reason within this time.
+const LONGEST_WAIT_FOR_A_COMMIT: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// For each node, of blocks from the room that is kept for deletions.
 const MOST_SHARES: usize = 1024;
@@ -51,10 +56,34 @@ struct Exposure {
     /// The lock is leaving, so the record must be left alone.
     has_ended: Cell<bool>,
     changing: Mutex<()>,
+    turn_is_wanted: Notify,
     /// What a hot file's host last said, with the epoch of the roster in which it was asked.
     counts: Cell<Option<(u64, LossTally)>>,
     /// Some answer since then has not said that the file is unblemished. Answers can overtake each other.
     is_doubted: Cell<bool>,
+    /// The locked pages of a hot file that are known to have blocks, for as long as the entry stands.
+    room: RefCell<RangeSet<u64>>,
+    withdrawals: Cell<u64>,
+}
+
+impl Exposure {
+    /// To change the entry.
+    async fn turn(&self) -> MutexGuard<'_, ()> {
+        if let Ok(turn) = self.changing.try_lock() {
+            return turn;
+        }
+        self.turn_is_wanted.notify_one();
+        self.changing.lock().await
+    }
+}
+
+/// Why a node looks at its entry again.
+#[derive(Clone, Copy, PartialEq)]
+enum Occasion {
+    Usual,
+    /// No call waits for it.
+    LastClose,
+    Demote,
 }
 
 impl Hosts {
@@ -100,7 +129,9 @@ impl Hosts {
         {
             exposure.entered.set(Unsaved::Writes);
             let node = Rc::clone(self);
-            self.node.tasks.spawn(async move { node.try_to_withdraw(&state, &exposure).await });
+            self.node.tasks.spawn(async move {
+                node.try_to_withdraw(&state, &exposure, Occasion::Usual).await
+            });
         }
     }
 
@@ -152,17 +183,66 @@ impl Hosts {
             return Ok(());
         }
         let exposure = state.notes_of_mode.get::<Exposure>();
-        let _alone = exposure.changing.lock().await;
+        let _alone = exposure.turn().await;
         if exposure.entered.get() < unsaved {
-            exposure.may_be_entered.set(true);
-            if !exposure.is_under_review.replace(true) {
-                let state = self.locks.inodes.get_or_insert(state.id);
-                self.node.tasks.spawn(Rc::clone(self).review(state, Rc::clone(&exposure)));
-            }
+            self.begin_entry(state, &exposure);
             Box::pin(self.declare(state, &exposure, unsaved, LossCounts::default())).await?;
             exposure.entered.set(unsaved);
         }
         Ok(())
+    }
+
+    fn begin_entry(self: &Rc<Self>, state: &InodeState, exposure: &Rc<Exposure>) {
+        exposure.may_be_entered.set(true);
+        if !exposure.is_under_review.replace(true) {
+            let state = self.locks.inodes.get_or_insert(state.id);
+            self.node.tasks.spawn(Rc::clone(self).review(state, Rc::clone(exposure)));
+        }
+    }
+
+    pub(crate) fn can_prepare_stores(&self, state: &InodeState) -> bool {
+        state.is_deferred() && self.node.member.view().level >= LEVEL_OF_0_7
+    }
+
+    /// One call that says where a hot file's `pages` are. As a rule it leaves nothing for
+    /// [`Self::expose_stores`] to do, nor for [`Self::lend_room`] if they `are_locked`.
+    pub(crate) async fn prepare_stores(
+        self: &Rc<Self>,
+        state: &InodeState,
+        pages: Range<u64>,
+        are_locked: bool,
+    ) -> Attempt<Layout> {
+        let exposure = state.notes_of_mode.get::<Exposure>();
+        let is_out = || exposure.entered.get() < Unsaved::Stores;
+        let turn = if is_out() { Some(exposure.turn().await) } else { None };
+        let (enters, withdrawals) = (is_out(), exposure.withdrawals.get());
+        let _alone = turn.filter(|_| enters);
+        if enters {
+            self.begin_entry(state, &exposure);
+        }
+        let work = Work::Prepare { pages: pages.clone(), enters };
+        let (layout, _, with_blocks) = answer!(Prepared, self.perform(state, work).await?);
+        if exposure.withdrawals.get() == withdrawals {
+            exposure.entered.set(Unsaved::Stores);
+            if are_locked && with_blocks > 0 {
+                exposure.room.borrow_mut().insert(pages.start..pages.start + with_blocks);
+            }
+        }
+        Ok(layout)
+    }
+
+    pub(super) fn has_room(&self, state: &InodeState, pages: &Range<u64>) -> bool {
+        let exposure = state.notes_of_mode.find::<Exposure>();
+        exposure.is_some_and(|it| it.room.borrow().gaps(pages).next().is_none())
+    }
+
+    /// Call before the locks of `pages` leave.
+    pub(super) fn forget_room(&self, state: &InodeState, pages: &Range<u64>) {
+        if let Some(exposure) = state.notes_of_mode.find::<Exposure>()
+            && !pages.is_empty()
+        {
+            exposure.room.borrow_mut().remove(pages.clone());
+        }
     }
 
     async fn review(self: Rc<Self>, state: Rc<InodeState>, exposure: Rc<Exposure>) {
@@ -172,14 +252,25 @@ impl Hosts {
             while idle() < REVIEW_INTERVAL {
                 sleep(REVIEW_INTERVAL.saturating_sub(idle())).await;
             }
-            self.try_to_withdraw(&state, &exposure).await;
+            self.try_to_withdraw(&state, &exposure, Occasion::Usual).await;
         }
         exposure.is_under_review.set(false);
         exposure.share_of_reserve.take();
     }
 
-    async fn try_to_withdraw(self: &Rc<Self>, state: &InodeState, exposure: &Exposure) {
-        let withdraw = async || self.update_entry(state, exposure, false).await;
+    pub(super) async fn withdraw_after_close(self: &Rc<Self>, state: &InodeState) {
+        if self.is_exposed(state) {
+            self.try_to_withdraw(state, &state.notes_of_mode.get(), Occasion::LastClose).await;
+        }
+    }
+
+    async fn try_to_withdraw(
+        self: &Rc<Self>,
+        state: &InodeState,
+        exposure: &Exposure,
+        occasion: Occasion,
+    ) {
+        let withdraw = async || self.update_entry(state, exposure, occasion).await;
         let _is_tried_again = Box::pin(self.node.call_patiently(withdraw)).await;
     }
 
@@ -191,7 +282,10 @@ impl Hosts {
                 && matches!(state.mode(), Mode::Exclusive | Mode::Deferred)
         };
         match self.is_exposed(state) || has_a_loss() {
-            true => Box::pin(self.update_entry(state, &state.notes_of_mode.get(), false)).await,
+            true => {
+                Box::pin(self.update_entry(state, &state.notes_of_mode.get(), Occasion::Usual))
+                    .await
+            }
             false => Ok(()),
         }
     }
@@ -200,7 +294,7 @@ impl Hosts {
     pub(super) async fn withdraw_for_good(self: &Rc<Self>, state: &InodeState) {
         if matches!(state.mode(), Mode::Exclusive | Mode::Deferred) {
             let exposure = state.notes_of_mode.get::<Exposure>();
-            let withdraw = async || self.update_entry(state, &exposure, true).await;
+            let withdraw = async || self.update_entry(state, &exposure, Occasion::Demote).await;
             let _counts_as_a_loss = Box::pin(self.insist(withdraw)).await;
             exposure.has_ended.set(true);
         }
@@ -223,22 +317,30 @@ impl Hosts {
         self: &Rc<Self>,
         state: &InodeState,
         exposure: &Exposure,
-        is_leaving: bool,
+        occasion: Occasion,
     ) -> Attempt<()> {
-        let _alone = exposure.changing.lock().await;
+        let _alone = exposure.turn().await;
         if exposure.has_ended.get() {
             return Ok(());
         }
-        let stays = !is_leaving
+        let stays = occasion != Occasion::Demote
             && exposure.entered.get() == Unsaved::Stores
             && (self.locks.upper.may_store(state.id)
                 || state.deferred().is_some_and(|it| !it.outbox.is_empty()));
         if !stays {
             exposure.entered.set(Unsaved::Nothing);
+            exposure.room.take();
+            exposure.withdrawals.update(|count| count + 1);
         }
-        if !stays && exposure.may_be_entered.get() || self.refusals.unrecorded(state.id).is_some() {
+        let has_a_loss = self.refusals.unrecorded(state.id).is_some();
+        if !stays && exposure.may_be_entered.get() || has_a_loss {
             let (unsaved, told) = (exposure.entered.get(), LossCounts::default());
-            match Box::pin(self.declare(state, exposure, unsaved, told)).await {
+            let can_wait = occasion == Occasion::LastClose && self.can_prepare_stores(state);
+            let declared = match can_wait && !has_a_loss {
+                true => Box::pin(self.withdraw_with_next_commit(state, exposure)).await,
+                false => Box::pin(self.declare(state, exposure, unsaved, told)).await,
+            };
+            match declared {
                 // The record has gone with its file.
                 Err(Setback::Failed(Error::Stale)) => self.refusals.forget_unrecorded(state.id),
                 declared => declared?,
@@ -246,6 +348,23 @@ impl Hosts {
             exposure.may_be_entered.set(stays);
         }
         Ok(())
+    }
+
+    async fn withdraw_with_next_commit(
+        self: &Rc<Self>,
+        state: &InodeState,
+        exposure: &Exposure,
+    ) -> Attempt<()> {
+        let hurry = async {
+            exposure.turn_is_wanted.notified().await;
+            let _only_for_speed = self.perform(state, Work::Commit).await;
+            pending().await
+        };
+        tokio::select! {
+            biased;
+            answer = self.perform(state, Work::Withdraw) => answer.map(drop),
+            never = hurry => never,
+        }
     }
 
     /// Ends when the record durably has this, and the loss that has been noted here, if any.
@@ -280,7 +399,7 @@ impl Hosts {
     ) -> Attempt<()> {
         let held = self.locks.lock(inode, Mode::Exclusive).await?;
         let exposure = held.notes_of_mode.get::<Exposure>();
-        let _alone = exposure.changing.lock().await;
+        let _alone = exposure.turn().await;
         self.declare(&held, &exposure, exposure.entered.get(), told).await
     }
 
@@ -401,10 +520,37 @@ impl Site<'_> {
             self.note_storer()?;
         }
         let lives = |it| self.hosts.node.member.is_member(it);
-        self.transact(|change| {
-            enter(change, self.inode(), (self.caller, statement), Reader::Host(&lives))
-        })
-        .await
+        let (inode, word) = (self.inode(), (self.caller, statement));
+        let enter = |change: &mut Transaction| {
+            let tally = enter(change, inode, word, Reader::Host(&lives))?;
+            Ok((tally, !record_of(change, inode)?.advances.is_empty()))
+        };
+        let (tally, has_advances) = self.transact(enter).await?;
+        if has_advances {
+            self.review_advances();
+        }
+        Ok(tally)
+    }
+
+    pub(super) async fn take_withdrawal(&self) -> Attempt<Answer> {
+        self.take_statement(Statement::of(Unsaved::Nothing)).await?;
+        self.leave();
+        let commit = self.hosts.node.storage.await_commit(self.rests_on.get());
+        let _or_it_is_asked_for = timeout(LONGEST_WAIT_FOR_A_COMMIT, commit).await;
+        Ok(Answer::Done)
+    }
+
+    pub(super) async fn prepare(&self, pages: &Range<u64>, enters: bool) -> Attempt<Answer> {
+        self.note_storer()?;
+        let mut entered_in = 0;
+        if enters {
+            self.take_statement(Statement::of(Unsaved::Stores)).await?;
+            entered_in = self.rests_on.get();
+        }
+        let (with_blocks, advanced_in) = self.advance(pages).await?;
+        let layout = self.locate(pages).await?;
+        self.hosts.node.storage.commit_through(entered_in.max(advanced_in)).await?;
+        Ok(Answer::Prepared((layout, Vec::new(), with_blocks)))
     }
 
     /// A sync has just called the storers. Any other node in the record must show that it lives too,
@@ -421,6 +567,11 @@ impl Site<'_> {
         }));
         let ask = |&to| this.peers.tell::<bool>(to, inode, Message::ReportStores(inode));
         self.step_aside_for(join_all(strangers.iter().map(ask))).await?;
-        Ok(settle(&mut read().await?, Reader::Host(&|it| this.node.member.is_member(it))))
+        let (lives, mut record) = (|it| self.hosts.node.member.is_member(it), read().await?);
+        // A dead node's withdrawal may be waiting for a commit, and a count must never fall.
+        if record.exposed.iter().any(|it| !lives(Incarnation(it.incarnation))) {
+            record = self.inspect(View::Current, |at| record_of(at, inode)).await?;
+        }
+        Ok(settle(&mut record, Reader::Host(&lives)))
     }
 }

@@ -117,7 +117,9 @@ impl Work {
             Self::Insert { name, .. } | Self::Remove { name, .. } => check_name(name),
             Self::Rename { from, to, .. } => check_name(from).and(check_name(to)),
             Self::Move(work) => check_name(&work.from.1).and(check_name(&work.to.1)),
-            Self::Locate(pages) | Self::MayStore(pages) => require(is_run(pages)),
+            Self::Locate(pages) | Self::MayStore(pages) | Self::Prepare { pages, .. } => {
+                require(is_run(pages))
+            }
             Self::Lend(pages) => require(is_loan(pages)),
             Self::Repay(runs) => {
                 require(runs.len() <= loans::MOST_RUNS && runs.iter().all(is_loan))
@@ -147,7 +149,7 @@ impl Work {
                 describes(it, inode, geometry) && tail.is_well_formed()
             }
             (_, Answer::EarlyOffset(_, tail)) if !tail.is_well_formed() => false,
-            (Self::Commit | Self::Repay(_), Answer::Done) => true,
+            (Self::Commit | Self::Repay(_) | Self::Withdraw, Answer::Done) => true,
             (Self::Lend(pages), Answer::Lent(runs)) => {
                 runs.iter().all(|it| is_loan(it) && pages.start <= it.start && it.end <= pages.end)
             }
@@ -188,6 +190,9 @@ impl Work {
             | (Self::Attract(_) | Self::Gather | Self::AwaitWatchers(_), Answer::Done) => true,
             (Self::Locate(pages) | Self::MayStore(pages), Answer::Layout(layout)) => {
                 layout.fits(pages, geometry)
+            }
+            (Self::Prepare { pages, .. }, Answer::Prepared((layout, _, with_blocks))) => {
+                layout.fits(pages, geometry) && *with_blocks <= pages.end - pages.start
             }
             (Self::Read { length, .. } | Self::Reread { length, .. }, Answer::Bytes(data)) => {
                 data.len() <= *length as usize

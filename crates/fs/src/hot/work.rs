@@ -134,6 +134,14 @@ pub(crate) enum Work {
         from: u64,
         may_fill: bool,
     },
+    /// All that a fault needs: `MayStore`, a `Declare` of stores if it `enters`, and an
+    /// [advance](super::advances). From level 16.
+    Prepare {
+        pages: Range<u64>,
+        enters: bool,
+    },
+    /// A `Declare` of nothing, which waits a while for a commit that is made anyway. From level 16.
+    Withdraw,
 }
 
 impl Work {
@@ -165,7 +173,12 @@ impl Work {
     pub(crate) fn brings_a_verdict(&self) -> bool {
         matches!(
             self,
-            Self::Meet(_) | Self::Watch(_) | Self::Locate(_) | Self::MayStore(_) | Self::Write(_)
+            Self::Meet(_)
+                | Self::Watch(_)
+                | Self::Locate(_)
+                | Self::MayStore(_)
+                | Self::Prepare { .. }
+                | Self::Write(_)
         )
     }
 
@@ -220,6 +233,8 @@ pub(crate) enum Answer {
     BornDescription(NonZeroU64, Attributes),
     BornMet(NonZeroU64, Attributes, Interest),
     BornEarlyMet(NonZeroU64, Attributes, Tail),
+    /// With the layout's sums while it travels, and how many of the first pages have blocks.
+    Prepared((Layout, Vec<Sum>, u64)),
 }
 
 impl Answer {
@@ -229,6 +244,10 @@ impl Answer {
             Self::Layout(mut layout) if !layout.sums.is_empty() => {
                 let sums = std::mem::take(&mut layout.sums);
                 Self::SummedLayout(layout, sums)
+            }
+            Self::Prepared((mut layout, _, with_blocks)) => {
+                let sums = std::mem::take(&mut layout.sums);
+                Self::Prepared((layout, sums, with_blocks))
             }
             Self::Description(it @ Attributes { born: Some(born), .. }) => {
                 Self::BornDescription(born, it)
@@ -250,6 +269,10 @@ impl Answer {
                 layout.sums = sums;
                 Self::Layout(layout)
             }
+            Self::Prepared((mut layout, sums, with_blocks)) => {
+                layout.sums = sums;
+                Self::Prepared((layout, Vec::new(), with_blocks))
+            }
             Self::BornDescription(born, it) => Self::Description(with(born, it)),
             Self::BornMet(born, it, interest) => Self::Met((with(born, it), interest)),
             Self::BornEarlyMet(born, it, tail) => Self::EarlyMet(with(born, it), tail),
@@ -262,7 +285,11 @@ impl Answer {
     pub(super) fn is_borne_by_the_disk(&self) -> bool {
         matches!(
             self,
-            Self::Found(_) | Self::FoundWithTips(..) | Self::Layout(_) | Self::Granted(_)
+            Self::Found(_)
+                | Self::FoundWithTips(..)
+                | Self::Layout(_)
+                | Self::Prepared(_)
+                | Self::Granted(_)
         )
     }
 

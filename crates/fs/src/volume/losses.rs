@@ -28,6 +28,12 @@ pub(crate) struct Statement {
     pub(crate) may_use_reserve: bool,
 }
 
+impl Statement {
+    pub(crate) fn of(unsaved: Unsaved) -> Self {
+        Self { unsaved, loss: None, told: LossCounts::default(), may_use_reserve: false }
+    }
+}
+
 pub(crate) fn record_of(reading: &mut Transaction, inode: InodeId) -> Step<LossRecord> {
     reading.inode(inode)?;
     losses::get(reading, reading.tree(inode))
@@ -79,6 +85,17 @@ pub(crate) fn list_keepers(
     match record.keepers == keepers {
         true => Ok(()),
         false => losses::put(change, change.tree(inode), &LossRecord { keepers, ..record }),
+    }
+}
+
+/// For an `fallocate`, whose blocks could not be told from those that are only lent.
+pub(crate) fn keep_advances_for_good(change: &mut Transaction, inode: InodeId) -> Step<()> {
+    let record = record_of(change, inode)?;
+    match record.advances.is_empty() {
+        true => Ok(()),
+        false => {
+            losses::put(change, change.tree(inode), &LossRecord { advances: Vec::new(), ..record })
+        }
     }
 }
 

@@ -269,7 +269,12 @@ impl Storage {
         if number > self.cache.borrow().durable() {
             self.ask(|demand| demand.commit(number));
         }
-        self.wait(|| self.cache.borrow().durable() >= number).await
+        self.await_commit(number).await
+    }
+
+    /// Does not ask for it.
+    pub(crate) async fn await_commit(&self, number: u64) -> Result<()> {
+        self.wait(|| self.is_durable(number)).await
     }
 
     /// File data that has been accepted, and that the disk may not have yet.

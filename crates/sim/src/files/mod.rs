@@ -150,8 +150,12 @@ impl Simulation {
     async fn prepare(upper: Upper, shape: Shape) -> Rc<Self> {
         note(format_args!("{shape:?}"));
         // Files here are far smaller than a real zone.
-        let settings =
-            Settings { memory_bytes: shape.memory_bytes, zone_pages: 1, ..Settings::default() };
+        let settings = Settings {
+            memory_bytes: shape.memory_bytes,
+            zone_pages: 1,
+            stretch_pages: 128,
+            ..Settings::default()
+        };
         let plan = Plan {
             nodes: shape.nodes,
             masters: 3,

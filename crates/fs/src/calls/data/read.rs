@@ -28,7 +28,7 @@ impl Data {
         if let Some(deferred) = state.deferred() {
             deferred.outbox.drain().await;
         }
-        let layout = self.layout_of(state, pages_of(offset, length as usize), mode).await?;
+        let layout = self.layout_of(state, pages_of(offset, length as usize), mode, true).await?;
         let fetched = self.node.storage.fetch(state.id, layout, offset, length).await;
         self.or_second_look(state, (offset, length), fetched).await
     }
@@ -61,7 +61,18 @@ impl Data {
         state: &InodeState,
         pages: Range<u64>,
         mode: Mode,
+        are_locked: bool,
     ) -> Attempt<Layout> {
+        if let Some(deferred) = state.deferred()
+            && mode == Mode::Exclusive
+            && self.hosts.can_prepare_stores(state)
+        {
+            match Box::pin(self.hosts.prepare_stores(state, pages.clone(), are_locked)).await {
+                // The entry may yet get a block of the reserve, by a call of its own.
+                Err(Setback::Failed(Error::NoSpace)) => {}
+                layout => return layout.inspect(|_| deferred.is_storer.set(true)),
+            }
+        }
         if let Some(deferred) = state.deferred()
             && mode == Mode::Exclusive
             && !deferred.is_storer.get()
@@ -78,14 +89,14 @@ impl Data {
     pub(super) async fn read_foreseen(
         self: &Rc<Self>,
         (state, deferred): (&InodeState, &Deferred),
-        pages: Range<u64>,
+        (pages, mode): (Range<u64>, Mode),
         foreseen: Layout,
     ) -> Attempt<Bytes> {
         deferred.outbox.drain().await;
         let (offset, length) = (pages.start * PAGE_BYTES, (pages.end - pages.start) * PAGE_BYTES);
         let foreseen = foreseen.cut_to(&pages);
         let early = self.node.storage.read_runs(&foreseen);
-        let (early, layout) = join(early, self.layout_of(state, pages.clone(), Mode::Shared)).await;
+        let (early, layout) = join(early, self.layout_of(state, pages.clone(), mode, true)).await;
         let fetched = match layout? {
             layout if layout.has_blocks_of(&foreseen) => {
                 layout.assemble(state.id, early?, offset, length)
