@@ -42,6 +42,7 @@ mod stalls;
 mod stores;
 mod sums;
 mod tails;
+mod tiles;
 mod working_directories;
 mod young_files;
 mod zeros;

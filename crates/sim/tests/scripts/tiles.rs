@@ -1,0 +1,209 @@
+//! Tiles of a sparse hot frame, whose host advances it blocks by the stretch, through real mounts.
+
+use std::rc::Rc;
+
+use glockworks_cluster::{Kind, LockId};
+use glockworks_fs::interface::PAGE_BYTES as PAGE;
+use glockworks_sim::files::races::{Actor, Stage};
+use glockworks_sim::files::{Simulation, Upper};
+use glockworks_sim::kernel::{Answer, Call, Temper};
+use glockworks_sim::world::{self, Detail};
+use libc::{FALLOC_FL_KEEP_SIZE, O_CREAT, O_RDWR};
+use nix::errno::Errno;
+
+use crate::followers::{open, pause};
+use crate::stage::{ROOMY, seconds};
+
+/// As the simulator has it.
+const STRETCH: u64 = 128 * PAGE;
+const STRETCHES: u64 = 4;
+/// For the frame's tree, and its first page.
+const OVERHEAD: u64 = 4 * PAGE;
+
+struct Frame {
+    stage: Stage,
+    inode: u64,
+    free_at_first: u64,
+}
+
+fn play(seeds: u64, script: impl AsyncFn(&Frame, u64) + Copy + 'static) {
+    for seed in 0..seeds {
+        let replay = format!("run this test again; it failed with seed {seed}");
+        world::run(seed, replay, Detail::OnFailure, async move {
+            let simulation = Simulation::start_under(Upper::RealMount, ROOMY).await;
+            script(&Frame::new(&simulation).await, seed).await;
+            simulation.stop().await;
+        });
+    }
+}
+
+impl Frame {
+    async fn new(simulation: &Rc<Simulation>) -> Self {
+        let free_at_first = simulation.usage().await.free_bytes;
+        let stage = Stage::new(simulation, String::new());
+        let mut writers = Vec::new();
+        for node in 0..3 {
+            writers.push(open(&stage, node, O_CREAT | O_RDWR, Temper::PROMPT).await);
+        }
+        stage.call(&writers[0], Call::Truncate(STRETCHES * STRETCH)).await.unwrap();
+        for writer in writers.iter().cycle().take(9) {
+            stage.call(writer, Call::Write(0, 1)).await.unwrap();
+        }
+        let Ok(Answer::Status(status)) = stage.call(&writers[0], Call::StatFile).await else {
+            panic!("the frame has no status");
+        };
+        for writer in &writers {
+            stage.call(writer, Call::Close).await.unwrap();
+        }
+        Self { stage, inode: status.inode, free_at_first }
+    }
+
+    async fn does(&self, actor: &Actor, call: Call) -> Answer {
+        self.stage.call(actor, call).await.unwrap()
+    }
+
+    async fn map(&self, node: usize) -> Actor {
+        let actor = open(&self.stage, node, O_RDWR, Temper::PROMPT).await;
+        self.does(&actor, Call::Map).await;
+        actor
+    }
+
+    /// Each stores its own offset.
+    async fn paint(&self, node: usize, offset: u64) -> Actor {
+        let painter = self.map(node).await;
+        self.does(&painter, Call::Store(offset, offset)).await;
+        painter
+    }
+
+    /// Once every node's count has reached the disk.
+    async fn used_bytes(&self) -> u64 {
+        seconds(15).await;
+        self.free_at_first - self.stage.simulation.usage().await.free_bytes
+    }
+
+    /// The host, and then the others.
+    fn roles(&self) -> [usize; 3] {
+        let lock = LockId::new(Kind::Host, self.inode, 0);
+        let is_host = |&node: &usize| self.stage.mount(node).life.member().unwrap().tenure(lock).is_some();
+        let host = (0..3).find(is_host).expect("the frame is not hot");
+        [0, 1, 2].map(|step| (host + step) % 3)
+    }
+
+    async fn crash(&self, victims: &[usize]) {
+        let farm = &self.stage.simulation.farm;
+        let hosts = Vec::from_iter(victims.iter().map(|&it| self.stage.mount(it).life.host));
+        let kill = async {
+            hosts.iter().for_each(|&host| farm.kill(host));
+            hosts.iter().for_each(|&host| farm.start(host));
+        };
+        farm.episode(hosts.clone(), true, kill).await;
+    }
+}
+
+#[test]
+fn blocks_that_were_not_stored_to_stay_for_as_long_as_any_node_has_a_page_and_no_longer() {
+    play(6, async |frame, seed| {
+        let [host, first, second] = frame.roles();
+        let early = frame.paint(first, STRETCH + 40 * PAGE).await;
+        let late = frame.map(if seed % 2 == 0 { host } else { second }).await;
+        assert_eq!(frame.does(&late, Call::Load(2 * STRETCH - 40 * PAGE)).await, Answer::Number(0));
+        frame.does(&early, Call::Close).await;
+        assert!(frame.used_bytes().await >= STRETCH);
+        frame.does(&late, Call::Close).await;
+        assert!(frame.used_bytes().await <= PAGE + OVERHEAD);
+    });
+}
+
+#[test]
+fn an_advance_goes_back_when_its_file_stops_being_hot() {
+    play(6, async |frame, _| {
+        let mut painters = Vec::new();
+        for (node, stretch) in frame.roles().into_iter().zip(1..) {
+            painters.push(frame.paint(node, stretch * STRETCH + 40 * PAGE).await);
+        }
+        assert!(frame.used_bytes().await >= 3 * STRETCH);
+        frame.does(&painters[1], Call::Truncate(STRETCHES * STRETCH - PAGE)).await;
+        assert!(frame.used_bytes().await <= 3 * PAGE + OVERHEAD);
+        for painter in &painters {
+            frame.does(painter, Call::Close).await;
+        }
+    });
+}
+
+#[test]
+fn an_allocation_keeps_its_blocks_beside_an_advance_that_a_crash_has_left() {
+    play(4, async |frame, _| {
+        let [host, ..] = frame.roles();
+        frame.paint(host, STRETCH + 40 * PAGE).await;
+        frame.crash(&[0, 1, 2]).await;
+        let allocator = frame.map(0).await;
+        frame.does(&allocator, Call::Allocate(FALLOC_FL_KEEP_SIZE, STRETCH, 2 * STRETCH)).await;
+        frame.does(&allocator, Call::Close).await;
+        for node in [1, 2, 1, 2] {
+            let painter = frame.paint(node, 2 * STRETCH + 40 * PAGE).await;
+            frame.does(&painter, Call::Close).await;
+        }
+        assert!(frame.used_bytes().await >= 2 * STRETCH);
+    });
+}
+
+/// The host dies, or a painter, or both. A painter has closed the frame by then, or has not.
+#[test]
+fn a_sync_fails_after_a_crash_exactly_if_a_dead_node_had_a_page() {
+    play(24, async |frame, seed| {
+        let [host, victim, survivor] = frame.roles();
+        let victims = [&[host][..], &[victim], &[host, victim]][seed as usize % 3].to_vec();
+        let is_closed = seed / 3 % 2 == 0;
+        let (theirs, own) = (STRETCH + 40 * PAGE, 2 * STRETCH + 40 * PAGE);
+        let collector = frame.paint(survivor, own).await;
+        let painter = frame.paint(victim, theirs).await;
+        if is_closed {
+            frame.does(&painter, Call::Close).await;
+            seconds(1).await;
+        }
+        frame.crash(&victims).await;
+
+        let is_lost = !is_closed && victims.contains(&victim);
+        let synced = frame.stage.call(&collector, Call::Sync).await;
+        assert_eq!(synced.err(), is_lost.then_some(Errno::EIO));
+        assert_eq!(frame.does(&collector, Call::Read(own)).await, Answer::Number(own));
+        let found = frame.does(&collector, Call::Read(theirs)).await;
+        assert!(found == Answer::Number(theirs) || is_lost && found == Answer::Number(0));
+        frame.does(&collector, Call::Close).await;
+        if !victims.contains(&victim) && !is_closed {
+            frame.does(&painter, Call::Close).await;
+        }
+        assert!(frame.used_bytes().await <= 2 * PAGE + OVERHEAD);
+    });
+}
+
+/// Neighbours share pages, so entries, withdrawals, advances and overwrites are all under way.
+#[test]
+fn painters_outlast_their_hosts_crash_at_any_moment() {
+    play(24, async |frame, _| {
+        let [host, painters @ ..] = frame.roles();
+        let actors = painters.map(|node| frame.stage.cast(node, 0, Temper::PROMPT));
+        let offsets = |painter: u64| (1..40).map(move |tile| tile * 12 * PAGE + 8 * painter);
+        let paint = async |painter: u64| {
+            let actor = &actors[painter as usize];
+            for offset in offsets(painter) {
+                let open = Call::Open("/log".into(), O_RDWR, 0);
+                for call in [open, Call::Map, Call::Store(offset, offset), Call::Close] {
+                    frame.does(actor, call).await;
+                }
+                pause(30).await;
+            }
+        };
+        let crash = async {
+            pause(600).await;
+            frame.crash(&[host]).await;
+        };
+        futures::join!(paint(0), paint(1), crash);
+        let collector = frame.map(0).await;
+        frame.does(&collector, Call::Sync).await;
+        for offset in offsets(0).chain(offsets(1)) {
+            assert_eq!(frame.does(&collector, Call::Read(offset)).await, Answer::Number(offset));
+        }
+        frame.does(&collector, Call::Close).await;
+    });
+}
