@@ -84,8 +84,7 @@ impl Frame {
     /// The host, and then the others.
     fn roles(&self) -> [usize; 3] {
         let lock = LockId::new(Kind::Host, self.inode, 0);
-        let is_host =
-            |&node: &usize| self.stage.mount(node).life.member().unwrap().tenure(lock).is_some();
+        let is_host = |&node: &usize| self.stage.mount(node).life.member().unwrap().tenure(lock).is_some();
         let host = (0..3).find(is_host).expect("the frame is not hot");
         [0, 1, 2].map(|step| (host + step) % 3)
     }

@@ -21,13 +21,6 @@ impl Data {
         inode: InodeId,
         wanted: Rights,
     ) -> Attempt<Opened> {
-        if let Some(limit) = crate::trial::value("gate")
-            && wanted == Rights::READ | Rights::WRITE
-            && let Some(state) = self.locks.inodes.get(inode).filter(|it| it.is_deferred())
-        {
-            let turn = self.hosts.turns.take(limit).await;
-            state.notes.get::<crate::hot::turns::OfOpens>().0.borrow_mut().push_back(turn);
-        }
         let held = self.locks.lock(inode, Mode::Shared).await?;
         let mut due = None;
         let size = match held.deferred() {
@@ -118,9 +111,6 @@ impl Data {
     pub(crate) fn close(self: &Rc<Self>, inode: InodeId) {
         let Some(state) = self.locks.inodes.get(inode) else { return };
         state.opens.update(|opens| opens.saturating_sub(1));
-        if let Some(turns) = state.notes.find::<crate::hot::turns::OfOpens>() {
-            turns.0.borrow_mut().pop_front();
-        }
         if (state.opens.get() == 0 || !self.locks.upper.is_watching(inode))
             && state.watch_holder.take().is_some()
         {
