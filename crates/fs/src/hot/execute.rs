@@ -152,9 +152,6 @@ impl<'a> Site<'a> {
                 self.locate(pages).await.map(Answer::Layout)
             }
             Work::Prepare { pages, enters } => Box::pin(self.prepare(pages, *enters)).await,
-            Work::Place { page, block, sums, rest } => {
-                Box::pin(self.place((*page, *block), sums, rest)).await
-            }
             Work::Withdraw => Box::pin(self.take_withdrawal()).await,
             Work::Move(work) => Box::pin(self.move_name(work)).await,
             Work::Attract(directory) => Box::pin(self.attract(*directory)).await,
@@ -273,7 +270,6 @@ impl<'a> Site<'a> {
             | Work::Repay(_)
             | Work::Prepare { .. }
             | Work::Withdraw
-            | Work::Place { .. }
             | Work::Commit
             | Work::AwaitWatchers(_)
             | Work::Attract(_) => {

@@ -63,8 +63,6 @@ struct Exposure {
     is_doubted: Cell<bool>,
     /// The locked pages of a hot file that are known to have blocks, for as long as the entry stands.
     room: RefCell<RangeSet<u64>>,
-    /// Those that are unwritten, each run with its first block less its first page.
-    blank: RefCell<rangemap::RangeMap<u64, u64>>,
     withdrawals: Cell<u64>,
 }
 
@@ -223,15 +221,11 @@ impl Hosts {
             self.begin_entry(state, &exposure);
         }
         let work = Work::Prepare { pages: pages.clone(), enters };
-        let (layout, _, (with_blocks, blank)) = answer!(Prepared, self.perform(state, work).await?);
+        let (layout, _, with_blocks) = answer!(Prepared, self.perform(state, work).await?);
         if exposure.withdrawals.get() == withdrawals {
             exposure.entered.set(Unsaved::Stores);
             if are_locked && with_blocks > 0 {
                 exposure.room.borrow_mut().insert(pages.start..pages.start + with_blocks);
-                for (page, block, length) in blank {
-                    let run = page..page + u64::from(length);
-                    exposure.blank.borrow_mut().insert(run, block.wrapping_sub(page));
-                }
             }
         }
         Ok(layout)
@@ -242,29 +236,12 @@ impl Hosts {
         exposure.is_some_and(|it| it.room.borrow().gaps(pages).next().is_none())
     }
 
-    /// The longest run of `pages` that is unwritten, and its first block. None is afterwards.
-    pub(super) fn take_blank(
-        &self,
-        state: &InodeState,
-        pages: Range<u64>,
-    ) -> Option<(Range<u64>, u64)> {
-        let exposure = state.notes_of_mode.find::<Exposure>().filter(|_| !pages.is_empty())?;
-        let mut blank = exposure.blank.borrow_mut();
-        let runs = blank
-            .overlapping(&pages)
-            .map(|(run, &shift)| (run.start.max(pages.start)..run.end.min(pages.end), shift));
-        let (run, shift) = runs.max_by_key(|(run, _)| run.end - run.start)?;
-        blank.remove(pages);
-        Some((run.clone(), run.start.wrapping_add(shift)))
-    }
-
     /// Call before the locks of `pages` leave.
     pub(super) fn forget_room(&self, state: &InodeState, pages: &Range<u64>) {
         if let Some(exposure) = state.notes_of_mode.find::<Exposure>()
             && !pages.is_empty()
         {
             exposure.room.borrow_mut().remove(pages.clone());
-            exposure.blank.borrow_mut().remove(pages.clone());
         }
     }
 
@@ -353,14 +330,13 @@ impl Hosts {
         if !stays {
             exposure.entered.set(Unsaved::Nothing);
             exposure.room.take();
-            exposure.blank.take();
             exposure.withdrawals.update(|count| count + 1);
         }
         let has_a_loss = self.refusals.unrecorded(state.id).is_some();
         if !stays && exposure.may_be_entered.get() || has_a_loss {
             let (unsaved, told) = (exposure.entered.get(), LossCounts::default());
             let can_wait = occasion == Occasion::LastClose && self.can_prepare_stores(state);
-            let declared = match can_wait && !has_a_loss && !crate::trial::is_on("eager") {
+            let declared = match can_wait && !has_a_loss {
                 true => Box::pin(self.withdraw_with_next_commit(state, exposure)).await,
                 false => Box::pin(self.declare(state, exposure, unsaved, told)).await,
             };
@@ -559,10 +535,6 @@ impl Site<'_> {
     pub(super) async fn take_withdrawal(&self) -> Attempt<Answer> {
         self.take_statement(Statement::of(Unsaved::Nothing)).await?;
         self.leave();
-        if crate::trial::is_on("early") {
-            self.rests_on.take();
-            self.size_shown.take();
-        }
         let commit = self.hosts.node.storage.await_commit(self.rests_on.get());
         let _or_it_is_asked_for = timeout(LONGEST_WAIT_FOR_A_COMMIT, commit).await;
         Ok(Answer::Done)
@@ -573,25 +545,12 @@ impl Site<'_> {
         let mut entered_in = 0;
         if enters {
             self.take_statement(Statement::of(Unsaved::Stores)).await?;
-            entered_in = if crate::trial::is_on("early") { 0 } else { self.rests_on.get() };
+            entered_in = self.rests_on.get();
         }
         let (with_blocks, advanced_in) = self.advance(pages).await?;
         let layout = self.locate(pages).await?;
         self.hosts.node.storage.commit_through(entered_in.max(advanced_in)).await?;
-        let mut blank = Vec::new();
-        if crate::trial::is_on("direct") {
-            let map = |at: &mut Transaction| {
-                glockworks_format::extents::map(at, at.tree(self.inode()), pages.clone())
-            };
-            let mapped =
-                self.inspect(View::Durable, map).await?.into_iter().filter(|it| it.unwritten);
-            blank.extend(
-                mapped
-                    .filter_map(|it| it.clip(pages))
-                    .map(|it| (it.logical, it.physical, it.length)),
-            );
-        }
-        Ok(Answer::Prepared((layout, Vec::new(), (with_blocks, blank))))
+        Ok(Answer::Prepared((layout, Vec::new(), with_blocks)))
     }
 
     /// A sync has just called the storers. Any other node in the record must show that it lives too,

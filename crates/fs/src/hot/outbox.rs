@@ -99,15 +99,7 @@ impl Hosts {
             let bytes: usize = batch.iter().map(|it| it.segment.data.len()).sum();
             let count = batch.len() as u64;
             // Never gives up: the pages' locks must not move while a write to them is in doubt.
-            let mut placed = None;
-            for it in &batch {
-                placed = self.write_directly((&state, &deferred), &it.segment, count == 1).await;
-            }
             let outcomes = loop {
-                if let Some(turn) = placed {
-                    turn.inspect(|&turn| self.note_turn(&state, turn));
-                    break vec![Ok(())];
-                }
                 batch.retain(|it| it.deadline.is_none() || !it.waiter.is_closed());
                 match self.send_batch(&state, &deferred, &mut batch).await {
                     Some(Ok(Answer::Written(outcomes, turn))) => {

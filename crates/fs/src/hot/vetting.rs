@@ -192,7 +192,7 @@ impl Work {
                 layout.fits(pages, geometry)
             }
             (Self::Prepare { pages, .. }, Answer::Prepared((layout, _, with_blocks))) => {
-                layout.fits(pages, geometry) && with_blocks.0 <= pages.end - pages.start
+                layout.fits(pages, geometry) && *with_blocks <= pages.end - pages.start
             }
             (Self::Read { length, .. } | Self::Reread { length, .. }, Answer::Bytes(data)) => {
                 data.len() <= *length as usize
@@ -201,7 +201,6 @@ impl Work {
                 Self::Append { data, .. },
                 Answer::Offset(offset) | Answer::EarlyOffset(offset, _),
             ) => *offset <= SIZE_MAX - data.len() as u64,
-            (Self::Place { .. }, Answer::Written(..)) => true,
             (Self::Write(segments), Answer::Written(outcomes, _)) => {
                 let mut setbacks = outcomes.iter().filter_map(|it| it.as_ref().err());
                 outcomes.len() == segments.len()

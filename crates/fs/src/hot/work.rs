@@ -142,13 +142,6 @@ pub(crate) enum Work {
     },
     /// A `Declare` of nothing, which waits a while for a commit that is made anyway. From level 16.
     Withdraw,
-    /// The sender has written unwritten blocks itself. The `rest` had sums already, or no blocks.
-    Place {
-        page: u64,
-        block: u64,
-        sums: Vec<Sum>,
-        rest: Vec<Segment>,
-    },
 }
 
 impl Work {
@@ -163,7 +156,6 @@ impl Work {
                 | Self::Claim(_)
                 | Self::Append { .. }
                 | Self::Write(_)
-                | Self::Place { .. }
         )
     }
 
@@ -186,7 +178,6 @@ impl Work {
                 | Self::Locate(_)
                 | Self::MayStore(_)
                 | Self::Prepare { .. }
-                | Self::Place { .. }
                 | Self::Write(_)
         )
     }
@@ -243,7 +234,7 @@ pub(crate) enum Answer {
     BornMet(NonZeroU64, Attributes, Interest),
     BornEarlyMet(NonZeroU64, Attributes, Tail),
     /// With the layout's sums while it travels, and how many of the first pages have blocks.
-    Prepared((Layout, Vec<Sum>, (u64, Vec<(u64, u64, u32)>))),
+    Prepared((Layout, Vec<Sum>, u64)),
 }
 
 impl Answer {
