@@ -5,6 +5,7 @@ topic = "files"
 # Lending blocks to holes
 
 **Conclusion.** Each hole gets an unwritten block before its page is handed out writable, or the fault fails. A block that has not been stored to goes back when the page's lock leaves, or at the last close (`fs::hot::loans`).
+A hot file on a volume with room now gets its blocks [by the stretch](one-call-for-a-fault.md) instead.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 +++
 status = "open"
 class = "false-errors"
-issue = "**A nearly full volume gives `ENOSPC` while holes that were only read hold room,** up to 16 MiB on each node that has their file open with `O_RDWR`. One large `fallocate` can meet more, up to a quarter of what was free. Close those files."
+issue = "**A nearly full volume gives `ENOSPC` while holes that were only read hold room,** up to 16 MiB on each node that has their file open with `O_RDWR`. One large `fallocate` can meet more, up to a quarter of what was free, and so can any write in the 10 s after a volume has suddenly filled. Close those files."
 races = ["small-loans-refuse-write", "read-holes-fill-volume"]
 +++
 

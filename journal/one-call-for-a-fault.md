@@ -1,0 +1,5 @@
++++
+topic = "speed"
++++
+
+# One call for a fault
