@@ -169,6 +169,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Fewer requests for each task](fewer-requests-for-each-task.md)
 - [Hot means several writers](hot-means-several-writers.md): one writer that others watch
 - [Locks ahead of a sweep](locks-ahead-of-a-sweep.md): `rm -r` and `chmod -R` on another node's files
+- [Long timeouts, from first sight](long-timeouts.md)
 - [Looks from the event loop](looks-from-the-event-loop.md)
 - [Moves between directories: one host for both](moves-between-hot-directories.md)
 - [TLS records in shared buffers](records-in-shared-buffers.md): rustls works in buffers that a thread's connections share; records of our own gained 2.5% more, and were left
@@ -189,6 +190,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [What the fixes of 0.6.0 cost](what-the-fixes-cost.md): the main job on 96 nodes, before and after
 - [What the rules for right answers cost](what-the-rules-cost.md): checksums, witnesses, commits at close and notes, timed together beside 0.6.0
 - [Where the main job's time goes](where-the-main-jobs-time-goes.md)
+- [Where the time goes](where-the-time-goes.md): the main job at full size beside its limit: phases, the long tail, computing and waiting, and why the last were last
 
 **Proof**
 - [A model of the kernel](a-model-of-the-kernel.md): the simulator runs the real mount under it

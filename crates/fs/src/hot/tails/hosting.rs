@@ -117,7 +117,7 @@ impl Site<'_> {
         pieces.reverse();
         let is_listed =
             |it: &Piece| deferred.tails.keepers.has_durably(it.caller, &self.hosts.node.storage);
-        if self.hosts.keeps_records() && !pieces.iter().all(is_listed) {
+        if !pieces.iter().all(is_listed) {
             return false;
         }
         let is_admitted = deferred.tails.uncommitted.borrow_mut().admit(pieces, durable.size.get());
