@@ -104,6 +104,7 @@ struct Handle {
     opener: Opener,
     /// That of its file's contents, if it is being run.
     version: Option<i64>,
+    since: Instant,
     /// Keeps the kernel's size of the file up with its growth.
     _watch: Box<dyn Any>,
     /// Not open in this incarnation, and never will be.
@@ -173,6 +174,7 @@ impl Handles {
             claim,
             opener,
             version: None,
+            since: glockworks_runtime::now(),
             _watch: watch,
             broken: false,
             is_astray: false,
@@ -474,6 +476,11 @@ impl Handles {
 
     pub fn is_open(&self, inode: InodeId) -> bool {
         self.files.contains_key(&inode)
+    }
+
+    /// Of its oldest handle.
+    pub fn open_since(&self, inode: InodeId) -> Option<Instant> {
+        Some(self.handles[self.files.get(&inode)?.handles.first()?].since)
     }
 
     pub fn has_claim(&self, inode: InodeId, claim: Claim) -> bool {

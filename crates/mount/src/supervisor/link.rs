@@ -21,6 +21,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 
 use super::board::{Board, Row};
 use super::channel::{self, Charge, Order, Passed, Report};
+use super::waker::Departures;
 use super::{Proof, Starting, ends, last_purge, reap, start_as, waker};
 use crate::fuse::device::Device;
 use crate::fuse::request::Request;
@@ -55,7 +56,7 @@ struct State {
     refused: Cell<bool>,
     gone: Cell<bool>,
     changed: Notify,
-    writable_page_left: Notify,
+    departures: Departures,
 }
 
 type Channel = (UnboundedSender<Order>, UnboundedReceiver<Report>);
@@ -133,7 +134,7 @@ impl Link {
             refused: Cell::new(false),
             gone: Cell::new(false),
             changed: Notify::new(),
-            writable_page_left: Notify::new(),
+            departures: Departures::default(),
         }));
         let own = link.clone();
         spawn(async move {
@@ -206,14 +207,16 @@ impl Link {
     }
 
     /// Another node may now change a word on which one of this machine's threads is waiting.
-    pub fn note_writable_page_left(&self) {
-        self.0.writable_page_left.notify_one();
+    pub fn note_writable_page_left(&self, inode: u64) {
+        if self.0.starter.is_some() {
+            self.0.departures.note(inode);
+        }
     }
 
     /// Goes on for good, where there are real processes.
-    pub async fn wake_waiters(self, device: u64) {
+    pub async fn wake_waiters(self, device: u64, open_for: impl Fn(u64) -> Option<Duration>) {
         if let Some(starter) = &self.0.starter {
-            waker::tend(&starter.arguments, device, &self.0.writable_page_left).await;
+            waker::tend(&starter.arguments, device, &self.0.departures, &open_for).await;
         }
     }
 

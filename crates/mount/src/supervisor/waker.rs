@@ -4,6 +4,7 @@
 //! So after a recall the daemon looks for waiters, and a short-lived process, the *waker*, fetches
 //! their words and wakes those whose word has changed. See journal/bugs/futex-stays-on-its-node.md.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::ffi::OsString;
@@ -11,7 +12,6 @@ use std::io;
 use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
-use futures::FutureExt;
 use glockworks_runtime::{block_on, now, sleep, sleep_until};
 use tokio::sync::Notify;
 
@@ -30,19 +30,65 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 const SEARCH_SHARE: u32 = 100;
 /// After the last recall. A search misses a thread that is only on its way to sleep.
 const SEARCHES: u32 = 3;
+/// A waiter keeps its file open. So a job that maps, stores and closes within this time needs no search.
+const BRIEF_USE: Duration = Duration::from_secs(1);
+
+/// For how long an inode's oldest handle has been open.
+type OpenFor<'a> = &'a dyn Fn(u64) -> Option<Duration>;
+
+/// The files that have lost a writable page since the last search.
+#[derive(Default)]
+pub struct Departures {
+    files: RefCell<BTreeSet<u64>>,
+    noted: Notify,
+}
+
+impl Departures {
+    pub fn note(&self, inode: u64) {
+        if self.files.borrow_mut().insert(inode) {
+            self.noted.notify_one();
+        }
+    }
+
+    /// Whether any is worth a search. Keeps only those that may yet be.
+    fn take_any(&self, open_for: OpenFor) -> bool {
+        let mut is_due = false;
+        self.files.borrow_mut().retain(|&inode| {
+            let is_old = open_for(inode).map(|time| time >= BRIEF_USE);
+            is_due |= is_old == Some(true);
+            is_old == Some(false)
+        });
+        is_due
+    }
+
+    async fn await_any(&self, open_for: OpenFor<'_>) {
+        while !self.take_any(open_for) {
+            if self.files.borrow().is_empty() {
+                self.noted.notified().await;
+            } else {
+                sleep(BRIEF_USE / 4).await;
+            }
+        }
+    }
+}
 
 /// Between searches of the whole machine, it looks only at the processes that have been seen waiting.
-pub async fn tend(arguments: &[OsString], device: u64, recalled: &Notify) -> Infallible {
+pub async fn tend(
+    arguments: &[OsString],
+    device: u64,
+    departures: &Departures,
+    open_for: OpenFor<'_>,
+) -> Infallible {
     let mut search_at = now();
     loop {
-        recalled.notified().await;
+        departures.await_any(open_for).await;
         let (mut searches_owed, mut pause, mut known) = (SEARCHES, SHORTEST_PAUSE, BTreeSet::new());
         while searches_owed > 0 {
             sleep(pause).await;
             if known.is_empty() {
                 sleep_until(search_at).await;
             }
-            if recalled.notified().now_or_never().is_some() {
+            if departures.take_any(open_for) {
                 searches_owed = SEARCHES;
             }
             let is_whole = now() >= search_at;
