@@ -22,11 +22,18 @@ pub(crate) fn start_serving(node: &Rc<Reaper>) {
     member.serve(Rc::new(move |caller, request: Bytes| {
         let node = node.upgrade();
         async move {
+            let mut is_unblemished = false;
             let reply: Reply = match (node, postcard::from_bytes::<Message<Work>>(&request)) {
                 (Some(node), Ok(message)) if !message.is_well_formed(&node.geometry) => {
                     Err(Error::Invalid.into())
                 }
-                (Some(node), Ok(Message::Call(call))) => node.serve(caller, &call).await,
+                (Some(node), Ok(Message::Call(call))) => {
+                    let reply = node.serve(caller, &call).await;
+                    is_unblemished = reply.is_ok()
+                        && call.work.brings_a_verdict()
+                        && node.is_unblemished(call.inode, call.tenure);
+                    reply
+                }
                 (Some(node), Ok(Message::Moving { from, to })) => {
                     let receipt = node.upper.directory_will_move(from, to);
                     return postcard::to_stdvec(&receipt).unwrap_or_default().into();
@@ -94,7 +101,8 @@ pub(crate) fn start_serving(node: &Rc<Reaper>) {
             if let Err(Setback::Failed(Error::Fenced | Error::Unavailable(_))) = reply {
                 return Bytes::new();
             }
-            encode(&(reply, now().as_nanoseconds()))
+            // Earlier releases do not look past the time.
+            encode(&(reply, now().as_nanoseconds(), is_unblemished))
         }
         .boxed_local()
     }));

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use glockworks_cluster::{Incarnation, Kind, Mode};
+use glockworks_cluster::{Incarnation, Kind, Mode, Tenure};
 use glockworks_net::LEVEL_OF_0_6;
 use glockworks_runtime::{Instant, now, sleep};
 use tokio::sync::Mutex;
@@ -53,6 +53,8 @@ struct Exposure {
     changing: Mutex<()>,
     /// What a hot file's host last said, with the epoch of the roster in which it was asked.
     counts: Cell<Option<(u64, LossTally)>>,
+    /// Some answer since then has not said that the file is unblemished. Answers can overtake each other.
+    is_doubted: Cell<bool>,
 }
 
 impl Hosts {
@@ -287,13 +289,37 @@ impl Hosts {
         let roster = self.member.view().roster_epoch;
         let counts = answer!(Losses, self.perform(state, work).await?);
         exposure.counts.set(Some((roster, counts)));
+        exposure.is_doubted.set(false);
         Ok(counts)
+    }
+
+    /// The host's side: whether the file has never lost anything. Its answers say so, which spares
+    /// nearly all opens and syncs a call of their own.
+    pub(crate) fn is_unblemished(&self, inode: InodeId, tenure: Tenure) -> bool {
+        let lives = |it| self.member.is_member(it);
+        let count =
+            |at: &mut Transaction| Ok(settle(&mut record_of(at, inode)?, Reader::Host(&lives)));
+        let deferred = self.inodes.get(inode).and_then(|state| state.deferred());
+        deferred.is_some_and(|it| it.tenure.get() == Some(tenure))
+            && (self.storage.attempt(View::Current, &self.space, count))
+                .is_ok_and(|tally| tally == LossTally::default())
+    }
+
+    /// For such an answer, to a call that was sent in this epoch of the `roster`.
+    pub(super) fn note_verdict(&self, inode: InodeId, roster: u64, is_unblemished: bool) {
+        let Some(state) = self.inodes.get(inode).filter(|it| it.is_deferred()) else { return };
+        let (exposure, none) = (state.notes_of_mode.get::<Exposure>(), LossTally::default());
+        exposure.is_doubted.update(|is_doubted| is_doubted || !is_unblemished);
+        if exposure.counts.get().is_none_or(|(_, tally)| tally == none) {
+            exposure.counts.set((!exposure.is_doubted.get()).then_some((roster, none)));
+        }
     }
 
     /// For a change that this node has answered for, and has now dropped.
     pub(crate) fn record_loss(self: &Rc<Self>, inode: InodeId, loss: Loss) {
         if self.keeps_records() && self.refusals.note_unrecorded(inode, (loss, self.next_number()))
         {
+            self.note_verdict(inode, 0, false);
             let node = Rc::clone(self);
             self.tasks.spawn(async move {
                 if let Err(error) = node.insist(async || node.enter_losses(inode).await).await {

@@ -17,7 +17,7 @@ use crate::volume::entries::Child;
 use crate::volume::file::Layout;
 use crate::volume::losses::Statement;
 
-/// It is followed by the host's time, in nanoseconds.
+/// It is followed by the host's time, in nanoseconds, and from level 15 by [a verdict](Work::brings_a_verdict).
 pub(crate) type Reply = Attempt<Answer>;
 
 /// Numbers work that must not be done twice. The host's receipt commits with the work itself.
@@ -145,6 +145,14 @@ impl Work {
             _ if self.changes_inode() => Use::ChangeOfNames,
             _ => Use::Read,
         }
+    }
+
+    /// Its answer says whether the file has ever lost a change. These come before an open or an `msync`.
+    pub(crate) fn brings_a_verdict(&self) -> bool {
+        matches!(
+            self,
+            Self::Meet(_) | Self::Watch(_) | Self::Locate(_) | Self::MayStore(_) | Self::Write(_)
+        )
     }
 
     pub(super) fn may_grow_file(&self) -> bool {
