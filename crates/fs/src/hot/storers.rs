@@ -3,17 +3,25 @@
 //! A node tells the host as it asks where its first writable pages are, and is then a *storer*. A new
 //! host takes every holder of the deferred lock for one, until that node has said otherwise. So the
 //! sync of a log, which nobody maps, costs one call to its host.
+//!
+//! An `msync` of a few pages calls nobody. Their locks say who else can have stored to them.
 
+use std::ops::Range;
 use std::rc::Rc;
 
 use futures::future::join_all;
 use glockworks_cluster::Mode;
 
 use super::{Hosts, Site, Work};
+use crate::coherence::spans::PageLocks;
 use crate::interface::InodeId;
 use crate::peers::messages::Message;
 use crate::peers::watchers::Watchers;
 use crate::setback::Attempt;
+
+/// Beyond either, a round of calls to all the storers costs less.
+const MOST_PAGES_LOOKED_AT: u64 = 4096;
+const MOST_PAGES_FETCHED: usize = 8;
 
 impl Hosts {
     pub(crate) async fn gather_stores(self: &Rc<Self>, inode: InodeId) -> Attempt<()> {
@@ -25,6 +33,26 @@ impl Hosts {
             }
         }
         Ok(())
+    }
+
+    /// A page's last holder has made its stores durable, or recorded their loss, before its lock left.
+    pub(crate) async fn gather_stores_to(
+        self: &Rc<Self>,
+        inode: InodeId,
+        pages: Range<u64>,
+    ) -> Attempt<bool> {
+        if pages.end - pages.start <= MOST_PAGES_LOOKED_AT {
+            let held = self.lock(inode, Mode::Shared).await?;
+            let is_away = |&page: &u64| !PageLocks::is_here(&*self.member, inode, page);
+            let away = Vec::from_iter(pages.filter(is_away).take(MOST_PAGES_FETCHED + 1));
+            if held.is_deferred() && away.len() <= MOST_PAGES_FETCHED {
+                for &page in &away {
+                    drop(self.lock_pages(&held, page..page + 1, Mode::Shared).await?);
+                }
+                return Ok(away.is_empty());
+            }
+        }
+        self.gather_stores(inode).await.map(|()| false)
     }
 
     /// The host's side. The syncs that come during one round of calls share the next, or else a file

@@ -1,9 +1,12 @@
 //! `fsync`, `msync` and `syncfs`. They succeed only if nothing that they answer for was lost.
 
+use std::ops::Range;
 use std::rc::Rc;
 
 use futures::future::join_all;
-use glockworks_fs::interface::{Error, InodeId, Loss, LossCounts, Operations, PAGE_BYTES};
+use glockworks_fs::interface::{
+    Error, InodeId, Loss, LossCounts, LossTally, Operations, PAGE_BYTES,
+};
 use nix::errno::Errno;
 use rangemap::RangeSet;
 
@@ -20,6 +23,8 @@ use crate::pages::WHOLE_FILE;
 use crate::session::Session;
 
 const SAVED_AT_ONCE: usize = 64;
+/// An `msync` comes with this flag, as an `fdatasync` does.
+const ONLY_DATA: u32 = 1;
 
 /// An outsider stands for itself.
 async fn process_of(worker: &dyn Worker, thread: u32) -> Option<u32> {
@@ -31,20 +36,34 @@ async fn process_of(worker: &dyn Worker, thread: u32) -> Option<u32> {
 
 impl<F: Operations> Session<F> {
     pub(crate) async fn sync(self: &Rc<Self>, call: &mut Call) -> Outcome {
-        let handle = call.request.take()?;
+        let (handle, flags): (u64, u32) = (call.request.take()?, call.request.take().unwrap_or(0));
         self.check_handle(handle).await?;
         self.try_to_acquit_predecessor().await;
         let is_of_a_file = call.request.header.opcode == opcode::FSYNC;
-        if is_of_a_file {
-            Box::pin(self.filesystem.gather_stores(call.inode)).await?;
+        let may_be_of_a_tile = is_of_a_file
+            && flags & ONLY_DATA != 0
+            && self.filesystem.is_hot(call.inode)
+            && self.handles.borrow().can_map(handle);
+        let tile =
+            if may_be_of_a_tile { Box::pin(self.own_tile(call, handle)).await } else { None };
+        let mut has_stayed = false;
+        match tile.clone() {
+            Some(pages) => {
+                has_stayed = Box::pin(self.filesystem.gather_stores_to(call.inode, pages)).await?;
+            }
+            None if is_of_a_file => Box::pin(self.filesystem.gather_stores(call.inode)).await?,
+            None => {}
         }
         self.merge_late_stores(call.inode, WHOLE_FILE).await?;
         let synced = self.make_durable(call.inode, F::sync).await;
+        let is_unblemished =
+            has_stayed && self.filesystem.losses_at_hand(call.inode) == Some(LossTally::default());
         if is_of_a_file
+            && !is_unblemished
             && !self.filesystem.is_snapshot()
             && !matches!(synced, Err(Failure::Filesystem(Error::Unavailable(_) | Error::Fenced)))
         {
-            Box::pin(self.read_record_of_losses(call, handle)).await?;
+            Box::pin(self.read_record_of_losses(call, handle, tile.is_some())).await?;
         }
         // Afterwards, since it may be another call that learns of a loss meanwhile.
         self.collect_losses();
@@ -53,13 +72,14 @@ impl<F: Operations> Session<F> {
         call.reply(&())
     }
 
-    async fn read_record_of_losses(&self, call: &Call, handle: u64) -> Outcome {
+    async fn read_record_of_losses(&self, call: &Call, handle: u64, is_of_a_tile: bool) -> Outcome {
         let tally = self.filesystem.count_losses(call.inode).await?;
         self.handles.borrow_mut().pass_over_own_deaths(call.inode, tally);
         let (counts, deaths) = (tally.counts, Loss::DEATHS);
         let mut kinds = vec![Loss::Dropped, Loss::NoSpace];
         if deaths.iter().any(|&death| self.handles.borrow().is_news(call.inode, counts, death))
-            && !self.syncs_own_tile(call, handle).await
+            && !is_of_a_tile
+            && self.own_tile(call, handle).await.is_none()
         {
             kinds.extend(deaths);
         }
@@ -71,11 +91,11 @@ impl<F: Operations> Session<F> {
         Ok(())
     }
 
-    /// Whether it is an `msync` of part of the file, to each page of which this node has stored since
+    /// Its pages, if it is an `msync` of part of the file, to each page of which this node has stored since
     /// the handle was opened. The record does not say which bytes a dead node had, and to fail such a
     /// call would have one crash end the job of every other tile of a frame.
-    async fn syncs_own_tile(&self, call: &Call, handle: u64) -> bool {
-        let Some(addresses) = call.addresses_of_msync().await else { return false };
+    async fn own_tile(&self, call: &Call, handle: u64) -> Option<Range<u64>> {
+        let addresses = call.addresses_of_msync().await?;
         let (thread, file) = (call.thread(), (self.cache.device.get(), call.inode));
         let look = async move |worker: &dyn Worker| {
             let maps = worker.read_about_thread(thread, "maps").await.ok()?;
@@ -84,12 +104,12 @@ impl<F: Operations> Session<F> {
             let shared = regions.filter(|it| it.is_shared && (it.device, it.inode) == file);
             Some(RangeSet::from_iter(shared.filter_map(|it| it.pages_at(&addresses))))
         };
-        let pages = in_time(self.cache.machine.start_in(Lane::Memory, look)).await;
-        let Ok(Some(pages)) = pages else { return false };
+        let pages = in_time(self.cache.machine.start_in(Lane::Memory, look)).await.ok()??;
         let whole = 0..self.cache.size_bounds(call.inode).floor.div_ceil(PAGE_BYTES);
-        !pages.is_empty()
-            && pages.gaps(&whole).next().is_some()
-            && pages.iter().all(|run| self.handles.borrow().has_stored_to(handle, run))
+        let span = pages.first()?.start..pages.last()?.end;
+        (pages.gaps(&whole).next().is_some()
+            && pages.iter().all(|run| self.handles.borrow().has_stored_to(handle, run)))
+        .then_some(span)
     }
 
     /// For a truncate to nothing, as by a job that is run again. What was lost before would be gone anyway.
