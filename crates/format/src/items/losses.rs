@@ -22,6 +22,8 @@ pub struct LossRecord {
     pub exposed: Vec<Exposed>,
     /// The incarnations that may keep appends which the file's host has not committed.
     pub keepers: Vec<u64>,
+    /// The numbers of the stretches of the file whose unwritten blocks are only lent to it.
+    pub advances: Vec<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,6 +43,7 @@ struct Stored {
 const WRITES: u8 = 0;
 const STORES: u8 = 1;
 const KEEPS: u8 = 2;
+const ADVANCE: u8 = 3;
 
 /// It is left out until the first loss, so that most records fit in the inode's own sector.
 #[derive(Clone, Copy, Default, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
@@ -57,13 +60,15 @@ fn decode(value: &[u8]) -> Option<LossRecord> {
     let past = if rest.is_empty() { Past::default() } else { *Past::ref_from_bytes(rest).ok()? };
     let entry =
         |it: &Stored| Exposed { incarnation: it.incarnation.get(), stores: it.kind == STORES };
-    let keepers = entries.iter().filter(|it| it.kind == KEEPS).map(|it| it.incarnation.get());
+    let of_kind =
+        |kind| entries.iter().filter(move |it| it.kind == kind).map(|it| it.incarnation.get());
     Some(LossRecord {
         counts: past.counts.map(U32::get),
         told: past.told.map(U32::get),
         last_dead: past.last_dead.map(U64::get),
-        exposed: entries.iter().filter(|it| it.kind != KEEPS).map(entry).collect(),
-        keepers: keepers.collect(),
+        exposed: entries.iter().filter(|it| it.kind < KEEPS).map(entry).collect(),
+        keepers: of_kind(KEEPS).collect(),
+        advances: of_kind(ADVANCE).collect(),
     })
 }
 
@@ -82,11 +87,14 @@ pub fn put<B: BlocksMut>(blocks: &mut B, tree: Tree, record: &LossRecord) -> Res
         extended_attributes::remove(blocks, tree, NAME)?;
         return tree.pack_root(blocks);
     }
-    let count = U16::new((record.exposed.len() + record.keepers.len()) as u16);
+    let count =
+        U16::new((record.exposed.len() + record.keepers.len() + record.advances.len()) as u16);
     let mut value = count.as_bytes().to_vec();
     let exposed =
         record.exposed.iter().map(|it| (it.incarnation, if it.stores { STORES } else { WRITES }));
-    for (incarnation, kind) in exposed.chain(record.keepers.iter().map(|&it| (it, KEEPS))) {
+    let keepers = record.keepers.iter().map(|&it| (it, KEEPS));
+    let advances = record.advances.iter().map(|&it| (it, ADVANCE));
+    for (incarnation, kind) in advances.chain(keepers).chain(exposed) {
         value.extend(Stored { incarnation: incarnation.into(), kind }.as_bytes());
     }
     if record.counts != [0; 4] {

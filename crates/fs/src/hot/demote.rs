@@ -80,6 +80,7 @@ impl Demoting {
                 async move {
                     deferred.resign().await;
                     self.strike_keepers_off(state.id, &deferred).await;
+                    self.repay_advances(state.id, &deferred).await;
                     self.claims.recaller.dismiss_the_idle(&self.hosts, state.id).await;
                     self.hand_over(Owner::Inode(state.id)).await?;
                     self.finish_telling(&state).await;
@@ -115,6 +116,7 @@ impl Demoting {
     /// The inode's lock must still be here, since the inode may be read into the cache.
     pub(super) async fn let_pages_go(&self, state: &InodeState, pages: Range<u64>) {
         self.settle_late_stores(state, pages.clone()).await;
+        self.forget_room(state, &pages);
         self.repay(state, &pages).await;
     }
 

@@ -141,6 +141,7 @@ impl<'a> Site<'a> {
                 self.note_storer()?;
                 self.locate(pages).await.map(Answer::Layout)
             }
+            Work::Prepare { pages, enters } => Box::pin(self.prepare(pages, *enters)).await,
             Work::Move(work) => Box::pin(self.move_name(work)).await,
             Work::Attract(directory) => Box::pin(self.attract(*directory)).await,
             Work::Declare(it) => Box::pin(self.take_statement(*it)).await.map(Answer::Losses),
@@ -254,6 +255,7 @@ impl<'a> Site<'a> {
             | Work::CountLosses
             | Work::Lend(_)
             | Work::Repay(_)
+            | Work::Prepare { .. }
             | Work::Commit
             | Work::AwaitWatchers(_)
             | Work::Attract(_) => {

@@ -119,10 +119,11 @@ impl Hosts {
         data: &Bytes,
     ) -> Attempt<()> {
         let has_older_host = state.is_deferred() && self.member.view().level < LEVEL_OF_0_6;
-        if has_older_host || !may_lack_a_block(first, data) {
+        let pages = pages_of(first * PAGE_BYTES, data.len());
+        if has_older_host || self.has_room(state, &pages) || !may_lack_a_block(first, data) {
             return Ok(());
         }
-        for pages in pieces_of(pages_of(first * PAGE_BYTES, data.len())) {
+        for pages in pieces_of(pages) {
             let lent = answer!(Lent, self.perform(state, Work::Lend(pages)).await?);
             lent.into_iter().for_each(|run| self.loans.add(state.id, run));
         }

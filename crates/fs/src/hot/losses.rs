@@ -12,6 +12,7 @@
 //! each first write after a sync would wait for a commit. See journal/bugs/lone-writer-hides-loss.md.
 
 use std::cell::{Cell, RefCell};
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -20,14 +21,16 @@ use futures::{StreamExt, stream};
 use glockworks_cluster::{Incarnation, Kind, Mode, Tenure};
 use glockworks_net::LEVEL_OF_0_6;
 use glockworks_runtime::{Instant, now, sleep};
+use rangemap::RangeSet;
 use tokio::sync::Mutex;
 
-use super::{Hosts, Site, Work, answer};
+use super::{Answer, Hosts, Site, Work, answer};
 use crate::coherence::{ALL_PAGES, InodeState};
 use crate::interface::{Error, InodeId, Loss, LossCounts, LossTally, Result};
 use crate::node::lock_of;
 use crate::peers::messages::Message;
 use crate::setback::{Attempt, Setback};
+use crate::volume::file::Layout;
 use crate::volume::losses::{Reader, Statement, Unsaved, enter, record_of, settle};
 use crate::volume::{Owner, Step, Transaction, View};
 
@@ -55,10 +58,13 @@ struct Exposure {
     counts: Cell<Option<(u64, LossTally)>>,
     /// Some answer since then has not said that the file is unblemished. Answers can overtake each other.
     is_doubted: Cell<bool>,
+    /// The locked pages of a hot file that are known to have blocks, for as long as the entry stands.
+    room: RefCell<RangeSet<u64>>,
+    withdrawals: Cell<u64>,
 }
 
 impl Hosts {
-    pub(super) fn keeps_records(&self) -> bool {
+    pub(crate) fn keeps_records(&self) -> bool {
         self.member.view().level >= LEVEL_OF_0_6
     }
 
@@ -151,15 +157,59 @@ impl Hosts {
         let exposure = state.notes_of_mode.get::<Exposure>();
         let _alone = exposure.changing.lock().await;
         if exposure.entered.get() < unsaved {
-            exposure.may_be_entered.set(true);
-            if !exposure.is_under_review.replace(true) {
-                let state = self.inodes.get_or_insert(state.id);
-                self.tasks.spawn(Rc::clone(self).review(state, Rc::clone(&exposure)));
-            }
+            self.begin_entry(state, &exposure);
             Box::pin(self.declare(state, &exposure, unsaved, LossCounts::default())).await?;
             exposure.entered.set(unsaved);
         }
         Ok(())
+    }
+
+    fn begin_entry(self: &Rc<Self>, state: &InodeState, exposure: &Rc<Exposure>) {
+        exposure.may_be_entered.set(true);
+        if !exposure.is_under_review.replace(true) {
+            let state = self.inodes.get_or_insert(state.id);
+            self.tasks.spawn(Rc::clone(self).review(state, Rc::clone(exposure)));
+        }
+    }
+
+    /// One call that says where a hot file's `pages` are. As a rule it leaves nothing for
+    /// [`Self::expose_stores`] to do, nor for [`Self::lend_room`] if they `are_locked`.
+    pub(crate) async fn prepare_stores(
+        self: &Rc<Self>,
+        state: &InodeState,
+        pages: Range<u64>,
+        are_locked: bool,
+    ) -> Attempt<Layout> {
+        let exposure = state.notes_of_mode.get::<Exposure>();
+        let is_out = || exposure.entered.get() < Unsaved::Stores;
+        let alone = if is_out() { Some(exposure.changing.lock().await) } else { None };
+        let (enters, withdrawals) = (is_out(), exposure.withdrawals.get());
+        let _alone = alone.filter(|_| enters);
+        if enters {
+            self.begin_entry(state, &exposure);
+        }
+        let work = Work::Prepare { pages: pages.clone(), enters };
+        let (layout, with_blocks) = answer!(Prepared, self.perform(state, work).await?);
+        if let Some(count) = with_blocks.filter(|_| exposure.withdrawals.get() == withdrawals) {
+            exposure.entered.set(Unsaved::Stores);
+            if are_locked && count > 0 {
+                exposure.room.borrow_mut().insert(pages.start..pages.start + count);
+            }
+        }
+        Ok(layout)
+    }
+
+    pub(super) fn has_room(&self, state: &InodeState, pages: &Range<u64>) -> bool {
+        let exposure = state.notes_of_mode.find::<Exposure>();
+        exposure.is_some_and(|it| it.room.borrow().gaps(pages).next().is_none())
+    }
+
+    /// Call before the locks of `pages` leave.
+    pub(super) fn forget_room(&self, state: &InodeState, pages: &Range<u64>) {
+        if let Some(exposure) = state.notes_of_mode.find::<Exposure>().filter(|_| !pages.is_empty())
+        {
+            exposure.room.borrow_mut().remove(pages.clone());
+        }
     }
 
     async fn review(self: Rc<Self>, state: Rc<InodeState>, exposure: Rc<Exposure>) {
@@ -232,6 +282,8 @@ impl Hosts {
                 || state.deferred().is_some_and(|it| !it.outbox.is_empty()));
         if !stays {
             exposure.entered.set(Unsaved::Nothing);
+            exposure.room.take();
+            exposure.withdrawals.update(|count| count + 1);
         }
         if !stays && exposure.may_be_entered.get() || self.refusals.unrecorded(state.id).is_some() {
             let (unsaved, told) = (exposure.entered.get(), LossCounts::default());
@@ -393,10 +445,37 @@ impl Site<'_> {
             self.note_storer()?;
         }
         let lives = |it| self.node.member.is_member(it);
-        self.transact(|change| {
-            enter(change, self.inode(), (self.caller, statement), Reader::Host(&lives))
-        })
-        .await
+        let enter = |change: &mut Transaction| {
+            let tally =
+                enter(change, self.inode(), (self.caller, statement), Reader::Host(&lives))?;
+            let withdraws = statement.unsaved == Unsaved::Nothing;
+            Ok((tally, withdraws && !record_of(change, self.inode())?.advances.is_empty()))
+        };
+        let (tally, may_repay) = self.transact(enter).await?;
+        if may_repay {
+            self.review_advances();
+        }
+        Ok(tally)
+    }
+
+    pub(super) async fn prepare(&self, pages: &Range<u64>, enters: bool) -> Attempt<Answer> {
+        self.note_storer()?;
+        let mut commit = 0;
+        if enters {
+            let (unsaved, told) = (Unsaved::Stores, LossCounts::default());
+            let statement = Statement { unsaved, loss: None, told, may_use_reserve: false };
+            match self.take_statement(statement).await {
+                Err(Setback::Failed(Error::NoSpace)) => {
+                    return Ok(Answer::Prepared((self.locate(pages).await?, None)));
+                }
+                entered => _ = entered?,
+            }
+            commit = self.rests_on.get();
+        }
+        let (with_blocks, advanced_in) = self.advance(pages).await?;
+        let layout = self.locate(pages).await?;
+        self.node.storage.commit_through(commit.max(advanced_in)).await?;
+        Ok(Answer::Prepared((layout, Some(with_blocks))))
     }
 
     /// A sync has just called the storers. Any other node in the record must show that it lives too,

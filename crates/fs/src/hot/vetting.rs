@@ -117,7 +117,9 @@ impl Work {
             Self::Insert { name, .. } | Self::Remove { name, .. } => check_name(name),
             Self::Rename { from, to, .. } => check_name(from).and(check_name(to)),
             Self::Move(work) => check_name(&work.from.1).and(check_name(&work.to.1)),
-            Self::Locate(pages) | Self::MayStore(pages) => require(is_run(pages)),
+            Self::Locate(pages) | Self::MayStore(pages) | Self::Prepare { pages, .. } => {
+                require(is_run(pages))
+            }
             Self::Lend(pages) => require(is_loan(pages)),
             Self::Repay(runs) => {
                 require(runs.len() <= loans::MOST_RUNS && runs.iter().all(is_loan))
@@ -183,6 +185,9 @@ impl Work {
             | (Self::Attract(_) | Self::Gather | Self::AwaitWatchers(_), Answer::Done) => true,
             (Self::Locate(pages) | Self::MayStore(pages), Answer::Layout(layout)) => {
                 layout.fits(pages, geometry)
+            }
+            (Self::Prepare { pages, .. }, Answer::Prepared((layout, with_blocks))) => {
+                layout.fits(pages, geometry) && *with_blocks <= Some(pages.end - pages.start)
             }
             (Self::Read { length, .. }, Answer::Bytes(data)) => data.len() <= *length as usize,
             (

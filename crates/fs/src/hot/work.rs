@@ -120,6 +120,12 @@ pub(crate) enum Work {
     Lend(Range<u64>),
     /// Makes holes again of those that are still unwritten. From level 15.
     Repay(Vec<Range<u64>>),
+    /// All that a fault needs: `MayStore`, a `Declare` of stores if it `enters`, and an
+    /// [advance](super::advances). From level 15.
+    Prepare {
+        pages: Range<u64>,
+        enters: bool,
+    },
 }
 
 impl Work {
@@ -151,7 +157,11 @@ impl Work {
     pub(crate) fn brings_a_verdict(&self) -> bool {
         matches!(
             self,
-            Self::Meet(_) | Self::Watch(_) | Self::Locate(_) | Self::MayStore(_) | Self::Write(_)
+            Self::Meet(_)
+                | Self::Watch(_)
+                | Self::Locate(_)
+                | Self::Prepare { .. }
+                | Self::Write(_)
         )
     }
 
@@ -199,6 +209,8 @@ pub(crate) enum Answer {
     Losses(LossTally),
     /// The runs of pages that were holes.
     Lent(Vec<Range<u64>>),
+    /// Unless there was no room for the sender's entry, how many of the first pages have blocks.
+    Prepared((Layout, Option<u64>)),
 }
 
 impl Answer {
@@ -207,7 +219,11 @@ impl Answer {
     pub(super) fn is_borne_by_the_disk(&self) -> bool {
         matches!(
             self,
-            Self::Found(_) | Self::FoundWithTips(..) | Self::Layout(_) | Self::Granted(_)
+            Self::Found(_)
+                | Self::FoundWithTips(..)
+                | Self::Layout(_)
+                | Self::Granted(_)
+                | Self::Prepared(_)
         )
     }
 

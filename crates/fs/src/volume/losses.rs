@@ -82,6 +82,17 @@ pub(crate) fn list_keepers(
     }
 }
 
+/// For an `fallocate`, whose blocks could not be told from those that are only lent.
+pub(crate) fn keep_advances_for_good(change: &mut Transaction, inode: InodeId) -> Step<()> {
+    let record = record_of(change, inode)?;
+    match record.advances.is_empty() {
+        true => Ok(()),
+        false => {
+            losses::put(change, change.tree(inode), &LossRecord { advances: Vec::new(), ..record })
+        }
+    }
+}
+
 /// For a new host that has asked its dead predecessor's keepers for their tails.
 pub(crate) fn dismiss_keepers(
     change: &mut Transaction,

@@ -28,7 +28,7 @@ impl Data {
         if let Some(deferred) = state.deferred() {
             deferred.outbox.drain().await;
         }
-        let layout = self.layout_of(state, pages_of(offset, length as usize), mode).await?;
+        let layout = self.layout_of(state, pages_of(offset, length as usize), mode, true).await?;
         Ok(self.storage.fetch(layout, offset, length).await?)
     }
 
@@ -38,12 +38,16 @@ impl Data {
         state: &InodeState,
         pages: Range<u64>,
         mode: Mode,
+        are_locked: bool,
     ) -> Attempt<Layout> {
         if let Some(deferred) = state.deferred()
             && mode == Mode::Exclusive
-            && !deferred.is_storer.get()
+            && (self.keeps_records() || !deferred.is_storer.get())
         {
-            let layout = answer!(Layout, self.perform(state, Work::MayStore(pages)).await?);
+            let layout = match self.keeps_records() {
+                true => Box::pin(self.prepare_stores(state, pages, are_locked)).await?,
+                false => answer!(Layout, self.perform(state, Work::MayStore(pages)).await?),
+            };
             deferred.is_storer.set(true);
             return Ok(layout);
         }
@@ -55,7 +59,7 @@ impl Data {
     pub(super) async fn read_foreseen(
         self: &Rc<Self>,
         (state, deferred): (&InodeState, &Deferred),
-        pages: Range<u64>,
+        (pages, mode): (Range<u64>, Mode),
         foreseen: Layout,
     ) -> Attempt<Bytes> {
         deferred.outbox.drain().await;
@@ -65,7 +69,7 @@ impl Data {
             return Ok(self.storage.fetch(foreseen, offset, length).await?);
         }
         let early = self.storage.fetch(foreseen.clone(), offset, length);
-        let (early, layout) = join(early, self.layout_of(state, pages.clone(), Mode::Shared)).await;
+        let (early, layout) = join(early, self.layout_of(state, pages.clone(), mode, true)).await;
         match layout? {
             layout if layout == foreseen => Ok(early?),
             layout => Ok(self.storage.fetch(layout, offset, length).await?),

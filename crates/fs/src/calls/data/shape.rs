@@ -15,6 +15,7 @@ use crate::setback::Attempt;
 use crate::volume::attributes::now;
 use crate::volume::clearing::{Method, clear_some};
 use crate::volume::file::SIZE_MAX;
+use crate::volume::losses::keep_advances_for_good;
 use crate::volume::shape::{allocate_ahead, extend};
 use crate::volume::{Step, Transaction};
 
@@ -79,6 +80,7 @@ impl Data {
                 None => taken.insert(self.lock_exactly(inode, Mode::Exclusive).await?),
             };
             let step = self.transact_resizing(held, |change| {
+                keep_advances_for_good(change, inode)?;
                 let left = allocate_ahead(change, inode, pages.clone())?;
                 stamp(change, left.start >= pages.end).map(|()| left)
             });
