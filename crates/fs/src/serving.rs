@@ -78,6 +78,9 @@ pub(crate) fn start_serving(node: &Rc<Reaper>) {
                 (Some(node), Ok(Message::ReportStores(inode))) => {
                     return encode(&node.upper.may_store(inode));
                 }
+                (Some(node), Ok(Message::ReportEntry(inode))) => {
+                    return encode(&node.report_entry(inode));
+                }
                 (Some(node), Ok(Message::ReportCloses(target))) => {
                     node.report_closes(target).await;
                     return Bytes::new();

@@ -61,6 +61,8 @@ struct Exposure {
     /// The locked pages of a hot file that are known to have blocks, for as long as the entry stands.
     room: RefCell<RangeSet<u64>>,
     withdrawals: Cell<u64>,
+    /// How often a new host has asked for the entry.
+    reports: Cell<u64>,
 }
 
 impl Hosts {
@@ -287,14 +289,27 @@ impl Hosts {
         }
         if !stays && exposure.may_be_entered.get() || self.refusals.unrecorded(state.id).is_some() {
             let (unsaved, told) = (exposure.entered.get(), LossCounts::default());
-            match Box::pin(self.declare(state, exposure, unsaved, told)).await {
-                // The record has gone with its file.
-                Err(Setback::Failed(Error::Stale)) => self.refusals.forget_unrecorded(state.id),
-                declared => declared?,
+            // A report may have put back the entry that the last host's answer takes out.
+            let mut reports = None;
+            while reports.replace(exposure.reports.get()) != Some(exposure.reports.get()) {
+                match Box::pin(self.declare(state, exposure, unsaved, told)).await {
+                    // The record has gone with its file.
+                    Err(Setback::Failed(Error::Stale)) => self.refusals.forget_unrecorded(state.id),
+                    declared => declared?,
+                }
             }
             exposure.may_be_entered.set(stays);
         }
         Ok(())
+    }
+
+    /// For a new host, whose predecessor may have died before it had committed the entry or its end.
+    pub(crate) fn report_entry(&self, inode: InodeId) -> bool {
+        let state = self.inodes.get(inode).filter(|it| it.is_deferred());
+        state.and_then(|it| it.notes_of_mode.find::<Exposure>()).is_some_and(|exposure| {
+            exposure.reports.update(|count| count + 1);
+            exposure.may_be_entered.get()
+        })
     }
 
     /// Ends when the record durably has this, and the loss that has been noted here, if any.
@@ -455,6 +470,11 @@ impl Site<'_> {
         if may_repay {
             self.review_advances();
         }
+        // A new host would have it from the sender, or count a loss.
+        if tally == LossTally::default() && self.may_answer_early() {
+            self.rests_on.take();
+            self.size_shown.take();
+        }
         Ok(tally)
     }
 
@@ -482,7 +502,7 @@ impl Site<'_> {
     /// since its master may have freed its locks before this node's view has its death.
     pub(super) async fn count_losses(&self) -> Attempt<LossTally> {
         let (node, inode) = (self.node, self.inode());
-        let read = || self.inspect(View::Durable, move |at| record_of(at, inode));
+        let read = || self.inspect(View::Current, move |at| record_of(at, inode));
         let entered = read().await?.exposed.into_iter().map(|it| Incarnation(it.incarnation));
         let watchers = self.enter().map(|_pass| node.watchers(self.state))?;
         let strangers = Vec::from_iter(entered.filter(|&it| {

@@ -103,6 +103,7 @@ impl Message<Work> {
             | Self::Shrunk(inode)
             | Self::SendStores(inode)
             | Self::ReportStores(inode)
+            | Self::ReportEntry(inode)
             | Self::Removing(inode)
             | Self::Removed(inode) => is_inode(*inode, geometry),
             Self::ReportCloses(target) => is_inode(InodeId(target.file), geometry),

@@ -63,6 +63,8 @@ pub(crate) enum Message<W> {
     Recall(Recall),
     /// For the home of these bytes in the [shared cache](super::shared_cache).
     ReadChunk(InodeId, Range<u64>),
+    /// From a new host, for each of a wide list of keepers. It answers whether it may be in the record. From level 15.
+    ReportEntry(InodeId),
 }
 
 impl<W: Serialize> Message<W> {

@@ -35,6 +35,18 @@ pub(crate) fn record_of(reading: &mut Transaction, inode: InodeId) -> Step<LossR
 
 /// Stands for a keeper that may have died with its host. No node has this incarnation.
 const SOME_KEEPER: Exposed = Exposed { incarnation: 0, stores: false };
+const SOME_STORER: Exposed = Exposed { incarnation: 0, stores: true };
+/// A longer list of keepers is *wide*: it has the whole farm, whose entries were answered early too.
+pub(crate) const FEW_KEEPERS: usize = 4;
+
+/// Empties the list. Returns what stands for those on it who may have died.
+fn take_keepers(record: &mut LossRecord) -> &'static [Exposed] {
+    match std::mem::take(&mut record.keepers).len() {
+        0 => &[],
+        1..=FEW_KEEPERS => &[SOME_KEEPER],
+        _ => &[SOME_KEEPER, SOME_STORER],
+    }
+}
 
 /// Who reads the record.
 #[derive(Clone, Copy)]
@@ -53,8 +65,8 @@ pub(crate) fn settle(record: &mut LossRecord, reader: Reader) -> LossTally {
         Reader::Host(lives) => !lives(Incarnation(it.incarnation)),
     };
     let mut deaths = Vec::from_iter(record.exposed.extract_if(.., is_dead));
-    if matches!(reader, Reader::Holder(_)) && !std::mem::take(&mut record.keepers).is_empty() {
-        deaths.push(SOME_KEEPER);
+    if matches!(reader, Reader::Holder(_)) {
+        deaths.extend_from_slice(take_keepers(record));
     }
     let before = record.counts;
     let mut counts = LossCounts(before);
@@ -93,18 +105,25 @@ pub(crate) fn keep_advances_for_good(change: &mut Transaction, inode: InodeId) -
     }
 }
 
-/// For a new host that has asked its dead predecessor's keepers for their tails.
+/// For a new host that has asked its dead predecessor's keepers for their tails, and for their `entries`
+/// if the list was wide.
 pub(crate) fn dismiss_keepers(
     change: &mut Transaction,
     inode: InodeId,
     have_all_answered: bool,
+    entries: &[(Incarnation, bool)],
 ) -> Step<()> {
     let mut record = record_of(change, inode)?;
-    if std::mem::take(&mut record.keepers).is_empty() {
+    let perhaps_dead = take_keepers(&mut record);
+    if perhaps_dead.is_empty() {
         return Ok(());
     }
     if !have_all_answered {
-        record.exposed.push(SOME_KEEPER);
+        record.exposed.extend_from_slice(perhaps_dead);
+    }
+    for &(Incarnation(incarnation), is_entered) in entries {
+        record.exposed.retain(|it| it.incarnation != incarnation);
+        record.exposed.extend(is_entered.then_some(Exposed { incarnation, stores: true }));
     }
     losses::put(change, change.tree(inode), &record)
 }

@@ -15,7 +15,7 @@ use crate::node::lock_of;
 use crate::peers::messages::Message;
 use crate::setback::Attempt;
 use crate::volume::contents::{Segment, write_segment};
-use crate::volume::losses::{dismiss_keepers, record_of};
+use crate::volume::losses::{FEW_KEEPERS, dismiss_keepers, record_of};
 use crate::volume::{Owner, Transaction, View};
 
 /// Most hosts commit for some other reason within this time.
@@ -52,7 +52,16 @@ impl Site<'_> {
         let _waiting = node.member.begin_long_job();
         let ask = |&to| node.tell(to, inode, Message::ReportTail(inode));
         let answers = join_all(listed.iter().chain(&holders).map(ask)).await;
-        let have_all_answered = answers[..listed.len()].iter().all(Option::is_some);
+        let mut have_all_answered = answers[..listed.len()].iter().all(Option::is_some);
+        let mut entries = Vec::new();
+        if record.keepers.len() > FEW_KEEPERS {
+            let ask = async |&to: &Incarnation| {
+                Some((to, node.tell(to, inode, Message::ReportEntry(inode)).await?))
+            };
+            entries.extend(join_all(listed.iter().map(ask)).await.into_iter().flatten());
+            have_all_answered &= entries.len() == listed.len();
+            entries.push((node.member.incarnation(), node.report_entry(inode)));
+        }
         let others = answers.into_iter().flatten();
         let reports = Vec::from_iter(others.chain([deferred.tails.kept.borrow_mut().report()]));
         let missing = Tail::missing(&reports, stored.size.get());
@@ -72,7 +81,7 @@ impl Site<'_> {
                 write_segment(change, inode, &segment)?;
                 serial.leave_receipt(change, inode, caller, offset)?;
             }
-            dismiss_keepers(change, inode, have_all_answered)
+            dismiss_keepers(change, inode, have_all_answered, &entries)
         };
         self.transact(put_back).await?;
         if !missing.is_empty() {

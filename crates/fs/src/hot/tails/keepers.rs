@@ -4,9 +4,12 @@
 //! who knows of it. So a host answers early only to those whom it has durably listed, and strikes them
 //! all off as it resigns. Whoever finds a list knows that its host has died, and counts a loss unless
 //! every node on it reports its tail.
+//!
+//! A file that more than a few nodes use gets a *wide* list, of the whole farm, so that no newcomer
+//! costs a commit. Its host then answers their entries in the record early too.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -21,7 +24,7 @@ use crate::interface::InodeId;
 use crate::peers::watchers::Whom;
 use crate::setback::{Attempt, Setback};
 use crate::volume::Owner;
-use crate::volume::losses::list_keepers;
+use crate::volume::losses::{FEW_KEEPERS, list_keepers};
 
 /// One that stayed listed would raise a false alarm by going at about the same time as the host.
 const LONGEST_IDLENESS: Duration = Duration::from_secs(2);
@@ -29,8 +32,10 @@ const LONGEST_IDLENESS: Duration = Duration::from_secs(2);
 /// The host's side, for one tenure.
 #[derive(Default)]
 pub(super) struct Keepers {
-    /// Durably, each with the time of its last append.
-    listed: RefCell<BTreeMap<Incarnation, Instant>>,
+    /// Durably.
+    listed: RefCell<BTreeSet<Incarnation>>,
+    /// When each node last appended, or entered itself.
+    users: RefCell<BTreeMap<Incarnation, Instant>>,
     may_have_a_list: Cell<bool>,
     reviewed_in: Cell<Option<Tenure>>,
     changing: Mutex<()>,
@@ -38,15 +43,30 @@ pub(super) struct Keepers {
 
 impl Keepers {
     pub(super) fn has(&self, node: Incarnation) -> bool {
-        self.listed.borrow().contains_key(&node)
+        self.listed.borrow().contains(&node)
     }
 
     fn all(&self) -> Vec<Incarnation> {
-        self.listed.borrow().keys().copied().collect()
+        self.listed.borrow().iter().copied().collect()
+    }
+
+    fn is_wide(&self) -> bool {
+        self.listed.borrow().len() > FEW_KEEPERS
+    }
+
+    fn has_many_users(&self) -> bool {
+        self.users.borrow_mut().retain(|_, last| last.elapsed() < LONGEST_IDLENESS);
+        self.users.borrow().len() > FEW_KEEPERS
     }
 }
 
 impl Site<'_> {
+    /// For a change of the caller's entry that has just been made.
+    pub(crate) fn may_answer_early(&self) -> bool {
+        let keepers = self.deferred().map(|it| &it.tails.keepers);
+        keepers.is_some_and(|it| it.is_wide() && it.has(self.caller))
+    }
+
     /// Call before each piece of work.
     pub(crate) async fn update_keepers(
         &self,
@@ -59,10 +79,9 @@ impl Site<'_> {
             Work::Append { data, .. } if data.len() <= MOST_BYTES && self.node.keeps_records() => {
                 let mut new = Vec::new();
                 for sender in followers.iter().map(|it| it.caller).chain([self.caller]) {
-                    match keepers.listed.borrow_mut().get_mut(&sender) {
-                        Some(last_append) => *last_append = now(),
-                        None if sender == self.node.member.incarnation() => {}
-                        None => new.push(sender),
+                    if sender != self.node.member.incarnation() {
+                        keepers.users.borrow_mut().insert(sender, now());
+                        new.extend((!keepers.has(sender)).then_some(sender));
                     }
                 }
                 // A log that has readers gives no early answers.
@@ -79,8 +98,18 @@ impl Site<'_> {
                 }
                 Ok(())
             }
-            // What a sync has confirmed must raise no alarm.
-            Work::Commit | Work::CountLosses if keepers.has(self.caller) => {
+            Work::Prepare { enters: true, .. } if self.caller != self.node.member.incarnation() => {
+                keepers.users.borrow_mut().insert(self.caller, now());
+                if keepers.is_wide() && keepers.has(self.caller) || !keepers.has_many_users() {
+                    return Ok(());
+                }
+                match Box::pin(self.add_keepers((deferred, tenure), vec![self.caller])).await {
+                    Ok(()) | Err(Setback::Failed(_)) => Ok(()),
+                    Err(setback) => Err(setback),
+                }
+            }
+            // What a sync has confirmed must raise no alarm, unless that would cost many nodes a commit each.
+            Work::Commit | Work::CountLosses if keepers.has(self.caller) && !keepers.is_wide() => {
                 let _alone = keepers.changing.lock().await;
                 keepers.listed.borrow_mut().remove(&self.caller);
                 let all = keepers.all();
@@ -103,10 +132,17 @@ impl Site<'_> {
             let review = Rc::clone(self.node).review_keepers(inode, Rc::clone(deferred), tenure);
             self.node.tasks.spawn(review);
         }
-        let all = [keepers.all(), new.clone()].concat();
-        self.transact(|change| list_keepers(change, inode, &all)).await?;
-        self.node.storage.commit(Owner::Inode(inode)).await?;
-        keepers.listed.borrow_mut().extend(new.into_iter().map(|it| (it, now())));
+        let mut all = BTreeSet::from_iter(keepers.all().into_iter().chain(new));
+        if all.len() > FEW_KEEPERS || keepers.has_many_users() {
+            let (view, own) = (self.node.member.view(), self.node.member.incarnation());
+            all.extend(view.live().map(|(it, _)| it).filter(|&it| it != own));
+        }
+        if all != *keepers.listed.borrow() {
+            let list = Vec::from_iter(all.iter().copied());
+            self.transact(|change| list_keepers(change, inode, &list)).await?;
+            self.node.storage.commit(Owner::Inode(inode)).await?;
+            keepers.listed.replace(all);
+        }
         Ok(())
     }
 }
@@ -123,7 +159,12 @@ impl Hosts {
             sleep(LONGEST_IDLENESS / 2).await;
             let _alone = keepers.changing.lock().await;
             let Some(_pass) = deferred.enter(tenure) else { return };
-            keepers.listed.borrow_mut().retain(|_, last| last.elapsed() < LONGEST_IDLENESS);
+            keepers.users.borrow_mut().retain(|_, last| last.elapsed() < LONGEST_IDLENESS);
+            let stays_wide = keepers.is_wide() && !keepers.users.borrow().is_empty();
+            keepers.listed.borrow_mut().retain(|it| match stays_wide {
+                true => self.member.is_member(*it),
+                false => keepers.users.borrow().contains_key(it),
+            });
             let all = keepers.all();
             let write = async || self.transact(|change| list_keepers(change, inode, &all)).await;
             if Box::pin(self.call_patiently(write)).await.is_ok() && all.is_empty() {
@@ -141,6 +182,7 @@ impl Hosts {
     ) {
         let keepers = &deferred.tails.keepers;
         keepers.listed.take();
+        keepers.users.take();
         if keepers.may_have_a_list.take() {
             let strike = async || self.transact(|change| list_keepers(change, inode, &[])).await;
             let _may_raise_a_false_alarm = Box::pin(self.insist(strike)).await;
