@@ -33,6 +33,7 @@ use crate::fuse::request::Request;
 pub use crate::linux::blocking::Lane;
 use crate::linux::killer::{Barred, Tree};
 pub use crate::linux::procfs::Unseen;
+use crate::linux::regions::Region;
 use crate::linux::stakes::Stake;
 use crate::linux::tags::{Lead, Tag};
 
@@ -179,6 +180,12 @@ pub trait Worker {
         thread: u32,
         file: &'static str,
     ) -> Blocking<'_, Result<Vec<u8>, Unseen>>;
+
+    /// The one mapping that has all of these addresses, if the kernel can say so without listing
+    /// the others, of which a renderer has thousands. Any program can block this.
+    fn region_around(&self, _thread: u32, _addresses: Range<u64>) -> Blocking<'_, Option<Region>> {
+        Box::pin(async { None })
+    }
 
     /// The numbers of the thread's descriptors.
     fn descriptors(&self, thread: u32) -> Blocking<'_, Vec<u32>>;

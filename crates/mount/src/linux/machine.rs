@@ -27,6 +27,7 @@ use super::blocking::Lane;
 use super::killer::{self, Barred, Tree};
 use super::own_mount::OwnMount;
 use super::procfs::{self, Unseen, read_about_thread, status_of};
+use super::regions::Region;
 use super::stakes::Stake;
 use super::subordinates::Subordinates;
 use super::tags::{Lead, Tag};
@@ -188,6 +189,11 @@ impl Worker for Linux {
         file: &'static str,
     ) -> Blocking<'_, Result<Vec<u8>, Unseen>> {
         Box::pin(async move { read_about_thread(thread, file) })
+    }
+
+    fn region_around(&self, thread: u32, addresses: Range<u64>) -> Blocking<'_, Option<Region>> {
+        let has_all = move |it: &Region| addresses.end <= it.addresses.end;
+        Box::pin(async move { Region::at(thread, addresses.start).filter(has_all) })
     }
 
     fn descriptors(&self, thread: u32) -> Blocking<'_, Vec<u32>> {

@@ -2,11 +2,13 @@
 
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use glockworks_fs::interface::{
     Error, InodeId, Loss, LossCounts, LossTally, Operations, PAGE_BYTES,
 };
+use glockworks_runtime::timeout;
 use nix::errno::Errno;
 use rangemap::RangeSet;
 
@@ -25,6 +27,8 @@ use crate::session::Session;
 const SAVED_AT_ONCE: usize = 64;
 /// An `msync` comes with this flag, as an `fdatasync` does.
 const ONLY_DATA: u32 = 1;
+/// A program can make a look at its mappings block. Its sync then calls all the file's storers.
+const LONGEST_LOOK: Duration = Duration::from_secs(2);
 
 /// An outsider stands for itself.
 async fn process_of(worker: &dyn Worker, thread: u32) -> Option<u32> {
@@ -44,8 +48,12 @@ impl<F: Operations> Session<F> {
             && flags & ONLY_DATA != 0
             && self.filesystem.is_hot(call.inode)
             && self.handles.borrow().can_map(handle);
-        let tile =
-            if may_be_of_a_tile { Box::pin(self.own_tile(call, handle)).await } else { None };
+        let tile = match may_be_of_a_tile {
+            true => {
+                timeout(LONGEST_LOOK, Box::pin(self.own_tile(call, handle))).await.ok().flatten()
+            }
+            false => None,
+        };
         let mut has_stayed = false;
         match tile.clone() {
             Some(pages) => {
@@ -98,10 +106,14 @@ impl<F: Operations> Session<F> {
         let addresses = call.addresses_of_msync().await?;
         let (thread, file) = (call.thread(), (self.cache.device.get(), call.inode));
         let look = async move |worker: &dyn Worker| {
-            let maps = worker.read_about_thread(thread, "maps").await.ok()?;
-            let maps = String::from_utf8_lossy(&maps);
-            let regions = maps.lines().filter_map(Region::parse);
-            let shared = regions.filter(|it| it.is_shared && (it.device, it.inode) == file);
+            let regions = match worker.region_around(thread, addresses.clone()).await {
+                Some(region) => vec![region],
+                None => {
+                    let maps = worker.read_about_thread(thread, "maps").await.ok()?;
+                    String::from_utf8_lossy(&maps).lines().filter_map(Region::parse).collect()
+                }
+            };
+            let shared = regions.iter().filter(|it| it.is_shared && (it.device, it.inode) == file);
             Some(RangeSet::from_iter(shared.filter_map(|it| it.pages_at(&addresses))))
         };
         let pages = in_time(self.cache.machine.start_in(Lane::Memory, look)).await.ok()??;
