@@ -5,7 +5,7 @@ from rig import *
 import json
 
 #: For each task. Unlike times, these repeat while no task waits for a processor.
-USUAL = {"kernel requests": 60, "calls": 22.3, "lock requests": 10.4, "commits": 10.2, "disk requests": 21.3, "reads of /proc": 25}
+USUAL = {"kernel requests": 60, "calls": 16, "lock requests": 10.4, "commits": 7, "disk requests": 18, "reads of /proc": 25}
 #: Two counts move with the machine too: locks, for one, when two tasks overlap in a frame.
 MARGINS = dict.fromkeys(USUAL, 1.25) | {"lock requests": 2.5, "reads of /proc": 1.75}
 RATE = 30
