@@ -151,6 +151,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [A cache for the short reads of handles that can write](a-cache-for-short-reads.md)
 - [A cheaper wake](a-cheaper-wake.md): hot code kept together saves 6% of a node's loop; a path with no future, and names cached at first sight, saved nothing clear
 - [A cold start](a-cold-start.md): the peak's first two seconds, which set its p99, and the cures that were tried and left
+- [A few warm hosts](a-few-warm-hosts.md): which node hosts a new hot inode, and the news of a tail's commit
 - [A guided build](a-guided-build.md): release builds are optimised for committed counts; huge pages, fixed addresses and spinning gained nothing
 - [A made-up root, and names at first sight](a-made-up-root-and-first-sights.md): built but not merged: a user who owns no folder makes 17 requests about lists in place of 57, and a cold start a quarter fewer lookups
 - [A shared cache of clean data](a-shared-cache.md): why a home takes the file's lock, and when it is asked
@@ -184,6 +185,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Timing release 0.5.0](timing-release-0-5.md): every run of f5e8b610, in turn with two earlier releases, the floor and a local disk
 - [Waiting only for a page's own writes](waiting-only-for-a-pages-own-writes.md): a tile's tail on a slow disk
 - [What a tile and the textures cost](what-a-tile-costs.md): every event of a tile and of a task's texture reads, and six changes that gained little
+- [What an append costs](what-an-append-costs.md): the calls, notices and commits of the main job's two appends, and why a node cannot batch its appends
 - [What limits a busy host](what-limits-a-busy-host.md): `append` and `hotdir` at full size
 - [What retaining pages costs, and why it stays](what-retaining-pages-costs.md)
 - [What the cures cost](what-the-cures-cost.md)
@@ -238,14 +240,12 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A store to a pinned page of a mapping is lost, though `msync` returns 0](bugs/unseen-pin-loses-store.md)
 - [A recent copy that is written over the store's folder is believed](bugs/copy-over-the-folder-believed.md)
 - [A SAN device that has gone back by a moment is believed](bugs/device-goes-back-unnoticed.md)
-- [A loss that comes to light during a read-only remount is hidden from `syncfs`](bugs/loss-during-remount-is-hidden.md)
 - [A replica of the disk that lags by a moment is believed after a crash of everything](bugs/recent-replica-of-disk-believed.md)
 - [An `msync` of a job's own pages hides another node's loss in them](bugs/shared-page-hides-loss.md)
 - [A punch can wipe the store of a mapper that it does not find](bugs/unseen-mapper-loses-store-to-punch.md)
 
 **Two holders of one lock**
 - [A lease (`F_SETLEASE`) can have a holder on each node](bugs/lease-two-holders.md)
-- [A `flock` through a listing's descriptor holds only within one node](bugs/listing-handle-lock-two-holders.md)
 
 **Stale or wrong data**
 - [The daemon still opens a mapped file in two cases](bugs/daemon-opens-mapped-file.md)
@@ -259,7 +259,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A store to a pinned page reaches the file late](bugs/late-store-is-merged-late.md)
 - [The file position is wrong after appends that race](bugs/racing-append-position-is-wrong.md)
 - [A write through an `io_uring` that races a growth is in doubt](bugs/racing-ring-write-is-in-doubt.md)
-- [A ring's `writev` of many short segments can be split](bugs/ring-writev-is-split.md)
 
 **What one user can do to others**
 - [A starved program keeps real-time priority](bugs/loan-outlives-undertaker.md)
@@ -296,7 +295,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A node with many open files grows past its memory budget](bugs/open-files-outgrow-memory-budget.md)
 - [A healthy node may be fenced](bugs/overlapping-faults-fence-nodes.md)
 - [A healthy node is fenced](bugs/paused-node-is-fenced.md)
-- [A poll for a directory's free `flock` never succeeds](bugs/polled-directory-lock-never-comes.md)
 - [A poor link slows the farm, and nobody is fenced](bugs/poor-links-are-not-graded.md)
 - [A mutex that inherits priority wakes no waiter on another node](bugs/priority-mutex-stays-on-its-node.md)
 - [A queued call that is woken over 32 times can outlast 30 s](bugs/queued-call-looks-young.md)
@@ -319,7 +317,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A new era switches off a machine that had unmounted](bugs/unmounted-machine-is-off-in-new-era.md)
 - [A block that the disk cannot read stops a replay](bugs/unreadable-block-stops-replay.md)
 - [A wait of 10.9 s, 270 broken connections, an abort of the store and a soak that did not end were each seen once](bugs/untraced-failures.md)
-- [An inode's first witness cannot be written on a full pool](bugs/witness-waits-on-full-pool.md)
 - [A writable mapping is dropped whole](bugs/writable-mapping-is-dropped-whole.md)
 
 **False errors**
@@ -464,6 +461,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A read-only remount that bypassed the helper hid a loss from `syncfs`](bugs/direct-remount-hides-loss.md)
 - [A long append through an `io_uring` was torn if its file had `O_DIRECT`](bugs/direct-ring-append-is-torn.md)
 - [A node that walks many directories grows past its memory budget](bugs/directories-outgrow-memory-budget.md)
+- [A directory's `flock` had two holders just after a fencing](bugs/directory-lock-after-a-fencing.md)
 - [A `flock` on a directory holds only within one node](bugs/directory-lock-two-holders.md)
 - [After a repair had discarded a journal, a file held another user's bytes](bugs/discarded-journal-shows-other-file.md)
 - [A burst of discards stalled the block store, leases included](bugs/discards-stall-leases.md)
@@ -615,6 +613,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`link` can give `ENOENT` if its node stalls for a second](bugs/link-count-still-too-low.md)
 - [`link` gave `ENOENT` beside the removal of a name that the kernel had not counted](bugs/link-count-too-low.md)
 - [A check that overlaps a list's removal goes by the old mode](bugs/list-removal-lets-barred-user-in.md)
+- [A `flock` through a listing's descriptor held only within one node](bugs/listing-handle-lock-two-holders.md)
 - [A listing of a hot directory can be old just after its host changes](bugs/listing-misses-names-at-a-new-host.md)
 - [Files that were moved onto a volume without lists could be read by users whom those barred](bugs/listless-volume-widens-access.md)
 - [A copy of a mounted volume succeeded, and was damaged](bugs/live-image-is-damaged.md)
@@ -636,6 +635,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [An outage of every server kills programs whose locks were never lost](bugs/long-outage-kills-holders.md)
 - [Another node's truncate or write came between the pieces of a long write](bugs/long-write-is-split.md)
 - [A longer entry of an `io_uring` was believed for a shorter write](bugs/longer-ring-entry-misplaces-write.md)
+- [A loss that came to light during a read-only remount was hidden from `syncfs`](bugs/loss-during-remount-is-hidden.md): by a clear error
 - [A healthy node was fenced six seconds after the store's link had stopped losing packets](bugs/loss-leaves-connection-crawling.md)
 - [Records of losses used up the room that is kept for deletions](bugs/loss-records-use-up-reserve.md)
 - [A link that lost a quarter of the store's answers could take 8 s to be found out](bugs/lossy-link-is-graded-late.md)
@@ -732,6 +732,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A rename or a removal was refused by a new mode and an old name](bugs/permission-refused-wrongly.md)
 - [A pinned page that the supervisor dropped lost its store in silence](bugs/pin-outlasts-paused-daemon.md)
 - [A store to a pinned page was lost](bugs/pinned-page-loses-store.md)
+- [A poll for a directory's free `flock` never succeeded](bugs/polled-directory-lock-never-comes.md)
 - [A program that polled a lock file freed a daemon that had lost the lock](bugs/polled-lock-frees-daemon.md)
 - [A ring that also polls loses a pinned store](bugs/polling-ring-loses-pinned-store.md)
 - [After a power cut, machines that are still booting can be switched off](bugs/power-cut-is-forgotten.md)
@@ -812,6 +813,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A ring's read into a mapping is refused](bugs/ring-read-into-mapping-is-refused.md)
 - [A ring's read overwrote a mapped file](bugs/ring-read-overwrites-mapped-file.md)
 - [A write through an `io_uring` gave `EAGAIN` at an old end](bugs/ring-write-gives-eagain.md): a write through an `io_uring` gave `EAGAIN` at an old end, and so did racing appends
+- [A ring's `writev` of many short segments could be split](bugs/ring-writev-is-split.md)
 - [One rotten sector fails reads of its sound neighbours](bugs/rot-fails-sound-neighbours.md)
 - [Rot in a journal's last record lost fsynced changes silently](bugs/rot-in-last-record.md)
 - [A rotten inode is taken for a deleted one](bugs/rotten-inode-looks-deleted.md)
@@ -984,6 +986,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A walk found a name that another node had renamed, beside a starved thread](bugs/walk-passes-late-guard.md)
 - [A fenced node's write could land, and a failed agent was ignored](bugs/weak-reservations-late-write.md)
 - [A new inode that the disk wiped could look deleted](bugs/wiped-young-inode-looks-deleted.md)
+- [An inode's first witness could not be written on a full pool](bugs/witness-waits-on-full-pool.md)
 - [A workstation's append brings an old page back](bugs/workstations-append-brings-old-page-back.md): as on ext4
 - [A workstation's append overwrites the farm's line](bugs/workstations-append-overwrites-line.md): as on ext4
 - [A workstation's `flock` does not exclude the farm's](bugs/workstations-flock-two-holders.md)
