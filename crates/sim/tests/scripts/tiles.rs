@@ -148,6 +148,28 @@ fn an_allocation_keeps_its_blocks_beside_an_advance_that_a_crash_has_left() {
     });
 }
 
+#[test]
+fn a_mapper_that_stays_goes_on_with_loans_once_room_is_short() {
+    play(4, async |frame, _| {
+        let [_, painter, filler] = frame.roles();
+        let (first, second) = (STRETCH + 40 * PAGE, STRETCH + 41 * PAGE);
+        let painter = frame.paint(painter, first).await;
+        let filler = frame.stage.cast(filler, 0, Temper::PROMPT);
+        frame.does(&filler, Call::Open("/filler".into(), O_CREAT | O_RDWR, 0o666)).await;
+        frame.does(&filler, Call::Allocate(0, 0, frame.free_at_first / 10 * 9)).await;
+        seconds(15).await;
+        frame.does(&filler, Call::Truncate(0)).await;
+        assert!(frame.used_bytes().await < STRETCH);
+        frame.does(&painter, Call::Store(second, second)).await;
+        frame.does(&painter, Call::Sync).await;
+        for offset in [first, second] {
+            assert_eq!(frame.does(&painter, Call::Read(offset)).await, Answer::Number(offset));
+        }
+        frame.does(&painter, Call::Close).await;
+        frame.does(&filler, Call::Close).await;
+    });
+}
+
 /// The host dies, or a painter, or both. A painter has closed the frame by then, or has not.
 #[test]
 fn a_sync_fails_after_a_crash_exactly_if_a_dead_node_had_a_page() {
@@ -155,8 +177,10 @@ fn a_sync_fails_after_a_crash_exactly_if_a_dead_node_had_a_page() {
         let [host, victim, survivor] = frame.roles();
         let victims = [&[host][..], &[victim], &[host, victim]][seed as usize % 3].to_vec();
         let is_closed = seed / 3 % 2 == 0;
-        let (theirs, own) = (STRETCH + 40 * PAGE, 2 * STRETCH + 40 * PAGE);
+        let (theirs, own) = (2 * STRETCH - 16 * PAGE, 2 * STRETCH + 80 * PAGE);
         let collector = frame.paint(survivor, own).await;
+        // With its stretch advanced, the painter needs a commit only for its entry.
+        frame.does(&collector, Call::Load(STRETCH + 16 * PAGE)).await;
         let painter = frame.paint(victim, theirs).await;
         if is_closed {
             frame.does(&painter, Call::Close).await;
