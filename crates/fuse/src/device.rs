@@ -12,7 +12,6 @@ use std::sync::atomic::Ordering::SeqCst;
 use glockworks_fs::interface::PAGE_BYTES;
 use nix::errno::Errno;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use smallvec::SmallVec;
 use zerocopy::IntoBytes;
 
 use super::abi::{self, InvalidateEntry, InvalidateInode, OutHeader, Store, notification};
@@ -127,13 +126,16 @@ impl Device {
     fn send(&self, unique: u64, error: i32, parts: [&[u8]; 3]) -> Result<(), Errno> {
         let length = size_of::<OutHeader>() + parts.iter().map(|part| part.len()).sum::<usize>();
         let header = OutHeader { length: length as u32, error, unique };
-        let slices = [header.as_bytes(), parts[0], parts[1], parts[2]].map(IoSlice::new);
+        let parts = [header.as_bytes(), parts[0], parts[1], parts[2]];
         let written = if unique != 0 && length <= SHORT_MESSAGE_BYTES {
-            let mut message = SmallVec::<[u8; SHORT_MESSAGE_BYTES]>::new();
-            slices.iter().for_each(|slice| message.extend_from_slice(slice));
-            rustix::io::write(self, &message)
+            let (mut message, mut end) = ([0; SHORT_MESSAGE_BYTES], 0);
+            for part in parts {
+                message[end..end + part.len()].copy_from_slice(part);
+                end += part.len();
+            }
+            rustix::io::write(self, &message[..length])
         } else {
-            rustix::io::writev(self, &slices)
+            rustix::io::writev(self, &parts.map(IoSlice::new))
         };
         written.map(drop).map_err(|error| self.note(Errno::from_raw(error.raw_os_error())))
     }

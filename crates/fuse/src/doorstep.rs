@@ -16,9 +16,9 @@ use std::sync::atomic::Ordering::SeqCst;
 use bytes::Bytes;
 use memmap2::{MmapOptions, MmapRaw};
 use nix::fcntl::{SpliceFFlags, tee};
-use zerocopy::IntoBytes;
+use zerocopy::{FromBytes, IntoBytes};
 
-use super::abi::{InHeader, TransferIn};
+use super::abi::{InHeader, READ_HAS_OWNER, TransferIn, opcode};
 use super::request::Request;
 
 /// The first bytes of a file that both processes map.
@@ -82,7 +82,7 @@ impl Doorstep {
     }
 
     pub(super) fn head(&self) -> [u64; Self::WORDS] {
-        std::array::from_fn(|word| self.words()[word].load(SeqCst))
+        self.words().each_ref().map(|word| word.load(SeqCst))
     }
 
     /// The daemon's latest request, without its pages. It is whole only if it has a length.
@@ -101,17 +101,22 @@ impl Doorstep {
         Some((request.header.node, request.pages_to_fill().filter(|_| is_whole)?))
     }
 
-    /// Call after listing any read.
+    /// The daemon calls this after listing any read. Nobody else changes the doorstep.
     pub fn forget_read(&self) {
-        if self.unlisted_read().is_some() {
+        let (header, read): (InHeader, TransferIn) = {
+            let head = self.head();
+            let (header, rest) = InHeader::read_from_prefix(head.as_bytes()).expect("it has room");
+            (header, TransferIn::read_from_bytes(rest).expect("the rest is as long"))
+        };
+        if header.opcode == opcode::READ && read.transfer_flags & READ_HAS_OWNER == 0 {
             self.clear();
         }
     }
 
     #[expect(unsafe_code, reason = "shared memory has no safe interface")]
-    fn words(&self) -> &[AtomicU64] {
+    fn words(&self) -> &[AtomicU64; Self::WORDS] {
         // SAFETY: the mapping is page-aligned, this long, and lives as long as `self`. Apart from
         // the kernel, everybody touches it only through these atomics.
-        unsafe { std::slice::from_raw_parts(self.memory.as_ptr().cast(), Self::WORDS) }
+        unsafe { &*self.memory.as_ptr().cast() }
     }
 }

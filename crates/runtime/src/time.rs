@@ -14,7 +14,7 @@ use rustix::time::{ClockId, clock_gettime};
 use crate::event_loop::Timer;
 use crate::simulation;
 
-static ORIGIN: LazyLock<Duration> = LazyLock::new(time_since_boot);
+static ORIGIN: LazyLock<u64> = LazyLock::new(nanoseconds_since_boot);
 
 /// A reading of this process's monotonic clock. It means nothing to another process.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -68,12 +68,13 @@ pub fn now() -> Instant {
 
 pub(crate) fn machine_now() -> Instant {
     let origin = *ORIGIN;
-    Instant::ORIGIN + (time_since_boot() - origin)
+    Instant(nanoseconds_since_boot() - origin)
 }
 
 /// Unlike the standard library's clock, this goes on while the machine is suspended, as a lease does.
-fn time_since_boot() -> Duration {
-    clock_gettime(ClockId::Boottime).try_into().expect("it is never negative")
+fn nanoseconds_since_boot() -> u64 {
+    let time = clock_gettime(ClockId::Boottime);
+    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
 }
 
 /// Time since 1970. It may jump either way, so no protocol may depend on it.

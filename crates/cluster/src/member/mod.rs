@@ -258,6 +258,15 @@ impl Member {
         self.core.locking.acquire(lock, request)
     }
 
+    /// In place of a shared [`Holder`], for work that ends before the next `await`. `None` if that would have had to wait.
+    pub fn visit(&self, lock: LockId) -> Option<Mode> {
+        let life = &self.core.life;
+        if life.is_over() || life.lease.left().is_zero() {
+            return None;
+        }
+        self.core.locking.locks.client.borrow_mut().visit(lock, glockworks_runtime::now())
+    }
+
     pub fn cached_mode(&self, lock: LockId) -> Mode {
         if self.core.life.is_over() {
             return Mode::Unlocked;

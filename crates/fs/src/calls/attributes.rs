@@ -99,6 +99,16 @@ impl Calls {
         seen.filter(|_| !self.node.member.lease_left().is_zero())
     }
 
+    /// What [`Self::attributes`] would answer, if that needs no wait.
+    pub(crate) fn attributes_at_once(&self, inode: InodeId) -> Option<Cacheable<Attributes>> {
+        // Claims on a directory's names may have changed its times.
+        let state = self.locks.at_hand(inode).filter(|_| !self.node.space.rolls.has(inode))?;
+        let attributes = self
+            .node
+            .inspect_at_once(|reading| crate::volume::attributes::describe(reading, inode))?;
+        Some(self.locks.cacheable(&state, attributes))
+    }
+
     pub(crate) async fn attributes(
         self: &Rc<Self>,
         inode: InodeId,

@@ -2,13 +2,28 @@
 
 use std::rc::Rc;
 
+use glockworks_format::Inode;
+
 use super::Calls;
 use crate::access::{Credentials, ListKind, Permissions, Protection};
 use crate::coherence::InodeState;
-use crate::interface::{Attributes, Result};
+use crate::interface::{Attributes, Error, Result};
 use crate::setback::Attempt;
 use crate::volume::View;
 use crate::volume::attributes::attributes_of;
+
+/// As [`Calls::check`], within a transaction. A verdict that depends on a list is left undecided.
+pub(super) fn check_stored(
+    caller: &Credentials,
+    stored: &Inode,
+    rule: impl FnOnce(&Credentials, &Permissions) -> Result<()>,
+) -> Result<()> {
+    if caller.is_root() {
+        return Ok(());
+    }
+    let file = Permissions::from(Protection::from(&attributes_of(stored)));
+    if caller.needs_list(&file) { Err(Error::Undecided) } else { rule(caller, &file) }
+}
 
 impl Calls {
     /// The caller holds the inode's lock. A hot inode's host is asked at most once in a deferral, so

@@ -52,18 +52,19 @@ impl Locks {
     pub(crate) fn cacheable_name<T>(&self, directory: &InodeState, value: T) -> Cacheable<T> {
         directory.searched.set(true);
         let mut answer = self.cacheable(directory, value);
-        let undisturbed = directory.undisturbed_since.get().elapsed();
-        let age = (wall_clock().as_secs() as i64).saturating_sub(directory.modified_seconds.get());
-        let earned = if self.is_wanted_elsewhere(directory) {
+        let undisturbed = || directory.undisturbed_since.get().elapsed();
+        let age =
+            || (wall_clock().as_secs() as i64).saturating_sub(directory.modified_seconds.get());
+        let earned = if answer.keep_for.is_zero() || self.is_wanted_elsewhere(directory) {
             Duration::ZERO
         } else if self.lost_directories.was_lost_lately(directory.id) {
-            undisturbed.saturating_sub(PROBATION) / 8
-        } else if age >= QUIET.as_secs() as i64 || answer.keep_for == LONG_TIMEOUT {
+            undisturbed().saturating_sub(PROBATION) / 8
+        } else if answer.keep_for == LONG_TIMEOUT || age() >= QUIET.as_secs() as i64 {
             return answer;
         } else if directory.only_here.get() {
-            (undisturbed + HEAD_START) / 2
+            (undisturbed() + HEAD_START) / 2
         } else {
-            undisturbed / 2
+            undisturbed() / 2
         };
         answer.keep_for = answer.keep_for.min(earned);
         answer

@@ -176,6 +176,12 @@ impl InodeState {
         }
     }
 
+    /// For a directory that is being searched.
+    pub(crate) fn note_hints(&self, stored: &Inode) {
+        self.modified_seconds.set(stored.modified.seconds.get());
+        self.entries.set(stored.entries.get());
+    }
+
     pub(crate) fn start_recall(&self) {
         self.demotes.update(|count| count.wrapping_add(1));
         self.only_here.set(false);

@@ -236,9 +236,7 @@ impl<'a> Site<'a> {
                 Answer::Names(attributes::extended_names(at, inode, *position)?)
             }
             Work::Find(name) => {
-                let stored = at.inode(inode)?;
-                self.state.modified_seconds.set(stored.modified.seconds.get());
-                self.state.entries.set(stored.entries.get());
+                self.state.note_hints(&at.inode(inode)?);
                 Answer::Found(entries::find(at, inode, name)?)
             }
             Work::List { position, limit } => {

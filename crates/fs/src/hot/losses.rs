@@ -350,7 +350,7 @@ impl Hosts {
         Ok(())
     }
 
-    fn count_here(&self, reading: &mut Transaction, inode: InodeId) -> Step<LossTally> {
+    pub(crate) fn count_here(&self, reading: &mut Transaction, inode: InodeId) -> Step<LossTally> {
         Ok(settle(&mut record_of(reading, inode)?, Reader::Holder(self.node.member.incarnation())))
     }
 

@@ -201,6 +201,19 @@ impl Node {
         self.run(view, false, body).await
     }
 
+    /// As [`Self::inspect`], unless that would wait or fail.
+    pub(crate) fn inspect_at_once<T>(
+        &self,
+        body: impl FnOnce(&mut Transaction) -> Step<T>,
+    ) -> Option<T> {
+        let read = |reading: &mut Transaction| {
+            reading.has_checksums = self.has_checksums();
+            body(reading)
+        };
+        (!self.storage.must_share_the_thread())
+            .then(|| self.storage.attempt(View::Current, &self.space, read).ok())?
+    }
+
     async fn run<T>(
         self: &Rc<Self>,
         view: View,

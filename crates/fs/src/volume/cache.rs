@@ -154,6 +154,10 @@ impl Cache {
         self.blocks.get(&address).map(|block| &block.last_open)
     }
 
+    pub(super) fn uses(&self) -> u64 {
+        self.uses.get()
+    }
+
     /// True once each time that blocks have been used `count` times.
     pub(super) fn take_uses(&self, count: u64) -> bool {
         self.uses.get() >= count && self.uses.take() > 0

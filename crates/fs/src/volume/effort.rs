@@ -89,4 +89,8 @@ impl Storage {
             next_turn().await;
         }
     }
+
+    pub(crate) fn must_share_the_thread(&self) -> bool {
+        self.cache.borrow().uses() >= BLOCK_USES_PER_TURN
+    }
 }

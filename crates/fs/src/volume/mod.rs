@@ -199,6 +199,9 @@ impl Storage {
         let mut transaction =
             Transaction::new(&self.geometry, view, &cache, &buffer, space, &self.summing);
         let output = body(&mut transaction)?;
+        if transaction.has_only_read() {
+            return Ok(output);
+        }
         let changes = transaction.finish()?;
         // An overwrite that was free counts too, so that the node learns when they no longer are.
         if changes.bill.bytes > 0 || changes.has_data() {

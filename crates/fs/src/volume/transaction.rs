@@ -356,6 +356,31 @@ impl<'a> Transaction<'a> {
         self.cache.get(place, self.view)?.ok_or(Stop::Wants(Want::Block(place)))
     }
 
+    /// Whether there is nothing to finish or apply.
+    pub(super) fn has_only_read(&self) -> bool {
+        let Changes {
+            copies,
+            freed_nodes,
+            freed_offcuts,
+            data,
+            lost_data,
+            overwrites,
+            has_stream,
+            is_a_loan: _,
+            bill,
+        } = &self.changes;
+        copies.is_empty()
+            && freed_nodes.is_empty()
+            && freed_offcuts.is_empty()
+            && data.is_empty()
+            && lost_data.is_none()
+            && overwrites.is_empty()
+            && !has_stream
+            && bill.bytes == 0
+            && self.to_free.is_empty()
+            && self.offcuts.is_empty()
+    }
+
     pub(super) fn finish(mut self) -> Step<Changes> {
         // The journal may keep a copy of the data until its next record. A lock waits for that
         // record only if the journal has some of its inode's metadata.

@@ -185,6 +185,13 @@ impl Client {
         acquired
     }
 
+    /// For a reader that will have finished before any other event. Returns the cached mode, if that is
+    /// shared or exclusive and nobody is in the way. It causes no action.
+    pub fn visit(&mut self, lock: LockId, now: Instant) -> Option<Mode> {
+        self.context.now = now;
+        self.glocks.to_back(&lock)?.visit(&mut self.context)
+    }
+
     /// Withdraws a waiter. False means too late: its outcome is among the actions already.
     pub fn cancel(&mut self, lock: LockId, ticket: Ticket, now: Instant) -> bool {
         self.update(lock, now, |glock, context| glock.cancel(ticket, context)).unwrap_or(false)

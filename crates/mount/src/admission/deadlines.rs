@@ -50,6 +50,8 @@ pub async fn in_time<T>(work: impl Future<Output = T>) -> Result<T, Errno> {
 pub struct Deadlines {
     parked: RefCell<Slab<Parked>>,
     first_parked: Notify,
+    /// Somebody may be waiting for that.
+    is_resting: Cell<bool>,
     ages: RefCell<Option<Ages>>,
     last_slow: Cell<Instant>,
     outages: Cell<Outages>,
@@ -92,7 +94,7 @@ impl Deadlines {
             self.note_slow_request(came);
         }
         let is_a_call = is_timed && !request.is_write_back();
-        let began = if is_a_call { self.beginning(step, came) } else { came };
+        let began = if is_a_call { self.beginning(step, came, now) } else { came };
         let patience = self.outages.get().patience().filter(|_| is_a_call);
         let end = if is_a_call { began } else { now } + Deadline::LIMIT;
         let end = (now + LAST_CHANCE).clamp(end, end + OVERTIME);
@@ -124,14 +126,14 @@ impl Deadlines {
         self.parked.borrow().iter().for_each(|(_, parked)| parked.deadline.expire());
     }
 
-    fn beginning(&self, step: Step, came: Instant) -> Instant {
-        if step.thread == 0 {
+    fn beginning(&self, step: Step, came: Instant, now: Instant) -> Instant {
+        if step.thread == 0 || self.ages.borrow().is_none() {
             return came;
         }
         if step.operation != opcode::READ {
             self.follow(|ages| ages.end_failed_fault(step.thread));
         }
-        let is_jammed = self.is_jammed(step.user);
+        let is_jammed = self.is_jammed(step.user, now);
         if is_jammed || self.jams.borrow().has_long_queue(step.inode, came) {
             self.follow(|ages| ages.was_in_a_jam(step.thread));
         }
@@ -222,8 +224,8 @@ impl Deadlines {
     }
 
     /// Whether this user's calls may be failed on a guess about another call.
-    fn is_jammed(&self, user: u32) -> bool {
-        self.outages.get().is_recent(now()) || self.jams.borrow().has_caught(user, now())
+    fn is_jammed(&self, user: u32, now: Instant) -> bool {
+        self.outages.get().is_recent(now) || self.jams.borrow().has_caught(user, now)
     }
 
     fn expire_for_the_kernels_queues(&self) {
@@ -248,6 +250,7 @@ impl Deadlines {
     async fn until_needed(&self) {
         let has_given_up = self.outages.get().patience().is_some();
         if self.parked.borrow().is_empty() && self.ages.borrow().is_none() && !has_given_up {
+            self.is_resting.set(true);
             self.first_parked.notified().await;
         }
     }
@@ -266,14 +269,17 @@ impl Deadlines {
     }
 
     fn expire_if_in_the_way(&self, &Parked { step, came, ref deadline, is_a_call, .. }: &Parked) {
-        if is_a_call
-            && (self.is_jammed(step.user) || self.jams.borrow().has_long_queue(step.inode, now()))
-            && self.follow(|ages| ages.may_hold_up_an_overdue_call(step, now())) == Some(true)
+        if !is_a_call || self.ages.borrow().is_none() {
+            return;
+        }
+        let now = now();
+        if (self.is_jammed(step.user, now) || self.jams.borrow().has_long_queue(step.inode, now))
+            && self.follow(|ages| ages.may_hold_up_an_overdue_call(step, now)) == Some(true)
         {
             let Step { inode, operation, .. } = step;
             tracing::warn!(inode, operation, "failing a call, since one behind it is out of time");
             deadline.expire();
-            self.jams.borrow_mut().note_long_wait(step.user, came, now());
+            self.jams.borrow_mut().note_long_wait(step.user, came, now);
         }
     }
 
@@ -287,7 +293,7 @@ impl Timing {
     pub fn park(&mut self) {
         let Some(step) = self.step else { return };
         let mut parked = self.deadlines.parked.borrow_mut();
-        if parked.is_empty() {
+        if parked.is_empty() && self.deadlines.is_resting.take() {
             self.deadlines.first_parked.notify_waiters();
         }
         let (came, began, deadline) = (self.came, self.began, self.deadline.clone());

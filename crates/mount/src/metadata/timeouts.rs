@@ -188,7 +188,7 @@ impl NameCache {
     }
 
     fn note_attributes(&self, inode: InodeId, given: Given) {
-        self.records.change(inode, now(), |cached| {
+        self.records.change(inode, given.at, |cached| {
             let attributes = cached.attributes.unwrap_or(given).renewed(given);
             cached.attributes = Some(attributes);
             if cached.listing.as_ref().is_none_or(|it| it.1 != attributes.is_long) {

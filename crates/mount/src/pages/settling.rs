@@ -35,7 +35,7 @@ impl<F: Operations> FileData<F> {
             self.pages.backlog.landed(inode, &WHOLE_FILE).await;
         }
         if self.files.handles.borrow().file_mapped_only_by(handle).is_some() {
-            self.merge_for_the_last_time(inode).await;
+            Box::pin(self.merge_for_the_last_time(inode)).await;
             self.pages.backlog.landed(inode, &WHOLE_FILE).await;
         }
     }

@@ -7,7 +7,8 @@ use glockworks_format::Inode;
 
 use super::Data;
 use crate::access::{Credentials, Rights};
-use crate::interface::{DueOpen, Error, InodeId, LossTally, Opened};
+use crate::calls::checks::check_stored;
+use crate::interface::{DueOpen, Error, InodeId, LossTally, Opened, Result};
 use crate::node::lock_of;
 use crate::setback::Attempt;
 use crate::volume::View;
@@ -15,6 +16,38 @@ use crate::volume::attributes::now;
 use crate::volume::opens::is_open_due;
 
 impl Data {
+    /// What [`Self::open`] would do, if that needs no wait and succeeds.
+    pub(crate) fn open_at_once(
+        &self,
+        caller: &Credentials,
+        inode: InodeId,
+        wanted: Rights,
+    ) -> Option<Opened> {
+        let state = self.locks.at_hand(inode)?;
+        let opened = self.node.inspect_at_once(|reading| {
+            let stored = reading.inode(inode)?;
+            let (size, due) = self.size_and_due_open(&stored)?;
+            check_stored(caller, &stored, |caller, file| caller.may_access(file, wanted))?;
+            Ok(Opened {
+                contended: false,
+                size,
+                losses: self.hosts.count_here(reading, inode)?,
+                due,
+            })
+        })?;
+        state.opens.update(|opens| opens + 1);
+        Some(opened)
+    }
+
+    fn size_and_due_open(&self, stored: &Inode) -> Result<(u64, Option<DueOpen>)> {
+        if stored.has_flag(Inode::DYING) {
+            return Err(Error::Stale);
+        }
+        let due = (self.node.has_checksums() && is_open_due(stored))
+            .then(|| DueOpen { changed_nanoseconds: stored.changed.as_nanoseconds() });
+        Ok((stored.size.get(), due))
+    }
+
     pub(crate) async fn open(
         self: &Rc<Self>,
         caller: &Credentials,
@@ -22,25 +55,18 @@ impl Data {
         wanted: Rights,
     ) -> Attempt<Opened> {
         let held = self.locks.lock(inode, Mode::Shared).await?;
-        let mut due = None;
-        let size = match held.deferred() {
+        let (size, due) = match held.deferred() {
             Some(_) if self.locks.upper.is_watching(inode) => {
-                self.hosts.start_watching(&held).await?
+                (self.hosts.start_watching(&held).await?, None)
             }
             // An inode is freed only under an exclusive lock, so one answer holds for the deferral.
             Some(deferred) => match deferred.last_seen.get() {
-                Some(seen) => seen.size,
-                None => self.hosts.sketch(&held).await?.size,
+                Some(seen) => (seen.size, None),
+                None => (self.hosts.sketch(&held).await?.size, None),
             },
             None => {
-                let stored =
-                    self.node.inspect(View::Current, |reading| reading.inode(inode)).await?;
-                if stored.has_flag(Inode::DYING) {
-                    return Err(Error::Stale.into());
-                }
-                due = (self.node.has_checksums() && is_open_due(&stored))
-                    .then(|| DueOpen { changed_nanoseconds: stored.changed.as_nanoseconds() });
-                stored.size.get()
+                let stored = self.node.inspect(View::Current, |reading| reading.inode(inode));
+                self.size_and_due_open(&stored.await?)?
             }
         };
         self.calls.check(caller, &held, |caller, file| caller.may_access(file, wanted)).await?;

@@ -9,14 +9,17 @@ use glockworks_cluster::Mode;
 use super::Names;
 use super::scout::Scout;
 use crate::access::Credentials;
+use crate::calls::checks::check_stored;
 use crate::coherence::InodeState;
 use crate::hot::{Work, answer};
 use crate::interface::{Attributes, Cacheable, Error, InodeId, Listed};
 use crate::setback::{Attempt, Setback};
-use crate::volume::entries::{Child, check_name};
+use crate::volume::entries::{self, Child, check_name};
 
 /// A directory that is never where its name is may be damaged, and must not hold a lookup for good.
 const MOST_MOVES: u32 = 16;
+
+type Found = Cacheable<Option<Cacheable<Attributes>>>;
 
 impl Names {
     /// The caller holds the directory's lock.
@@ -58,12 +61,36 @@ impl Names {
         self.find(parent, name).await
     }
 
+    /// What [`Self::lookup`] would answer, if both locks are here, all is cached and nothing is amiss.
+    pub(crate) fn lookup_at_once(
+        &self,
+        caller: &Credentials,
+        parent: InodeId,
+        name: &[u8],
+    ) -> Option<Found> {
+        let directory = self.locks.at_hand(parent)?;
+        check_name(name).ok().filter(|()| self.find_here(&directory, name).is_none())?;
+        let found = self.node.inspect_at_once(|reading| {
+            let stored = reading.inode(parent)?;
+            check_stored(caller, &stored, Credentials::may_search)?;
+            directory.note_hints(&stored);
+            entries::find(reading, parent, name)
+        })?;
+        let Some(child) = found else { return Some(self.locks.cacheable_name(&directory, None)) };
+        let child = self.calls.attributes_at_once(child.inode)?;
+        let is_in_place = child.value.links > 0 && child.value.parent.is_none_or(|it| it == parent);
+        is_in_place.then(|| {
+            directory.notes.find::<Scout>().inspect(|scout| scout.note_lookup());
+            self.locks.cacheable_name(&directory, Some(child))
+        })
+    }
+
     pub(crate) async fn lookup(
         self: &Rc<Self>,
         caller: &Credentials,
         parent: InodeId,
         name: &[u8],
-    ) -> Attempt<Cacheable<Option<Cacheable<Attributes>>>> {
+    ) -> Attempt<Found> {
         check_name(name)?;
         let (mut gone, mut moved) = (None, 0);
         loop {
