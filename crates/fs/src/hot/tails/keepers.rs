@@ -85,7 +85,7 @@ impl Site<'_> {
     ) -> Attempt<()> {
         let keepers = &deferred.tails.keepers;
         match work {
-            Work::Append { data, .. } if data.len() <= MOST_BYTES && self.hosts.keeps_records() => {
+            Work::Append { data, .. } if data.len() <= MOST_BYTES => {
                 let senders = followers.iter().map(|it| it.caller).chain([self.caller]);
                 let others = senders.filter(|&it| it != self.hosts.node.member.incarnation());
                 let new = Vec::from_iter(others.filter(|&it| keepers.note_append(it)));
