@@ -345,7 +345,7 @@ impl<F: Operations> FileData<F> {
         self.write_and_then(call, release).await?;
         // A page that has stayed in the cache may be the last one now.
         if write.exposed.borrow().contains(&(write.size.get() / PAGE_BYTES)) {
-            cache.readers.borrow_mut().note_last_page(inode, write.size.get());
+            cache.note_last_page(inode, write.size.get());
         }
         Ok(())
     }

@@ -71,7 +71,7 @@ impl<F: Operations> FileData<F> {
 
         let earlier = self.pages.punch_of(inode);
         in_time(OptionFuture::from(earlier.as_ref().map(|it| it.reach(Phase::Over)))).await?;
-        if !keep_size && self.sizes.readers.borrow().has(inode) {
+        if !keep_size && self.sizes.has_cached_readers(inode) {
             self.check_last_page(inode, bytes.end, hold.attributes.size).await?;
         }
         let (cache, may_be_mapped) = (Rc::clone(&self.sizes), self.gate.fills_writable(inode));

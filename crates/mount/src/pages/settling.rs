@@ -42,7 +42,6 @@ impl<F: Operations> FileData<F> {
 
     /// Call before the handle leaves the table.
     pub(crate) fn forget_pages_of(&self, handle: u64) {
-        self.sizes.readers.borrow_mut().note_close(handle);
         self.pages.refused_reads.borrow_mut().remove(&handle);
         if let Some(unmappable) = self.files.handles.borrow().file_mapped_only_by(handle) {
             self.retained().forget(unmappable);

@@ -21,6 +21,16 @@ const MOST_MOVES: u32 = 16;
 
 type Found = Cacheable<Option<Cacheable<Attributes>>>;
 
+/// The first half of a lookup: what a directory said of the name, and when.
+pub(crate) struct Search {
+    directory: Rc<InodeState>,
+    found: Option<Child>,
+    is_a_tip: bool,
+    demotes: u32,
+    asked_at: u64,
+    roster: u64,
+}
+
 impl Names {
     /// The caller holds the directory's lock.
     pub(super) async fn find(
@@ -61,13 +71,13 @@ impl Names {
         self.find(parent, name).await
     }
 
-    /// What [`Self::lookup`] would answer, if both locks are here, all is cached and nothing is amiss.
-    pub(crate) fn lookup_at_once(
-        &self,
-        caller: &Credentials,
-        parent: InodeId,
-        name: &[u8],
-    ) -> Option<Found> {
+    fn begin_search(&self, directory: Rc<InodeState>) -> Search {
+        let (asked_at, roster) = (self.node.next_number(), self.node.member.view().roster_epoch);
+        let demotes = directory.demotes();
+        Search { directory, found: None, is_a_tip: false, demotes, asked_at, roster }
+    }
+
+    fn search_at_once(&self, caller: &Credentials, parent: InodeId, name: &[u8]) -> Option<Search> {
         let directory = self.locks.at_hand(parent)?;
         check_name(name).ok().filter(|()| self.find_here(&directory, name).is_none())?;
         let found = self.node.inspect_at_once(|reading| {
@@ -76,13 +86,44 @@ impl Names {
             directory.note_hints(&stored);
             entries::find(reading, parent, name)
         })?;
-        let Some(child) = found else { return Some(self.locks.cacheable_name(&directory, None)) };
-        let child = self.calls.attributes_at_once(child.inode)?;
-        let is_in_place = child.value.links > 0 && child.value.parent.is_none_or(|it| it == parent);
-        is_in_place.then(|| {
-            directory.notes.find::<Scout>().inspect(|scout| scout.note_lookup());
-            self.locks.cacheable_name(&directory, Some(child))
-        })
+        Some(Search { found, ..self.begin_search(directory) })
+    }
+
+    /// The order of locks is by id, so the directory's cannot be kept for the second half.
+    async fn search(
+        self: &Rc<Self>,
+        caller: &Credentials,
+        parent: InodeId,
+        name: &[u8],
+    ) -> Attempt<Search> {
+        check_name(name)?;
+        let held = self.locks.lock(parent, Mode::Shared).await?;
+        self.calls.check(caller, &held, Credentials::may_search).await?;
+        let search = self.begin_search(Rc::clone(&held.state));
+        let tip = held.deferred().and_then(|it| it.tips.borrow_mut().take(name, search.roster));
+        let found = if tip.is_some() { tip } else { self.find_or_reserve(&held, name).await? };
+        Ok(Search { found, is_a_tip: tip.is_some(), ..search })
+    }
+
+    /// What [`Self::lookup`] would answer, if that needs no wait. Otherwise it can go on from what has been found.
+    pub(crate) fn lookup_at_once(
+        &self,
+        caller: &Credentials,
+        parent: InodeId,
+        name: &[u8],
+    ) -> Result<Found, Option<Search>> {
+        let search = self.search_at_once(caller, parent, name).ok_or(None)?;
+        let Some(child) = search.found else {
+            return Ok(self.locks.cacheable_name(&search.directory, None));
+        };
+        let is_in_place = |it: &Cacheable<Attributes>| {
+            it.value.links > 0 && it.value.parent.is_none_or(|it| it == parent)
+        };
+        let Some(child) = self.calls.attributes_at_once(child.inode).filter(is_in_place) else {
+            return Err(Some(search));
+        };
+        search.directory.notes.find::<Scout>().inspect(|scout| scout.note_lookup());
+        Ok(self.locks.cacheable_name(&search.directory, Some(child)))
     }
 
     pub(crate) async fn lookup(
@@ -90,22 +131,18 @@ impl Names {
         caller: &Credentials,
         parent: InodeId,
         name: &[u8],
+        mut head_start: Option<Search>,
     ) -> Attempt<Found> {
-        check_name(name)?;
         let (mut gone, mut moved) = (None, 0);
         loop {
-            let held = self.locks.lock(parent, Mode::Shared).await?;
-            self.calls.check(caller, &held, Credentials::may_search).await?;
-            let (directory, demotes) = (Rc::clone(&held.state), held.demotes());
-            let (asked_at, roster) =
-                (self.node.next_number(), self.node.member.view().roster_epoch);
-            let tip = held.deferred().and_then(|it| it.tips.borrow_mut().take(name, roster));
-            let found = if tip.is_some() { tip } else { self.find_or_reserve(&held, name).await? };
+            let Search { directory, found, is_a_tip, demotes, asked_at, roster } =
+                match head_start.take() {
+                    Some(search) => search,
+                    None => self.search(caller, parent, name).await?,
+                };
             let Some(child) = found else {
-                return Ok(self.locks.cacheable_name(&held, None));
+                return Ok(self.locks.cacheable_name(&directory, None));
             };
-            // The order of locks is by id, so the directory's cannot be kept.
-            drop(held);
             directory.notes.get::<Scout>().note_lookup();
             if self.locks.inodes.get(child.inode).is_none() {
                 self.note_cold_lookup(&directory);
@@ -125,7 +162,7 @@ impl Names {
             let has_kept_it = described.as_ref().is_ok_and(|it| it.has_every_name && it.links > 0)
                 && self.node.member.view().roster_epoch == roster;
             let attributes = match described {
-                _ if tip.is_some() && !has_kept_it => continue,
+                _ if is_a_tip && !has_kept_it => continue,
                 // The caller would take the directory back to where it has just come from.
                 Ok(attributes)
                     if attributes.parent.is_some_and(|it| it != parent)

@@ -129,8 +129,11 @@ impl Ledger {
     }
 
     pub fn bounds(&self, inode: InodeId) -> Bounds {
-        let floor = self.landed.get(&inode).unwrap_or(&Bounds::UNKNOWN).floor;
-        Bounds { floor, ceiling: self.ceiling_without(inode, &[]) }
+        let landed = *self.landed.get(&inode).unwrap_or(&Bounds::UNKNOWN);
+        match self.pending(inode) {
+            [] => landed,
+            _ => Bounds { ceiling: self.ceiling_without(inode, &[]), ..landed },
+        }
     }
 
     /// The size that the kernel is left with, if all that is on its way lands in order.

@@ -35,7 +35,7 @@ use tokio::sync::{Notify, oneshot};
 use self::ends::Ends;
 use self::ledger::Ledger;
 pub use self::ledger::{Bounds, Effect, Pending};
-pub use self::readers::Readers;
+use self::readers::Readers;
 pub use self::watches::SizeWatch;
 use self::watches::{Reviewer, Watched};
 use super::cache::PageCache;
@@ -72,7 +72,7 @@ pub struct SizeCache {
     last_hidden_end: Cell<Option<Instant>>,
     /// The session has let go of handles that the kernel may still have.
     pub has_lost_count: Cell<bool>,
-    pub readers: RefCell<Readers>,
+    readers: RefCell<Readers>,
 }
 
 impl SizeCache {
@@ -158,7 +158,7 @@ impl SizeCache {
         self.publish_size(inode);
         self.changed.notify_waiters();
         if effect.cuts() {
-            self.readers.borrow_mut().note_last_page(inode, size);
+            self.note_last_page(inode, size);
         }
         number
     }

@@ -35,22 +35,52 @@ const PAUSE: Duration = Duration::from_millis(1);
 /// meanwhile. So a reader that takes longer than this is lent a processor.
 const USUAL_WAIT: Duration = Duration::from_millis(20);
 
-/// Only files that have a handle which reads through the page cache are listed.
 #[derive(Default)]
 pub struct Readers {
-    files: FxHashMap<InodeId, ReadFile>,
-    handles: FxHashMap<u64, InodeId>,
     /// The threads that are being watched, each with those who have begun to wait for it since.
     awaited: FxHashMap<u32, Vec<oneshot::Sender<()>>>,
     /// A process can block a look at its stacks, by stalling in an `exec`. So they go one at a time.
     turn_at_stacks: Arc<Mutex<()>>,
 }
 
+/// The part of an open file's record that is about its handles which read through the page cache.
 #[derive(Default)]
-struct ReadFile {
+pub(super) struct CachedReads {
     handles: usize,
     /// Where the file may end in any last page that a reader may have.
     ends: Option<RangeInclusive<u64>>,
+}
+
+impl CachedReads {
+    /// `cached_ends` is asked only for the first.
+    pub fn add_handle(&mut self, cached_ends: impl FnOnce() -> Option<RangeInclusive<u64>>) {
+        if self.handles == 0 {
+            self.ends = cached_ends();
+        }
+        self.handles += 1;
+    }
+
+    pub fn remove_handle(&mut self) {
+        self.handles = self.handles.checked_sub(1).expect("every handle is counted");
+        self.ends.take_if(|_| self.handles == 0);
+    }
+
+    fn note_last_page(&mut self, end: u64) {
+        let (least, most) = self.ends.take().map_or((end, end), RangeInclusive::into_inner);
+        self.ends = (self.handles > 0).then_some(least.min(end)..=most.max(end));
+    }
+
+    /// The ends, if one of them would be wrong under this size.
+    fn ends_before(&self, size: u64) -> Option<RangeInclusive<u64>> {
+        self.ends.clone().filter(|ends| *ends.start() < size)
+    }
+
+    /// No reader has a page that ends before `size`, unless it was given one after the ends were `seen`.
+    fn note_outwaited(&mut self, seen: RangeInclusive<u64>, size: u64) {
+        if self.ends.as_ref() == Some(&seen) {
+            self.ends = Some(size..=*seen.end()).filter(|ends| !ends.is_empty());
+        }
+    }
 }
 
 struct Reader {
@@ -73,63 +103,36 @@ impl Reader {
     }
 }
 
-impl Readers {
-    pub fn has(&self, inode: InodeId) -> bool {
-        self.files.contains_key(&inode)
+impl SizeCache {
+    fn cached_reads<T>(
+        &self,
+        inode: InodeId,
+        decide: impl FnOnce(&mut CachedReads) -> T,
+    ) -> Option<T> {
+        self.watched.borrow_mut().get_mut(&inode).map(|file| decide(&mut file.cached_reads))
+    }
+
+    pub fn has_cached_readers(&self, inode: InodeId) -> bool {
+        self.cached_reads(inode, |it| it.handles > 0) == Some(true)
     }
 
     /// The kernel is about to have a page with zeros from `end` on.
-    pub fn note_last_page(&mut self, inode: InodeId, end: u64) {
-        if let Some(file) = self.files.get_mut(&inode) {
-            let (least, most) = file.ends.take().map_or((end, end), RangeInclusive::into_inner);
-            file.ends = Some(least.min(end)..=most.max(end));
-        }
-    }
-
-    pub fn note_close(&mut self, handle: u64) {
-        let Some(inode) = self.handles.remove(&handle) else { return };
-        let file = self.files.get_mut(&inode).expect("every handle is counted");
-        file.handles -= 1;
-        if file.handles == 0 {
-            self.files.remove(&inode);
-        }
-    }
-}
-
-impl SizeCache {
-    pub fn note_cached_open(&self, inode: InodeId, handle: u64) {
-        let mut readers = self.readers.borrow_mut();
-        let first = || {
-            let bounds = self.size_bounds(inode);
-            let ends = self.pages.has_pages(inode).then_some(bounds.floor..=bounds.ceiling);
-            ReadFile { ends, ..ReadFile::default() }
-        };
-        readers.files.entry(inode).or_insert_with(first).handles += 1;
-        readers.handles.insert(handle, inode);
+    pub fn note_last_page(&self, inode: InodeId, end: u64) {
+        self.cached_reads(inode, |it| it.note_last_page(end));
     }
 
     /// Whether a reader may have a page that would be wrong if the kernel's size were `size`.
     pub fn is_growth_unsafe(&self, inode: InodeId, size: u64) -> bool {
-        let readers = self.readers.borrow();
-        readers
-            .files
-            .get(&inode)
-            .and_then(|it| it.ends.as_ref())
-            .is_some_and(|it| *it.start() < size)
+        self.cached_reads(inode, |it| it.ends_before(size)).flatten().is_some()
     }
 
     /// Call when the file has grown to `size`, so that its old last pages have been recalled. Ends
     /// when the kernel may be told.
     pub async fn outwait_readers(&self, inode: InodeId, size: u64) {
-        if !self.is_growth_unsafe(inode, size) {
-            return;
-        }
-        let ends = self.readers.borrow().files[&inode].ends.clone();
-        let _dropped = self.next_run(Caller { thread: EVERYONE, inode, may_block: false }).await;
-        if let Some(file) =
-            self.readers.borrow_mut().files.get_mut(&inode).filter(|it| it.ends == ends)
-        {
-            file.ends = ends.map(|ends| size..=*ends.end()).filter(|ends| !ends.is_empty());
+        if let Some(ends) = self.cached_reads(inode, |it| it.ends_before(size)).flatten() {
+            let _dropped =
+                self.next_run(Caller { thread: EVERYONE, inode, may_block: false }).await;
+            self.cached_reads(inode, |it| it.note_outwaited(ends, size));
         }
     }
 

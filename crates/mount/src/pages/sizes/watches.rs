@@ -18,6 +18,7 @@ use glockworks_runtime::{now, timeout};
 use tokio::sync::oneshot;
 
 use super::SizeCache;
+use super::readers::CachedReads;
 use glockworks_supervisor::{HIDDEN_END, Listing};
 
 /// The node that has shortened the file is waiting meanwhile.
@@ -36,6 +37,7 @@ pub struct Watched {
     /// Has the supervisor hide the file's end. Only handles that can read keep it, since the kernel
     /// would judge an append by the hidden size.
     listing: Weak<Listing>,
+    pub(super) cached_reads: CachedReads,
 }
 
 /// While this lives, the kernel's size of the file follows its growth.
@@ -45,14 +47,24 @@ pub struct SizeWatch {
     _listing: Option<Rc<Listing>>,
     only_appends: bool,
     is_handed_over: bool,
+    uses_page_cache: bool,
 }
 
 impl SizeWatch {
     /// Call once, before the kernel is given the handle.
-    pub fn hand_over(mut self) -> Self {
-        self.is_handed_over = true;
-        let count = |file: &mut Watched| file.handed_over += 1;
-        self.cache.watched.borrow_mut().entry(self.inode).and_modify(count);
+    pub fn hand_over(mut self, uses_page_cache: bool) -> Self {
+        (self.is_handed_over, self.uses_page_cache) = (true, uses_page_cache);
+        let (cache, inode) = (&self.cache, self.inode);
+        let mut watched = cache.watched.borrow_mut();
+        let file = watched.get_mut(&inode).expect("every watch is counted");
+        file.handed_over += 1;
+        if uses_page_cache {
+            file.cached_reads.add_handle(|| {
+                let bounds = cache.pages.has_pages(inode).then(|| cache.size_bounds(inode))?;
+                Some(bounds.floor..=bounds.ceiling)
+            });
+        }
+        drop(watched);
         self
     }
 }
@@ -77,6 +89,9 @@ impl Drop for SizeWatch {
             file.get_mut().watches -= 1;
             file.get_mut().appenders -= usize::from(self.only_appends);
             file.get_mut().handed_over -= usize::from(self.is_handed_over);
+            if self.uses_page_cache {
+                file.get_mut().cached_reads.remove_handle();
+            }
             if file.get().watches == 0 {
                 file.remove();
             }
@@ -102,6 +117,7 @@ impl SizeCache {
             _listing: listing,
             only_appends,
             is_handed_over: false,
+            uses_page_cache: false,
         }
     }
 
