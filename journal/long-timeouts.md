@@ -30,12 +30,14 @@ An earlier trial gave 56 s, and one task in one run at full size took 25.6 s. Th
 2. The names lapse. They cannot be expired without that lock, so the directory's attributes are withheld meanwhile.
 3. The holder checks the directory's permissions once more, and is held like any walk. So it waits for the timeout, or its deadline of 25 s.
 
-That had always cost up to 1.75 s, or 15 s on a search path. Such a caller has found all its names already, so holding it gains nothing. After 10 ms its system call and stack are now read, and it goes on if it is past its walks.
-A caller that cannot be seen, such as a ring's worker, still waits. So does everybody else while the holder is slow for a reason of its own, which widens P65's exception.
+That had always cost up to 1.75 s, or 15 s on a search path. Such a caller has found all its names already, so holding it gains nothing. After 10 ms its stack is now read, and it goes on if it is past its walks.
+Everybody else still waits while the holder is slow for a reason of its own, which widens P65's exception.
 
 For the same reason a rename into another directory lets a long name lapse. Otherwise the renamed inode's demote could wait for its timeout, and other nodes with it.
 
-**A mistake.** At first those 10 ms did not end with the call's deadline. `a_queue_of_removals_ends_in_time_on_a_slow_disk` then failed, since each overdue call in the queue took that long again.
+**Two mistakes.** At first the caller also had to be in one of a list of system calls. The simulator's `mounts` seed 7 then showed a create that waited 15 s, since its driver shows another number. So would a 32-bit program or a ring. The stack alone now decides.
+
+And at first those 10 ms did not end with the call's deadline. `a_queue_of_removals_ends_in_time_on_a_slow_disk` then failed, since each overdue call in the queue took that long again.
 
 ## The gain
 

@@ -51,6 +51,16 @@ impl Call {
         Stack::parse(&text.await.ok()??)
     }
 
+    /// For a request for a directory's attributes: whether it is seen to be a check after which the
+    /// caller looks for no name there. It then has found its names already, if it has any.
+    pub async fn is_past_walks(&self) -> bool {
+        // The second begins the names of the functions by which the kernel's own servers look one name up.
+        const BEFORE_A_LOOKUP: [&str; 2] = ["link_path_walk", "lookup_one"];
+        let text = read_once_asleep(&*self.machine, self.thread(), "stack", Patience::Full).await;
+        let text = String::from_utf8(text.ok().flatten().unwrap_or_default()).unwrap_or_default();
+        text.contains(" fuse_permission") && !BEFORE_A_LOOKUP.iter().any(|it| text.contains(it))
+    }
+
     /// For a request for a list: whether the kernel wants it for a verdict, and no program will see it.
     pub async fn is_being_judged(&self) -> bool {
         let text = read_once_asleep(&*self.machine, self.thread(), "stack", Patience::Full).await;

@@ -130,15 +130,6 @@ impl Call {
             || glanced.is_none() && self.system_call().await.is_ok_and(is_no_stat)
     }
 
-    /// For a check of a directory's permissions: whether the caller is seen to be about to change names
-    /// that it has found already.
-    pub async fn is_past_walks(&self) -> bool {
-        use SystemCall::{Make, Open, Remove, Rename};
-        let text = read_once_asleep(&*self.machine, self.thread(), "syscall", Patience::Full);
-        matches!(SystemCall::from_file(text.await), Ok(Make | Open | Remove | Rename))
-            && self.stack().await.is_some_and(|stack| !stack.is_walking)
-    }
-
     /// As [`Self::system_call`], but `Other` for a thread that is seen to be still on its way along
     /// a path. Such a lookup is none of those that the call is about.
     pub async fn system_call_past_walks(&self) -> Result<SystemCall, Error> {
