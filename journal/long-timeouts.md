@@ -4,7 +4,7 @@ topic = "speed"
 
 # Long timeouts, from first sight
 
-**What a node holds shared keeps its attributes in the kernel for 15 s, and so do the names in a directory that it holds shared and has not lost lately.** A render task makes 6 fewer lookups, 10.9 in place of 16.9.
+**What a node holds shared keeps its attributes in the kernel for 15 s, and so do the names in a directory that it holds shared and has not lost lately.** A render task makes 6 fewer lookups, 11.3 in place of 17.8.
 
 ## The problem
 
@@ -41,12 +41,12 @@ And at first those 10 ms did not end with the call's deadline. `a_queue_of_remov
 
 ## The gain
 
-`render` on 4 nodes at 83 tasks a second, for 12 and 15 s, one run each.
+`render` on 4 nodes at 83 tasks a second, one run each, by `scripts/count-events`. The first is of 10 s and leaves out the cold first second, and the second is of all 15.
 
 | For each task | Before | After |
 |---|---|---|
-| Lookups | 16.9 | 10.9 |
-| All requests | 64.6 | 60.2 |
+| Lookups | 17.8 | 11.3 |
+| All requests | 68.0 | 62.7 |
 
 The earlier trial, which imitated this on a release build, saved 3% of a task's processor time in each of two runs. Of the lookups that are left, 5.4 are in hot directories, and the rest are first sights.
 
