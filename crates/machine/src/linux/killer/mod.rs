@@ -12,6 +12,8 @@ use std::cell::RefCell;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
+use glockworks_fuse::abi::opcode;
+use glockworks_fuse::request::Request;
 use rustc_hash::FxHashSet;
 
 pub use self::families::Tree;
@@ -21,8 +23,7 @@ use super::blocking::Lane;
 use super::procfs::{self, Unseen, field_of};
 use super::stakes::{Stake, Suspect, Verdict};
 use super::tags;
-use glockworks_fuse::abi::opcode;
-use glockworks_fuse::request::Request;
+use crate::linux::census;
 
 /// The node serves no call meanwhile.
 const LONGEST_SEARCH: Duration = Duration::from_secs(5);
@@ -185,7 +186,7 @@ pub fn kill_losers(stakes: Vec<Stake>, earlier: Tree, daemon: u32) -> Barred {
     let search = Arc::new(Search { losses: Losses::new(stakes), spared, waited: Mutex::default() });
     let (mut seen, mut barred) = (FxHashSet::from_iter(spared), Barred::default());
     for _ in 0..MOST_ROUNDS {
-        let Ok(mut new) = procfs::processes() else {
+        let Ok(mut new) = census::processes() else {
             barred.has_missed_some = true;
             std::thread::sleep(LONGEST_LOOK / 10);
             continue;
