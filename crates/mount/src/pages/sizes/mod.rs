@@ -28,6 +28,8 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, ready};
 use glockworks_fs::interface::{Attributes, InodeId};
+use glockworks_machine::OwnFile;
+use glockworks_machine::linux::blocking::Lane;
 use glockworks_runtime::{Instant, sleep, spawn};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot};
@@ -35,7 +37,7 @@ use tokio::sync::{Notify, oneshot};
 use self::ends::Ends;
 use self::ledger::Ledger;
 pub use self::ledger::{Bounds, Effect, Pending};
-pub use self::readers::Readers;
+use self::readers::Readers;
 pub use self::watches::SizeWatch;
 use self::watches::{Reviewer, Watched};
 use super::cache::PageCache;
@@ -46,8 +48,6 @@ use crate::barriers::own_calls::Purpose;
 use crate::callers::glances::is_seen_in;
 use crate::callers::watches::waits_for_a_page;
 use crate::metadata::MetadataCache;
-use glockworks_machine::OwnFile;
-use glockworks_machine::linux::blocking::Lane;
 
 const LOOK_INTERVAL: Duration = Duration::from_micros(50);
 /// After this many looks at a thread, the kernel is asked too. It may not say what threads wait for.
@@ -72,7 +72,7 @@ pub struct SizeCache {
     last_hidden_end: Cell<Option<Instant>>,
     /// The session has let go of handles that the kernel may still have.
     pub has_lost_count: Cell<bool>,
-    pub readers: RefCell<Readers>,
+    readers: RefCell<Readers>,
 }
 
 impl SizeCache {
@@ -158,7 +158,7 @@ impl SizeCache {
         self.publish_size(inode);
         self.changed.notify_waiters();
         if effect.cuts() {
-            self.readers.borrow_mut().note_last_page(inode, size);
+            self.note_last_page(inode, size);
         }
         number
     }
