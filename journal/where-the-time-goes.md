@@ -70,3 +70,47 @@ The busiest host's loop ran 46% of the time, so no one thread is the limit.
 
 **What to change.** The machines are busy, so each needs less to do. A task here makes 112 FUSE requests, 49 calls to hosts and 51 requests for locks. [When the peak was carried](the-peak-after-the-redesign.md#where-the-time-goes) those were 74, 15 and 17.
 The backlog starts at once: the typical task of the first 2 s already takes 2.4 s.
+
+## On one machine, at 1c5c7aaf
+
+A tile's `msync` now calls no other node, and shared names keep their long timeouts. This is another such machine, whose host took 15, 14 and 6% of its cores. Every answer was right.
+
+**A task is much cheaper, and the peak is still not carried. The tasks now queue to append to a log, while a seventh of the cores have nothing to run.**
+
+| | Measured | The limit |
+|---|---|---|
+| Tasks a second | 1,250, 1,348, 1,748 | 2,000 |
+| Tasks never begun | 9,887, 7,722, 930 | 0 |
+| A typical task, ms | 4,076, 3,258, 413 | 6.3 |
+| p99 of those begun, ms | 12,963, 11,480, 3,509 | 18 |
+| Processor, ms a task | 18.3, 17.6, 14.6 | 2.7 |
+| Half, 90% and the last of the nodes had finished, s | 21.45, 21.52, 21.55 | 20, 20, 20.02 |
+
+| Phase, ms | Typical | p99 | Mean | Mean in the slowest 1% | Mean in the other two runs |
+|---|---|---|---|---|---|
+| Behind the process's earlier tasks | 1.6 | 2,156 | 142 | 2,468 | 2,520, 1,978 |
+| Search for shaders | 0.2 | 66 | 6 | 6 | 16, 14 |
+| Read textures | 25 | 193 | 38 | 23 | 71, 84 |
+| Write the tile | 102 | 566 | 127 | 174 | 228, 235 |
+| Publish | 37 | 199 | 48 | 56 | 69, 81 |
+| **Append to two logs** | 139 | 1,877 | **335** | **1,243** | **1,825, 1,531** |
+| Review, one task in ten | 84 | 281 | 10 | 7 | 14, 15 |
+
+| In the 20 s | Shares |
+|---|---|
+| The 32 cores | Kernel 40%, user code 31%, network interrupts 7%, waiting for the disk 12%, stolen 6%, idle 3% |
+| A task's 14.6 ms of processor | Nodes' loops 9.3, their other threads 0.5, the store 2.1, masters 0.4, the load 2.4 |
+| A node's loop | Running 17%, queued for a core 19% |
+| A task that has begun, 565 ms | Running 0.4%, queued for a core 15%, asleep 85% |
+| Asleep, for what | The kernel's lock on a log 47% (84 and 81% in the other runs), the node's answer 33%, a page 17% |
+| What nodes wait for, for each task | 17.5 calls to hosts of 14 ms, 22 locks of 3.9 ms, 11.6 reads of 1.0 ms, 4.6 writes of 7.8 ms |
+| The store's disk | Busy 82%, writing 510 MB/s. A batch of its log takes 2.4 ms, and a commit 6.8 |
+
+**Why the last were last.** Again none stands out: the last tenth had as many tasks, and loops no busier. The busiest host's loop ran 48% of the time.
+
+**What to change.** They mostly wait, so it is how they coordinate. A node's kernel lets one write at a time into a file, and each node must append to the shared log 21 times a second.
+So an append may take 48 ms at most. At 1,300 tasks a second, with that lock always wanted, each took about 70.
+
+## On separate machines
+
+**The question.** On one machine the nodes share 32 cores, so its table cannot say whether the design or the processors set the limit. Does the peak hold when each of 96 nodes has its own processors and link? At what rate does something give, and what?
