@@ -114,3 +114,64 @@ So an append may take 48 ms at most. At 1,300 tasks a second, with that lock alw
 ## On separate machines
 
 **The question.** On one machine the nodes share 32 cores, so its table cannot say whether the design or the processors set the limit. Does the peak hold when each of 96 nodes has its own processors and link? At what rate does something give, and what?
+
+**The peak does not hold. These machines carry 1,000 tasks a second, and at 2,000 the append to the shared log gives, as it does on one machine.** The rate was therefore lowered to find the edge, and never raised.
+
+The store had 8 cores, and three masters and 96 nodes had 2 each. All were virtual, and joined by tunnels that use their own cores, so this says little about a real network. Their hosts took 8 to 14% of the cores.
+Each column is one run of 15 s, in an unguided build of dd58d7eb, where a group of appends takes two commits and a few nodes do most of the hosting. Every answer was right.
+
+| The limit | Measured with bare sockets | So at best |
+|---|---|---|
+| A round trip | 2.3 ms | **36 ms** for a task: the 6.3 above, and 13 round trips in a row, which is a reasoned count |
+| The store's link | 635 MB/s out, or 434 in | **About 1,500 tasks a second**, at 218 kB out and 144 in, if the two ways share the tunnel's time |
+| A node's link | 12,651 short calls a second | As many calls for one host |
+
+| Offered each second | 500 | 1,000 | 2,000 |
+|---|---|---|---|
+| Done each second | 481 | 979 | **748** |
+| Never begun | 0 | 3 | 14,166 |
+| A task, ms: typical, p99 | 172, 718 | 366, 2,839 | 5,467, 15,803 |
+| Search | 0.8, 41 | 0.5, 31 | 0.6, 37 |
+| Textures | 50, 263 | 48, 474 | 76, 807 |
+| Tile | 51, 320 | 113, **2,221** | 334, 6,710 |
+| Publish | 15, 108 | 37, 347 | 85, 1,285 |
+| Append | 32, 172 | 64, 318 | **2,593**, 5,331 |
+| Review | 78, 284 | 162, 430 | 317, 1,143 |
+| Half, 90% and the last of the nodes had finished, s | 15.10, 15.24, 15.42 | 15.69, 16.68, 16.90 | 19.56, 19.77, 19.94 |
+| All cores: busy, stolen, nothing to run | 15, 9, 77% | 22, 8, 69% | 26, 14, 61% |
+| A task that has begun: running, queued for a core | 1.9, 1.3% | 0.8, 0.7% | 0.1, 0.2% |
+| Asleep for: the node's answer, a page, the lock on a log | 50, 47, 1% | 55, 36, 2% | 25, 13, **57%** |
+| For each task: calls to nodes, and ms each | 23, 8 | 25, 21 | 36, 49 |
+| Locks | 68, 6 | 49, 9 | 89, 15 |
+| Reads of the disk | 11, 4 | 10, 7 | 15, 13 |
+| Writes | 5.8, 4 | 3.1, 7 | 3.5, 14 |
+| The busiest loop: running, queued for a core | 25, 15% | 39, 20% | 40, 30% |
+| The store's link, MB/s: in, out | 82, 137 | 142, 213 | 146, 217 |
+| A bare round trip to the store, mean ms | 2.7 | 4.8 | 10.4 |
+| The store's disk: busy, MB/s | 52%, 153 | 61%, 288 | 67%, 284 |
+
+- **They wait, and mostly for each other.** A call to a node takes 3 to 20 bare round trips. The store itself answers a write in 0.7 to 2.9 ms.
+- **Even at a quarter of the peak, a task takes five times the limit.** It asks for 68 locks, against 22 on one machine. A node that is far from the disk [asks for locks ahead](round-trips-on-separate-machines.md#what-was-built), which may be why.
+- **The slowest 1% at 1,000 a second are tiles:** 1,881 ms of their 3,294, and another 1,017 behind an earlier task. That is worst in the first seconds.
+- **The last nodes** had no more tasks than the rest. At 1,000 a second, the tenth with the worst p99 hosted four times as many calls as the mean. So a host's own programs pay for its work.
+- **Overload lowers the rate.** A late task needs half as many calls again, and nearly twice the locks, so the same link carries a quarter fewer.
+- **One hot inode is held to its host's link.** Flat out, one directory took 12,234 creates a second, and one log 10,644 appends. That is 97 and 84% of the bare calls.
+
+### With a worse link to the store
+
+The first store's machine lost up to half of its cores to its host, and its link carried 391 MB/s out or 253 in. It was replaced for the runs above. These are of 1c5c7aaf.
+
+| Offered each second | 250 | 500 | 2,000, for 20 s |
+|---|---|---|---|
+| Done each second | 247 | 468 | **136** |
+| A task, ms: typical, p99 | 165, 595 | 401, 1,255 | 17,907, 24,632 |
+| A bare round trip to the store, mean ms | 4.5 | 11.6 | 86.5 |
+| Locks for each task done | 123 | 74 | 462 |
+
+Overloaded, it did under a third of what it had carried, and half of a task's time was its tile's. Only 4 tasks in 10 that began had ended within the 20 s, which raises that count of locks.
+
+### Machines were fenced with no fault caused
+
+Four times a mount was marked dead because "its network link is slow or loses packets, and others' do not". All were on the store's or a master's machine, and none was among the 96.
+Two were idle, during the overload on the worse link. One was writing the 1 GiB library from 16 processes: its writes failed with `EIO`, that run was abandoned, and the mount stayed out for 72 s. The fourth was idle, in an idle farm.
+Nearly every node complained of a link in the same minutes. Whether the tunnels were really bad, or a machine's own traffic was taken for a bad link, is not traced.
