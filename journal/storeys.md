@@ -4,6 +4,8 @@ topic = "working"
 
 # The mount in storeys
 
+The storeys have since been [replaced by named fields](shape-of-mount.md).
+
 **The problem.** `Session` had 255 methods in 31 files, and `KernelCache` 102 in 11. Each could reach every field, and 42 imports broke the layers.
 
 **Chosen** (a9c639f7). Each is a stack of types, and each of those dereferences to the one below. The compiler then refuses any call upwards.

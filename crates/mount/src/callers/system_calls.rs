@@ -3,10 +3,10 @@
 use std::ops::Range;
 
 use glockworks_fs::interface::Error;
+use glockworks_machine::{Machine, Unseen};
 
 use super::call::Call;
 use super::glances::{Patience, glance_at_sleeper, is_seen_in, read_on_a_worker, read_once_asleep};
-use glockworks_machine::{Machine, Unseen};
 
 /// What a thread is doing, where its requests would be the same for calls that need different answers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -128,15 +128,6 @@ impl Call {
         glanced.as_deref().and_then(SystemCall::parse).is_some_and(is_no_stat)
             || is_seen_in(&*self.machine, self.thread(), "fuse_permission")
             || glanced.is_none() && self.system_call().await.is_ok_and(is_no_stat)
-    }
-
-    /// For a check of a directory's permissions: whether the caller is seen to be about to change names
-    /// that it has found already.
-    pub async fn is_past_walks(&self) -> bool {
-        use SystemCall::{Make, Open, Remove, Rename};
-        let text = read_once_asleep(&*self.machine, self.thread(), "syscall", Patience::Full);
-        matches!(SystemCall::from_file(text.await), Ok(Make | Open | Remove | Rename))
-            && self.stack().await.is_some_and(|stack| !stack.is_walking)
     }
 
     /// As [`Self::system_call`], but `Other` for a thread that is seen to be still on its way along
