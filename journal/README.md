@@ -173,6 +173,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Long timeouts, from first sight](long-timeouts.md)
 - [Looks from the event loop](looks-from-the-event-loop.md)
 - [Moves between directories: one host for both](moves-between-hot-directories.md)
+- [One call for a fault, and blocks by the stretch](one-call-for-a-fault.md): advances, and why a tile's writer does not write it to the disk
 - [TLS records in shared buffers](records-in-shared-buffers.md): rustls works in buffers that a thread's connections share; records of our own gained 2.5% more, and were left
 - [Round trips on separate machines](round-trips-on-separate-machines.md)
 - [Scheduling, and groups of appends](scheduling-and-groups-of-appends.md): no scheduling of our own threads gained; writing appends at once did, at a price, and was not kept
