@@ -151,6 +151,8 @@ impl<'a> Site<'a> {
                 self.note_storer()?;
                 self.locate(pages).await.map(Answer::Layout)
             }
+            Work::Prepare { pages, enters } => Box::pin(self.prepare(pages, *enters)).await,
+            Work::Withdraw => Box::pin(self.take_withdrawal()).await,
             Work::Move(work) => Box::pin(self.move_name(work)).await,
             Work::Attract(directory) => Box::pin(self.attract(*directory)).await,
             Work::Declare(it) => Box::pin(self.take_statement(*it)).await.map(Answer::Losses),
@@ -236,9 +238,7 @@ impl<'a> Site<'a> {
                 Answer::Names(attributes::extended_names(at, inode, *position)?)
             }
             Work::Find(name) => {
-                let stored = at.inode(inode)?;
-                self.state.modified_seconds.set(stored.modified.seconds.get());
-                self.state.entries.set(stored.entries.get());
+                self.state.note_hints(&at.inode(inode)?);
                 Answer::Found(entries::find(at, inode, name)?)
             }
             Work::List { position, limit } => {
@@ -266,6 +266,8 @@ impl<'a> Site<'a> {
             | Work::CountLosses
             | Work::Lend(_)
             | Work::Repay(_)
+            | Work::Prepare { .. }
+            | Work::Withdraw
             | Work::Commit
             | Work::AwaitWatchers(_)
             | Work::Attract(_) => {

@@ -207,6 +207,9 @@ impl Storage {
         let mut transaction =
             Transaction::new(&self.geometry, view, &cache, &buffer, space, &self.summing);
         let output = body(&mut transaction)?;
+        if transaction.has_only_read() {
+            return Ok(output);
+        }
         let changes = transaction.finish()?;
         // An overwrite that was free counts too, so that the node learns when they no longer are.
         if changes.bill.bytes > 0 || changes.has_data() {
@@ -277,7 +280,12 @@ impl Storage {
         if number > self.cache.borrow().durable() {
             self.ask(|demand| demand.commit(number));
         }
-        self.wait(|| self.cache.borrow().durable() >= number).await
+        self.await_commit(number).await
+    }
+
+    /// Does not ask for it.
+    pub(crate) async fn await_commit(&self, number: u64) -> Result<()> {
+        self.wait(|| self.is_durable(number)).await
     }
 
     /// File data that has been accepted, and that the disk may not have yet.
