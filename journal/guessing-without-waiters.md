@@ -33,7 +33,7 @@ All but the last were only reasoned about.
 
 1. **A prefetch is a try with no waiter.** Its grant leaves an idle glock, which is called back, reported and evicted like any other. Its value waits beside it, and goes when the mode changes. The inode gets its state at its first use.
    A batch of 64 then starts at the third miss.
-2. **It asks a writer that has been idle for a second to share.** Only a node far from the disk used to. The asker is refused, and those that follow get the lock and the value.
+2. **A batch of 32 or more asks a writer that has been idle for a second to share.** Only a node far from the disk used to, and it still does for any number. The asker is refused, and those that follow get the lock and the value.
 3. **Sectors that are wanted together are read together,** within 32 KiB. That serves guesses that came with no value, and `ls -l` and `du`. If such a read fails, each sector is read by itself.
 
 A crash needs no new rule. A prefetch that is unanswered when its session ends is void, and is not sent again.

@@ -259,8 +259,8 @@ impl Member {
     }
 
     /// See [`glockworks_lock::Client::prefetch`]. Resolves once the masters have answered.
-    pub async fn prefetch(&self, locks: impl Iterator<Item = LockId> + Clone) {
-        self.core.locking.prefetch(locks).await;
+    pub async fn prefetch(&self, locks: impl Iterator<Item = LockId> + Clone, asks_to_share: bool) {
+        self.core.locking.prefetch(locks, asks_to_share).await;
     }
 
     /// In place of a shared [`Holder`], for work that ends before the next `await`. `None` if that would have had to wait.

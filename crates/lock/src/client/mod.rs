@@ -187,12 +187,12 @@ impl Client {
 
     /// Asks for a lock shared, for a caller who may never come, unless it is cached or wanted already.
     ///
-    /// To the master this is a [try that asks to share](crate::Wait::TryAndAskToShare). But nobody
+    /// To the master this is a try, which may [ask to share](crate::Wait::TryAndAskToShare). But nobody
     /// waits for it, so it has no deadline and no outcome: a grant just leaves the lock cached.
-    pub fn prefetch(&mut self, lock: LockId, now: Instant) {
+    pub fn prefetch(&mut self, lock: LockId, asks_to_share: bool, now: Instant) {
         if !self.leaving && !self.glocks.contains_key(&lock) {
             self.glocks.insert(lock, Glock::new(lock));
-            self.update(lock, now, Glock::prefetch);
+            self.update(lock, now, |glock, context| glock.prefetch(asks_to_share, context));
             self.evict_over_budget();
         }
     }

@@ -158,7 +158,7 @@ impl State {
                 rig.on_node(node, |node| match call {
                     Call::Acquire(request) => node.acquire(LOCK, request),
                     Call::Release => node.release(LOCK),
-                    Call::Prefetch => node.client.prefetch(LOCK, node.now),
+                    Call::Prefetch => node.client.prefetch(LOCK, true, node.now),
                     Call::Record(operation) => node.record(FCNTL, OWNER, operation),
                 });
             }

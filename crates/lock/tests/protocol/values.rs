@@ -99,7 +99,7 @@ fn an_offer_does_not_cross_the_offerers_own_exclusive_grant() {
 #[test]
 fn a_prefetch_leaves_the_lock_and_its_value_until_a_writer_comes() {
     let mut rig = shared_with_a_value();
-    rig.on_node(C, |node| node.client.prefetch(LOCK, node.now));
+    rig.on_node(C, |node| node.client.prefetch(LOCK, true, node.now));
     rig.run();
     assert_eq!(rig.mode(C), SH);
     assert_eq!(rig.nodes[C].client.peek_value(LOCK), Some(&Told::Value("old".into())));
@@ -114,7 +114,7 @@ fn a_prefetch_has_only_a_finished_writer_share() {
     rig.cache(A, LOCK, EX);
     for (idle, writers_mode) in [(seconds(0), EX), (seconds(1), SH)] {
         rig.jump(idle);
-        rig.on_node(B, |node| node.client.prefetch(LOCK, node.now));
+        rig.on_node(B, |node| node.client.prefetch(LOCK, true, node.now));
         rig.run();
         assert_eq!((rig.mode(A), rig.mode(B)), (writers_mode, UN));
     }

@@ -91,7 +91,10 @@ impl Client {
                 2 | 3 => self.nest().await,
                 4..8 => self.abandon().await,
                 8 if dice.one_in(8) => self.call_a_peer().await,
-                9 => self.member.prefetch([self.any_inode(), self.any_inode()].into_iter()).await,
+                9 => {
+                    let locks = [self.any_inode(), self.any_inode()];
+                    self.member.prefetch(locks.into_iter(), dice.one_in(2)).await;
+                }
                 _ => self.use_lock(self.any_inode(), self.any_request()).await,
             }
             self.busy.set(self.busy.get() - 1);

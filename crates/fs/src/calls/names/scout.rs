@@ -4,7 +4,7 @@
 //! hundreds costs the same two. So when lookups in a small directory keep missing, or follow a
 //! listing as those of `ls -l` and `find` do, the neighbours are fetched too. Without a listing their
 //! locks are only tried, so that no node that is using one is disturbed for a mere guess. A writer that
-//! has long finished is asked to share, since each file's first reader would otherwise wait for it.
+//! has long finished many is asked to share, since each file's first reader would otherwise wait for it.
 //!
 //! `find` and `du` go through a large directory in another order than its listing. There a batch
 //! would leave the cache before it was wanted, so the first that goes unused is the last.
@@ -34,6 +34,8 @@ const BATCHED_PER_MISS: u32 = 6;
 const GUESSED_PER_MISS: u32 = 20;
 /// About the processor time for one of those, on all the machines that have a part in it.
 const GUESS_COST: Duration = Duration::from_micros(8);
+/// Nearby, the first readers of fewer files than this can as well wait for their writer.
+const LEAST_TO_SHARE: usize = 32;
 /// A writer needs about three to put its inodes in place and say so, and few are the quickest.
 const ROUND_TRIPS_TO_SHARE: u32 = 8;
 
@@ -149,7 +151,8 @@ impl Names {
     /// besides its glock. Returns those whose locks were refused.
     async fn guess(self: &Rc<Self>, mut inodes: Vec<InodeId>) -> Vec<InodeId> {
         let lock = |&inode: &InodeId| lock_of(Kind::Inode, inode);
-        self.node.member.prefetch(inodes.iter().map(lock)).await;
+        let asks_to_share = self.node.is_far() || inodes.len() >= LEAST_TO_SHARE;
+        self.node.member.prefetch(inodes.iter().map(lock), asks_to_share).await;
         inodes.retain(|&inode| !self.node.has_all_in_value(inode));
         let (granted, refused): (Vec<_>, _) = inodes
             .into_iter()
