@@ -30,6 +30,7 @@ mod serving;
 mod setback;
 mod settings;
 mod signal;
+mod trial;
 mod volume;
 
 pub use filesystem::{Filesystem, JournalRecovery, StartError};
