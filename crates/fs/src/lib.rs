@@ -30,7 +30,6 @@ mod serving;
 mod setback;
 mod settings;
 mod signal;
-mod trial;
 mod volume;
 
 pub use filesystem::{Filesystem, JournalRecovery, StartError};
