@@ -76,3 +76,4 @@ The first version of advances (5a5fe46c) took only the groups that its host alre
 - **The aim was missed by a call and a commit.** A tile has the fault's call, the write, and a withdrawal that nothing waits for. It has two commits. In a row are a master, the host, the disk and the host again, and each of the host's answers waits for a commit.
 
 [The simulator's stories](../crates/sim/tests/scripts/tiles.rs) crash hosts and painters, and check that a sync fails exactly when a dead node had a page.
+Of six safeguards that were taken out in turn, each failed a story: the test for entries, the keeping for `fallocate`, the wait for an entry's commit, the withdrawal at a close, the repayment at a resignation, and the look at the room.
