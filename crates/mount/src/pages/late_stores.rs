@@ -2,7 +2,7 @@
 //!
 //! A store is merged by a fill of its page, because a fill has the page's lock and its present
 //! contents, and holds up any recall until it is answered. Every other call that must see the store
-//! first has a thread of ours cause such a fill, unless nothing else has touched the page.
+//! does what such a fill would. Where the kernel writes back from copies, a thread of ours causes a real one.
 //!
 //! Frames are kept until no call can be found that may still pin them, or the file can no longer be
 //! mapped. If there is no room for those that are suspect, their file's next sync fails.
@@ -18,7 +18,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use glockworks_fs::interface::{InodeId, Operations, PAGE_BYTES};
-use glockworks_runtime::{next_beat, now, timeout, timeout_at, yield_now};
+use glockworks_runtime::{next_beat, now, sleep, timeout, timeout_at, yield_now};
 use nix::errno::Errno;
 use rangemap::RangeSet;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -28,6 +28,8 @@ use super::WHOLE_FILE;
 use super::catches::LONGEST_LOOK;
 use super::file_data::FileData;
 use super::punches::Phase;
+use super::recalls::MINIMUM_HOLD;
+use super::requests::MOST_CHECKS;
 use super::retained::{COMPARED_AT_ONCE, Difference, FrameId, Retained};
 use crate::admission::deadlines::in_time;
 use crate::barriers::own_calls::Purpose;
@@ -238,12 +240,24 @@ impl<F: Operations> FileData<F> {
         parts: &mut [Bytes; 2],
     ) -> Outcome {
         // The wipe could take the store from the page, and leave it in the file.
-        if self.pages.punch_over(inode, pages).is_some() {
-            return Ok(());
+        if self.pages.punch_over(inode, pages).is_none()
+            && let Some((offset, changed)) = self.merge_into(inode, pages, parts)
+        {
+            Box::pin(self.store_pages(inode, offset, changed)).await?;
         }
+        Ok(())
+    }
+
+    /// Returns what must now be written to the file, and where.
+    fn merge_into(
+        &self,
+        inode: InodeId,
+        pages: &Range<u64>,
+        parts: &mut [Bytes; 2],
+    ) -> Option<(u64, Bytes)> {
         let stores = self.retained().take_late_stores(inode, pages);
         if stores.is_empty() {
-            return Ok(());
+            return None;
         }
         let (mut data, mut changed) = (parts.concat(), None::<Range<usize>>);
         for store in stores {
@@ -260,11 +274,44 @@ impl<F: Operations> FileData<F> {
             }
         }
         *parts = [data.into(), Bytes::new()];
-        if let Some(changed) = changed {
-            let offset = pages.start * PAGE_BYTES + changed.start as u64;
-            Box::pin(self.store_pages(inode, offset, parts[0].slice(changed))).await?;
+        changed.map(|it| (pages.start * PAGE_BYTES + it.start as u64, parts[0].slice(it)))
+    }
+
+    /// Does what a fill would, but needs no open file, which programs would see. The backlog holds up
+    /// later fills and recalls in place of the page's lock.
+    async fn merge_without_a_fill(self: &Rc<Self>, difference: Difference) -> Outcome {
+        let FrameId { inode, page, .. } = difference.id;
+        let (pages, mut checks) = (page..page + 1, 0);
+        loop {
+            if let Some(punch) = self.pages.punch_over(inode, &pages) {
+                in_time(punch.reach(Phase::Over)).await?;
+            }
+            // This writes an ordinary store back, and outwaits a fill that is merging.
+            in_time(self.pages.recall_pages(inode, pages.clone(), false)).await?;
+            if !self.retained().is_unmerged(difference) {
+                return Ok(());
+            }
+            let (mut parts, writable) = self.fetch_pages(inode, &pages, false).await?;
+            if !writable {
+                return Err(Errno::EIO.into());
+            }
+            if checks < MOST_CHECKS && self.check_absences(inode, &pages).await? {
+                checks += 1;
+            } else if self.pages.may_have_page(inode, page)
+                || self.pages.punch_over(inode, &pages).is_some()
+                || !self.retained().is_unmerged(difference)
+            {
+                in_time(sleep(MINIMUM_HOLD)).await?;
+            } else {
+                self.expect_stores(inode)?;
+                self.retained().note_fill(inode, &pages);
+                self.pages.note_unfilled_pages(inode, pages.clone(), true);
+                if let Some((offset, changed)) = self.merge_into(inode, &pages, &mut parts) {
+                    self.store_later(inode, offset, changed).await?;
+                }
+                return Ok(());
+            }
         }
-        Ok(())
     }
 
     /// Ends when each late store that these bytes have had so far is in the file, or noted as lost.
@@ -312,6 +359,12 @@ impl<F: Operations> FileData<F> {
         let mut differences = self.find_differences(frames).await;
         if !differences.is_empty() && !self.gateway.kernel.get().writes_from_copies {
             self.write_undisturbed_pages(inode, &mut differences).await?;
+            for &difference in &differences {
+                Box::pin(self.merge_without_a_fill(difference)).await?;
+            }
+            let pages = differences.iter().map(|it| it.id.page..it.id.page + 1);
+            in_time(join_all(pages.map(|page| self.pages.backlog.landed(inode, &page)))).await?;
+            return Ok(());
         }
         for _ in 0..MERGE_TRIES {
             if differences.is_empty() {
@@ -370,7 +423,7 @@ impl<F: Operations> FileData<F> {
             let take = || self.retained().take_undisturbed(it.id, is_the_last);
             match self.pages.is_writable(inode, page).then(take).flatten() {
                 Some(data) => {
-                    self.store_page_later(inode, page, data).await?;
+                    self.store_later(inode, page * PAGE_BYTES, data).await?;
                     written.insert(page..page + 1);
                 }
                 None => differences.push(it),

@@ -372,6 +372,11 @@ impl Retained {
         self.frames.get(&id).is_some_and(|entry| !entry.may_be_cached && entry.merges == merges)
     }
 
+    /// Whether its frame still differs, and no fill has merged it since it was seen.
+    pub fn is_unmerged(&self, Difference { id, merges }: Difference) -> bool {
+        self.difference(id, &mut View::for_pages(&(0..1))).is_some_and(|it| it.merges == merges)
+    }
+
     pub fn files(&self) -> Vec<InodeId> {
         let mut files = Vec::from_iter(self.frames.keys().map(|id| id.inode));
         files.dedup();
