@@ -1458,3 +1458,4 @@ These were not read independently. [Names can now be cached for 15 s](long-timeo
 | `outsider-detaches-mounts` waits 15.5 s in place of 2.5 | Its setup failed, since the outsider found its names still cached |
 | So do `late-rename-revives-path`, `slow-rename-revives-path`, `cached-source-gives-einval` and `stuck-move-gives-einval` | They say that no name may be cached when they lock a directory |
 | The simulator's `late_replies::play` begins after 16 s in place of 3 | `a_reply_from_a_daemon_that_has_since_frozen_is_not_believed` failed, since its caller sent no request to be starved after |
+| `punch-zeroes-store-after-mprotect` opens its reader first, and shares its program with the test of `mremap` | **Stricter.** [Its reads no longer went through the page cache](bugs/punch-zeroes-store-after-mremap.md#the-test), so they never met the wipe |

@@ -19,7 +19,7 @@ A proof had to cover the symptom in the bug's title. What it leaves uncovered is
 
 ## Open again
 
-Each file now has the next step.
+Each file has the next step, or the fix that followed: the first and the third are fixed.
 
 | Bug | What is missing |
 |---|---|

@@ -76,4 +76,4 @@ The later build also had a few unrelated changes, which the main job's figures i
 
 ## What is left
 
-A kernel that writes back from copies brings only the copy. There, and to merge a real late store, the daemon [still opens the file](bugs/daemon-opens-mapped-file.md).
+A kernel that writes back from copies brings only the copy. There the daemon [still opens the file](bugs/daemon-opens-mapped-file.md).

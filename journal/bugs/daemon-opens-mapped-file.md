@@ -1,25 +1,31 @@
 +++
 status = "open"
 class = "wrong-data"
-issue = "**inotify can report an open and a read-only close of a mapped file that no program made**, after a direct read into a page that has left the cache, and before Linux 6.16 at each fault on a writable mapping. A write lease then breaks, and an on-access virus scanner can stall the node. Watch only `IN_CLOSE_WRITE`, and before 6.16 exclude the volume from scanning."
-scripts = ["daemon-opens-mapped-file"]
+issue = "**Before Linux 6.16, inotify reports an open and a read-only close that no program made** at each fault on a writable mapping. A write lease then breaks, and an on-access virus scanner can stall the node. Watch only `IN_CLOSE_WRITE`, and exclude the volume from scanning, or use a newer kernel."
+no_test_yet = "It needs a guest with a watch on a file, and a fault on a writable mapping of that."
 +++
 
-# The daemon still opens a mapped file in two cases
+# Before Linux 6.16, the daemon opens a mapped file
 
-## How it shows
+This is what is left of [the false close](mapping-gives-false-close-event.md), [the broken lease](store-breaks-own-lease.md) and [the scanner's stall](scanner-stalls-node.md).
 
-This is what is left of [the false close](mapping-gives-false-close-event.md), [the broken lease](store-breaks-own-lease.md) and [the scanner's stall](scanner-stalls-node.md). The script shows the event after a merge. The rest is by reading.
+## What is fixed
 
-## The cause
+From 6.16 on, the daemon opened a file to merge a store to a pinned page that had left the cache. Only a fill could merge, and only an open file can cause a fill.
 
-- A store to a pinned page that has left the cache is merged by a fill of that page, and only an open file can cause a fill. An ordinary store is taken for one if it races with a recall or a write of its page.
-- A kernel that writes back from copies gives no other way to [catch a page](../waiting-for-copies.md#pins).
+It now does what that fill would (`merge_without_a_fill`). It recalls the page and fetches it. If the kernel neither has the page nor is waiting for it, it merges in the same poll, and lists the write in the backlog, for which later fills and recalls wait.
+A fill that comes first does the merge itself.
 
-## What was considered
+[`daemon-opens-mapped-file`](../../tests/bugs/wrong/daemon-opens-mapped-file.py) is the test of that.
 
-The daemon could merge without a fill, under the page's lock. It would have to keep the kernel's own fills of that page out meanwhile, which a fill does by itself. That was not built.
+## What is left
 
-## The test
+A kernel that writes back from copies makes us [catch each writable page](../waiting-for-copies.md#pins), through an open file. That is by reading.
 
-[`daemon-opens-mapped-file`](../../tests/bugs/wrong/daemon-opens-mapped-file.py) is expected to fail.
+| Idea | Against it |
+|---|---|
+| Catch the page by `RETRIEVE` before its fill is answered | Debian's 6.12 passes over a page that is not up to date, by its source |
+| The same just after the answer | The reply waits in the queue of requests, so programs get a long start. Each miss fails a sync |
+| Take the file from a `fanotify` permission event, whose descriptor causes no events, and deny the open behind it | It still breaks leases, and needs a kernel that has those events |
+
+None was built, so this is no proven limit.

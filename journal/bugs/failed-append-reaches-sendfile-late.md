@@ -1,7 +1,7 @@
 +++
 status = "open"
 class = "wrong-data"
-issue = "**After an append to a hot file has given `EIO`, `sendfile`, `FIONREAD` and mappings can see its bytes later than `stat` does**, on a node that the file's host could not reach. Call `fstat` first."
+issue = "**After an append to a hot file has given `EIO`, `sendfile`, `FIONREAD` and mappings can give the old end, and show its bytes later**, on a node that the file's host could not reach. Call `fstat` first."
 races = ["failed-append-reaches-sendfile-late"]
 +++
 
@@ -28,6 +28,12 @@ It holds for `FIONREAD`, which never asks. But `sendfile` and mappings ask nobod
 So for them, telling the readers first does end the doubt. An exclusive holder already does that. A host does not, since [a watcher would take its answers for a shrink](../telling-readers-of-growth.md#how-it-works), and that option was never built.
 
 **Next:** have a host announce a size as pending, commit only once every reader's kernel has it, and let fills beyond the old end wait for the outcome. Measure the main job's log with it. If that stops the job, this is a limit. `FIONREAD` stays one in any case.
+
+A second reading, before building that, found two things.
+
+- **No `stat` shows the bytes sooner.** `Hosts::host` holds every answer that shows the new size until each reader has it. So `stat` waits or fails where `sendfile` gives the old end, and the fault is that a failed call takes effect later.
+- **A pending size needs a way back.** A watcher takes what it is told for a size that the file has had (`LastSeen::note_data_up_to`), and lowers it only under the inode's lock. So an append that gives up, and a host that dies after telling, must each end the deferral.
+  Fills of the old last page must wait from the telling on, without that page's lock, or appends could no longer share a commit.
 
 ## The test
 

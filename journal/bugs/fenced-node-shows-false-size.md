@@ -40,6 +40,7 @@ The third row is a fix that was built and works. It breaks P46, which is our own
 The table also lacks a row: through a handle with `FOPEN_DIRECT_IO`, `sendfile` does send a request (`fuse_splice_read`). That would cost the page cache, and was not measured.
 
 **Next:** use 88d72193 on farms with no agent. That deletes the hidden ends, and P46 then reads the same on every farm. If P46 is worth more, that is a choice, and this stays an open bug.
+Most of that work is in the tests. `up` has no agent, and [7 of 30 scripts with faults](../programs-outlive-their-node.md#why-killing-lost) had their own checker killed by that commit. So those, the audit and the simulator must first watch from outside the failed node.
 
 ## The tests
 

@@ -25,4 +25,4 @@ After a writeback the daemon retained the pages through a handle of its own, and
 
 ## What is left
 
-The daemon [still opens files](daemon-opens-mapped-file.md) on older kernels, and to merge a store.
+The daemon [still opens files](daemon-opens-mapped-file.md) on older kernels.

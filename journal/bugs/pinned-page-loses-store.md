@@ -57,7 +57,7 @@ No format or protocol changed.
 - **A late store can be seen late:** by other nodes for up to a second, unless it is synced, and by loads on this node if another thread has faulted the page in again.
 - **[A search does not see every pin, and some pages are not retained](unseen-pin-loses-store.md).** It misses an `ioctl`, a `process_vm_writev` that sleeps, asynchronous reads from NFS, and those whose entry or descriptor has gone.
   It ignores a starved thread while room is short.
-- **[The daemon opens the file to merge a store](daemon-opens-mapped-file.md).** It [no longer does](../splicing-write-backs.md) to retain a page.
+- **[Before Linux 6.16 the daemon opens the file](daemon-opens-mapped-file.md).** On newer kernels it [no longer does](../splicing-write-backs.md).
 
 ## Attempts to break it
 

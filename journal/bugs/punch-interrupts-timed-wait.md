@@ -1,7 +1,7 @@
 +++
 status = "open"
 class = "false-errors"
-issue = "**A wait with a timeout, such as `epoll_wait`, can give `EINTR` with no signal**, and a write to a pipe can end short, if the program maps a range writable that is read during a punch on its node, or has used pages that a zeroing covers as it extends the file. So can one without, except in 64-bit programs on x86-64. The program is stopped for that moment, and stays so if the daemon freezes just then. Repeat the call."
+issue = "**A wait with a timeout, such as `epoll_wait`, can give `EINTR` with no signal**, and a write to a pipe can end short, if the program has a shared mapping of a file that is read during a punch on its node, or has used pages that a zeroing covers as it extends the file. So can one without, except in 64-bit programs on x86-64. The program is stopped for that moment, and stays so if the daemon freezes just then. Repeat the call."
 races = ["punch-interrupts-timed-wait"]
 +++
 

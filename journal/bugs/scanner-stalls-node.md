@@ -23,4 +23,4 @@ To retain a page that was written back, the daemon opened the file through its o
 
 ## What is left
 
-The daemon [still opens files](daemon-opens-mapped-file.md) on older kernels, and to merge a store.
+The daemon [still opens files](daemon-opens-mapped-file.md) on older kernels.

@@ -23,4 +23,4 @@ The false `EIO` that followed [had been cured](store-under-lease-fails-sync.md) 
 
 ## What is left
 
-The daemon [still opens files](daemon-opens-mapped-file.md) on older kernels, and to merge a store.
+The daemon [still opens files](daemon-opens-mapped-file.md) on older kernels.

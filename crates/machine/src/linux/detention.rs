@@ -1,11 +1,10 @@
 //! Keeping a program's thread from running its own code for a moment, and finding a page's mappers.
 
-use std::ops::Range;
 use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
-use glockworks_fs::interface::{InodeId, PAGE_BYTES};
+use glockworks_fs::interface::InodeId;
 use nix::errno::Errno;
 use nix::sys::ptrace::{self, Options};
 use nix::unistd::Pid;
@@ -14,7 +13,6 @@ use tokio::sync::{Semaphore, oneshot};
 use super::procfs::{self, Unseen};
 use super::regions::Region;
 use crate::Detention;
-use crate::runs::overlap;
 
 static TRACERS: Semaphore = Semaphore::const_new(1024);
 const STACK_BYTES: usize = 64 << 10;
@@ -103,14 +101,9 @@ fn resume_wait(thread: u32) {
 fn resume_wait(_thread: u32) {}
 
 /// See [`crate::Worker::mappers`].
-pub fn mappers(device: u64, inode: InodeId, pages: &Range<u64>) -> Option<Vec<u32>> {
-    let can_store = |it: Region| {
-        let end = it.offset + (it.addresses.end - it.addresses.start);
-        // `mprotect` can make it writable at any moment.
-        it.is_shared
-            && (it.device, it.inode) == (device, inode)
-            && overlap(&(it.offset / PAGE_BYTES..end / PAGE_BYTES), pages)
-    };
+pub fn mappers(device: u64, inode: InodeId) -> Option<Vec<u32>> {
+    // At any moment `mprotect` can make it writable, and `mremap` can make it reach any page.
+    let can_store = |it: Region| it.is_shared && (it.device, it.inode) == (device, inode);
     let mut mappers = Vec::new();
     for process in procfs::processes().ok()? {
         let maps = maps_of(process)?;

@@ -6,7 +6,6 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,8 +26,8 @@ const LONGEST_LOOK: Duration = Duration::from_secs(1);
 /// The kernel adds each page that a thread makes dirty to this count of the thread's.
 const DIRTIED: &str = "write_bytes:";
 
-/// Some pages of a file, with its device.
-pub type Mapped<'a> = (u64, InodeId, &'a Range<u64>);
+/// A file, with its device.
+pub type Mapped = (u64, InodeId);
 type Attempt = Shared<LocalBoxFuture<'static, Option<Rc<Detention>>>>;
 
 #[derive(Default)]
@@ -62,18 +61,13 @@ impl Callers {
         timeout(LONGEST_LOOK, outcomes).await.is_ok_and(|all| all.iter().all(Option::is_some))
     }
 
-    /// Detains each thread that can store to these pages, but for `spared`. Returns whether none is left.
-    pub async fn detain_mappers(
-        &self,
-        range: Mapped<'_>,
-        spared: u32,
-        detained: &mut Detained,
-    ) -> bool {
+    /// Detains each thread that can store to the file, but for `spared`. Returns whether none is left.
+    pub async fn detain_mappers(&self, file: Mapped, spared: u32, detained: &mut Detained) -> bool {
         let round_up = async {
             let mut known = BTreeSet::from([spared]);
             // One may have started another before it was stopped.
             loop {
-                let mut threads = self.find_mappers(range).await?;
+                let mut threads = self.find_mappers(file).await?;
                 threads.retain(|&thread| known.insert(thread));
                 if threads.is_empty() {
                     return Some(());
@@ -94,14 +88,14 @@ impl Callers {
     }
 
     /// How many bytes the stragglers have made dirty since they were detained. `None` if a thread other
-    /// than they and `spared` may map the range, since it could have stored to the same pages.
+    /// than they and `spared` may map the file, since it could have stored to the same pages.
     pub async fn dirtied_only_by(
         &self,
         stragglers: &Stragglers,
-        range: Mapped<'_>,
+        file: Mapped,
         spared: u32,
     ) -> Option<u64> {
-        let mappers = timeout(LONGEST_LOOK, self.find_mappers(range)).await.ok()??;
+        let mappers = timeout(LONGEST_LOOK, self.find_mappers(file)).await.ok()??;
         let before = stragglers.0.borrow().clone();
         mappers.iter().all(|it| *it == spared || before.contains_key(it)).then_some(())?;
         let after = self.bytes_dirtied(before.keys().copied().collect()).await;
@@ -120,12 +114,11 @@ impl Callers {
         counts
     }
 
-    async fn find_mappers(&self, (device, inode, pages): Mapped<'_>) -> Option<Vec<u32>> {
+    async fn find_mappers(&self, (device, inode): Mapped) -> Option<Vec<u32>> {
         let turn = Arc::clone(&self.detentions.turn_to_search).lock_owned().await;
-        let pages = pages.clone();
         let search = self.machine.start_in(Lane::Memory, async move |worker| {
             let _turn = turn;
-            worker.mappers(device, inode, pages).await
+            worker.mappers(device, inode).await
         });
         search.await
     }

@@ -221,8 +221,8 @@ impl<F: Operations> FileData<F> {
             return;
         }
         let (callers, mut detained) = (&self.gateway.callers, Detained::default());
-        let range = (self.gateway.device.get(), inode, &punch.pages);
-        if callers.detain_mappers(range, punch.thread, &mut detained).await {
+        let file = (self.gateway.device.get(), inode);
+        if callers.detain_mappers(file, punch.thread, &mut detained).await {
             callers.enrol(&detained, punch.thread, &punch.stragglers).await;
             spawn(async move {
                 let _or_it_is_late = timeout(LONGEST_HOLD, punch.reach(Phase::Over)).await;
@@ -242,7 +242,7 @@ impl<F: Operations> FileData<F> {
     ) {
         let (callers, mut detained) = (&self.gateway.callers, Detained::default());
         punch.passes.update(|passes| passes.saturating_add(1));
-        // The search misses a mapping through an overlay. The puncher's next calls would add to its count.
+        // The search misses a mapping through a stacked file system. The puncher's next calls would add to its count.
         let asker = (may_be_a_fault || punch.passes.get() > MOST_PASSES).then_some(thread);
         let mut sleepers =
             Vec::from_iter(asker.into_iter().chain(needs_a_search.then_some(punch.thread)));
@@ -252,8 +252,8 @@ impl<F: Operations> FileData<F> {
         }
         callers.detain(&sleepers, &mut detained).await;
         if needs_a_search {
-            let range = (self.gateway.device.get(), inode, &punch.pages);
-            let has_all = callers.detain_mappers(range, punch.thread, &mut detained).await;
+            let file = (self.gateway.device.get(), inode);
+            let has_all = callers.detain_mappers(file, punch.thread, &mut detained).await;
             if punch.extends_from.is_none() {
                 callers.enrol(&detained, punch.thread, &punch.stragglers).await;
             }

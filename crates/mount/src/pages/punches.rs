@@ -5,7 +5,7 @@
 //! pages, dirty or not. It keeps no fault out meanwhile, and waits for those that we do not answer.
 //!
 //! So a punch is refused if a mapping is faulting on its pages. A fill that comes too late for that waits
-//! for the wipe. If the wipe waits for the fill, it gets zeros, but every thread that maps the range is
+//! for the wipe. If the wipe waits for the fill, it gets zeros, but every thread that maps the file is
 //! first detained until the wipe is over.
 //!
 //! A call that such a thread has begun may still store. **If the thread was detained before anybody could
@@ -151,9 +151,9 @@ impl PageCache {
         if dropped == 0 || !is_guarded() {
             return dropped > 0;
         }
-        let range = (self.gateway.device.get(), punch.inode, &punch.pages);
+        let file = (self.gateway.device.get(), punch.inode);
         let earlier =
-            self.gateway.callers.dirtied_only_by(&punch.stragglers, range, punch.thread).await;
+            self.gateway.callers.dirtied_only_by(&punch.stragglers, file, punch.thread).await;
         !is_guarded() || earlier.is_none_or(|earlier| dropped > earlier)
     }
 
