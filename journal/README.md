@@ -246,7 +246,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A lease (`F_SETLEASE`) can have a holder on each node](bugs/lease-two-holders.md)
 
 **Stale or wrong data**
-- [The daemon still opens a mapped file in two cases](bugs/daemon-opens-mapped-file.md)
+- [Before Linux 6.16, the daemon opens a mapped file](bugs/daemon-opens-mapped-file.md)
 - [A failed append reaches `sendfile` late](bugs/failed-append-reaches-sendfile-late.md)
 - [With no fence agent, a fenced node's kernel goes by a false size](bugs/fenced-node-shows-false-size.md)
 - [`FIONREAD` on two nodes disagrees during a third's append](bugs/fionread-beside-growth.md)
@@ -748,6 +748,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A punch that failed after it had returned 0](bugs/punch-undone-by-outage.md)
 - [A punch wiped a store to a partly punched page, and `fsync` succeeded](bugs/punch-zeroes-edge-store.md)
 - [A punch zeroes a store that follows an `mprotect`](bugs/punch-zeroes-store-after-mprotect.md)
+- [A punch zeroed a store that followed an `mremap`](bugs/punch-zeroes-store-after-mremap.md)
 - [`msync` gives `EIO` in races with no fault](bugs/races-fail-msync.md)
 - [Silent nodes kept dead masters in office](bugs/rack-loss-stops-farm.md)
 - [A read after a punch gave the old bytes](bugs/read-ahead-outlives-punch.md)
