@@ -1446,6 +1446,7 @@ These were not read independently.
 | `loss-during-remount-is-hidden` lets the remount end at once, and then tries the helper and a plain unmount | The same. It no longer asks `umount` for the loss, which `syncfs` must now report |
 | It, `remount-hides-loss` and `direct-remount-hides-loss` no longer cover `/run` once the nodes have started | **Stricter.** That hid the nodes' marks, so `umount` failed whether or not anything was lost |
 | `listing-handle-lock-two-holders` demands that one lock is granted | Two refusals would have passed |
+| `punch-zeroes-store-after-mprotect` opens its reader first, and shares its program with the test of `mremap` | **Stricter.** [Its reads no longer went through the page cache](bugs/punch-zeroes-store-after-mremap.md#the-test), so they never met the wipe |
 | `etcd-backup-lowers-level`, `idle-raise-is-forgotten`, `stopped-upgrade-keeps-old-level` and `old-volume-cannot-publish` begin with a folder of 0.6.0, in place of 0.5.0 | Out of date: they need a cluster that runs at an older level, which is now 15. Their steps and verdicts are the same |
 | `mapper-from-before-raise-hides-loss` is deleted | It needs a cluster at level 14 |
 | Four tests of the sentry sign their datagrams | Out of date: they tested the unsigned form. The forger now copies the prefix too, so it must be stopped by the signature and not only by the filter |
@@ -1458,4 +1459,3 @@ These were not read independently. [Names can now be cached for 15 s](long-timeo
 | `outsider-detaches-mounts` waits 15.5 s in place of 2.5 | Its setup failed, since the outsider found its names still cached |
 | So do `late-rename-revives-path`, `slow-rename-revives-path`, `cached-source-gives-einval` and `stuck-move-gives-einval` | They say that no name may be cached when they lock a directory |
 | The simulator's `late_replies::play` begins after 16 s in place of 3 | `a_reply_from_a_daemon_that_has_since_frozen_is_not_believed` failed, since its caller sent no request to be starved after |
-| `punch-zeroes-store-after-mprotect` opens its reader first, and shares its program with the test of `mremap` | **Stricter.** [Its reads no longer went through the page cache](bugs/punch-zeroes-store-after-mremap.md#the-test), so they never met the wipe |
