@@ -10,6 +10,7 @@ use nix::sys::ptrace::{self, Options};
 use nix::unistd::Pid;
 use tokio::sync::{Semaphore, oneshot};
 
+use super::census;
 use super::procfs::{self, Unseen};
 use super::regions::Region;
 use crate::Detention;
@@ -105,7 +106,7 @@ pub fn mappers(device: u64, inode: InodeId) -> Option<Vec<u32>> {
     // At any moment `mprotect` can make it writable, and `mremap` can make it reach any page.
     let can_store = |it: Region| it.is_shared && (it.device, it.inode) == (device, inode);
     let mut mappers = Vec::new();
-    for process in procfs::processes().ok()? {
+    for process in census::processes().ok()? {
         let maps = maps_of(process)?;
         if String::from_utf8_lossy(&maps).lines().filter_map(Region::parse).any(can_store) {
             mappers.extend(procfs::threads_of(process));
