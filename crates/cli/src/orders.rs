@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use glockworks_cluster::{Duty, Incarnation, Order, StoreError, View, give_order, read_view};
-use glockworks_net::{Build, LEVEL_OF_0_6};
+use glockworks_net::{Build, LEVEL_OF_0_6, LEVEL_OF_0_7};
 use glockworks_runtime::{block_on, now, sleep, timeout};
 
 use crate::config::ConfigArgument;
@@ -85,14 +85,28 @@ async fn take_as_off(wiring: &Wiring, node: Option<&str>) -> Result<()> {
     };
     let duties: Vec<_> = view.duties().filter(is_meant).collect();
     let whom = node.unwrap_or("the earlier nodes");
-    ensure!(!duties.is_empty(), "nothing waits for {whom}; see `glockworks status`");
+    let is_absent = |view: &View| view.level >= LEVEL_OF_0_7 && view.absentees().contains(whom);
+    ensure!(
+        !duties.is_empty() || is_absent(&view),
+        "nothing waits for {whom}; see `glockworks status`"
+    );
     for &duty in &duties {
         tell_all(wiring, &view, Order::TakeAsOff(duty)).await?;
     }
     await_view(wiring, |view| !view.duties().any(|it| duties.contains(&it))).await.context(
         "the masters have your word, but the locks still wait; `glockworks status` shows why",
     )?;
-    println!("The locks of {whom} are free.");
+    if is_absent(&current_view(wiring).await?) {
+        // A master that has yet to see its removal takes no note, but one of them has written that.
+        tell_all(wiring, &view, Order::Forget(whom.to_owned())).await?;
+        await_view(wiring, |view| !is_absent(view)).await.context(
+            "the masters have your word, but cannot act on it yet; see `glockworks status`",
+        )?;
+    }
+    match duties[..] {
+        [] => println!("No node expects {whom} to come back with files open."),
+        _ => println!("The locks of {whom} are free."),
+    }
     Ok(())
 }
 
@@ -184,7 +198,8 @@ async fn current_view(wiring: &Wiring) -> Result<View> {
 }
 
 async fn tell_all(wiring: &Wiring, view: &View, order: Order) -> Result<()> {
-    let answers = join_all(view.masters.values().map(|it| tell(wiring, it.address, order))).await;
+    let answers =
+        join_all(view.masters.values().map(|it| tell(wiring, it.address, order.clone()))).await;
     ensure!(answers.iter().any(Result::is_ok), "no master answers; see `glockworks status`");
     Ok(())
 }

@@ -3,6 +3,9 @@
 //! A master has already taken the first step, marking the member dead in the view. A survivor
 //! takes those below. The last is a master's again: it removes the member from the view, and only
 //! that frees its locks. A survivor that takes over starts from the top, so each step is repeatable.
+//!
+//! A machine that gives no proof must not stop the farm. So from level 16 a fencing that has to wait
+//! for the agent or for proof [splits](Fencing::split) into two stages.
 
 use std::time::Duration;
 
@@ -46,6 +49,12 @@ pub enum Step {
     Replay {
         slot: u32,
     },
+    /// Ends the first stage: have the masters free the locks that cover nothing in its kernel.
+    Release,
+    /// In the second stage, wait while its sentry says that pages are being dropped.
+    OutwaitPurge {
+        slot: u32,
+    },
     /// Record that the slot is clean.
     Free {
         slot: u32,
@@ -63,8 +72,18 @@ pub enum Finding {
     Farewell,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    Whole,
+    /// The lease and the replay.
+    First,
+    /// The agent and the proof. The slot stays taken until then, so that a new era waits too.
+    Second,
+}
+
 pub struct Fencing {
     step: Step,
+    stage: Stage,
     slot: Option<u32>,
     /// The view's word for it, should the ledger have none.
     lease: Duration,
@@ -86,6 +105,7 @@ impl Fencing {
     pub fn new(slot: Option<u32>, lease: Duration, has_left: bool) -> Self {
         Self {
             step: Step::Preempt,
+            stage: Stage::Whole,
             slot,
             lease,
             has_left,
@@ -96,6 +116,20 @@ impl Fencing {
 
     pub fn step(&self) -> Step {
         self.step
+    }
+
+    pub fn stage(&self) -> Stage {
+        self.stage
+    }
+
+    /// At [`Step::RunAgent`], returns the first stage, and leaves the second. The first may run
+    /// beside that step, and must be done before the next.
+    pub fn split(&mut self) -> Option<Self> {
+        let (Step::RunAgent { slot, lease }, true) = (self.step, self.has_used_slot) else {
+            return None;
+        };
+        self.stage = Stage::Second;
+        Some(Self { step: self.wait_out(slot, lease), stage: Stage::First, ..*self })
     }
 
     /// A damaged record gives the default lease, which may not be this member's.
@@ -120,6 +154,10 @@ impl Fencing {
                 self.has_used_slot = !self.has_left;
                 Step::RunAgent { slot, lease }
             }
+            (Step::RunAgent { slot, .. }, _) if self.stage == Stage::Second => {
+                Step::OutwaitPurge { slot }
+            }
+            (Step::OutwaitPurge { slot }, _) => Step::AwaitProof { slot },
             (Step::RunAgent { slot, lease }, _) => self.wait_out(slot, lease),
             (Step::Anchor { .. }, Finding::Slot(Use::Free)) if self.has_left => Step::Done,
             // Most likely it never took a lock, or this has been done before. But a lost write or
@@ -128,17 +166,19 @@ impl Fencing {
             (Step::WaitOutLease { slot, last_renewal, lease }, _)
                 if now >= lease_end(last_renewal, lease) =>
             {
-                if self.has_used_slot {
+                if self.has_used_slot && self.stage == Stage::Whole {
                     Step::AwaitProof { slot }
                 } else {
                     Step::Replay { slot }
                 }
             }
+            (Step::AwaitProof { slot }, _) if self.stage == Stage::Second => Step::Free { slot },
             (Step::AwaitProof { slot }, _) => Step::Replay { slot },
             (Step::WaitOutLease { slot, .. }, Finding::Farewell) => Step::Replay { slot },
             (step @ (Step::Anchor { .. } | Step::WaitOutLease { .. }), _) => step,
+            (Step::Replay { .. }, _) if self.stage == Stage::First => Step::Release,
             (Step::Replay { slot }, _) => Step::Free { slot },
-            (Step::Free { .. } | Step::Done, _) => Step::Done,
+            (Step::Release | Step::Free { .. } | Step::Done, _) => Step::Done,
         };
     }
 }
@@ -153,6 +193,8 @@ impl Step {
             Self::WaitOutLease { .. } => "lease",
             Self::AwaitProof { .. } => PROOF_STEP,
             Self::Replay { .. } => "replay",
+            Self::Release => "release",
+            Self::OutwaitPurge { .. } => "purge",
             Self::Free { .. } => "free",
             Self::Done => "done",
         }
@@ -194,6 +236,27 @@ mod tests {
             Step::WaitOutLease { slot: 3, last_renewal: now, lease }
         );
         assert_eq!(after_the_anchor(true), Step::Done);
+    }
+
+    #[test]
+    fn the_first_stage_needs_no_proof_and_only_the_second_frees_the_slot() {
+        let (now, lease) = (Instant::ORIGIN + Duration::from_secs(10), Duration::from_secs(2));
+        let mut second = Fencing::new(Some(3), lease, false);
+        for found in [Finding::Nothing, Finding::Nothing, Finding::Slot(Use::Taken { lease })] {
+            assert!(second.split().is_none());
+            second.advance(found, now);
+        }
+        let mut first = second.split().unwrap();
+        first.advance(Finding::Nothing, now + lease / 2);
+        let steps = |fencing: &mut Fencing| {
+            Vec::from_iter(std::iter::from_fn(|| {
+                let step = Some(fencing.step()).filter(|&it| it != Step::Done)?;
+                fencing.advance(Finding::Nothing, now + 2 * lease);
+                Some(step.name())
+            }))
+        };
+        assert_eq!(steps(&mut first), ["lease", "replay", "release"]);
+        assert_eq!(steps(&mut second), ["agent", "purge", PROOF_STEP, "free"]);
     }
 
     #[test]

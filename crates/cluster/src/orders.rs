@@ -11,7 +11,7 @@ use crate::protocol::Opening;
 use crate::status::ask;
 
 /// A master remembers an order for as long as it runs, and acts on it when the view can change.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Order {
     /// Mark this member dead. Any one master can.
     Fence(Incarnation),
@@ -23,6 +23,8 @@ pub enum Order {
     RaiseLevel(u16),
     /// From level 15. The machines that this duty waits for have been off.
     TakeAsOff(Duty),
+    /// From level 16. The machine of this name, which was fenced, has been off.
+    Forget(String),
 }
 
 /// Returns once the master has taken note. It waits for as long as the master is silent.

@@ -73,6 +73,23 @@ pub enum ToMaster {
     Saw(Sighting),
     /// From level 16. It has read its renewal of this number back from a device.
     ReadBack(u64),
+    /// From level 16. Of that dead member's fencing. It comes before each pulse while the duty lasts.
+    Progress(Incarnation, Progress),
+    /// From level 16. Answers [`ToMember::Inquire`], unless that inode may be a regular file.
+    Pageless {
+        member: Incarnation,
+        inode: u64,
+    },
+    /// From level 16. See [`View::watchdog_of`]. It comes before each pulse until the view has it.
+    Watchdog(Duration),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Progress {
+    /// Its lease is over, and its journal has been replayed.
+    Replayed,
+    /// The agent has cut its machine's power.
+    PoweredOff,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -113,6 +130,11 @@ pub enum ToMember {
     /// From level 16. The device has had these renewals, each in its slot. It comes before the first
     /// echo.
     DeviceHad(Vec<(u32, Renewal)>),
+    /// From level 16. That replayed member has this inode's lock. Can a kernel have pages of it?
+    Inquire {
+        member: Incarnation,
+        inode: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -76,6 +76,9 @@ pub const CROWD_PATIENCE: u32 = 3;
 /// pages. With the time to notice the death, the farm works again within a minute.
 pub const LONGEST_PURGE: Duration = milliseconds(40_000);
 
+/// A watchdog that takes longer than this to be proof counts as none.
+pub const LONGEST_RESET: Duration = milliseconds(3_600_000);
+
 /// A member hands a duty back when it has failed at it, or waited for a preempt, for this long.
 pub const FIRST_TURN: Duration = milliseconds(4_000);
 

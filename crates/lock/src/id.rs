@@ -26,6 +26,9 @@ pub enum Kind {
     /// A long run of a large file's pages. Held shared by a node that has them cached without the
     /// inode's lock, and exclusively by one that is about to change them.
     Zone,
+    /// From level 16. Its index is the incarnation of the one node that uses it. Held shared, it
+    /// says that the node has the file deferred, and has no handle that could read it.
+    AppendOnly,
 }
 
 impl Kind {
@@ -41,9 +44,10 @@ impl Kind {
     }
 
     /// Hosts and allocators work without holders on their locks, which therefore look idle however
-    /// busy they are. A host lock goes with its inode's, and a node keeps only a few groups.
+    /// busy they are. A host lock goes with its inode's, as does an append-only lock, and a node keeps
+    /// only a few groups.
     pub fn is_evictable(self) -> bool {
-        !matches!(self, Self::Host | Self::Group)
+        !matches!(self, Self::Host | Self::Group | Self::AppendOnly)
     }
 }
 
@@ -59,11 +63,15 @@ impl LockId {
         Self { kind, object, index }
     }
 
+    pub const fn append_only(inode: u64, member: Incarnation) -> Self {
+        Self::new(Kind::AppendOnly, inode, member.0)
+    }
+
     /// The inode that this lock belongs to, if any.
     pub const fn inode(self) -> Option<u64> {
         match self.kind {
             Kind::Inode | Kind::Open | Kind::Watch | Kind::Host => Some(self.object),
-            Kind::Page | Kind::Span | Kind::Zone => Some(self.object),
+            Kind::Page | Kind::Span | Kind::Zone | Kind::AppendOnly => Some(self.object),
             Kind::Group | Kind::GroupMap | Kind::Rename | Kind::Slot | Kind::Gate => None,
         }
     }

@@ -34,6 +34,8 @@ pub enum Subject {
     Mounts,
     /// The same, on Linux 6.1 and 6.12.
     OldMounts,
+    /// As `files` or `mounts`, with a slow fence agent and perhaps watchdogs.
+    Stages,
     /// As `files`, followed by damage to the volume and its repair.
     Repair,
     /// Running nodes, under which metadata rots or goes back to older copies.
@@ -72,6 +74,7 @@ impl Subject {
             Self::Files => "files",
             Self::Mounts => "mounts",
             Self::OldMounts => "old-mounts",
+            Self::Stages => "stages",
             Self::OldSizes => "old-sizes",
             Self::OldWrites => "old-writes",
             Self::Repair => "repair",
@@ -102,6 +105,7 @@ impl Subject {
             Self::Files => world::run(seed, replay, detail, files::simulate(Upper::StandIn)),
             Self::Mounts => world::run(seed, replay, detail, files::simulate(Upper::RealMount)),
             Self::OldMounts => world::run(seed, replay, detail, files::simulate(Upper::OldMount)),
+            Self::Stages => world::run(seed, replay, detail, files::simulate_with_agent()),
             Self::OldSizes => world::run(
                 seed,
                 replay,

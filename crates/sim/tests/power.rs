@@ -15,6 +15,19 @@ fn machines_lose_their_power_when_they_must_and_only_then() {
 }
 
 #[test]
+fn files_match_the_model_between_the_two_stages_of_a_fencing() {
+    let tally = common::run_seeds(Subject::Stages, 0..40);
+    for what in [
+        "inquiries about the locks of the dead",
+        "members seen between the two stages",
+        "resets by a watchdog",
+        "trees compared with the model",
+    ] {
+        assert!(tally.get(what) > 0, "the seeds had no {what}");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     common::check_replay(Subject::Power, 1);
 }

@@ -36,7 +36,9 @@ const FAREWELL: usize = 8;
 const LAST_IN_TOUCH: usize = 9;
 /// The member that is being served, or zero once that is over.
 const MEMBER: usize = 10;
-const HEADER_WORDS: usize = 11;
+/// An agent is to cut the power despite the farewell.
+const IN_USE: usize = 11;
+const HEADER_WORDS: usize = 12;
 const CLOSED: u64 = u64::MAX;
 /// A node, or zero; then what [`Row`] has.
 const ROW_WORDS: usize = 3;
@@ -202,6 +204,15 @@ impl Board {
 
     pub fn advance_farewell(&self, to: Farewell) {
         self.words()[FAREWELL].fetch_max(to as u64, SeqCst);
+    }
+
+    /// Call before the farewell is ready.
+    pub fn note_in_use(&self) {
+        self.words()[IN_USE].store(1, SeqCst);
+    }
+
+    pub fn is_in_use(&self) -> bool {
+        self.words()[IN_USE].load(SeqCst) != 0
     }
 
     pub fn is_farewell(&self, at_least: Farewell) -> bool {

@@ -12,7 +12,7 @@ use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use glockworks_cluster::{Remains, Sentry};
+use glockworks_cluster::Sentry;
 
 use super::Proof;
 use glockworks_machine::linux::procfs;
@@ -21,14 +21,16 @@ use glockworks_machine::linux::procfs;
 pub const NAME: &str = "last-sentry";
 /// Unlike its arguments, only root can read its environment.
 const SECRETS: [&str; 2] = ["GLOCKWORKS_QUESTION", "GLOCKWORKS_FAREWELL"];
+const IN_USE: &str = "GLOCKWORKS_IN_USE";
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 
-pub fn start(sentry: Sentry, socket: &OwnedFd, proof: &Proof) -> io::Result<()> {
+pub fn start(sentry: Sentry, socket: &OwnedFd, proof: &Proof, is_in_use: bool) -> io::Result<()> {
     let unlocked = procfs::open(&format!("self/fd/{}", proof.as_fd().as_raw_fd()))?;
     let mut command = Command::new("/proc/self/exe");
     command.arg0(NAME).args(std::env::args_os().skip(1)).current_dir("/");
     command
         .envs(SECRETS.into_iter().zip([sentry.question, sentry.farewell].map(|it| it.to_string())));
+    command.env(IN_USE, is_in_use.to_string());
     command.stdin(socket.try_clone()?).stdout(unlocked).stderr(Stdio::null()).spawn().map(drop)
 }
 
@@ -48,6 +50,7 @@ pub fn run(socket: UdpSocket) -> io::Result<()> {
         std::process::exit(0)
     })?;
     let sentry = Sentry { port: socket.local_addr()?.port(), question, farewell };
-    sentry.stand(&socket, || Remains::Nothing, || (), |_| false);
+    let remains = super::sentry::farewell(std::env::var(IN_USE).is_ok_and(|it| it == "true"));
+    sentry.stand(&socket, || remains, || (), |_| false);
     Ok(())
 }

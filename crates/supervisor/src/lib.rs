@@ -217,7 +217,13 @@ async fn supervise_over(
     }
     supervisor.background.widen();
     let cover = holders.end_with_the_mount(&supervisor.machine, &supervisor.board).await;
-    sentry::prepare_farewell(&*supervisor.machine, &device, &supervisor.board, &cover, daemon);
+    sentry::prepare_farewell(
+        &*supervisor.machine,
+        &device,
+        (&supervisor.board, &proof),
+        &cover,
+        daemon,
+    );
     if let Some((switch, device)) = &supervisor.switch {
         sentry::prepare_farewell_if_unmounted((switch, device), &supervisor.board, &post, daemon)
             .await;

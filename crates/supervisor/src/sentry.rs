@@ -38,7 +38,7 @@ pub fn post(
     let stand = move || -> io::Result<()> {
         let board = Board::open(&file, Rc::new(Linux::new(device)))?;
         let remains = || match board.is_purge_getting_on() {
-            _ if board.is_farewell(Farewell::Ready) => Remains::Nothing,
+            _ if board.is_farewell(Farewell::Ready) => farewell(board.is_in_use()),
             true => Remains::BeingDropped,
             false => Remains::Leased,
         };
@@ -49,15 +49,22 @@ pub fn post(
     std::thread::Builder::new().name("sentry".into()).spawn(stand).map(drop)
 }
 
+pub fn farewell(is_in_use: bool) -> Remains {
+    if is_in_use { Remains::OpenFiles } else { Remains::Nothing }
+}
+
 /// Call between the last purge and the abort. Ends the attributes' timeouts, as the lease's end would.
 /// That puts the names out of reach too, since every step of a walk checks a directory's mode.
 pub fn prepare_farewell(
     machine: &dyn Machine,
     device: &Device,
-    board: &Board,
+    (board, proof): (&Board, &Proof),
     cover: &Cover,
     daemon: u32,
 ) {
+    if proof.get(Word::Switched).is_some() && cover.has_open_files(board) {
+        board.note_in_use();
+    }
     // A daemon that is alive may still be answering other nodes under its lease.
     if !cover.is_all_gone || life_of(daemon) == Life::Running {
         return;
@@ -106,7 +113,7 @@ pub async fn linger(board: &Board, sentry: Option<Sentry>, socket: &OwnedFd, pro
         return;
     }
     if let Some(sentry) = sentry.filter(|_| is_far(socket) && proof.get(Word::Guarded).is_some()) {
-        match last_sentry::start(sentry, socket, proof) {
+        match last_sentry::start(sentry, socket, proof, board.is_in_use()) {
             Ok(()) => return,
             Err(error) => tracing::error!(%error, "cannot leave a sentry behind"),
         }

@@ -107,7 +107,7 @@ pub fn run(socket: UnixStream) -> io::Result<()> {
         if cover.purge.is_done() {
             proof.note_purge(&device, cover.has_open_files(&board));
         }
-        sentry::prepare_farewell(&*machine, &device, &board, &cover, charge.processes[0]);
+        sentry::prepare_farewell(&*machine, &device, (&board, &proof), &cover, charge.processes[0]);
         sentry::prepare_farewell_if_unmounted(
             (&switch, &device),
             &board,

@@ -9,11 +9,12 @@ use glockworks_lock::{Incarnation, MasterId};
 use glockworks_runtime::Instant;
 
 use super::notes::LatestRenewals;
+use crate::fencing::lease_end;
 use crate::gauge::{Gauge, Grade};
-use crate::protocol::{MOST_COMPARED_PLACES, Pulse, Wish};
+use crate::protocol::{MOST_COMPARED_PLACES, Progress, Pulse, Wish};
 use crate::timing::{
     ABANDONED, COMPARISON, CONVALESCENCE, CROWD_PATIENCE, DISK_SILENCE, JUDGEMENT,
-    LASTING_SLIGHT_LAG, LASTING_TROUBLE, LATE, NOTICE, PROBATION,
+    LASTING_SLIGHT_LAG, LASTING_TROUBLE, LATE, LONGEST_RESET, NOTICE, PROBATION,
 };
 use crate::view::{Candidate, HandBack};
 use crate::{Cause, Duty, Timing, View};
@@ -63,6 +64,11 @@ pub struct Witness {
     pub pulse: Pulse,
     sighting: Option<Sighting>,
     pub handed_back: BTreeMap<Duty, HandBack>,
+    /// Of the fencings that are its duty.
+    pub progress: BTreeSet<(Incarnation, Progress)>,
+    pub watchdog: Option<Duration>,
+    /// When this master first saw the view say so. Its lease was over by then.
+    replayed_at: Option<Instant>,
     /// An operator wants it fenced.
     pub is_condemned: bool,
     /// Grades the link from this master to it.
@@ -200,6 +206,8 @@ pub struct Evidence {
     pub hearsay: Hearsay,
     /// And of a device.
     pub renewals: LatestRenewals,
+    /// The absentees that an operator says have been off.
+    pub forgotten: BTreeSet<String>,
 }
 
 impl Evidence {
@@ -219,6 +227,7 @@ impl Evidence {
             wants_relief: false,
             hearsay: Hearsay::default(),
             renewals: LatestRenewals::default(),
+            forgotten: BTreeSet::new(),
         };
         evidence.follow(view, now);
         evidence
@@ -228,7 +237,12 @@ impl Evidence {
         for (&member, witness) in &mut self.witnesses {
             witness.is_member = false;
             witness.handed_back.retain(|&duty, _| view.holder_of(duty) == Some(member));
+            witness.progress.retain(|it| view.holder_of(Duty::Fence(it.0)) == Some(member));
         }
+        for member in view.replayed() {
+            self.witnesses.entry(member).or_default().replayed_at.get_or_insert(now);
+        }
+        self.forgotten.retain(|name| view.absentees().contains(name));
         for &member in view.members.keys() {
             self.witnesses.entry(member).or_default().is_member = true;
         }
@@ -364,6 +378,29 @@ impl Evidence {
         self.proofs.extend(view.lacks_proof(duty).then_some(duty));
     }
 
+    /// Returns whether it is news.
+    pub fn note_progress(&mut self, by: Incarnation, victim: Incarnation, to: Progress) -> bool {
+        self.witnesses.entry(by).or_default().progress.insert((victim, to))
+    }
+
+    pub fn note_watchdog(&mut self, member: Incarnation, time: Duration) {
+        self.witnesses.entry(member).or_default().watchdog =
+            Some(time).filter(|&it| it <= LONGEST_RESET);
+    }
+
+    /// The masters keep this time, since a fencer's turn can be shorter.
+    fn note_resets(&mut self, view: &View, now: Instant) {
+        for member in view.replayed() {
+            let since = self.witnesses.get(&member).and_then(|it| it.replayed_at);
+            if since
+                .zip(view.watchdog_of(member))
+                .is_some_and(|(at, time)| now >= lease_end(at, time))
+            {
+                self.note_proof(Duty::Fence(member), view);
+            }
+        }
+    }
+
     pub fn has_left(&self, member: Incarnation) -> bool {
         self.witnesses.get(&member).is_some_and(|it| matches!(it.pulse.wish, Wish::Leave { .. }))
     }
@@ -408,6 +445,7 @@ impl Evidence {
     pub fn tick(&mut self, view: &View, now: Instant) {
         // A late tick means that the connections are waiting for their turns too.
         let passed = (now - std::mem::replace(&mut self.ticked_at, now)).min(2 * JUDGEMENT);
+        self.note_resets(view, now);
         if view.is_serving(self.me) {
             self.last_served_at = Some(now);
         }

@@ -8,12 +8,12 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use glockworks_lock::{Incarnation, MasterId};
-use glockworks_net::{Build, LEVEL_OF_0_6};
+use glockworks_net::{Build, LEVEL_OF_0_6, LEVEL_OF_0_7};
 use glockworks_runtime::Instant;
 
 use super::evidence::{Evidence, Trouble, Witness};
 use crate::gauge::Grade;
-use crate::protocol::{Loss, Wish};
+use crate::protocol::{Loss, Progress, Wish};
 use crate::timing::FORGET_MASTER;
 use crate::view::{Change, Draft};
 use crate::{Cause, Duty, View};
@@ -221,14 +221,30 @@ impl Hearing<'_> {
 
     /// What members say of their own doings. It stays true after their connections have closed.
     fn take_reports(&mut self) {
-        for (member, Witness { pulse, .. }) in self.evidence.all() {
+        for (member, Witness { pulse, progress, watchdog, .. }) in self.evidence.all() {
             if !self.view().is_live(member) {
                 continue;
             }
             for &victim in &pulse.recovered {
                 if self.view().holder_of(Duty::Fence(victim)) == Some(member) {
+                    let name = self.view().members[&victim].name.clone();
                     self.draft.push(Change::Remove(victim));
+                    if progress.contains(&(victim, Progress::PoweredOff)) {
+                        self.forget(&name);
+                    }
                 }
+            }
+            for &(victim, _) in progress.iter().filter(|it| it.1 == Progress::Replayed) {
+                let view = self.view();
+                if view.holder_of(Duty::Fence(victim)) == Some(member) && !view.is_replayed(victim)
+                {
+                    self.draft.push(Change::Replayed(victim));
+                }
+            }
+            if let Some(time) = watchdog.filter(|_| self.view().watchdog_of(member).is_none())
+                && self.view().level >= LEVEL_OF_0_7
+            {
+                self.draft.push(Change::Watchdog(member, time));
             }
             if pulse.swept && self.view().holder_of(Duty::Sweep) == Some(member) {
                 self.draft.push(Change::Swept);
@@ -251,7 +267,16 @@ impl Hearing<'_> {
         }
     }
 
+    fn forget(&mut self, name: &str) {
+        if self.view().level >= LEVEL_OF_0_7 && self.view().absentees().contains(name) {
+            self.draft.push(Change::Forget(name.to_owned()));
+        }
+    }
+
     fn obey_orders(&mut self) {
+        for name in &self.evidence.forgotten {
+            self.forget(name);
+        }
         for &duty in &self.evidence.proofs {
             if self.view().lacks_proof(duty) {
                 self.draft.push(Change::Proof(duty));

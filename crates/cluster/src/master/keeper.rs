@@ -194,6 +194,13 @@ fn log(change: &Change, before: &View, after: &View) {
         Change::Remove(member) => {
             tracing::info!(epoch, node = node(member), %member, "member removed; its locks are free");
         }
+        Change::Replayed(member) => {
+            tracing::info!(epoch, node = node(member), %member, "member keeps only its locks on files");
+        }
+        Change::Watchdog(member, time) => {
+            tracing::info!(epoch, node = node(member), %member, ?time, "member has a watchdog");
+        }
+        Change::Forget(node) => tracing::info!(epoch, node, "a fenced machine has been off"),
         Change::RaiseLevel(level) => tracing::info!(epoch, level, "the protocol's level is raised"),
         Change::Proof(duty) => tracing::info!(epoch, ?duty, "the dead have left no old pages"),
         Change::PowerCut(Some(_)) => tracing::warn!(epoch, "every member has died at once"),

@@ -209,6 +209,19 @@ fn handle(server: &Server, state: &mut State, member: Incarnation, message: ToMa
                 server.news.notify_one();
             }
         }
+        ToMaster::Progress(victim, progress) => {
+            if state.view.level >= LEVEL_OF_0_7
+                && state.view.holder_of(Duty::Fence(victim)) == Some(member)
+                && state.evidence.note_progress(member, victim, progress)
+            {
+                server.news.notify_one();
+            }
+        }
+        ToMaster::Pageless { member: dead, inode } if state.view.is_live(member) => {
+            server.drive(state, |locks, now| locks.release_pageless(dead, inode, now));
+        }
+        ToMaster::Pageless { .. } => {}
+        ToMaster::Watchdog(time) => state.evidence.note_watchdog(member, time),
         ToMaster::ServedNothing => state.evidence.note_proof(Duty::Fence(member), &state.view),
         ToMaster::CannotReach(place) => {
             state.evidence.cannot_reach(member, place, server.clock.now())

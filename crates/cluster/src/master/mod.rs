@@ -38,7 +38,7 @@ use crate::lease::Pledges;
 use crate::protocol::{ToMember, is_refusal};
 use crate::timing::{ATTEMPT, Backoff, JUDGEMENT, RETIREMENT};
 use crate::view::Change;
-use crate::{Cause, MasterReport, Order, Timing, View, ViewStore};
+use crate::{Cause, Duty, MasterReport, Order, Timing, View, ViewStore};
 
 /// Keeps a report well inside one frame.
 const MOST_LOCKS_REPORTED: usize = 500;
@@ -183,6 +183,10 @@ impl Server {
                 let State { evidence, view, .. } = &mut *self.state.borrow_mut();
                 evidence.note_proof(duty, view);
             }
+            Order::Forget(name) => {
+                let State { evidence, view, .. } = &mut *self.state.borrow_mut();
+                evidence.forgotten.extend(view.absentees().contains(&name).then_some(name));
+            }
             Order::RaiseLevel(level) => self.judge.ordered_level.set(level),
             _ if self.judge.intent.get() == Intent::Retire => {}
             Order::Drain => self.judge.intent.set(Intent::Drain),
@@ -230,8 +234,11 @@ impl Server {
         state.evidence.follow(&view, self.clock.now());
         state.view = Rc::new(view);
         state.adopted_at = now();
-        let view = state.view.for_master(me);
-        self.drive(state, |locks, now| locks.apply_view(&view, now));
+        let view = Rc::clone(&state.view);
+        self.drive(state, |locks, now| {
+            locks.apply_view(&view.for_master(me), now);
+            view.replayed().for_each(|member| locks.note_replay(member, now));
+        });
         self.news.notify_one();
     }
 
@@ -254,6 +261,13 @@ impl Server {
                     };
                     state.evidence.blame(member, cause, self.clock.now());
                     self.news.notify_one();
+                }
+                MasterAction::Inquire { member, inode } => {
+                    let fencer = state.view.holder_of(Duty::Fence(member));
+                    if let Some(link) = fencer.and_then(|it| state.links.get_mut(&it)) {
+                        link.pass_on(&state.evidence.hearsay);
+                        link.send(&ToMember::Inquire { member, inode });
+                    }
                 }
                 MasterAction::ShardReady { .. } => {
                     if state.locks.shards().iter().all(|shard| shard.awaited.is_empty())

@@ -6,19 +6,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::error::Error;
 use std::rc::Rc;
 
-use futures::FutureExt;
-use futures::future::{join_all, try_join_all};
+use futures::future::{join, join_all, try_join_all};
 use glockworks_disk::{DiskError, HoldableDisk, Key};
-use glockworks_lock::Incarnation;
-use glockworks_runtime::{now, sleep_until, stands_on};
-use tokio::sync::{Semaphore, oneshot};
+use glockworks_lock::{Incarnation, MasterId};
+use glockworks_net::LEVEL_OF_0_7;
+use glockworks_runtime::{Instant, now, sleep_until, stands_on};
+use tokio::sync::Semaphore;
 
 use super::turns::{RunOut, Turn};
 use super::{Notices, Standing};
-use crate::fencing::{Fencing, Finding, PROOF_STEP, Step, lease_end};
+use crate::fencing::{Fencing, Finding, PROOF_STEP, Stage, Step, lease_end};
 use crate::lease::Revoked;
 use crate::ledger::{Ledger, Use};
 use crate::observer::FencingProgress;
+use crate::protocol::{Progress, ToMaster};
 use crate::sentry::Asker;
 use crate::timing::LONGEST_PURGE;
 use crate::view::HandBack;
@@ -28,7 +29,7 @@ use crate::{Cause, Duty, MemberEntry, MemberState, View};
 const REPLAYS_AT_ONCE: usize = 8;
 
 /// How this member's turn at a duty stands.
-enum Stage {
+enum Status {
     AtWork,
     Done,
     HandedBack(HandBack),
@@ -36,7 +37,9 @@ enum Stage {
 
 pub struct Duties {
     /// With the number of each turn. The view takes none away from a live member that is at work.
-    turns: RefCell<BTreeMap<Duty, (u32, Stage)>>,
+    turns: RefCell<BTreeMap<Duty, (u32, Status)>>,
+    /// Of the fencings among those.
+    pub progress: RefCell<BTreeSet<(Incarnation, Progress)>>,
     /// The member is about to preempt its own key, so errors from the disk are expected.
     pub abandoned: Cell<bool>,
     replays: Semaphore,
@@ -46,33 +49,45 @@ impl Duties {
     pub fn new() -> Self {
         Self {
             turns: RefCell::default(),
+            progress: RefCell::default(),
             abandoned: Cell::new(false),
             replays: Semaphore::new(REPLAYS_AT_ONCE),
         }
     }
 
     pub fn recovered(&self) -> Vec<Incarnation> {
-        let victim = |(duty, (_, stage)): (&_, &(_, _))| match (duty, stage) {
-            (&Duty::Fence(victim), Stage::Done) => Some(victim),
+        let victim = |(duty, (_, status)): (&_, &(_, _))| match (duty, status) {
+            (&Duty::Fence(victim), Status::Done) => Some(victim),
             _ => None,
         };
         self.turns.borrow().iter().filter_map(victim).collect()
     }
 
     pub fn has_swept(&self) -> bool {
-        matches!(self.turns.borrow().get(&Duty::Sweep), Some((_, Stage::Done)))
+        matches!(self.turns.borrow().get(&Duty::Sweep), Some((_, Status::Done)))
     }
 
     pub fn handed_back(&self) -> Vec<HandBack> {
-        let word = |(_, stage): &(_, _)| match stage {
-            Stage::HandedBack(back) => Some(back.clone()),
-            Stage::AtWork | Stage::Done => None,
+        let word = |(_, status): &(_, _)| match status {
+            Status::HandedBack(back) => Some(back.clone()),
+            Status::AtWork | Status::Done => None,
         };
         self.turns.borrow().values().filter_map(word).collect()
     }
 }
 
 pub type Failure = Box<dyn Error>;
+
+/// One turn at fencing one member.
+struct Case<'a> {
+    turn: &'a Turn,
+    victim: Incarnation,
+    entry: &'a MemberEntry,
+    displaced: &'a [Incarnation],
+    began: Instant,
+    /// In milliseconds, by the step's name.
+    times: RefCell<BTreeMap<&'static str, u128>>,
+}
 
 pub(super) struct Fencer {
     pub standing: Rc<Standing>,
@@ -85,14 +100,15 @@ impl Fencer {
     pub(super) fn take_up_duties(self: &Rc<Self>, view: &Rc<View>) {
         let mut turns = self.duties.turns.borrow_mut();
         let is_own = |duty| view.holder_of(duty) == Some(self.incarnation);
-        turns.retain(|&duty, (number, stage)| {
+        turns.retain(|&duty, (number, status)| {
             let is_kept = is_own(duty) && view.course_of(duty).turn == *number;
             debug_assert!(
-                is_kept || !matches!(stage, Stage::AtWork) || self.duties.abandoned.get(),
+                is_kept || !matches!(status, Status::AtWork) || self.duties.abandoned.get(),
                 "{duty:?} was taken from a member that may still write"
             );
             is_kept
         });
+        self.duties.progress.borrow_mut().retain(|it| is_own(Duty::Fence(it.0)));
         // An earlier sweeper is among the dead until its writes have been stopped.
         let may_begin = |duty| duty != Duty::Sweep || view.dead().next().is_none();
         for duty in view.duties().filter(|&duty| is_own(duty) && may_begin(duty)) {
@@ -100,7 +116,7 @@ impl Fencer {
                 let turn = Turn::begin(duty, view, self.incarnation);
                 let number = turn.number;
                 self.tasks.spawn(Rc::clone(self).take_turn(turn, Rc::clone(view)));
-                (number, Stage::AtWork)
+                (number, Status::AtWork)
             });
         }
     }
@@ -114,14 +130,14 @@ impl Fencer {
         if let Duty::Fence(victim) = duty {
             self.register.fencings.borrow_mut().remove(&victim);
         }
-        let stage = match outcome {
-            Ok(()) => Stage::Done,
+        let status = match outcome {
+            Ok(()) => Status::Done,
             Err(trouble) => {
                 tracing::warn!(by = self.candidate.name, ?duty, %trouble, "handing a duty back");
-                Stage::HandedBack(turn.end(trouble))
+                Status::HandedBack(turn.end(trouble))
             }
         };
-        self.duties.turns.borrow_mut().insert(duty, (number, stage));
+        self.duties.turns.borrow_mut().insert(duty, (number, status));
         self.news.notify_one();
     }
 
@@ -138,33 +154,30 @@ impl Fencer {
         let mut fencing = Fencing::new(slot, entry.lease, cause == Cause::LeftDuringRebuild);
         let (by, cause) = (&self.candidate.name, cause.to_string());
         tracing::warn!(node, member, slot, by, cause, "fencing a dead member");
-        let (mut step_began, mut times) = (began, BTreeMap::new());
         // From the start, since a sentry may not stay for long.
-        let (tell, farewell) = oneshot::channel();
-        self.tasks.spawn(Rc::clone(self).listen_for_farewell(entry.clone(), tell));
-        let mut farewell = farewell.fuse();
-        while fencing.step() != Step::Done {
-            let step = fencing.step();
-            self.register.fencings.borrow_mut().insert(victim, (began, step.name()));
-            let outcome = tokio::select! {
-                biased;
-                Ok(()) = &mut farewell, if matches!(step, Step::WaitOutLease { .. } | Step::AwaitProof { .. }) => {
-                    Ok(Finding::Farewell)
-                }
-                outcome = self.take_step(turn, step, (victim, entry), displaced) => outcome,
-            };
-            match outcome {
-                Ok(found) => fencing.advance(found, now()),
-                Err(error) => {
-                    self.endure(turn, step.name(), error).await?;
-                    continue;
-                }
-            }
-            turn.renew();
-            let took_ms = std::mem::replace(&mut step_began, now()).elapsed().as_millis();
-            *times.entry(step.name()).or_default() += took_ms;
-            tracing::info!(node, member, step = step.name(), took_ms, "fencing step done");
+        let farewell = Rc::downgrade(&turn.farewell);
+        self.tasks.spawn(Rc::clone(self).listen_for_farewell(entry.clone(), farewell));
+        let case = Case { turn, victim, entry, displaced, began, times: RefCell::default() };
+        self.take_steps(&case, &mut fencing, |step| !matches!(step, Step::RunAgent { .. })).await?;
+        if self.has_two_stages(entry)
+            && let Some(mut first) = fencing.split()
+        {
+            let is_due = !self.view.borrow().is_replayed(victim);
+            // Neither is dropped for the other's failure, since a turn ends with nothing on its way.
+            let (agent, replay) = join(
+                self.take_steps(&case, &mut fencing, |step| matches!(step, Step::RunAgent { .. })),
+                self.take_steps(&case, &mut first, |_| is_due),
+            )
+            .await;
+            agent.and(replay)?;
         }
+        self.take_steps(&case, &mut fencing, |_| true).await?;
+        if turn.powered_off.borrow().contains(node)
+            && self.agent().is_some_and(|it| it.cuts_power())
+        {
+            self.report(victim, Progress::PoweredOff);
+        }
+        let times = case.times.into_inner();
         let time = |step| times.get(step).copied().unwrap_or(0_u128);
         tracing::info!(
             node,
@@ -177,13 +190,75 @@ impl Fencer {
             notice_ms = time("notice"),
             anchor_ms = time("anchor"),
             agent_ms = time("agent"),
-            lease_ms = time("lease"),
+            lease_ms = time("lease") + time("purge"),
             proof_ms = time(PROOF_STEP),
             replay_ms = time("replay"),
             free_ms = time("free"),
             "fencing done"
         );
         Ok(())
+    }
+
+    fn has_two_stages(&self, entry: &MemberEntry) -> bool {
+        self.view.borrow().level >= LEVEL_OF_0_7
+            && (self.needs_proof_from(entry) || self.agent_after_preempt(entry).is_some())
+    }
+
+    fn report(&self, victim: Incarnation, progress: Progress) {
+        if self.view.borrow().level >= LEVEL_OF_0_7 {
+            self.duties.progress.borrow_mut().insert((victim, progress));
+            self.news.notify_one();
+        }
+    }
+
+    async fn take_steps(
+        &self,
+        case: &Case<'_>,
+        fencing: &mut Fencing,
+        is_wanted: impl Fn(Step) -> bool,
+    ) -> Result<(), RunOut> {
+        let Case { turn, victim, entry, began, ref times, .. } = *case;
+        let mut step_began = now();
+        while let step = fencing.step()
+            && step != Step::Done
+            && is_wanted(step)
+        {
+            // An operator can do something only about the agent.
+            if fencing.stage() != Stage::First || self.agent_after_preempt(entry).is_none() {
+                self.register.fencings.borrow_mut().insert(victim, (began, step.name()));
+            }
+            let is_a_wait = matches!(
+                step,
+                Step::WaitOutLease { .. } | Step::OutwaitPurge { .. } | Step::AwaitProof { .. }
+            );
+            let outcome = tokio::select! {
+                biased;
+                () = self.until(|| turn.farewell.get().is_some()), if is_a_wait && entry.sentry.is_some() => {
+                    Ok(Finding::Farewell)
+                }
+                outcome = self.take_step(case, step, fencing.stage()) => outcome,
+            };
+            match outcome {
+                Ok(found) => fencing.advance(found, now()),
+                Err(error) => {
+                    self.endure(turn, step.name(), error).await?;
+                    continue;
+                }
+            }
+            turn.renew();
+            let took_ms = std::mem::replace(&mut step_began, now()).elapsed().as_millis();
+            *times.borrow_mut().entry(step.name()).or_default() += took_ms;
+            let (node, member) = (&entry.name, victim.0);
+            tracing::info!(node, member, step = step.name(), took_ms, "fencing step done");
+        }
+        Ok(())
+    }
+
+    /// For a master that has waiters for a replayed `member`'s lock. It asks again if this fails.
+    pub(super) async fn inquire(self: Rc<Self>, master: MasterId, member: Incarnation, inode: u64) {
+        if self.environment.recovery.is_pageless(Rc::clone(&self.disk), inode).await {
+            self.masters.send(master, &ToMaster::Pageless { member, inode });
+        }
     }
 
     async fn preempt(&self, key: Key) -> Result<(), DiskError> {
@@ -194,11 +269,11 @@ impl Fencer {
 
     async fn take_step(
         &self,
-        turn: &Turn,
+        case: &Case<'_>,
         step: Step,
-        (victim, entry): (Incarnation, &MemberEntry),
-        displaced: &[Incarnation],
+        stage: Stage,
     ) -> Result<Finding, Failure> {
+        let Case { turn, victim, entry, displaced, .. } = *case;
         let decided = self.view.borrow().quiet_since();
         match step {
             Step::Preempt => {
@@ -216,7 +291,11 @@ impl Fencer {
             Step::Anchor { slot } => {
                 let checked = self.check_ledger(slot, decided).await?;
                 let usage = match checked.ledger.usage(slot) {
-                    Use::Free if self.needs_agent_despite_record(slot).await? => {
+                    // The journal is no witness once the first stage has emptied it.
+                    Use::Free
+                        if self.view().is_replayed(victim)
+                            || self.needs_agent_despite_record(slot).await? =>
+                    {
                         Use::Taken { lease: entry.lease }
                     }
                     usage => usage,
@@ -230,8 +309,12 @@ impl Fencer {
                 let whom = Revoked::Member(victim);
                 self.outwait_bridge(whom, ledger.bridge(slot), (last_renewal, lease)).await;
                 sleep_until(lease_end(last_renewal, lease)).await;
-                self.outwait_purge(entry).await;
+                if stage == Stage::Whole {
+                    self.outwait_purge(entry).await;
+                }
             }
+            Step::OutwaitPurge { .. } => self.outwait_purge(entry).await,
+            Step::Release => self.report(victim, Progress::Replayed),
             Step::AwaitProof { .. } if self.needs_proof_from(entry) => {
                 self.await_proof_from(turn, (victim, entry)).await?;
             }

@@ -53,6 +53,8 @@ pub struct Environment {
     /// `None` on a farm that has chosen to do without one.
     pub fence_agent: Option<Rc<dyn FenceAgent>>,
     pub neighbours: Option<Rc<dyn Neighbours>>,
+    /// This long after a lease has ended, the kernel is clean or a watchdog has reset the machine.
+    pub watchdog: Option<Duration>,
     // This notices a device that has gone back to an old copy, whose data nodes would otherwise
     // believe. The gain was not measured. It is off because it makes a renewal two round trips, and
     // the block store's client has a check of its own. It is on for a `[device]` and for Ceph. See
@@ -95,6 +97,7 @@ impl Environment {
             recovery,
             fence_agent: None,
             neighbours: None,
+            watchdog: None,
             hindsight: None,
             trace: None,
             observer,

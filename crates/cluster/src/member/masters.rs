@@ -351,6 +351,9 @@ impl Core {
                         return;
                     }
                 }
+                ToMember::Inquire { member, inode } => {
+                    held_back.spawn(Rc::clone(&self.fencer).inquire(master, member, inode));
+                }
                 ToMember::TryToReach(place) => self.probe_for_comparison(place),
                 ToMember::RevokedCertificates(serials) => {
                     if let Some(revoked) = self.environment.network.revoked() {

@@ -113,6 +113,11 @@ pub trait Recovery {
     ) -> LocalBoxFuture<'static, Result<Vec<u32>, Box<dyn Error>>> {
         Box::pin(std::future::ready(Ok(Vec::new())))
     }
+
+    /// Whether the disk shows that `inode` is no regular file, so that no kernel has pages of it.
+    fn is_pageless(&self, _disk: Rc<dyn Disk>, _inode: u64) -> LocalBoxFuture<'static, bool> {
+        Box::pin(std::future::ready(false))
+    }
 }
 
 /// For how long a member has waited in vain for each of the things that all its work depends on.
@@ -180,23 +185,32 @@ impl Member {
         self.core.until(|| self.core.is_over()).await;
     }
 
-    /// Resolves when a member that has been marked dead leaves the view, and so has lost its locks.
+    /// Resolves when a member that has been marked dead loses locks, at either stage of its fencing.
     pub async fn next_recovery(&self) {
         let mut dead = Vec::new();
-        let has_one_left = || {
+        let has_one_lost_locks = || {
             let view = self.view();
-            let has_left = dead.iter().any(|member| !view.members.contains_key(member));
-            dead = view.members.keys().copied().filter(|&member| !view.is_live(member)).collect();
-            has_left
+            let now = Vec::from_iter(view.dead().map(|(id, _)| (id, view.is_replayed(id))));
+            std::mem::replace(&mut dead, now).iter().any(|before| !dead.contains(before))
         };
-        self.core.until(has_one_left).await;
+        self.core.until(has_one_lost_locks).await;
     }
 
     pub async fn await_level(&self, level: u16) {
         self.core.until(|| self.view().level >= level).await;
     }
 
-    /// Resolves when `member` has left, or its fencing is over. Until then it may answer from its caches.
+    /// Whether `member` has left, or has no lease and an empty journal. Its daemon then answers nothing.
+    pub fn is_replayed(&self, member: Incarnation) -> bool {
+        self.core.is_gone(member) || self.core.view.borrow().is_replayed(member)
+    }
+
+    pub async fn outwait_replay(&self, member: Incarnation) {
+        self.core.until(|| self.is_replayed(member)).await;
+    }
+
+    /// Resolves when `member` has left, or its fencing is over. Until then its kernel may show the pages
+    /// and the sizes of files, and the paths of working directories.
     pub async fn outwait_removal(&self, member: Incarnation) {
         self.core.until(|| self.core.is_gone(member)).await;
     }
@@ -237,7 +251,7 @@ impl Member {
         self.core.is_member(who)
     }
 
-    /// By live members, or by dead ones that are not yet replayed.
+    /// By live members, or by dead ones that are not yet removed.
     pub fn slots_in_use(&self) -> Vec<u32> {
         self.core.view.borrow().members.values().filter_map(|entry| entry.slot).collect()
     }

@@ -1,5 +1,5 @@
-//! When the fence agent is run. If there is one, no lock moves until it has succeeded, because a
-//! machine can show its old pages for as long as it has power. If the disk cannot be trusted to
+//! When the fence agent is run. If there is one, no lock on a file moves until it has succeeded, because
+//! a machine can show its old pages for as long as it has power. If the disk cannot be trusted to
 //! fence, the agent also comes before the preempt.
 //!
 //! A machine is spared if it joins again with proof that nothing is left of the dead member: see
@@ -17,7 +17,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use glockworks_disk::Key;
 use glockworks_lock::Incarnation;
-use glockworks_net::{LEVEL_OF_0_6, Service};
+use glockworks_net::{LEVEL_OF_0_6, LEVEL_OF_0_7, Service};
 use glockworks_runtime::{Instant, now, sleep, timeout, timeout_at};
 
 use super::duties::{Failure, finish_all};
@@ -26,7 +26,7 @@ use super::{Fencer, Member, MemberSettings};
 use crate::ledger::{self, Ledger, Renewal, Use};
 use crate::protocol::is_refusal;
 use crate::timing::{ABANDONED, ATTEMPT, Backoff, PULSE, STORE_POLL};
-use crate::{Cause, FenceAgent, Leash, MemberEntry, MemberState, View};
+use crate::{Cause, FenceAgent, Leash, MemberEntry, MemberState, Remains, View};
 
 /// For a machine that may be running to join again, once its kernel's cache is empty.
 const RESTART_PATIENCE: Duration = Duration::from_secs(3);
@@ -108,15 +108,19 @@ impl Fencer {
         join_all(namesakes.map(if_ended)).await.into_iter().flatten().collect()
     }
 
+    /// A command has left no caches, and its name is not that of a machine that the agent could find.
+    pub(super) fn agent_after_preempt(&self, entry: &MemberEntry) -> Option<&dyn FenceAgent> {
+        self.agent().filter(|it| !it.stops_writes() && entry.has_mount)
+    }
+
     /// If the disk has fenced the member, returns only when its machine has no caches either.
-    /// A command has left none, and its name is not that of a machine that the agent could find.
     pub(super) async fn power_off_preempted(
         &self,
         turn: &Turn,
         victim: (Incarnation, &MemberEntry),
         displaced: &[Incarnation],
     ) -> Result<(), RunOut> {
-        if let Some(agent) = self.agent().filter(|it| !it.stops_writes() && victim.1.has_mount) {
+        if let Some(agent) = self.agent_after_preempt(victim.1) {
             self.power_off(turn, agent, victim).await?;
             self.outwait_removals(displaced).await;
         }
@@ -185,8 +189,11 @@ impl Fencer {
         // Only a successor's key shows that the member's writes have ended too.
         let is_spared = || {
             let view = self.view.borrow();
-            view.successor_of(member).is_some()
-                || (view.course_of(turn.duty).has_proof && !agent.stops_writes())
+            // The sentry of release 0.6 says this even if files are open.
+            let is_idle =
+                turn.farewell.get() == Some(Remains::Nothing) && view.level >= LEVEL_OF_0_7;
+            let has_proof = is_idle || view.course_of(turn.duty).has_proof;
+            view.successor_of(member).is_some() || (has_proof && !agent.stops_writes())
         };
         let is_up =
             || is_spared() || self.view.borrow().live().any(|(_, other)| other.name == entry.name);
@@ -215,6 +222,8 @@ impl Fencer {
             _ => tokio::select! {
                 biased;
                 () = self.until(is_spared) => {}
+                // No later member there can answer for it.
+                () = self.until(|| turn.farewell.get() == Some(Remains::OpenFiles)), if entry.sentry.is_some() => {}
                 () = grace => {}
             },
         }

@@ -5,20 +5,20 @@
 //! sentry, a later member on its machine, its [`Neighbours`], or an operator. In return, a node whose lease has
 //! merely lapsed need not hide the ends of its files.
 
+use std::cell::Cell;
 use std::future::pending;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
-use glockworks_net::LEVEL_OF_0_6;
+use glockworks_net::{LEVEL_OF_0_6, LEVEL_OF_0_7};
 use glockworks_runtime::{sleep, timeout};
-use tokio::sync::oneshot;
 
 use super::turns::{RunOut, Turn};
 use super::{Fencer, Member};
 use crate::sentry::Asker;
 use crate::timing::{LATE, PULSE};
-use crate::{Duty, Era, Incarnation, MemberEntry, Origin};
+use crate::{Duty, Era, Incarnation, MemberEntry, Origin, Remains};
 
 const ASKING_PAUSE: Duration = Duration::from_millis(100);
 /// After the first lease, a sentry is asked for this long at a time. A whole rack may be off.
@@ -43,6 +43,11 @@ pub trait Neighbours {
 }
 
 impl Member {
+    /// Whether its machine may keep some of its locks after its journal has been replayed.
+    pub fn may_be_fenced_in_stages(&self) -> bool {
+        self.core.candidate.origin.is_some() && self.core.view.borrow().level >= LEVEL_OF_0_7
+    }
+
     /// Resolves once it is certain that none of this member's locks will move without proof.
     pub async fn proof_is_awaited(&self) {
         let core = &self.core;
@@ -76,18 +81,22 @@ impl Fencer {
     pub(super) async fn listen_for_farewell(
         self: Rc<Self>,
         entry: MemberEntry,
-        tell: oneshot::Sender<()>,
+        turns: Weak<Cell<Option<Remains>>>,
     ) {
         let (Some(sentry), machine) = (entry.sentry, entry.address.ip()) else { return };
         let mut patience = entry.lease;
-        while !sentry.hears_farewell(self.asker(), machine, patience).await {
-            if tell.is_closed() || !self.needs_proof_from(&entry) {
+        let farewell = loop {
+            if let Some(farewell) = sentry.hear_farewell(self.asker(), machine, patience).await {
+                break farewell;
+            }
+            if turns.strong_count() == 0 || !self.needs_proof_from(&entry) {
                 return;
             }
             patience = LATE_ASKING;
             sleep(LATE_ASKING_PAUSE).await;
-        }
-        let _fenced_already = tell.send(());
+        };
+        turns.upgrade().inspect(|it| it.set(Some(farewell)));
+        self.announce();
         // Until then another fencer may have to ask, about this member or a later one of its daemon.
         self.until(|| self.view.borrow().members.values().all(|it| it.sentry != entry.sentry))
             .await;

@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use glockworks_disk::DiskError;
+use glockworks_net::LEVEL_OF_0_7;
 use glockworks_runtime::stands_on;
 
 use super::{Anchor, Duties, Health, Locking};
@@ -66,6 +67,15 @@ impl Standing {
             wish => wish,
         };
         self.tell_of_store(None);
+        for &(victim, progress) in &*self.duties.progress.borrow() {
+            self.masters.broadcast(&ToMaster::Progress(victim, progress));
+        }
+        if let Some(time) = self.environment.watchdog
+            && view.level >= LEVEL_OF_0_7
+            && view.watchdog_of(self.incarnation).is_none()
+        {
+            self.masters.broadcast(&ToMaster::Watchdog(time));
+        }
         self.masters.broadcast(&ToMaster::Pulse(Pulse {
             epoch: view.epoch,
             wish,

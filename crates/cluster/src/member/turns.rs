@@ -11,6 +11,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::future::pending;
 use std::pin::pin;
+use std::rc::Rc;
 use std::time::Duration;
 
 use glockworks_disk::DiskError;
@@ -22,7 +23,7 @@ use super::anchor::AnchorError;
 use super::duties::Failure;
 use crate::timing::{FIRST_TURN, STORE_POLL};
 use crate::view::HandBack;
-use crate::{Duty, Incarnation, View};
+use crate::{Duty, Incarnation, Remains, View};
 
 pub struct Turn {
     pub duty: Duty,
@@ -32,6 +33,8 @@ pub struct Turn {
     renewed_at: Cell<Instant>,
     /// By this turn or an earlier one.
     pub powered_off: RefCell<BTreeSet<String>>,
+    /// What the dead member's sentry has said, once nothing is left that could use the lease.
+    pub farewell: Rc<Cell<Option<Remains>>>,
 }
 
 /// A turn has run out, with this trouble.
@@ -48,6 +51,7 @@ impl Turn {
             length: FIRST_TURN * (1 << view.failures_at(duty, holder).min(16)),
             renewed_at: Cell::new(now()),
             powered_off: RefCell::new(course.powered_off.clone()),
+            farewell: Rc::default(),
         }
     }
 

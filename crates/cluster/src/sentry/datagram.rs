@@ -47,7 +47,7 @@ impl Sentry {
         let word = match remains {
             Remains::Leased => 0,
             Remains::BeingDropped => 1,
-            Remains::Nothing => self.farewell,
+            Remains::Nothing | Remains::OpenFiles => self.farewell,
         };
         [self.question, word].map(u64::to_le_bytes).concat()
     }

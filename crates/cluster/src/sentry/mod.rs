@@ -32,7 +32,6 @@ const UNANSWERED_AT_FIRST: u32 = 20;
 const UNANSWERED_LATER: u32 = 200;
 /// So that a flood of them cannot stop the event loop.
 const MOST_WAITING_ANSWERS: u32 = 256;
-const FAREWELL: Saying = Saying::Remains(Remains::Nothing);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sentry {
@@ -49,6 +48,14 @@ pub enum Remains {
     BeingDropped,
     /// The daemon is dead, and no call, name, attribute or page will ever be served again.
     Nothing,
+    /// The same, but programs have files open, so an agent is to cut the power.
+    OpenFiles,
+}
+
+impl Remains {
+    fn is_farewell(self) -> bool {
+        matches!(self, Self::Nothing | Self::OpenFiles)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -92,11 +99,11 @@ impl Sentry {
                 Some((number, Saying::DoesItLive(member))) => {
                     (self.sign(number, Saying::Lives(is_alive(member))), false)
                 }
-                Some((_, Saying::Dismissed)) if remains == Remains::Nothing => return,
+                Some((_, Saying::Dismissed)) if remains.is_farewell() => return,
                 _ => continue,
             };
             let _asked_again = socket.send_to(&answer, asker);
-            if is_of_remains && remains == Remains::Nothing {
+            if is_of_remains && remains.is_farewell() {
                 after_farewell();
             }
         }
@@ -139,19 +146,24 @@ impl Sentry {
         self.insist(ip, machine, Saying::Dismissed).await;
     }
 
-    /// Whether `machine` says within `limit` that nothing is left of its node.
-    pub(crate) async fn hears_farewell(
+    /// Waits up to `limit` for `machine` to say that nothing is left which could use its node's lease.
+    pub(crate) async fn hear_farewell(
         self,
         asker: Asker,
         machine: IpAddr,
         limit: Duration,
-    ) -> bool {
+    ) -> Option<Remains> {
         let farewell = async {
             let mut talk = self.connect(asker, machine, limit).await?;
-            while talk.ask(Saying::WhatRemains).await? != Some(FAREWELL) {}
-            io::Result::Ok(())
+            loop {
+                if let Some(Saying::Remains(remains)) = talk.ask(Saying::WhatRemains).await?
+                    && remains.is_farewell()
+                {
+                    return io::Result::Ok(remains);
+                }
+            }
         };
-        matches!(timeout(limit, farewell).await, Ok(Ok(())))
+        timeout(limit, farewell).await.ok()?.ok()
     }
 
     /// Says it a few times, until there is an answer or no sentry.
@@ -211,7 +223,7 @@ impl Talk {
                 }
                 Err(_) => break,
             }
-            if latest == Some(FAREWELL) {
+            if matches!(latest, Some(Saying::Remains(it)) if it.is_farewell()) {
                 return Ok(latest);
             }
         }
@@ -282,7 +294,9 @@ mod tests {
 
     #[test]
     fn only_the_secret_that_was_never_sent_ends_a_lease_early() {
-        let hears = |reply, limit| block_on(always(reply).0.hears_farewell(OLD_ASKER, HERE, limit));
+        let hears = |reply, limit| {
+            block_on(always(reply).0.hear_farewell(OLD_ASKER, HERE, limit)).is_some()
+        };
         assert!(hears(|it| it.unsigned_answer(Remains::Nothing), 100 * LIMIT));
         assert!(!hears(|it| it.unsigned_answer(Remains::Leased), LIMIT));
         assert!(!hears(

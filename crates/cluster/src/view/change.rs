@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use glockworks_lock::{Epoch, Incarnation, MasterId};
 use glockworks_net::Build;
@@ -66,11 +67,20 @@ pub enum Change {
     Proof(Duty),
     /// From level 15. `None` once it is over.
     PowerCut(Option<u64>),
+    /// From level 16. The end of a fencing's first stage.
+    Replayed(Incarnation),
+    /// From level 16.
+    Watchdog(Incarnation, Duration),
+    /// From level 16. This machine has been off, so it will not come back with files open.
+    Forget(String),
 }
 
 impl Change {
     pub fn is_routine(&self) -> bool {
-        matches!(self, Self::Admit { .. } | Self::Remove(_) | Self::DiskSerial(_))
+        matches!(
+            self,
+            Self::Admit { .. } | Self::Remove(_) | Self::DiskSerial(_) | Self::Watchdog(..)
+        )
     }
 }
 
@@ -159,7 +169,14 @@ impl View {
                 self.note_absence(member);
                 self.members.remove(&member);
                 self.rota.forget_member(member);
+                self.stages.forget_member(member);
             }
+            Change::Replayed(member) => {
+                self.roster_epoch = self.epoch;
+                self.stages.replayed.insert(member);
+            }
+            Change::Watchdog(member, time) => _ = self.stages.watchdogs.insert(member, time),
+            Change::Forget(ref name) => _ = self.rota.absentees.remove(name),
             Change::RaiseLevel(level) => {
                 self.level = level;
                 let answered =

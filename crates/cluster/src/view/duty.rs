@@ -132,6 +132,10 @@ impl View {
         !self.rota.absentees.is_empty()
     }
 
+    pub fn absentees(&self) -> &BTreeSet<String> {
+        &self.rota.absentees
+    }
+
     /// Call before `member` is removed.
     pub(super) fn note_absence(&mut self, member: Incarnation) {
         if let Some(entry) = self.members.get(&member).filter(|it| it.has_mount)

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use glockworks_net::LEVEL_OF_0_6;
+use glockworks_net::{LEVEL_OF_0_6, LEVEL_OF_0_7};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -16,16 +16,17 @@ struct FirstFields(#[serde(deserialize_with = "View::deserialize")] View);
 
 impl Serialize for View {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match self.level >= LEVEL_OF_0_6 {
-            true => (FirstFieldsOf(self), &self.rota).serialize(serializer),
-            false => (FirstFieldsOf(self),).serialize(serializer),
+        match self.level {
+            LEVEL_OF_0_7.. => (FirstFieldsOf(self), &self.rota, &self.stages).serialize(serializer),
+            LEVEL_OF_0_6 => (FirstFieldsOf(self), &self.rota).serialize(serializer),
+            _ => (FirstFieldsOf(self),).serialize(serializer),
         }
     }
 }
 
 impl<'de> Deserialize<'de> for View {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(2, Parts)
+        deserializer.deserialize_tuple(3, Parts)
     }
 }
 
@@ -43,6 +44,9 @@ impl<'de> Visitor<'de> for Parts {
         let FirstFields(mut view) = parts.next_element()?.ok_or_else(|| missing(0))?;
         if view.level >= LEVEL_OF_0_6 {
             view.rota = parts.next_element()?.ok_or_else(|| missing(1))?;
+        }
+        if view.level >= LEVEL_OF_0_7 {
+            view.stages = parts.next_element()?.ok_or_else(|| missing(2))?;
         }
         Ok(view)
     }

@@ -7,6 +7,7 @@ mod encoding;
 mod history;
 mod origin;
 mod shards;
+mod stages;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -24,6 +25,7 @@ pub use duty::{Course, Duty};
 use history::History;
 pub(crate) use history::{Kinship, Mark, Update};
 pub use origin::Origin;
+use stages::Stages;
 
 /// One unbroken line of views. A new era begins when the line is lost: the view store is empty, or
 /// has gone back and then another way. It has no members, and gives out no slot until everything
@@ -55,7 +57,7 @@ pub struct View {
     pub era: Era,
     /// Rises by one with each change.
     pub epoch: u64,
-    /// The last epoch in which a member came, died or went.
+    /// The last epoch in which a member came, died, lost locks or went.
     pub roster_epoch: u64,
     /// Whether the leftovers of earlier eras are gone from the disk.
     pub swept: bool,
@@ -68,6 +70,8 @@ pub struct View {
     history: History,
     #[serde(skip)]
     rota: Rota,
+    #[serde(skip)]
+    stages: Stages,
 }
 
 /// What a member says about itself when it asks to join.
@@ -205,6 +209,7 @@ impl View {
             shards: vec![None; SHARD_COUNT],
             history: History::new(),
             rota: Rota::default(),
+            stages: Stages::default(),
         }
     }
 
@@ -223,7 +228,7 @@ impl View {
         self.members.iter().filter(|(_, entry)| entry.is_live()).map(|(&id, entry)| (id, entry))
     }
 
-    /// Those that are marked dead and not yet replayed.
+    /// Those that are marked dead and not yet removed.
     pub fn dead(&self) -> impl Iterator<Item = (Incarnation, &MemberEntry)> {
         self.members.iter().filter(|(_, entry)| !entry.is_live()).map(|(&id, entry)| (id, entry))
     }

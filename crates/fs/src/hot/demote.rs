@@ -105,7 +105,12 @@ impl Demoting {
                 Ok(())
             }
             .boxed_local(),
-            Kind::Open | Kind::Watch | Kind::GroupMap | Kind::Rename | Kind::Gate => return None,
+            Kind::Open
+            | Kind::Watch
+            | Kind::AppendOnly
+            | Kind::GroupMap
+            | Kind::Rename
+            | Kind::Gate => return None,
         })
     }
 
@@ -210,6 +215,9 @@ impl Demoting {
         let metadata = self.upper.recall_metadata(inode);
         join(pages, self.recalls.watch((inode, self.next_number()), metadata)).await;
         self.let_pages_go(&state, ALL_PAGES).await;
+        if let Some(deferred) = state.deferred() {
+            self.release_append_only(inode, &deferred).await;
+        }
         let release_host_lock = || self.member.release(lock_of(Kind::Host, inode));
         let (settled, protected) = loop {
             if let Some(deferred) = state.deferred() {

@@ -285,8 +285,12 @@ impl Sizes {
         inode: InodeId,
         watchers: &[Incarnation],
     ) -> Attempt<()> {
-        join_all(watchers.iter().map(|&to| self.tell::<bool>(to, inode, Message::Shrunk(inode))))
-            .await;
+        let tell = async |&to| {
+            if self.tell::<bool>(to, inode, Message::Shrunk(inode)).await.is_none() {
+                self.member.outwait_removal(to).await;
+            }
+        };
+        join_all(watchers.iter().map(tell)).await;
         Ok(())
     }
 
@@ -300,7 +304,11 @@ impl Sizes {
                 self.follow_growth(to, growth).await
             } else {
                 let gone = Word { interest: Interest::Nothing, number: u64::MAX };
-                self.tell(to, inode, Message::Grown(growth)).await.unwrap_or(gone)
+                let answer = self.tell(to, inode, Message::Grown(growth)).await;
+                if answer.is_none() && watchers.is_a_reader(to) {
+                    Box::pin(self.outwait_kernel(to, inode)).await;
+                }
+                answer.unwrap_or(gone)
             };
             if !watchers.note_answer(to, growth.size, word) {
                 return;
@@ -406,6 +414,9 @@ impl Hosts {
     pub(crate) async fn start_watching(self: &Rc<Self>, state: &InodeState) -> Attempt<u64> {
         let deferred = state.deferred().ok_or(Setback::Changed)?;
         let interest = self.upper.interest(state.id);
+        if interest == Interest::Everything {
+            self.retract_append_only(state.id, &deferred).await?;
+        }
         if deferred.standing.known.get() < interest {
             let word = Word { interest, number: self.next_number() };
             let answer = self.perform(state, Work::Watch(word)).await?;

@@ -47,6 +47,13 @@ pub(crate) struct Listeners {
     answered: Signal,
 }
 
+impl Listeners {
+    fn settle(&self, debt: (InodeId, u64)) {
+        self.owed.borrow_mut().remove(&debt);
+        self.answered.raise();
+    }
+}
+
 fn is_known_elsewhere(locks: &LockSet, child: Child) -> bool {
     child.is_directory() && !locks.get(child.inode).only_here.get()
 }
@@ -68,6 +75,15 @@ impl Peers {
             from: (from.0, Bytes::copy_from_slice(from.1)),
             to: MovedDirectory { directory, parent: to.0, name },
         };
+        // One that had this directory's lock has lost it, and its kernel still has the old path.
+        for peer in self.member.view().replayed() {
+            let (node, debt) = (Rc::clone(self), (directory, self.next_number()));
+            self.listeners.owed.borrow_mut().insert(debt);
+            self.tasks.spawn(async move {
+                node.member.outwait_removal(peer).await;
+                node.listeners.settle(debt);
+            });
+        }
         for (peer, answer) in Box::pin(self.tell_everyone(moving, None)).await {
             if let Ok(Some(receipt)) = postcard::from_bytes(&answer) {
                 let message = Message::<()>::HeardInTime { directory, receipt };
@@ -209,8 +225,7 @@ impl Peers {
                 call = node.member.call_until_gone(None, hearer, message.clone());
             }
             node.listeners.slow.borrow_mut().remove(&peer);
-            debt.inspect(|debt| _ = node.listeners.owed.borrow_mut().remove(debt));
-            node.listeners.answered.raise();
+            debt.into_iter().for_each(|debt| node.listeners.settle(debt));
         });
         answer
     }

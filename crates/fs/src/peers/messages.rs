@@ -104,7 +104,7 @@ pub(crate) struct Recall {
 
 impl Peers {
     /// Returns the answer, unless `to` has gone. A node that is marked dead can answer from its
-    /// caches until its lease has run out, which is certain only once it has left the view.
+    /// caches until its lease has run out, which is certain only once it has been replayed.
     pub(crate) async fn tell<T: DeserializeOwned>(
         &self,
         to: Incarnation,
@@ -121,7 +121,7 @@ impl Peers {
                 },
             }
         }
-        self.member.outwait_removal(to).await;
+        self.member.outwait_replay(to).await;
         None
     }
 }

@@ -87,6 +87,10 @@ impl Watchers {
         self.members.borrow().keys().copied().collect()
     }
 
+    pub(crate) fn is_a_reader(&self, member: Incarnation) -> bool {
+        self.readers.borrow().contains(&member)
+    }
+
     /// For a node that is opening the file, and is about to learn from its answer that it has `size`.
     pub(crate) fn join(&self, member: Incarnation, word: Word, size: u64) {
         let mut members = self.members.borrow_mut();

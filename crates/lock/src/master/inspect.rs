@@ -158,6 +158,7 @@ impl Master {
 impl Hash for Master {
     fn hash<H: Hasher>(&self, state: &mut H) {
         let Self { shards, connected, dead, invitations, next_tick: _, context } = self;
-        (shards, connected, dead, invitations, &context.live, &context.actions).hash(state);
+        let super::Context { live, replayed, actions, .. } = context;
+        (shards, connected, dead, invitations, live, replayed, actions).hash(state);
     }
 }

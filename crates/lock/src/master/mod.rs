@@ -26,7 +26,7 @@ pub use self::inspect::{
 };
 use self::shard::Shard;
 use crate::message::Session;
-use crate::{Epoch, Incarnation, ShardId, ToClient, ToMaster};
+use crate::{Epoch, Incarnation, Kind, LockId, ShardId, ToClient, ToMaster};
 
 /// Patience is counted in ticks and not read from the clock. A master that was paused has had no
 /// ticks, so it does not wake up and blame everyone whose answers it has yet to read.
@@ -96,6 +96,9 @@ pub enum MasterAction {
     Blame { member: Incarnation, fault: Fault },
     /// The shard has been rebuilt, and grants.
     ShardReady { shard: ShardId, epoch: Epoch },
+    /// A replayed member has an inode's lock that is wanted. If that is no regular file, call
+    /// [`Master::release_pageless`]. Repeated while the lock is wanted.
+    Inquire { member: Incarnation, inode: u64 },
 }
 
 /// One master process. It keeps nothing on disk: its clients' reports are its only memory.
@@ -133,6 +136,8 @@ struct Context {
     crowds_due: Option<Instant>,
     accounts: Accounts,
     live: BTreeSet<Incarnation>,
+    /// Those of the dead that keep only the locks under which their kernels may show something.
+    replayed: BTreeSet<Incarnation>,
     actions: VecDeque<MasterAction>,
     counters: MasterCounters,
 }
@@ -153,6 +158,7 @@ impl Master {
                 is_held_up: false,
                 accounts: Accounts::default(),
                 live: BTreeSet::new(),
+                replayed: BTreeSet::new(),
                 actions: VecDeque::new(),
                 counters: MasterCounters::default(),
             },
@@ -168,6 +174,7 @@ impl Master {
         let were_dead = std::mem::replace(&mut self.dead, view.dead.iter().copied().collect());
         let live = view.live.iter().copied().filter(|member| !self.dead.contains(member)).collect();
         let were_live = std::mem::replace(&mut self.context.live, live);
+        self.context.replayed.retain(|member| self.dead.contains(member));
         // Only the differences go to the shards, or each view would cost members times shards.
         let silenced: Vec<_> = were_live.difference(&self.context.live).copied().collect();
         let gone = silenced.iter().chain(&were_dead).copied();
@@ -198,6 +205,37 @@ impl Master {
             self.connected.iter().filter(|it| has_new_shards || !were_live.contains(it));
         for member in uninvited.copied().collect::<Vec<_>>() {
             self.invite(member);
+        }
+    }
+
+    /// For a dead member whose lease is over and whose journal has been replayed. Its machine may
+    /// still show pages and sizes of files, and its programs may think that they hold record locks.
+    /// It keeps the locks for those, and loses the rest.
+    pub fn note_replay(&mut self, member: Incarnation, now: Instant) {
+        if self.dead.contains(&member) && self.context.replayed.insert(member) {
+            self.begin_event(now);
+            for shard in self.shards.values_mut() {
+                shard.release_unshown(member, &mut self.context);
+            }
+            self.inquire();
+        }
+    }
+
+    /// Answers [`MasterAction::Inquire`]. An inode's id is never that of another kind of inode.
+    pub fn release_pageless(&mut self, member: Incarnation, inode: u64, now: Instant) {
+        if self.context.replayed.contains(&member) {
+            self.begin_event(now);
+            if let Some(shard) = self.shards.get_mut(&ShardId::of(inode)) {
+                shard.release(member, LockId::new(Kind::Inode, inode, 0), &mut self.context);
+            }
+        }
+    }
+
+    fn inquire(&mut self) {
+        for member in self.context.replayed.clone() {
+            for lock in self.shards.values().flat_map(|it| it.glocks.called_back_from(member)) {
+                self.context.inquire(member, lock);
+            }
         }
     }
 
@@ -247,6 +285,7 @@ impl Master {
         for (member, fault) in faults {
             self.context.blame(member, fault);
         }
+        self.inquire();
         let over_budget = self.ask_to_shed();
         let busy = over_budget || self.shards.values().any(Shard::needs_ticks);
         self.next_tick = busy.then(|| now + TICK);
@@ -309,6 +348,12 @@ impl Master {
 impl Context {
     fn send(&mut self, to: Incarnation, message: ToClient) {
         self.actions.push_back(MasterAction::Send { to, message });
+    }
+
+    fn inquire(&mut self, member: Incarnation, lock: LockId) {
+        if lock.kind == Kind::Inode && self.replayed.contains(&member) {
+            self.actions.push_back(MasterAction::Inquire { member, inode: lock.object });
+        }
     }
 
     fn blame(&mut self, member: Incarnation, fault: Fault) {

@@ -55,6 +55,7 @@ impl Scope<'_> {
     }
 
     pub fn tell(&mut self, member: Incarnation, lock: LockId, message: ToGlock) {
+        self.context.inquire(member, lock);
         self.send(member, |session| ToClient::Glock { session, lock, message });
     }
 

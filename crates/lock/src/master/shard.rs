@@ -9,7 +9,7 @@ use super::records::RecordTable;
 use super::table::Table;
 use super::{Context, Fault, MasterAction, ShardDump};
 use crate::message::{Report, Session};
-use crate::{Epoch, Incarnation, ShardId, ToMaster};
+use crate::{Epoch, Incarnation, LockId, ShardId, ToMaster};
 
 /// A new epoch is a new `Shard`, so nothing of an interrupted rebuild can leak into the next.
 #[derive(Clone, Debug, Hash)]
@@ -84,6 +84,16 @@ impl Shard {
             self.rebuild.iter_mut().for_each(|rebuild| _ = rebuild.awaited.remove(&member));
         }
         self.finish_rebuild_if_complete(context);
+    }
+
+    pub fn release_unshown(&mut self, member: Incarnation, context: &mut Context) {
+        let (glocks, _, mut scope) = self.parts(context);
+        glocks.release(member, glocks.unshown(member), &mut scope);
+    }
+
+    pub fn release(&mut self, member: Incarnation, lock: LockId, context: &mut Context) {
+        let (glocks, _, mut scope) = self.parts(context);
+        glocks.release(member, vec![lock], &mut scope);
     }
 
     /// Returns false if the message is not part of the sender's current session.

@@ -61,7 +61,9 @@ fn a_master() {
                         }
                     }
                     MasterAction::Send { .. } => answers += 1,
-                    MasterAction::Blame { .. } | MasterAction::ShardReady { .. } => {}
+                    MasterAction::Blame { .. }
+                    | MasterAction::ShardReady { .. }
+                    | MasterAction::Inquire { .. } => {}
                 }
             }
             let member = *fuzzer.pick(&MEMBERS);

@@ -105,7 +105,9 @@ impl Rig {
                 MasterAction::Blame { member, fault } => {
                     self.blamed.push((member.0 as usize, fault));
                 }
-                MasterAction::Send { .. } | MasterAction::ShardReady { .. } => {}
+                MasterAction::Send { .. }
+                | MasterAction::ShardReady { .. }
+                | MasterAction::Inquire { .. } => {}
             }
         }
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use glockworks_cluster::{Incarnation, Member};
+use glockworks_cluster::{Era, Incarnation, Member};
 use glockworks_disk::Key;
 use tokio::sync::Notify;
 
@@ -17,7 +17,7 @@ pub enum Stage {
     Joined,
     /// It has finished its clean stop, and needs no replay.
     Left,
-    /// A survivor has replayed its journal, so its locks may go to others.
+    /// A survivor has replayed its journal, so its locks may go to others, once its machine shows nothing.
     Replayed,
 }
 
@@ -27,6 +27,8 @@ pub struct Life {
     pub host: Host,
     pub process: ProcessId,
     pub slot: u32,
+    /// Of a view that had it.
+    pub(super) joined: (Era, u64),
     pub stage: Cell<Stage>,
     pub is_asked_to_leave: Cell<bool>,
     /// It has heeded that, as far as emptying its kernel's cache.
@@ -113,6 +115,7 @@ impl Lives {
             host,
             process: world().current_process(),
             slot: member.slot(),
+            joined: (member.view().era, member.view().epoch),
             stage: Cell::new(Stage::Joined),
             is_asked_to_leave: Cell::new(false),
             has_wound_down: Cell::new(false),

@@ -201,7 +201,15 @@ impl Farm {
                 member.outwait_own_fencing().await;
                 power.begin_serving(&life);
             }
-            program(Rc::clone(&member), Rc::clone(&life)).await;
+            let work = program(Rc::clone(&member), Rc::clone(&life));
+            match power {
+                None => work.await,
+                Some(power) => tokio::select! {
+                    biased;
+                    never = power.check_removals(&member, &life) => match never {},
+                    () = work => {}
+                },
+            }
             power.inspect(|power| power.clean_up_after(&life));
             if life.stage.get() != Stage::Left {
                 world().count("incarnations fenced alive", 1);
@@ -226,6 +234,7 @@ impl Farm {
             Rc::new(WatchedRecovery { farm: Rc::clone(self), host }),
         );
         environment.fence_agent = self.power.get().map(|it| Rc::new(power::Agent(it.clone())) as _);
+        environment.watchdog = self.power.get().and_then(|it| it.watchdog.get());
         environment.hindsight = self.disk.is_device.get().then(Rc::default);
         environment.trace = Some(Rc::new(WatchedTrace(Rc::clone(self))));
         environment
@@ -267,16 +276,10 @@ impl Recovery for WatchedRecovery {
         let (farm, host) = (Rc::clone(&self.farm), self.host);
         let owner = farm.lives.in_slot(slot).filter(|life| life.stage.get() == Stage::Joined);
         let is_early = owner.as_ref().is_some_and(|life| !life.is_preempted() || life.has_lease());
-        let is_stale = farm
-            .power
-            .get()
-            .zip(owner.as_ref())
-            .is_some_and(|(power, life)| power.may_show_old_data(life));
         Box::pin(async move {
             // A replayer that has itself been fenced may believe anything, and can do no harm.
             disk.read(0, disk.sector_bytes()).await?;
             assert!(!is_early, "slot {slot} was replayed while its owner could still use it");
-            assert!(!is_stale, "slot {slot} was replayed while its machine could show old data");
             if let Some(on_replay) = farm.on_replay.take() {
                 _ = on_replay.send(host);
             }
@@ -293,6 +296,11 @@ impl Recovery for WatchedRecovery {
         disk: Rc<dyn Disk>,
     ) -> LocalBoxFuture<'static, Result<Vec<u32>, Box<dyn Error>>> {
         self.farm.plan.recovery.journals_in_use(disk)
+    }
+
+    fn is_pageless(&self, disk: Rc<dyn Disk>, inode: u64) -> LocalBoxFuture<'static, bool> {
+        world().count("inquiries about the locks of the dead", 1);
+        self.farm.plan.recovery.is_pageless(disk, inode)
     }
 }
 

@@ -32,6 +32,8 @@ pub(super) const BRIEF_STALL: Duration = Duration::from_secs(5);
 pub struct Alibis {
     suspects: RefCell<BTreeSet<Host>>,
     excuses_errors: Cell<bool>,
+    /// The agent can take any time, and files wait for it.
+    has_agent: Cell<bool>,
     /// When an episode last ended that excused errors on a host.
     excused_until: RefCell<std::collections::BTreeMap<Host, Duration>>,
     is_fault_active: Cell<bool>,
@@ -41,6 +43,10 @@ pub struct Alibis {
 impl Alibis {
     pub fn suspect(&self, host: Host) {
         self.suspects.borrow_mut().insert(host);
+    }
+
+    pub(super) fn excuse_waits_for_the_agent(&self) {
+        self.has_agent.set(true);
     }
 
     pub fn may_be_fenced(&self, host: Host) -> bool {
@@ -134,6 +140,7 @@ impl Farm {
     /// Returns with the farm whole. Only `suspects` may be fenced meanwhile.
     pub async fn episode(&self, suspects: Vec<Host>, excuses_errors: bool, trouble: impl Future) {
         let (world, alibis) = (world(), &self.alibis);
+        let excuses_errors = excuses_errors || alibis.has_agent.get();
         alibis.suspects.replace(suspects.into_iter().collect());
         alibis.excuses_errors.set(excuses_errors);
         alibis.is_fault_active.set(true);

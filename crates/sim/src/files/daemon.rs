@@ -12,7 +12,7 @@ use glockworks_mount::{Ended, Incarnation, Service};
 use super::translator::Exposure;
 use crate::farm::Life;
 use crate::kernel::{Kernel, Temper};
-use crate::world::{note, world};
+use crate::world::{ProcessId, note, world};
 
 /// Of the node's memory, for data that is read ahead.
 const BUFFER_SHARE: u64 = 16;
@@ -20,6 +20,7 @@ const BUFFER_SHARE: u64 = 16;
 /// Lasts from a mount to its unmount, through any number of incarnations.
 pub struct Daemon {
     pub kernel: Rc<Kernel>,
+    pub supervisor: ProcessId,
     service: Service,
     is_connected: bool,
     pub exposure: Rc<Exposure>,
@@ -55,7 +56,7 @@ impl Daemon {
             supervised.abort();
         });
         kernel.start_housekeeping(Duration::from_millis(dice.pick(&[50, 2000, 30_000])), temper);
-        Self { kernel, service, is_connected: false, exposure: Rc::default() }
+        Self { kernel, supervisor, service, is_connected: false, exposure: Rc::default() }
     }
 
     pub fn upper_cache(&self) -> Rc<dyn UpperCache> {

@@ -90,6 +90,8 @@ pub struct Simulation {
     ventures: Rc<Ventures>,
     /// Those of nodes that have been fenced, until their next incarnations.
     daemons: RefCell<BTreeMap<ProcessId, Daemon>>,
+    /// By their daemons' processes.
+    supervisors: RefCell<BTreeMap<ProcessId, ProcessId>>,
     pub shape: Shape,
     pub farm: Rc<Farm>,
     settings: Settings,
@@ -106,7 +108,18 @@ pub struct Simulation {
 
 pub async fn simulate(upper: Upper) {
     let shape = Shape::draw();
-    let simulation = Simulation::start_under(upper, shape).await;
+    torment_and_check(Simulation::start_under(upper, shape).await).await;
+}
+
+/// The same with a slow fence agent, so that much happens between the two stages of a fencing.
+pub async fn simulate_with_agent() {
+    let dice = &world().dice;
+    let upper = dice.pick(&[Upper::StandIn, Upper::StandIn, Upper::RealMount]);
+    let watchdog = dice.one_in(2).then_some(Duration::from_secs(12));
+    torment_and_check(Simulation::start_with_agent(upper, Shape::draw(), watchdog).await).await;
+}
+
+async fn torment_and_check(simulation: Rc<Simulation>) {
     let empty = simulation.usage().await;
     let mut tenants = work_under_faults(&simulation).await;
     simulation.stop().await;
@@ -147,6 +160,25 @@ impl Simulation {
         simulation
     }
 
+    pub async fn start_with_agent(
+        upper: Upper,
+        shape: Shape,
+        watchdog: Option<Duration>,
+    ) -> Rc<Self> {
+        let simulation = Self::prepare(upper, shape).await;
+        simulation.farm.install_power_switch();
+        watchdog.inspect(|&time| simulation.farm.install_watchdogs(time));
+        simulation.boot().await;
+        simulation
+    }
+
+    /// Stops a node's daemon and its supervisor, and leaves its kernel to answer by itself.
+    pub fn freeze(&self, host: Host) {
+        let daemon = self.farm.process(host).expect("it is running");
+        self.farm.alibis.suspect(host);
+        [daemon, self.supervisors.borrow()[&daemon]].into_iter().for_each(|it| world().pause(it));
+    }
+
     async fn prepare(upper: Upper, shape: Shape) -> Rc<Self> {
         note(format_args!("{shape:?}"));
         // Files here are far smaller than a real zone.
@@ -171,6 +203,7 @@ impl Simulation {
             ventures: Rc::default(),
             custody: Custody::new(plan.medium.open()),
             daemons: RefCell::default(),
+            supervisors: RefCell::default(),
             shape,
             farm: Farm::new(plan, Rc::new(Lives::default())),
             settings,

@@ -85,6 +85,7 @@ impl Mount {
         let filesystem = Filesystem::start(Rc::clone(member), cache, settings).await?;
         let daemon =
             daemons.borrow_mut().remove(&life.process).expect("it has just been put there");
+        simulation.supervisors.borrow_mut().insert(life.process, daemon.supervisor);
         let (kernel, places) = (Rc::clone(&daemon.kernel), Rc::clone(&simulation.places));
         let exposure = Rc::clone(&daemon.exposure);
         let translator = Translator::new(kernel, filesystem.root(), places, Rc::clone(&exposure));
@@ -181,6 +182,7 @@ impl Mount {
         while self.calls_under_way.get() > 0 {
             world().sleep(Duration::from_millis(1)).await;
         }
+        self.life.has_wound_down.set(true);
     }
 
     pub(super) fn kernel(&self) -> &Rc<crate::kernel::Kernel> {

@@ -9,6 +9,7 @@ mod claims;
 mod contention;
 mod crashes;
 mod crowds;
+mod dead_controllers;
 mod directory_locks;
 mod economy;
 mod followers;

@@ -69,6 +69,8 @@ struct Status {
     /// What holds up the fencings, and the sweep of a new era.
     #[serde(skip)]
     obstacles: Vec<String>,
+    /// Fenced nodes that have not joined again, and may do so with files open.
+    absent: Vec<String>,
     shortfalls: Vec<Shortfall>,
     space: Option<Space>,
     /// Of the store's own disk, which may fill before the volume does. Less the journals' room.
@@ -207,6 +209,7 @@ async fn gather(config: &Config) -> Result<Status> {
         nodes: processes::nodes(config, &survey, asked.as_ref(), &summaries),
         shards: Shards::count(&survey),
         fencings: survey.view.iter().flat_map(|view| fencings(view, &summaries)).collect(),
+        absent: survey.view.iter().flat_map(View::absentees).cloned().collect(),
         obstacles: survey.view.iter().flat_map(|view| obstacles(view, &summaries)).collect(),
         shortfalls: asked.iter().flat_map(|view| shortfalls(view, &summaries)).collect(),
         space,
@@ -426,6 +429,12 @@ impl Status {
                 (None, ..) => "waits for a live node to do it; mount one".to_owned(),
             };
             println!("Fencing  {node} {progress}");
+        }
+        if !self.absent.is_empty() {
+            println!(
+                "Absent   {}; syncs cost more until each joins, or `glockworks fence NODE --is-off`",
+                some_of(&self.absent)
+            );
         }
         self.problems.iter().for_each(|problem| println!("{problem}."));
         if self.healthy {

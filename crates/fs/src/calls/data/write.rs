@@ -62,6 +62,9 @@ impl Data {
         let offset = match at {
             WriteAt::End | WriteAt::ExactEnd(_) => {
                 let only_at = if let WriteAt::ExactEnd(end) = at { Some(end) } else { None };
+                if let Some(deferred) = held.deferred() {
+                    self.declare_append_only(inode, &deferred);
+                }
                 let append = |serial| Work::Append { data, only_at, drop_privileges, serial };
                 let mut unanswered = Unanswered(self, held.is_deferred().then_some(inode));
                 let answer = self.perform_once(&held, append).await;

@@ -173,7 +173,7 @@ impl Recaller {
         }
         let mut holder = Some(sender);
         if !member.is_member(sender) {
-            timeout(PATIENCE, member.outwait_removal(sender)).await.or(Err(Setback::Busy))?;
+            timeout(PATIENCE, member.outwait_replay(sender)).await.or(Err(Setback::Busy))?;
             holder = match node.claims().vacant_slots.deliver(node, recall).await? {
                 Ok(delivery) => return Ok(delivery),
                 Err(holder) => holder.filter(|&holder| holder != member.incarnation()),

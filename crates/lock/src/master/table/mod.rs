@@ -16,7 +16,7 @@ use super::queue::{Queue, Waiter};
 use super::values::Values;
 use super::{CallbackDump, Context, Fault, LockDump, WaiterDump};
 use crate::message::{FromGlock, Held, Outcome, ToGlock, Value};
-use crate::{Incarnation, LockId, Mode, RequestId};
+use crate::{Incarnation, Kind, LockId, Mode, RequestId};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Table {
@@ -131,6 +131,38 @@ impl Table {
             self.lower(lock, member, Mode::Unlocked, scope);
         }
         self.run_all_queues(scope);
+    }
+
+    /// Those of `member`'s locks under which its kernel is known to show nothing once its lease is over.
+    pub fn unshown(&self, member: Incarnation) -> Vec<LockId> {
+        let has = |lock, mode| {
+            self.held.get(&lock).is_some_and(|it| it.mode() == mode && it.contains(member))
+        };
+        let is_unshown = |lock: &LockId| match lock.kind {
+            Kind::Host | Kind::Group | Kind::GroupMap | Kind::Rename | Kind::Slot | Kind::Gate => {
+                true
+            }
+            Kind::Inode | Kind::Watch | Kind::Page | Kind::Span => {
+                has(LockId::append_only(lock.object, member), Mode::Shared)
+                    && has(LockId::new(Kind::Inode, lock.object, 0), Mode::Deferred)
+            }
+            Kind::Open | Kind::Zone | Kind::AppendOnly => false,
+        };
+        let its = self.held.iter().filter(|(_, holders)| holders.contains(member));
+        its.map(|(&lock, _)| lock).filter(is_unshown).collect()
+    }
+
+    /// For a dead member. All go before any is granted, so that a new host is not told of it.
+    pub fn release(&mut self, member: Incarnation, locks: Vec<LockId>, scope: &mut Scope) {
+        for lock in locks {
+            self.lower(lock, member, Mode::Unlocked, scope);
+        }
+        self.run_all_queues(scope);
+    }
+
+    pub fn called_back_from(&self, member: Incarnation) -> impl Iterator<Item = LockId> {
+        let queues = self.queues.iter().filter(move |(_, it)| it.callbacks.contains_key(&member));
+        queues.filter(|(_, queue)| !queue.waiters.is_empty()).map(|(&lock, _)| lock)
     }
 
     pub fn withdraw_requests(&mut self, members: &BTreeSet<Incarnation>, scope: &mut Scope) {
