@@ -13,6 +13,8 @@ use glockworks_net::LEVEL_OF_0_7;
 use glockworks_runtime::{Instant, now, sleep_until, stands_on};
 use tokio::sync::Semaphore;
 
+use super::life::Life;
+use super::locks::Locking;
 use super::turns::{RunOut, Turn};
 use super::{Notices, Standing};
 use crate::fencing::{Fencing, Finding, PROOF_STEP, Stage, Step, lease_end};
@@ -90,11 +92,11 @@ struct Case<'a> {
 }
 
 pub(super) struct Fencer {
+    pub life: Rc<Life>,
+    pub locking: Rc<Locking>,
     pub standing: Rc<Standing>,
     pub notices: Notices,
 }
-
-stands_on!(Fencer.standing: Standing);
 
 impl Fencer {
     pub(super) fn take_up_duties(self: &Rc<Self>, view: &Rc<View>) {
@@ -113,7 +115,7 @@ impl Fencer {
         let may_begin = |duty| duty != Duty::Sweep || view.dead().next().is_none();
         for duty in view.duties().filter(|&duty| is_own(duty) && may_begin(duty)) {
             turns.entry(duty).or_insert_with(|| {
-                let turn = Turn::begin(duty, view, self.incarnation);
+                let turn = Turn::begin(duty, view, self.life.incarnation);
                 let number = turn.number;
                 self.tasks.spawn(Rc::clone(self).take_turn(turn, Rc::clone(view)));
                 (number, Status::AtWork)
@@ -128,7 +130,7 @@ impl Fencer {
             Duty::Sweep => self.sweep(&turn).await,
         };
         if let Duty::Fence(victim) = duty {
-            self.register.fencings.borrow_mut().remove(&victim);
+            self.locking.register.fencings.borrow_mut().remove(&victim);
         }
         let status = match outcome {
             Ok(()) => Status::Done,
@@ -152,7 +154,7 @@ impl Fencer {
         };
         let (node, member, slot, began) = (&entry.name, victim.0, entry.slot, now());
         let mut fencing = Fencing::new(slot, entry.lease, cause == Cause::LeftDuringRebuild);
-        let (by, cause) = (&self.candidate.name, cause.to_string());
+        let (by, cause) = (&self.life.candidate.name, cause.to_string());
         tracing::warn!(node, member, slot, by, cause, "fencing a dead member");
         // From the start, since a sentry may not stay for long.
         let farewell = Rc::downgrade(&turn.farewell);
@@ -262,8 +264,8 @@ impl Fencer {
     }
 
     async fn preempt(&self, key: Key) -> Result<(), DiskError> {
-        self.disk.preempt(key).await?;
-        self.environment.trace.iter().for_each(|trace| trace.record_fence(Incarnation(key.0)));
+        self.life.disk.preempt(key).await?;
+        self.life.environment.trace.iter().for_each(|trace| trace.record_fence(Incarnation(key.0)));
         Ok(())
     }
 
@@ -289,7 +291,7 @@ impl Fencer {
                 self.power_off_preempted(turn, (victim, entry), displaced).await?
             }
             Step::Anchor { slot } => {
-                let checked = self.check_ledger(slot, decided).await?;
+                let checked = self.standing.check_ledger(slot, decided).await?;
                 let usage = match checked.ledger.usage(slot) {
                     // The journal is no witness once the first stage has emptied it.
                     Use::Free
@@ -300,14 +302,16 @@ impl Fencer {
                     }
                     usage => usage,
                 };
-                self.write_record(&checked, slot, usage).await?;
-                self.confirm_view().await;
+                self.standing.write_record(&checked, slot, usage).await?;
+                self.standing.confirm_view().await;
                 return Ok(Finding::Slot(usage));
             }
             Step::WaitOutLease { slot, last_renewal, lease } => {
-                let ledger = Ledger::read_only(&*self.disk, &[slot]).await?;
+                let ledger = Ledger::read_only(&*self.life.disk, &[slot]).await?;
                 let whom = Revoked::Member(victim);
-                self.outwait_bridge(whom, ledger.bridge(slot), (last_renewal, lease)).await;
+                self.standing
+                    .outwait_bridge(whom, ledger.bridge(slot), (last_renewal, lease))
+                    .await;
                 sleep_until(lease_end(last_renewal, lease)).await;
                 if stage == Stage::Whole {
                     self.outwait_purge(entry).await;
@@ -320,7 +324,12 @@ impl Fencer {
             }
             Step::Replay { slot } => self.replay(slot).await?,
             Step::Free { slot } => {
-                self.write_record(&self.check_ledger(slot, decided).await?, slot, Use::Free)
+                self.standing
+                    .write_record(
+                        &self.standing.check_ledger(slot, decided).await?,
+                        slot,
+                        Use::Free,
+                    )
                     .await?;
             }
             Step::AwaitProof { .. } | Step::Done => {}
@@ -330,7 +339,7 @@ impl Fencer {
 
     /// Ends when the member's machine is not known to be dropping pages.
     pub(super) async fn outwait_purge(&self, entry: &MemberEntry) {
-        let own = Asker { sentry: self.candidate.sentry, ..self.asker() };
+        let own = Asker { sentry: self.life.candidate.sentry, ..self.asker() };
         // A retry might never succeed, since a user can slow a purge down.
         if let Some(sentry) = entry.sentry
             && let Err(error) = sentry.outwait(own, entry.address.ip(), LONGEST_PURGE).await
@@ -340,14 +349,14 @@ impl Fencer {
     }
 
     pub(super) async fn journals_in_use(&self) -> Result<Vec<u32>, Failure> {
-        self.environment.recovery.journals_in_use(Rc::clone(&self.disk)).await
+        self.life.environment.recovery.journals_in_use(Rc::clone(&self.life.disk)).await
     }
 
     async fn replay(&self, slot: u32) -> Result<(), Failure> {
-        let _permit = self.duties.replays.acquire().await?;
-        tracing::info!(by = self.candidate.name, slot, "replaying a fenced member's journal");
-        let disk = Rc::new(HoldableDisk::new(Rc::clone(&self.disk)));
-        let outcome = self.environment.recovery.replay(Rc::clone(&disk) as _, slot).await;
+        let _permit = self.standing.duties.replays.acquire().await?;
+        tracing::info!(by = self.life.candidate.name, slot, "replaying a fenced member's journal");
+        let disk = Rc::new(HoldableDisk::new(Rc::clone(&self.life.disk)));
+        let outcome = self.life.environment.recovery.replay(Rc::clone(&disk) as _, slot).await;
         // This flushes. It first sees out any write that a failed replay has left on its way.
         let flushed = disk.hold().await.map(drop);
         outcome.and(flushed.map_err(Failure::from))
@@ -358,33 +367,34 @@ impl Fencer {
         while let Err(error) = self.try_to_sweep(turn).await {
             self.endure(turn, "sweep", error).await?;
         }
-        let (by, took_ms) = (&self.candidate.name, began.elapsed().as_millis());
+        let (by, took_ms) = (&self.life.candidate.name, began.elapsed().as_millis());
         tracing::info!(by, took_ms, "the disk holds nothing from earlier eras");
         Ok(())
     }
 
     /// The steps of a fencing, for everyone of whom the view knows nothing.
     async fn try_to_sweep(&self, turn: &Turn) -> Result<(), Failure> {
-        let era = self.view.borrow().era;
+        let era = self.life.view.borrow().era;
         self.power_off_strangers(turn).await?;
-        let keys = self.within(turn, self.disk.keys()).await?;
+        let keys = self.within(turn, self.life.disk.keys()).await?;
         let strangers = keys.into_iter().filter(|key| !era.includes(Incarnation(key.0)));
         self.within(turn, try_join_all(strangers.map(|key| self.preempt(key)))).await?;
         let preempted_at = now();
 
-        let checked = &self.check_whole_ledger().await?;
+        let checked = &self.standing.check_whole_ledger().await?;
         let ledger = &checked.ledger;
         // A record can be lost, so the journals are asked too.
         let written = self.journals_in_use().await?;
         let usage = |slot| match ledger.usage(slot) {
-            Use::Free if written.contains(&slot) => Use::Taken { lease: self.timing.lease },
-            Use::Taken { lease } => Use::Taken { lease: lease.max(self.timing.lease) },
+            Use::Free if written.contains(&slot) => Use::Taken { lease: self.life.timing.lease },
+            Use::Taken { lease } => Use::Taken { lease: lease.max(self.life.timing.lease) },
             usage => usage,
         };
         let used: BTreeSet<_> = ledger.used_slots().chain([0]).chain(written.clone()).collect();
         let slots = || used.iter().copied();
-        finish_all(slots().map(|slot| self.write_record(checked, slot, usage(slot)))).await?;
-        self.confirm_view().await;
+        finish_all(slots().map(|slot| self.standing.write_record(checked, slot, usage(slot))))
+            .await?;
+        self.standing.confirm_view().await;
 
         // Nearly all have named the same vouchers.
         let mut bridges = Vec::new();
@@ -396,13 +406,16 @@ impl Fencer {
             }
         }
         for &(bridge, lease) in &bridges {
-            self.outwait_bridge(Revoked::AllOutside(era), bridge, (preempted_at, lease)).await;
+            self.standing
+                .outwait_bridge(Revoked::AllOutside(era), bridge, (preempted_at, lease))
+                .await;
         }
 
         if let Some(lease) = bridges.iter().map(|&(_, lease)| lease).max() {
             sleep_until(lease_end(preempted_at, lease)).await;
             if self.needs_proof_from_strangers() {
-                let (fencings, all) = (&self.register.fencings, FencingProgress::EARLIER_ERAS);
+                let (fencings, all) =
+                    (&self.locking.register.fencings, FencingProgress::EARLIER_ERAS);
                 fencings.borrow_mut().insert(all, (preempted_at, PROOF_STEP));
                 self.await_proof_from_strangers().await;
                 fencings.borrow_mut().remove(&all);
@@ -412,7 +425,7 @@ impl Fencer {
         let clean = async |slot| {
             if usage(slot) != Use::Free {
                 self.replay(slot).await?;
-                self.write_record(checked, slot, Use::Free).await?;
+                self.standing.write_record(checked, slot, Use::Free).await?;
             }
             Ok::<_, Failure>(())
         };
