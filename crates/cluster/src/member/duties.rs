@@ -100,24 +100,26 @@ pub(super) struct Fencer {
 
 impl Fencer {
     pub(super) fn take_up_duties(self: &Rc<Self>, view: &Rc<View>) {
-        let mut turns = self.duties.turns.borrow_mut();
-        let is_own = |duty| view.holder_of(duty) == Some(self.incarnation);
+        let mut turns = self.standing.duties.turns.borrow_mut();
+        let is_own = |duty| view.holder_of(duty) == Some(self.life.incarnation);
         turns.retain(|&duty, (number, status)| {
             let is_kept = is_own(duty) && view.course_of(duty).turn == *number;
             debug_assert!(
-                is_kept || !matches!(status, Status::AtWork) || self.duties.abandoned.get(),
+                is_kept
+                    || !matches!(status, Status::AtWork)
+                    || self.standing.duties.abandoned.get(),
                 "{duty:?} was taken from a member that may still write"
             );
             is_kept
         });
-        self.duties.progress.borrow_mut().retain(|it| is_own(Duty::Fence(it.0)));
+        self.standing.duties.progress.borrow_mut().retain(|it| is_own(Duty::Fence(it.0)));
         // An earlier sweeper is among the dead until its writes have been stopped.
         let may_begin = |duty| duty != Duty::Sweep || view.dead().next().is_none();
         for duty in view.duties().filter(|&duty| is_own(duty) && may_begin(duty)) {
             turns.entry(duty).or_insert_with(|| {
                 let turn = Turn::begin(duty, view, self.life.incarnation);
                 let number = turn.number;
-                self.tasks.spawn(Rc::clone(self).take_turn(turn, Rc::clone(view)));
+                self.life.tasks.spawn(Rc::clone(self).take_turn(turn, Rc::clone(view)));
                 (number, Status::AtWork)
             });
         }
@@ -135,12 +137,12 @@ impl Fencer {
         let status = match outcome {
             Ok(()) => Status::Done,
             Err(trouble) => {
-                tracing::warn!(by = self.candidate.name, ?duty, %trouble, "handing a duty back");
+                tracing::warn!(by = self.life.candidate.name, ?duty, %trouble, "handing a duty back");
                 Status::HandedBack(turn.end(trouble))
             }
         };
-        self.duties.turns.borrow_mut().insert(duty, (number, status));
-        self.news.notify_one();
+        self.standing.duties.turns.borrow_mut().insert(duty, (number, status));
+        self.life.news.notify_one();
     }
 
     async fn fence(
@@ -158,13 +160,13 @@ impl Fencer {
         tracing::warn!(node, member, slot, by, cause, "fencing a dead member");
         // From the start, since a sentry may not stay for long.
         let farewell = Rc::downgrade(&turn.farewell);
-        self.tasks.spawn(Rc::clone(self).listen_for_farewell(entry.clone(), farewell));
+        self.life.tasks.spawn(Rc::clone(self).listen_for_farewell(entry.clone(), farewell));
         let case = Case { turn, victim, entry, displaced, began, times: RefCell::default() };
         self.take_steps(&case, &mut fencing, |step| !matches!(step, Step::RunAgent { .. })).await?;
         if self.has_two_stages(entry)
             && let Some(mut first) = fencing.split()
         {
-            let is_due = !self.view.borrow().is_replayed(victim);
+            let is_due = !self.life.view.borrow().is_replayed(victim);
             // Neither is dropped for the other's failure, since a turn ends with nothing on its way.
             let (agent, replay) = join(
                 self.take_steps(&case, &mut fencing, |step| matches!(step, Step::RunAgent { .. })),
@@ -202,14 +204,14 @@ impl Fencer {
     }
 
     fn has_two_stages(&self, entry: &MemberEntry) -> bool {
-        self.view.borrow().level >= LEVEL_OF_0_7
+        self.life.view.borrow().level >= LEVEL_OF_0_7
             && (self.needs_proof_from(entry) || self.agent_after_preempt(entry).is_some())
     }
 
     fn report(&self, victim: Incarnation, progress: Progress) {
-        if self.view.borrow().level >= LEVEL_OF_0_7 {
-            self.duties.progress.borrow_mut().insert((victim, progress));
-            self.news.notify_one();
+        if self.life.view.borrow().level >= LEVEL_OF_0_7 {
+            self.standing.duties.progress.borrow_mut().insert((victim, progress));
+            self.life.news.notify_one();
         }
     }
 
@@ -227,7 +229,7 @@ impl Fencer {
         {
             // An operator can do something only about the agent.
             if fencing.stage() != Stage::First || self.agent_after_preempt(entry).is_none() {
-                self.register.fencings.borrow_mut().insert(victim, (began, step.name()));
+                self.locking.register.fencings.borrow_mut().insert(victim, (began, step.name()));
             }
             let is_a_wait = matches!(
                 step,
@@ -235,7 +237,7 @@ impl Fencer {
             );
             let outcome = tokio::select! {
                 biased;
-                () = self.until(|| turn.farewell.get().is_some()), if is_a_wait && entry.sentry.is_some() => {
+                () = self.life.until(|| turn.farewell.get().is_some()), if is_a_wait && entry.sentry.is_some() => {
                     Ok(Finding::Farewell)
                 }
                 outcome = self.take_step(case, step, fencing.stage()) => outcome,
@@ -258,8 +260,8 @@ impl Fencer {
 
     /// For a master that has waiters for a replayed `member`'s lock. It asks again if this fails.
     pub(super) async fn inquire(self: Rc<Self>, master: MasterId, member: Incarnation, inode: u64) {
-        if self.environment.recovery.is_pageless(Rc::clone(&self.disk), inode).await {
-            self.masters.send(master, &ToMaster::Pageless { member, inode });
+        if self.life.environment.recovery.is_pageless(Rc::clone(&self.life.disk), inode).await {
+            self.life.masters.send(master, &ToMaster::Pageless { member, inode });
         }
     }
 
@@ -276,7 +278,7 @@ impl Fencer {
         stage: Stage,
     ) -> Result<Finding, Failure> {
         let Case { turn, victim, entry, displaced, .. } = *case;
-        let decided = self.view.borrow().quiet_since();
+        let decided = self.life.view.borrow().quiet_since();
         match step {
             Step::Preempt => {
                 self.power_off_writers(turn, (victim, entry), displaced).await?;
@@ -295,7 +297,7 @@ impl Fencer {
                 let usage = match checked.ledger.usage(slot) {
                     // The journal is no witness once the first stage has emptied it.
                     Use::Free
-                        if self.view().is_replayed(victim)
+                        if self.life.view().is_replayed(victim)
                             || self.needs_agent_despite_record(slot).await? =>
                     {
                         Use::Taken { lease: entry.lease }

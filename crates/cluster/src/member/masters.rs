@@ -361,7 +361,7 @@ impl Core {
                 ToMember::Inquire { member, inode } => {
                     held_back.spawn(Rc::clone(&self.fencer).inquire(master, member, inode));
                 }
-                ToMember::TryToReach(place) => self.probe_for_comparison(place),
+                ToMember::TryToReach(place) => self.life.probe_for_comparison(place),
                 ToMember::RevokedCertificates(serials) => {
                     if let Some(revoked) = self.life.environment.network.revoked() {
                         revoked.add(serials);

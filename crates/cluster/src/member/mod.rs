@@ -193,7 +193,7 @@ impl Member {
             let now = Vec::from_iter(view.dead().map(|(id, _)| (id, view.is_replayed(id))));
             std::mem::replace(&mut dead, now).iter().any(|before| !dead.contains(before))
         };
-        self.core.until(has_one_lost_locks).await;
+        self.core.life.until(has_one_lost_locks).await;
     }
 
     pub async fn await_level(&self, level: u16) {
@@ -202,11 +202,11 @@ impl Member {
 
     /// Whether `member` has left, or has no lease and an empty journal. Its daemon then answers nothing.
     pub fn is_replayed(&self, member: Incarnation) -> bool {
-        self.core.is_gone(member) || self.core.view.borrow().is_replayed(member)
+        self.core.calling.is_gone(member) || self.core.life.view.borrow().is_replayed(member)
     }
 
     pub async fn outwait_replay(&self, member: Incarnation) {
-        self.core.until(|| self.is_replayed(member)).await;
+        self.core.life.until(|| self.is_replayed(member)).await;
     }
 
     /// Resolves when `member` has left, or its fencing is over. Until then its kernel may show the pages

@@ -191,7 +191,7 @@ impl Fencer {
         }
         // Only a successor's key shows that the member's writes have ended too.
         let is_spared = || {
-            let view = self.view.borrow();
+            let view = self.life.view.borrow();
             // The sentry of release 0.6 says this even if files are open.
             let is_idle =
                 turn.farewell.get() == Some(Remains::Nothing) && view.level >= LEVEL_OF_0_7;
@@ -225,9 +225,9 @@ impl Fencer {
             MemberState::Dead { cause: Cause::Silent, .. } => {}
             _ => tokio::select! {
                 biased;
-                () = self.until(is_spared) => {}
+                () = self.life.until(is_spared) => {}
                 // No later member there can answer for it.
-                () = self.until(|| turn.farewell.get() == Some(Remains::OpenFiles)), if entry.sentry.is_some() => {}
+                () = self.life.until(|| turn.farewell.get() == Some(Remains::OpenFiles)), if entry.sentry.is_some() => {}
                 () = grace => {}
             },
         }

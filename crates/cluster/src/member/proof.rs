@@ -45,7 +45,8 @@ pub trait Neighbours {
 impl Member {
     /// Whether its machine may keep some of its locks after its journal has been replayed.
     pub fn may_be_fenced_in_stages(&self) -> bool {
-        self.core.candidate.origin.is_some() && self.core.view.borrow().level >= LEVEL_OF_0_7
+        self.core.life.candidate.origin.is_some()
+            && self.core.life.view.borrow().level >= LEVEL_OF_0_7
     }
 
     /// Resolves once it is certain that none of this member's locks will move without proof.
@@ -104,7 +105,7 @@ impl Fencer {
             sleep(LATE_ASKING_PAUSE).await;
         };
         turns.upgrade().inspect(|it| it.set(Some(farewell)));
-        self.announce();
+        self.life.announce();
         // Until then another fencer may have to ask, about this member or a later one of its daemon.
         self.life
             .until(|| self.life.view.borrow().members.values().all(|it| it.sentry != entry.sentry))

@@ -68,17 +68,17 @@ impl Standing {
             Wish::Nothing if self.is_ready_to_join(&view) => Wish::Join,
             wish => wish,
         };
-        self.tell_of_store(None);
+        self.life.tell_of_store(None);
         for &(victim, progress) in &*self.duties.progress.borrow() {
-            self.masters.broadcast(&ToMaster::Progress(victim, progress));
+            self.life.masters.broadcast(&ToMaster::Progress(victim, progress));
         }
-        if let Some(time) = self.environment.watchdog
+        if let Some(time) = self.life.environment.watchdog
             && view.level >= LEVEL_OF_0_7
-            && view.watchdog_of(self.incarnation).is_none()
+            && view.watchdog_of(self.life.incarnation).is_none()
         {
-            self.masters.broadcast(&ToMaster::Watchdog(time));
+            self.life.masters.broadcast(&ToMaster::Watchdog(time));
         }
-        self.masters.broadcast(&ToMaster::Pulse(Pulse {
+        self.life.masters.broadcast(&ToMaster::Pulse(Pulse {
             epoch: view.epoch,
             wish,
             renewals: self.life.lease.renewals(),

@@ -24,18 +24,19 @@ pub(crate) struct AppendOnly(Cell<bool>);
 
 impl Sizes {
     fn append_only_lock(&self, inode: InodeId) -> LockId {
-        LockId::append_only(inode.0, self.member.incarnation())
+        LockId::append_only(inode.0, self.node.member.incarnation())
     }
 
     /// For an append. Nothing waits for the grant, since without it a fencing only frees less.
     pub(crate) fn declare_append_only(&self, inode: InodeId, deferred: &Deferred) {
         if !deferred.append_only.0.get()
-            && self.member.may_be_fenced_in_stages()
-            && self.upper.interest(inode) < Interest::Everything
+            && self.node.member.may_be_fenced_in_stages()
+            && self.locks.upper.interest(inode) < Interest::Everything
         {
             deferred.append_only.0.set(true);
-            let granted = self.member.acquire(self.append_only_lock(inode), patient(Mode::Shared));
-            self.tasks.spawn(async move { drop(granted.await) });
+            let granted =
+                self.node.member.acquire(self.append_only_lock(inode), patient(Mode::Shared));
+            self.node.tasks.spawn(async move { drop(granted.await) });
         }
     }
 
@@ -47,7 +48,7 @@ impl Sizes {
     ) -> Attempt<()> {
         if deferred.append_only.0.get() {
             let lock = self.append_only_lock(inode);
-            drop(self.member.acquire(lock, patient(Mode::Deferred)).await?);
+            drop(self.node.member.acquire(lock, patient(Mode::Deferred)).await?);
         }
         Ok(())
     }
@@ -55,23 +56,23 @@ impl Sizes {
     /// Call before the deferral ends. The master hears of the two in that order.
     pub(super) async fn release_append_only(&self, inode: InodeId, deferred: &Deferred) {
         if deferred.append_only.0.get() {
-            self.member.release(self.append_only_lock(inode)).await;
+            self.node.member.release(self.append_only_lock(inode)).await;
         }
     }
 
     /// For a watcher that has been replayed. Ends when its kernel can show no old size.
     pub(super) async fn outwait_kernel(&self, watcher: Incarnation, inode: InodeId) {
         let lock = LockId::append_only(inode.0, watcher);
-        if self.member.view().is_replayed(watcher) {
+        if self.node.member.view().is_replayed(watcher) {
             // Only the shared mode is in the way of this.
-            match self.member.acquire(lock, Request::new(Mode::Deferred, Wait::Try)).await {
+            match self.node.member.acquire(lock, Request::new(Mode::Deferred, Wait::Try)).await {
                 Err(LockError::WouldBlock { holder: Some((holder, _)) }) if holder == watcher => {
                     return;
                 }
                 outcome => drop(outcome),
             }
-            self.member.release(lock).await;
+            self.node.member.release(lock).await;
         }
-        self.member.outwait_removal(watcher).await;
+        self.node.member.outwait_removal(watcher).await;
     }
 }

@@ -232,9 +232,9 @@ impl Demoting {
         join(pages, self.locks.recalls.watch((inode, self.node.next_number()), metadata)).await;
         self.let_pages_go(&state, ALL_PAGES).await;
         if let Some(deferred) = state.deferred() {
-            self.release_append_only(inode, &deferred).await;
+            self.sizes.release_append_only(inode, &deferred).await;
         }
-        let release_host_lock = || self.member.release(lock_of(Kind::Host, inode));
+        let release_host_lock = || self.node.member.release(lock_of(Kind::Host, inode));
         let (settled, protected) = loop {
             if let Some(deferred) = state.deferred() {
                 // In this order, because sending the last pages may make this node the host.

@@ -288,8 +288,8 @@ impl Sizes {
         watchers: &[Incarnation],
     ) -> Attempt<()> {
         let tell = async |&to| {
-            if self.tell::<bool>(to, inode, Message::Shrunk(inode)).await.is_none() {
-                self.member.outwait_removal(to).await;
+            if self.peers.tell::<bool>(to, inode, Message::Shrunk(inode)).await.is_none() {
+                self.node.member.outwait_removal(to).await;
             }
         };
         join_all(watchers.iter().map(tell)).await;
@@ -306,7 +306,7 @@ impl Sizes {
                 self.follow_growth(to, growth).await
             } else {
                 let gone = Word { interest: Interest::Nothing, number: u64::MAX };
-                let answer = self.tell(to, inode, Message::Grown(growth)).await;
+                let answer = self.peers.tell(to, inode, Message::Grown(growth)).await;
                 if answer.is_none() && watchers.is_a_reader(to) {
                     Box::pin(self.outwait_kernel(to, inode)).await;
                 }
@@ -416,9 +416,9 @@ impl Hosts {
     /// the inode's deferred lock.
     pub(crate) async fn start_watching(self: &Rc<Self>, state: &InodeState) -> Attempt<u64> {
         let deferred = state.deferred().ok_or(Setback::Changed)?;
-        let interest = self.upper.interest(state.id);
+        let interest = self.locks.upper.interest(state.id);
         if interest == Interest::Everything {
-            self.retract_append_only(state.id, &deferred).await?;
+            self.sizes.retract_append_only(state.id, &deferred).await?;
         }
         if deferred.standing.known.get() < interest {
             let word = Word { interest, number: self.node.next_number() };

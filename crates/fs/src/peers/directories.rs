@@ -76,10 +76,10 @@ impl Peers {
             to: MovedDirectory { directory, parent: to.0, name },
         };
         // One that had this directory's lock has lost it, and its kernel still has the old path.
-        for peer in self.member.view().replayed() {
-            let (node, debt) = (Rc::clone(self), (directory, self.next_number()));
+        for peer in self.node.member.view().replayed() {
+            let (node, debt) = (Rc::clone(self), (directory, self.node.next_number()));
             self.listeners.owed.borrow_mut().insert(debt);
-            self.tasks.spawn(async move {
+            self.node.tasks.spawn(async move {
                 node.member.outwait_removal(peer).await;
                 node.listeners.settle(debt);
             });

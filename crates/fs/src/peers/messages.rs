@@ -121,7 +121,7 @@ impl Peers {
                 },
             }
         }
-        self.member.outwait_replay(to).await;
+        self.node.member.outwait_replay(to).await;
         None
     }
 }
