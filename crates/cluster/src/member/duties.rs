@@ -10,7 +10,7 @@ use futures::future::{join, join_all, try_join_all};
 use glockworks_disk::{DiskError, HoldableDisk, Key};
 use glockworks_lock::{Incarnation, MasterId};
 use glockworks_net::LEVEL_OF_0_7;
-use glockworks_runtime::{Instant, now, sleep_until, stands_on};
+use glockworks_runtime::{Instant, now, sleep_until};
 use tokio::sync::Semaphore;
 
 use super::life::Life;

@@ -4,7 +4,6 @@ use std::rc::Rc;
 
 use glockworks_disk::DiskError;
 use glockworks_net::LEVEL_OF_0_7;
-use glockworks_runtime::stands_on;
 
 use super::calls::Calling;
 use super::life::Life;

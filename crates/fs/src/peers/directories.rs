@@ -80,7 +80,7 @@ impl Peers {
             let (node, debt) = (Rc::clone(self), (directory, self.node.next_number()));
             self.listeners.owed.borrow_mut().insert(debt);
             self.node.tasks.spawn(async move {
-                node.member.outwait_removal(peer).await;
+                node.node.member.outwait_removal(peer).await;
                 node.listeners.settle(debt);
             });
         }
@@ -228,8 +228,8 @@ impl Peers {
                 }
                 call = this.node.member.call_until_gone(None, hearer, message.clone());
             }
-            node.listeners.slow.borrow_mut().remove(&peer);
-            debt.into_iter().for_each(|debt| node.listeners.settle(debt));
+            this.listeners.slow.borrow_mut().remove(&peer);
+            debt.into_iter().for_each(|debt| this.listeners.settle(debt));
         });
         answer
     }
