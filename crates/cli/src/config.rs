@@ -156,6 +156,11 @@ pub struct Nodes {
     // default because a failed machine's locks can then wait for an operator
     // (journal/no-lock-moves-without-proof.md). Choose it only where nothing can cut a machine's power.
     pub fence_agent: String,
+    // With this device, a silent machine's locks on files move after about 18 s, even if no agent can
+    // cut its power. It is off because it can reset the machine, and is no proof where it stops with the
+    // machine, as in a guest that is paused. Turn it on for every farm of real machines. See
+    // journal/proof-by-a-watchdog.md.
+    pub watchdog: Option<PathBuf>,
     // The trace lets something outside check that no two nodes held conflicting modes: it showed a
     // planted double grant in the same millisecond (journal/planting-bugs-for-the-audit.md). It is
     // off because it costs a `write` for each change of mode, and its files keep growing. What that
@@ -288,6 +293,7 @@ impl Config {
                 fence_agent: String::new(),
                 trace: false,
                 allow_file_leases: Some(false),
+                watchdog: None,
             },
             fence_agent: FenceAgent::default(),
             metrics: Metrics::default(),
@@ -568,6 +574,12 @@ impl Config {
             fence_agent = toml::Value::from(self.nodes.fence_agent.as_str()),
             trace = self.nodes.trace,
             allow_file_leases = self.allows_file_leases(),
+            // Release 0.6 refuses the key.
+            watchdog = match &self.nodes.watchdog {
+                Some(path) =>
+                    format!("watchdog = {}", toml::Value::from(path.display().to_string())),
+                None => "# watchdog = \"/dev/watchdog\"".to_owned(),
+            },
             agent_options =
                 table_line("options", &self.fence_agent.options, r#"{ username = "admin" }"#),
             agent_machines = table_line(

@@ -1,5 +1,6 @@
 //! A node's life: one mount, and as many incarnations as it takes.
 
+use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -47,6 +48,8 @@ pub struct NodeSettings {
     pub awaits_controller: bool,
     /// Makes it a gateway's mount.
     pub file_server: Option<FileServer>,
+    /// The device that resets this machine if it has no lease and its kernel is not clean.
+    pub watchdog: Option<PathBuf>,
 }
 
 /// Joins, mounts and serves, and rejoins whenever the node is fenced. Stops cleanly on `SIGTERM`,
@@ -99,7 +102,11 @@ async fn live(environment: &Environment, mut settings: NodeSettings) -> Result<(
     mount.report_to(&environment.observer);
     let leftovers = Rc::clone(&mount.leftovers);
     let has_unreachable_cache = Rc::new(move || leftovers.has_unreachable_cache());
-    let environment = &Environment { has_unreachable_cache, ..environment.clone() };
+    let watchdog = match &settings.watchdog {
+        Some(device) => mount.start_watchdog(device, &environment.observer).await?,
+        None => None,
+    };
+    let environment = &Environment { has_unreachable_cache, watchdog, ..environment.clone() };
     let has_power_switch = environment.fence_agent.as_ref().is_some_and(|it| it.cuts_power());
     let serve = async {
         settings.member.origin = mount.leftovers.origin();

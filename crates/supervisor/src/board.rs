@@ -16,6 +16,7 @@ use nix::sys::memfd::{MFdFlags, memfd_create};
 use super::kept::Kept;
 use glockworks_fuse::doorstep::Doorstep;
 use glockworks_machine::Machine;
+use glockworks_machine::linux::Linux;
 use glockworks_machine::linux::loan_book::LoanBook;
 
 const LEASE_END: usize = 0;
@@ -38,7 +39,10 @@ const LAST_IN_TOUCH: usize = 9;
 const MEMBER: usize = 10;
 /// An agent is to cut the power despite the farewell.
 const IN_USE: usize = 11;
-const HEADER_WORDS: usize = 12;
+const HAS_WATCHDOG: usize = 12;
+/// From when a cover has made the kernel clean, until it hands the mount back.
+const CLEAN: usize = 13;
+const HEADER_WORDS: usize = 14;
 const CLOSED: u64 = u64::MAX;
 /// A node, or zero; then what [`Row`] has.
 const ROW_WORDS: usize = 3;
@@ -163,6 +167,18 @@ impl Board {
         self.words()[COVERING].store(covering.into(), SeqCst);
     }
 
+    pub fn has_watchdog(&self) -> bool {
+        self.words()[HAS_WATCHDOG].load(SeqCst) != 0
+    }
+
+    pub fn note_watchdog(&self) {
+        self.words()[HAS_WATCHDOG].store(1, SeqCst);
+    }
+
+    pub fn set_clean(&self, is_clean: bool) {
+        self.words()[CLEAN].store(is_clean.into(), SeqCst);
+    }
+
     /// Whether the undertaker has failed all calls and emptied the cache, so that the cover never ends.
     pub fn is_forsaken(&self) -> bool {
         self.words()[FORSAKEN].load(SeqCst) != 0
@@ -279,11 +295,32 @@ impl Board {
         &self.words()[HEADER_WORDS + index * ROW_WORDS..][..ROW_WORDS]
     }
 
-    #[expect(unsafe_code, reason = "shared memory has no safe interface")]
     fn words(&self) -> &[AtomicU64] {
-        // SAFETY: the mapping is page-aligned and lives as long as `self`; its file never
-        // gets shorter, and both processes touch it only through these atomics.
-        let all = unsafe { std::slice::from_raw_parts(self.memory.as_ptr().cast(), WORDS) };
-        &all[Doorstep::WORDS + LoanBook::WORDS..]
+        words_in(&self.memory)
     }
+}
+
+/// The part of a board that the watchdog's feeder reads. It needs no FUSE device.
+pub struct Vitals(MmapRaw);
+
+impl Vitals {
+    pub fn open(file: &File) -> io::Result<Self> {
+        MmapRaw::map_raw(file).map(Self)
+    }
+
+    pub fn has_lease(&self) -> bool {
+        Duration::from_nanos(words_in(&self.0)[LEASE_END].load(SeqCst)) > Linux::since_boot()
+    }
+
+    pub fn is_clean(&self) -> bool {
+        [CLEAN, FAREWELL].into_iter().any(|word| words_in(&self.0)[word].load(SeqCst) != 0)
+    }
+}
+
+#[expect(unsafe_code, reason = "shared memory has no safe interface")]
+fn words_in(board: &MmapRaw) -> &[AtomicU64] {
+    // SAFETY: the mapping is page-aligned and outlives the result; its file never gets shorter, and
+    // all processes touch it only through these atomics.
+    let all = unsafe { std::slice::from_raw_parts(board.as_ptr().cast(), WORDS) };
+    &all[Doorstep::WORDS + LoanBook::WORDS..]
 }

@@ -120,11 +120,11 @@ where
     Ok((sender, receiver))
 }
 
-/// The device, the board, the sentry's socket, the proof, the set of tags, the vault of guards and the
+/// For a supervisor and an undertaker: the device, the board, the sentry's socket, the proof, the set of tags, the vault of guards and the
 /// pipe of requests, and then any bell's.
-pub fn send_descriptors(
+pub fn send_descriptors<const COUNT: usize>(
     socket: &UnixStream,
-    descriptors: [RawFd; 7],
+    descriptors: [RawFd; COUNT],
     bell: Option<&Bell>,
 ) -> io::Result<()> {
     let descriptors =
@@ -135,9 +135,9 @@ pub fn send_descriptors(
 }
 
 #[expect(unsafe_code, reason = "descriptors arrive as plain numbers")]
-pub fn receive_descriptors(
+pub fn receive_descriptors<const COUNT: usize>(
     socket: &UnixStream,
-) -> io::Result<([OwnedFd; 7], Option<[OwnedFd; 4]>)> {
+) -> io::Result<([OwnedFd; COUNT], Option<[OwnedFd; 4]>)> {
     let (mut byte, mut room) = ([0], nix::cmsg_space!([RawFd; 11]));
     let mut parts = [IoSliceMut::new(&mut byte)];
     let flags = MsgFlags::MSG_CMSG_CLOEXEC;
@@ -147,6 +147,6 @@ pub fn receive_descriptors(
     };
     // SAFETY: the kernel has just made these descriptors for us, so nothing else owns them.
     let mut owned = descriptors.into_iter().map(|it| unsafe { OwnedFd::from_raw_fd(it) });
-    let first = Vec::from_iter(owned.by_ref().take(7)).try_into();
+    let first = Vec::from_iter(owned.by_ref().take(COUNT)).try_into();
     Ok((first.or(Err(io::ErrorKind::InvalidData))?, Vec::from_iter(owned).try_into().ok()))
 }

@@ -11,6 +11,7 @@ mod board;
 mod channel;
 mod cover;
 mod ends;
+mod feeder;
 mod forcing;
 mod holders;
 mod kept;
@@ -52,6 +53,7 @@ pub use self::board::Board;
 use self::channel::{Charge, Order, Report};
 use self::cover::Cover;
 pub use self::ends::HIDDEN_END;
+pub use self::feeder::{WatchdogPaths, WatchdogRefusal};
 pub use self::forcing::{abort_if_abandoned, empty_and_abort, wake_keepers};
 use self::holders::Holders;
 pub use self::link::{Link, Listing};
@@ -111,6 +113,7 @@ pub fn supervise() -> io::Result<()> {
     match name.to_str() {
         Some(undertaker::NAME) => return undertaker::run(socket),
         Some(waker::NAME) => return waker::run(socket),
+        Some(feeder::NAME) => return feeder::run(socket),
         _ => {}
     }
     let run = async {
@@ -320,6 +323,7 @@ impl Supervisor {
         let (mut must_hide, mut daemons_turn_ends) = (false, None);
         let (mut killing, mut has_searched) = (Fuse::terminated(), false);
         let (mut hiding, mut hidden_early) = (Fuse::terminated(), FxHashSet::default());
+        let clean_by = self.board.has_watchdog().then(|| now() + feeder::LONGEST_LAPSE);
         self.report(Report::Covering);
         loop {
             match order.take() {
@@ -342,10 +346,15 @@ impl Supervisor {
             }
             cover.purge.publish(&self.board);
             let asked_about = self.member_if(Word::Fenced);
-            let (is_asked, is_told) = (asked_about.is_some(), daemons_turn_ends.is_some());
+            // The watchdog's word is given, so this is as if the fencer had asked.
+            let is_overdue =
+                clean_by.is_some_and(|it| now() >= it) && self.board.lease_left().is_zero();
+            let is_asked = asked_about.is_some() || is_overdue;
+            let is_told = daemons_turn_ends.is_some();
             // No lock is granted during a cover, so one search serves for all of it.
             if !has_searched
                 && (is_aborting
+                    || is_overdue
                     || is_asked && daemons_turn_ends.is_none_or(|end| now() >= end)
                     || is_told && self.holders.knows_families())
             {
@@ -370,6 +379,9 @@ impl Supervisor {
             {
                 proof.note_clean(member);
             }
+            if is_clean && must_hide && has_searched {
+                self.board.set_clean(true);
+            }
             // The farm is waiting, perhaps for a page that one of a frozen daemon's calls has locked.
             if is_asked && cover.purge.is_stuck() {
                 refuse_at = refuse_at.min(now());
@@ -384,6 +396,7 @@ impl Supervisor {
             // A node can be fenced just after it has asked, and then waits to hear of its purge.
             if is_handing_back && !is_aborting && purges_owed == 0 && is_idle {
                 self.holders.forget_families();
+                self.board.set_clean(false);
                 self.board.set_covering(false);
                 cover.into_reports().for_each(|report| self.report(report));
                 self.report(Report::HandedBack);

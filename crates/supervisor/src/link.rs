@@ -21,6 +21,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 
 use super::board::{Board, Row};
 use super::channel::{self, Charge, Order, Passed, Report};
+use super::feeder::{self, WatchdogPaths, WatchdogRefusal};
 use super::{Proof, Starting, ends, last_purge, reap, start_as, waker};
 use glockworks_fuse::device::Device;
 use glockworks_fuse::request::Request;
@@ -121,6 +122,14 @@ impl Link {
         };
         let channel = starter.start()?;
         Ok(Self::over(opened, Some(starter), channel))
+    }
+
+    /// Returns how long after the end of a lease the kernel is clean, or the machine has been reset.
+    pub async fn start_watchdog(&self, paths: WatchdogPaths) -> Result<Duration, WatchdogRefusal> {
+        let starter = self.0.starter.as_ref().expect("only a real mount has a watchdog");
+        let time = feeder::start(paths, &starter.board, &starter.proof).await?;
+        self.0.board.note_watchdog();
+        Ok(time)
     }
 
     pub(super) fn over(

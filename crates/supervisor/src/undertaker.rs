@@ -6,7 +6,7 @@
 //! of those very calls. So somebody must outlive both processes. The undertaker keeps away from
 //! whatever would kill them together: their process tree, session, control group and name.
 
-use std::ffi::CString;
+use std::ffi::{CStr, CString};
 use std::io::{self, Write};
 use std::os::fd::RawFd;
 use std::os::unix::net::UnixStream;
@@ -66,14 +66,20 @@ pub async fn engage(
     })
 }
 
-/// The whole life of the process. Call before it has a second thread.
-pub fn run(socket: UnixStream) -> io::Result<()> {
+/// Takes this process away from whatever would kill the daemon. Call before it has a second thread.
+pub fn keep_apart(name: &CStr) -> io::Result<()> {
     nix::unistd::daemon(false, true)?;
-    let _namespace = mount_table::hold_namespace()?;
-    nix::sys::prctl::set_name(&CString::new(NAME)?)?;
+    nix::sys::prctl::set_name(name)?;
     leave_the_control_group();
     let _needs_a_capability =
         procfs::open_to_write("self/oom_score_adj").and_then(|mut file| file.write_all(b"-1000"));
+    Ok(())
+}
+
+/// The whole life of the process. Call before it has a second thread.
+pub fn run(socket: UnixStream) -> io::Result<()> {
+    keep_apart(&CString::new(NAME)?)?;
+    let _namespace = mount_table::hold_namespace()?;
     let ([device, board, post, proof, tag_set, _vault, _pipe], bell) =
         channel::receive_descriptors(&socket)?;
     tags::share_set(tag_set);

@@ -130,6 +130,8 @@ pub fn run(arguments: &Arguments) -> Result<()> {
                 on_mounted: announce,
                 supervisor_arguments: vec!["supervise".into()],
             },
+            // A farm on one machine has its own proof, and must never reset that machine.
+            watchdog: config.nodes.watchdog.clone().filter(|_| !address.is_loopback()),
             awaits_controller: arguments.await_controller,
             file_server: arguments.gateway.as_ref().zip(arguments.protocol).map(
                 |(name, protocol)| FileServer {

@@ -122,6 +122,7 @@ async fn serve(config: &Config, name: &str, mount_point: &Path) -> Result<()> {
         },
         awaits_controller: false,
         file_server: None,
+        watchdog: None,
     };
     let master = run_master(Rc::clone(&environment.network), Rc::clone(&environment.store), master);
     tokio::select! {

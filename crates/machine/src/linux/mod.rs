@@ -24,5 +24,6 @@ pub mod starvation;
 mod subordinates;
 pub mod tags;
 pub mod tuning;
+pub mod watchdog;
 
 pub use self::machine::Linux;

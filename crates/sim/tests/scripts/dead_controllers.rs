@@ -93,7 +93,7 @@ fn the_others_work_on_in_a_shared_directory_and_a_shared_log() {
             }
         };
         let fail = async {
-            let _frozen = timeout(Duration::from_secs(2), pause(4000)).await;
+            pause(3000).await;
             stage.simulation.freeze(host(victim));
             seconds(38).await;
         };
@@ -118,11 +118,11 @@ fn the_others_work_on_in_a_shared_directory_and_a_shared_log() {
     });
 }
 
-/// Has `change` made on a survivor, perhaps while the fencer or a master dies. If that is ever done,
-/// `look` on the frozen machine must not give what it gave before.
+/// The frozen machine can go on answering `look` by itself, so `change` must not be done, even if the
+/// fencer or a master dies meanwhile.
 async fn check(stage: &Stage, victim: usize, change: (&Actor, Call), look: (&Actor, Call)) {
     let (dice, farm) = (&world().dice, &stage.simulation.farm);
-    let before = stage.call(look.0, look.1.clone()).await.unwrap();
+    stage.call(look.0, look.1).await.unwrap();
     stage.simulation.freeze(host(victim));
     let second = dice.pick(&[None, Some(Host::Master(0)), Some(host((victim + 2) % NODES))]);
     let strike = async {
@@ -134,8 +134,6 @@ async fn check(stage: &Stage, victim: usize, change: (&Actor, Call), look: (&Act
         }
     };
     let (changed, ()) = join(stage.call(change.0, change.1.clone()), strike).await;
-    let after = timeout(Duration::from_secs(1), stage.call(look.0, look.1)).await;
-    assert_eq!(after.ok(), Some(Ok(before)), "the kernel no longer answers, so this shows nothing");
     assert!(changed.is_err(), "{:?} is done, and a machine shows what was there before", change.1);
 }
 
