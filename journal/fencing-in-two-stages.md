@@ -1,0 +1,61 @@
++++
+topic = "fencing"
+about = "which of a dead node's locks need no proof, and how the masters know"
++++
+
+# Fencing in two stages
+
+## The problem
+
+A machine and its power controller were both switched off under the main job, on a farm with an agent. After 10 s next to no task ended on any node, until the agent worked.
+The machine hosted nothing. But it had the frames' directory and the log, as every node has, and [no lock moved without proof](no-lock-moves-without-proof.md).
+
+Proof is needed only for what a kernel shows without asking: pages and sizes of open files, a working directory's path, and the locks that programs think they hold. Names and attributes end with the lease.
+
+## What is built
+
+The lease and the replay now run beside the agent. The view then marks the member *replayed*, and the masters sort its locks.
+
+| Lock | Goes | How the master knows |
+|---|---|---|
+| Host, group, slot, gate, rename | At once | By its kind |
+| An inode that is no regular file | When somebody wants it | It asks the fencer, which reads the inode's sector |
+| All those of a hot file that the node only appended to | At once | The node had said so, by holding an `AppendOnly` lock |
+| Any other of a file, and record locks | With the proof | |
+
+The slot stays taken until the proof, so that a new era still waits for the machine. A host that was telling the dead node a size goes on if it knew it for no reader, or else finds the `AppendOnly` lock with a try.
+A directory's rename used to wait for the dead by way of their locks. It now waits for them as a removal does, after the change and with no lock held.
+
+A crashed daemon's sentry also says whether files were open. If so the agent starts at once, since no restart could spare the machine. If not, the farewell is proof under an agent too.
+
+## Options
+
+The hard part is that a master knows nothing of inodes. All but the chosen ones were only reasoned.
+
+| Option | Verdict |
+|---|---|
+| A bit in each request, "I will show nothing" | A lookup does not know whether an open will follow, so cold reads would pay a round trip to raise it |
+| The holder says so after its grant | A frozen node is granted the locks that it had asked for, and never speaks again. The busiest directory is the likeliest to be caught so |
+| A lock for every reader | One more request and release for each frame of each task |
+| A declaring lock for directories too | It doubles the locks of a walk. And a directory that nobody had fought over, such as the root, would stop the farm at its first change |
+| The fencer sorts all the dead node's locks | Half a million reads, for the few that are wanted |
+| **The fencer reads those that are wanted** | Chosen for directories. It costs nothing until a node dies, and an inode's id never comes to mean another type |
+| The log's host says who reads | Not enough: the dead node may be the host |
+| **Appenders declare themselves** | Chosen for logs. It is one request for each node and deferral, which nothing waits for |
+| Take any farewell for proof under an agent | It would bring back [the old `FIONREAD`](bugs/spared-machine-gives-old-fionread.md) |
+
+## Measured
+
+MEASURED
+
+## The simulator
+
+`stages` runs the whole file system under faults with a slow agent, and checks that no member leaves the view while its machine may have old pages.
+The scripts in `dead_controllers` freeze a daemon and its supervisor over a kernel that goes on. The others must work on, and no change to what that kernel can show may be done, while fencers and masters die.
+
+## What is left
+
+- A master that fails between the stages has lost its record of the dead node's locks, so its shards wait for the proof. No standby takes shards meanwhile either.
+- A writer that waits for a dead node's file has its other holders called back, and later readers queue behind it.
+- Every removal or rename of a shared directory waits, since nobody knows the dead machine's working directories.
+- A log that had cooled waits if the dead node had it open, or had its lock.
