@@ -26,11 +26,11 @@ The lease and the replay now run beside the agent. The view then marks the membe
 The slot stays taken until the proof, so that a new era still waits for the machine. A host that was telling the dead node a size goes on if it knew it for no reader, or else finds the `AppendOnly` lock with a try.
 A directory's rename used to wait for the dead by way of their locks. It now waits for them as a removal does, after the change and with no lock held.
 
-A crashed daemon's sentry also says whether files were open. If so the agent starts at once, since no restart could spare the machine. If not, the farewell is proof under an agent too.
+A crashed daemon's sentry also says whether files were open. If so the agent starts at once, since no restart could spare the machine.
 
 ## Options
 
-The hard part is that a master knows nothing of inodes. All but the chosen ones were only reasoned.
+The hard part is that a master knows nothing of inodes. The rejected options were only reasoned, but for the last.
 
 | Option | Verdict |
 |---|---|
@@ -43,6 +43,7 @@ The hard part is that a master knows nothing of inodes. All but the chosen ones 
 | The log's host says who reads | Not enough: the dead node may be the host |
 | **Appenders declare themselves** | Chosen for logs. It is one request for each node and deferral, which nothing waits for |
 | Take any farewell for proof under an agent | It would bring back [the old `FIONREAD`](bugs/spared-machine-gives-old-fionread.md) |
+| The same, only if no file is open | Built in 74f79775, and taken out. `power-cut-leaves-nothing-stale` failed: the dead mount stays in place, and a program whose working directory had been removed still got its path. The first stage gives most of the gain anyway |
 
 ## Measured
 

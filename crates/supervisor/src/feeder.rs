@@ -5,7 +5,7 @@
 //!
 //! It is a process of its own since it must outlive the other three, and keeps nothing of the mount.
 
-use std::ffi::CString;
+use std::ffi::{CString, OsString};
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::os::fd::{AsFd, AsRawFd};
@@ -62,10 +62,14 @@ pub struct WatchdogPaths {
 type Outcome = Result<Duration, WatchdogRefusal>;
 
 /// Returns how long after the end of a lease the kernel is clean, or the machine has been reset.
-pub async fn start(paths: WatchdogPaths, board: &File, proof: impl AsFd) -> Outcome {
+pub async fn start(
+    paths: WatchdogPaths,
+    arguments: &[OsString],
+    board: &File,
+    proof: impl AsFd,
+) -> Outcome {
     let unlocked = procfs::open(&format!("self/fd/{}", proof.as_fd().as_raw_fd()))?;
-    let arguments: Vec<_> = std::env::args_os().skip(1).collect();
-    let (process, socket) = start_as(NAME.as_ref(), &arguments)?;
+    let (process, socket) = start_as(NAME.as_ref(), arguments)?;
     drop(reap(process));
     channel::send_descriptors(&socket, [board.as_raw_fd(), unlocked.as_raw_fd()], None)?;
     let (sender, mut outcomes) = channel::open::<WatchdogPaths, Outcome>(socket)?;

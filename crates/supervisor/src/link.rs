@@ -128,7 +128,7 @@ impl Link {
     /// Returns how long after the end of a lease the kernel is clean, or the machine has been reset.
     pub async fn start_watchdog(&self, paths: WatchdogPaths) -> Result<Duration, WatchdogRefusal> {
         let starter = self.0.starter.as_ref().expect("only a real mount has a watchdog");
-        let time = feeder::start(paths, &starter.board, &starter.proof).await?;
+        let time = feeder::start(paths, &starter.arguments, &starter.board, &starter.proof).await?;
         self.0.board.note_watchdog();
         Ok(time)
     }

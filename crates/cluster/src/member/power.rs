@@ -17,7 +17,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use glockworks_disk::Key;
 use glockworks_lock::Incarnation;
-use glockworks_net::{LEVEL_OF_0_6, LEVEL_OF_0_7, Service};
+use glockworks_net::{LEVEL_OF_0_6, Service};
 use glockworks_runtime::{Instant, now, sleep, timeout, timeout_at};
 
 use super::duties::{Failure, finish_all};
@@ -192,11 +192,8 @@ impl Fencer {
         // Only a successor's key shows that the member's writes have ended too.
         let is_spared = || {
             let view = self.life.view.borrow();
-            // The sentry of release 0.6 says this even if files are open.
-            let is_idle =
-                turn.farewell.get() == Some(Remains::Nothing) && view.level >= LEVEL_OF_0_7;
-            let has_proof = is_idle || view.course_of(turn.duty).has_proof;
-            view.successor_of(member).is_some() || (has_proof && !agent.stops_writes())
+            view.successor_of(member).is_some()
+                || (view.course_of(turn.duty).has_proof && !agent.stops_writes())
         };
         let is_up = || {
             is_spared() || self.life.view.borrow().live().any(|(_, other)| other.name == entry.name)
