@@ -10,7 +10,7 @@ about = "which of a dead node's locks need no proof, and how the masters know"
 A machine and its power controller were both switched off under the main job, on a farm with an agent. After 10 s next to no task ended on any node, until the agent worked.
 The machine hosted nothing. But it had the frames' directory and the log, as every node has, and [no lock moved without proof](no-lock-moves-without-proof.md).
 
-Proof is needed only for what a kernel shows without asking: pages and sizes of open files, a working directory's path, and the locks that programs think they hold. Names and attributes end with the lease.
+Proof is needed only for what a kernel shows without asking: pages and sizes of open files, a working directory's path, and the locks that programs think they hold. Names and attributes end with the lease, or [15 s later](long-timeouts.md).
 
 ## What is built
 
@@ -19,11 +19,11 @@ The lease and the replay now run beside the agent. The view then marks the membe
 | Lock | Goes | How the master knows |
 |---|---|---|
 | Host, group, slot, gate, rename | At once | By its kind |
-| An inode that is no regular file | When somebody wants it | It asks the fencer, which reads the inode's sector |
-| All those of a hot file that the node only appended to | At once | The node had said so, by holding an `AppendOnly` lock |
+| An inode that is no regular file | When somebody wants it. Unless it was deferred or the sentry has said farewell, only 15 s after the replay | It asks the fencer, which reads the inode's sector |
+| All those of a hot file that the node only appended to, and of a directory that it kept losing | At once | The node had said so, by holding its *waiver* |
 | Any other of a file, and record locks | With the proof | |
 
-The slot stays taken until the proof, so that a new era still waits for the machine. A host that was telling the dead node a size goes on if it knew it for no reader, or else finds the `AppendOnly` lock with a try.
+The slot stays taken until the proof, so that a new era still waits for the machine. A host that was telling the dead node a size goes on if it knew it for no reader, or else finds its waiver with a try.
 A directory's rename used to wait for the dead by way of their locks. It now waits for them as a removal does, after the change and with no lock held.
 
 A crashed daemon's sentry also says whether files were open. If so the agent starts at once, since no restart could spare the machine.
@@ -37,13 +37,16 @@ The hard part is that a master knows nothing of inodes. The rejected options wer
 | A bit in each request, "I will show nothing" | A lookup does not know whether an open will follow, so cold reads would pay a round trip to raise it |
 | The holder says so after its grant | A frozen node is granted the locks that it had asked for, and never speaks again. The busiest directory is the likeliest to be caught so |
 | A lock for every reader | One more request and release for each frame of each task |
-| A declaring lock for directories too | It doubles the locks of a walk. And a directory that nobody had fought over, such as the root, would stop the farm at its first change |
+| A waiver for every directory | It doubles the locks of a walk. And a directory that nobody had fought over, such as the root, would stop the farm at its first change |
 | The fencer sorts all the dead node's locks | Half a million reads, for the few that are wanted |
 | **The fencer reads those that are wanted** | Chosen for directories. It costs nothing until a node dies, and an inode's id never comes to mean another type |
 | The log's host says who reads | Not enough: the dead node may be the host |
-| **Appenders declare themselves** | Chosen for logs. It is one request for each node and deferral, which nothing waits for |
+| **Waivers** | Chosen for logs and contended directories. It is one request for each node and deferral, which nothing waits for |
 | Take any farewell for proof under an agent | It would bring back [the old `FIONREAD`](bugs/spared-machine-gives-old-fionread.md) |
 | The same, only if no file is open | Built in 74f79775, and taken out. `power-cut-leaves-nothing-stale` failed: the dead mount stays in place, and a program whose working directory had been removed still got its path. The first stage gives most of the gain anyway |
+
+**A wrong assumption.** The first version freed every directory at the replay. Long timeouts had been built at the same time, on the ground that no lock moves without proof, and together the two would have given stale names.
+Waiting 15 s for every directory would have stopped the main job for 20 s. So a directory that a node loses twice in 10 s gets short timeouts and a waiver, until it has been quiet for 10 s.
 
 ## Measured
 

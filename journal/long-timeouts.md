@@ -17,7 +17,7 @@ Every timeout ended with the lease of 2 s, and a name had to earn its own by bei
 |---|---|
 | The daemon freezes, dies or is cut off | Each inode with a long timeout is on the supervisor's board, and the purge expires it. Every walk then asks about its directory first |
 | The node is fenced, and joins again | All names that could outlast the lease lapse, as after a recall |
-| All three processes, or the machine | Nothing. Its locks wait for the end of the superblock, or for the power to be cut, so its answers stay right |
+| All three processes, or the machine | Nothing. Its locks wait for the end of the superblock, or for the power to be cut, so its answers stay right. Those of directories [wait for the timeouts' end](fencing-in-two-stages.md) |
 
 It applies only once the view has the level that guarantees the proof. It leaves out kernels before 6.16, and a gateway's mount, whose server looks names up with the directory locked.
 At most 1,024 names a second are trusted at first sight, since each is recorded for 45 s. The others earn their timeouts as before.

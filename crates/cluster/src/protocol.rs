@@ -79,6 +79,8 @@ pub enum ToMaster {
     Pageless {
         member: Incarnation,
         inode: u64,
+        /// That member's kernel may still have attributes with a long timeout.
+        has_timeouts: bool,
     },
     /// From level 16. See [`View::watchdog_of`]. It comes before each pulse until the view has it.
     Watchdog(Duration),

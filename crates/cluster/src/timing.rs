@@ -18,6 +18,10 @@ pub const RENEWALS_PER_LEASE: u32 = 4;
 /// For how long after the last renewal the masters can bridge a lease.
 pub const DISK_OUTAGE: Duration = milliseconds(30_000);
 
+/// No name or attribute stays in a kernel for longer. A dead member's directories wait for that, so all
+/// members must agree on it.
+pub const LONG_TIMEOUT: Duration = milliseconds(15_000);
+
 /// However long the lease is, masters and `fsck` take a pause in renewals to mean something.
 pub(crate) fn renewal_interval(lease: Duration) -> Duration {
     PULSE.min(lease / RENEWALS_PER_LEASE)

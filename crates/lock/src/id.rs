@@ -27,8 +27,8 @@ pub enum Kind {
     /// inode's lock, and exclusively by one that is about to change them.
     Zone,
     /// From level 16. Its index is the incarnation of the one node that uses it. Held shared, it
-    /// says that the node has the file deferred, and has no handle that could read it.
-    AppendOnly,
+    /// says that this node's kernel shows nothing of the inode once the lease is over.
+    Waiver,
 }
 
 impl Kind {
@@ -44,10 +44,10 @@ impl Kind {
     }
 
     /// Hosts and allocators work without holders on their locks, which therefore look idle however
-    /// busy they are. A host lock goes with its inode's, as does an append-only lock, and a node keeps
-    /// only a few groups.
+    /// busy they are. A host lock goes with its inode's, a node keeps only a few groups, and a
+    /// waiver is never used at all.
     pub fn is_evictable(self) -> bool {
-        !matches!(self, Self::Host | Self::Group | Self::AppendOnly)
+        !matches!(self, Self::Host | Self::Group | Self::Waiver)
     }
 }
 
@@ -63,15 +63,15 @@ impl LockId {
         Self { kind, object, index }
     }
 
-    pub const fn append_only(inode: u64, member: Incarnation) -> Self {
-        Self::new(Kind::AppendOnly, inode, member.0)
+    pub const fn waiver(inode: u64, member: Incarnation) -> Self {
+        Self::new(Kind::Waiver, inode, member.0)
     }
 
     /// The inode that this lock belongs to, if any.
     pub const fn inode(self) -> Option<u64> {
         match self.kind {
             Kind::Inode | Kind::Open | Kind::Watch | Kind::Host => Some(self.object),
-            Kind::Page | Kind::Span | Kind::Zone | Kind::AppendOnly => Some(self.object),
+            Kind::Page | Kind::Span | Kind::Zone | Kind::Waiver => Some(self.object),
             Kind::Group | Kind::GroupMap | Kind::Rename | Kind::Slot | Kind::Gate => None,
         }
     }

@@ -201,7 +201,7 @@ impl Snapshot {
         match kind {
             Kind::Inode => self.path_or_number(object),
             Kind::Watch => format!("the watch lock of {}", self.path_or_number(object)),
-            Kind::AppendOnly => format!("an append-only lock of {}", self.path_or_number(object)),
+            Kind::Waiver => format!("a waiver of {}", self.path_or_number(object)),
             Kind::Open => format!("the open lock of {}", self.path_or_number(object)),
             Kind::Host => format!("the host lock of {}", self.path_or_number(object)),
             Kind::Page => format!("page {index} of {}", self.path_or_number(object)),

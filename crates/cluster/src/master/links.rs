@@ -217,8 +217,9 @@ fn handle(server: &Server, state: &mut State, member: Incarnation, message: ToMa
                 server.news.notify_one();
             }
         }
-        ToMaster::Pageless { member: dead, inode } if state.view.is_live(member) => {
-            server.drive(state, |locks, now| locks.release_pageless(dead, inode, now));
+        ToMaster::Pageless { member: dead, inode, has_timeouts } if state.view.is_live(member) => {
+            server
+                .drive(state, |locks, now| locks.release_pageless(dead, inode, has_timeouts, now));
         }
         ToMaster::Pageless { .. } => {}
         ToMaster::Watchdog(time) => state.evidence.note_watchdog(member, time),

@@ -23,7 +23,7 @@ use crate::ledger::{Ledger, Use};
 use crate::observer::FencingProgress;
 use crate::protocol::{Progress, ToMaster};
 use crate::sentry::Asker;
-use crate::timing::LONGEST_PURGE;
+use crate::timing::{LONG_TIMEOUT, LONGEST_PURGE};
 use crate::view::HandBack;
 use crate::{Cause, Duty, MemberEntry, MemberState, View};
 
@@ -42,6 +42,8 @@ pub struct Duties {
     turns: RefCell<BTreeMap<Duty, (u32, Status)>>,
     /// Of the fencings among those.
     pub progress: RefCell<BTreeSet<(Incarnation, Progress)>>,
+    /// From when each dead member's kernel answers for no name or attribute.
+    pub timeouts_end: RefCell<BTreeMap<Incarnation, Instant>>,
     /// The member is about to preempt its own key, so errors from the disk are expected.
     pub abandoned: Cell<bool>,
     replays: Semaphore,
@@ -52,6 +54,7 @@ impl Duties {
         Self {
             turns: RefCell::default(),
             progress: RefCell::default(),
+            timeouts_end: RefCell::default(),
             abandoned: Cell::new(false),
             replays: Semaphore::new(REPLAYS_AT_ONCE),
         }
@@ -113,6 +116,11 @@ impl Fencer {
             is_kept
         });
         self.standing.duties.progress.borrow_mut().retain(|it| is_own(Duty::Fence(it.0)));
+        let mut timeouts_end = self.standing.duties.timeouts_end.borrow_mut();
+        timeouts_end.retain(|member, _| view.members.contains_key(member));
+        for member in view.replayed() {
+            timeouts_end.entry(member).or_insert_with(|| lease_end(now(), LONG_TIMEOUT));
+        }
         // An earlier sweeper is among the dead until its writes have been stopped.
         let may_begin = |duty| duty != Duty::Sweep || view.dead().next().is_none();
         for duty in view.duties().filter(|&duty| is_own(duty) && may_begin(duty)) {
@@ -160,7 +168,9 @@ impl Fencer {
         tracing::warn!(node, member, slot, by, cause, "fencing a dead member");
         // From the start, since a sentry may not stay for long.
         let farewell = Rc::downgrade(&turn.farewell);
-        self.life.tasks.spawn(Rc::clone(self).listen_for_farewell(entry.clone(), farewell));
+        self.life
+            .tasks
+            .spawn(Rc::clone(self).listen_for_farewell((victim, entry.clone()), farewell));
         let case = Case { turn, victim, entry, displaced, began, times: RefCell::default() };
         self.take_steps(&case, &mut fencing, |step| !matches!(step, Step::RunAgent { .. })).await?;
         if self.has_two_stages(entry)
@@ -260,8 +270,10 @@ impl Fencer {
 
     /// For a master that has waiters for a replayed `member`'s lock. It asks again if this fails.
     pub(super) async fn inquire(self: Rc<Self>, master: MasterId, member: Incarnation, inode: u64) {
+        let end = self.standing.duties.timeouts_end.borrow().get(&member).copied();
+        let has_timeouts = end.is_none_or(|end| now() < end);
         if self.life.environment.recovery.is_pageless(Rc::clone(&self.life.disk), inode).await {
-            self.life.masters.send(master, &ToMaster::Pageless { member, inode });
+            self.life.masters.send(master, &ToMaster::Pageless { member, inode, has_timeouts });
         }
     }
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
 use glockworks_net::{LEVEL_OF_0_6, LEVEL_OF_0_7};
-use glockworks_runtime::{sleep, timeout};
+use glockworks_runtime::{now, sleep, timeout};
 
 use super::turns::{RunOut, Turn};
 use super::{Fencer, Member};
@@ -89,7 +89,7 @@ impl Fencer {
     /// A farewell is proof, so where that is needed this asks for as long as anybody is waiting.
     pub(super) async fn listen_for_farewell(
         self: Rc<Self>,
-        entry: MemberEntry,
+        (victim, entry): (Incarnation, MemberEntry),
         turns: Weak<Cell<Option<Remains>>>,
     ) {
         let (Some(sentry), machine) = (entry.sentry, entry.address.ip()) else { return };
@@ -105,6 +105,7 @@ impl Fencer {
             sleep(LATE_ASKING_PAUSE).await;
         };
         turns.upgrade().inspect(|it| it.set(Some(farewell)));
+        self.standing.duties.timeouts_end.borrow_mut().insert(victim, now());
         self.life.announce();
         // Until then another fencer may have to ask, about this member or a later one of its daemon.
         self.life

@@ -19,8 +19,10 @@ impl Locks {
         } else {
             Duration::ZERO
         };
-        let is_long =
-            !keep_for.is_zero() && state.mode() == Mode::Shared && self.upper.may_outlast_lease();
+        let is_long = !keep_for.is_zero()
+            && state.mode() == Mode::Shared
+            && self.upper.may_outlast_lease()
+            && !self.lost_directories.is_waived(state.id);
         Cacheable { value, keep_for: if is_long { LONG_TIMEOUT } else { keep_for } }
     }
 }

@@ -6,11 +6,12 @@
 //! not lost lately, is taken to be part of a library.
 
 use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 use std::time::Duration;
 
 use glockworks_cluster::Kind;
-use glockworks_runtime::{Instant, now, wall_clock};
-use rustc_hash::FxHashMap;
+use glockworks_runtime::{Instant, now, sleep, wall_clock};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{InodeState, Locks};
 use crate::interface::{Cacheable, InodeId, LONG_TIMEOUT};
@@ -30,6 +31,8 @@ const HEAD_START: Duration = Duration::from_millis(40);
 pub(crate) struct LostDirectories {
     times: RefCell<FxHashMap<InodeId, Instant>>,
     next_sweep: Cell<Instant>,
+    /// Those that are lost again and again. They get no long timeouts, and so can have waivers.
+    waived: RefCell<FxHashSet<InodeId>>,
 }
 
 impl LostDirectories {
@@ -40,6 +43,10 @@ impl LostDirectories {
             self.next_sweep.set(now() + QUIET);
         }
         times.insert(directory, now());
+    }
+
+    pub(super) fn is_waived(&self, directory: InodeId) -> bool {
+        self.waived.borrow().contains(&directory)
     }
 
     fn was_lost_lately(&self, directory: InodeId) -> bool {
@@ -70,10 +77,27 @@ impl Locks {
     }
 
     /// For the end of a demote that keeps nothing.
-    pub(crate) fn note_if_directory_is_lost(&self, state: &InodeState) {
+    pub(crate) fn note_if_directory_is_lost(self: &Rc<Self>, state: &InodeState) {
         if state.searched.take() && self.is_wanted_elsewhere(state) {
-            self.lost_directories.note(state.id);
+            let lost = &self.lost_directories;
+            if lost.was_lost_lately(state.id)
+                && self.node.member.may_be_fenced_in_stages()
+                && lost.waived.borrow_mut().insert(state.id)
+            {
+                self.waive(state.id);
+                self.node.tasks.spawn(Rc::clone(self).end_waiver_when_quiet(state.id));
+            }
+            lost.note(state.id);
         }
+    }
+
+    async fn end_waiver_when_quiet(self: Rc<Self>, directory: InodeId) {
+        let lost = &self.lost_directories;
+        while lost.was_lost_lately(directory) || self.retract_waiver(directory).await.is_err() {
+            sleep(QUIET / 4).await;
+        }
+        self.release_waiver(directory).await;
+        lost.waived.borrow_mut().remove(&directory);
     }
 
     fn is_wanted_elsewhere(&self, state: &InodeState) -> bool {

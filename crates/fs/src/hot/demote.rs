@@ -121,7 +121,7 @@ impl Demoting {
             .boxed_local(),
             Kind::Open
             | Kind::Watch
-            | Kind::AppendOnly
+            | Kind::Waiver
             | Kind::GroupMap
             | Kind::Rename
             | Kind::Gate => return None,
@@ -231,8 +231,8 @@ impl Demoting {
         let metadata = self.locks.upper.recall_metadata(inode);
         join(pages, self.locks.recalls.watch((inode, self.node.next_number()), metadata)).await;
         self.let_pages_go(&state, ALL_PAGES).await;
-        if let Some(deferred) = state.deferred() {
-            self.sizes.release_append_only(inode, &deferred).await;
+        if state.deferred().is_some_and(|it| it.standing.has_waived.get()) {
+            self.locks.release_waiver(inode).await;
         }
         let release_host_lock = || self.node.member.release(lock_of(Kind::Host, inode));
         let (settled, protected) = loop {

@@ -68,6 +68,8 @@ pub(crate) struct Standing {
     lowered: Cell<u64>,
     /// What it is to be once the file is closed, if this node appends to it.
     when_closed: Cell<Option<Interest>>,
+    /// It has asked for the file's waiver, which it does once at most in each deferral.
+    pub(super) has_waived: Cell<bool>,
 }
 
 impl Standing {
@@ -192,6 +194,17 @@ impl Sizes {
         Rc::clone(&known.get_or_insert_with(from_the_grant).1)
     }
 
+    /// For an append to a hot file. A kernel with no handle that can read shows nothing of it.
+    pub(crate) fn waive_if_unread(&self, inode: InodeId, deferred: &Deferred) {
+        if !deferred.standing.has_waived.get()
+            && self.node.member.may_be_fenced_in_stages()
+            && self.locks.upper.interest(inode) < Interest::Everything
+        {
+            deferred.standing.has_waived.set(true);
+            self.locks.waive(inode);
+        }
+    }
+
     /// For a file's last close. A node stays a watcher, to spare its next open a call, unless the
     /// next append would probably have to tell it.
     pub(crate) fn stop_watching(self: &Rc<Self>, state: &InodeState) {
@@ -308,7 +321,7 @@ impl Sizes {
                 let gone = Word { interest: Interest::Nothing, number: u64::MAX };
                 let answer = self.peers.tell(to, inode, Message::Grown(growth)).await;
                 if answer.is_none() && watchers.is_a_reader(to) {
-                    Box::pin(self.outwait_kernel(to, inode)).await;
+                    Box::pin(self.locks.outwait_kernel(to, inode)).await;
                 }
                 answer.unwrap_or(gone)
             };
@@ -417,8 +430,8 @@ impl Hosts {
     pub(crate) async fn start_watching(self: &Rc<Self>, state: &InodeState) -> Attempt<u64> {
         let deferred = state.deferred().ok_or(Setback::Changed)?;
         let interest = self.locks.upper.interest(state.id);
-        if interest == Interest::Everything {
-            self.sizes.retract_append_only(state.id, &deferred).await?;
+        if interest == Interest::Everything && deferred.standing.has_waived.get() {
+            self.locks.retract_waiver(state.id).await?;
         }
         if deferred.standing.known.get() < interest {
             let word = Word { interest, number: self.node.next_number() };

@@ -26,7 +26,7 @@ pub use self::inspect::{
 };
 use self::shard::Shard;
 use crate::message::Session;
-use crate::{Epoch, Incarnation, Kind, LockId, ShardId, ToClient, ToMaster};
+use crate::{Epoch, Incarnation, Kind, LockId, Mode, ShardId, ToClient, ToMaster};
 
 /// Patience is counted in ticks and not read from the clock. A master that was paused has had no
 /// ticks, so it does not wake up and blame everyone whose answers it has yet to read.
@@ -222,12 +222,21 @@ impl Master {
     }
 
     /// Answers [`MasterAction::Inquire`]. An inode's id is never that of another kind of inode.
-    pub fn release_pageless(&mut self, member: Incarnation, inode: u64, now: Instant) {
-        if self.context.replayed.contains(&member) {
-            self.begin_event(now);
-            if let Some(shard) = self.shards.get_mut(&ShardId::of(inode)) {
-                shard.release(member, LockId::new(Kind::Inode, inode, 0), &mut self.context);
-            }
+    /// While the member's kernel `has_timeouts`, it may show whatever it has not held deferred.
+    pub fn release_pageless(
+        &mut self,
+        member: Incarnation,
+        inode: u64,
+        has_timeouts: bool,
+        now: Instant,
+    ) {
+        self.begin_event(now);
+        let lock = LockId::new(Kind::Inode, inode, 0);
+        if self.context.replayed.contains(&member)
+            && let Some(shard) = self.shards.get_mut(&lock.shard())
+            && (!has_timeouts || shard.glocks.mode_of(member, lock) == Mode::Deferred)
+        {
+            shard.release(member, lock, &mut self.context);
         }
     }
 

@@ -164,6 +164,39 @@ fn a_log_does_not_grow_once_the_machine_has_opened_it_to_read() {
     });
 }
 
+/// In some seeds the directory was contended, long enough ago for its waiver to have ended, or not.
+#[test]
+fn a_name_is_made_only_once_the_machine_has_stopped_calling_it_missing() {
+    play(16, None, async |stage, victim, other| {
+        let [remover, looker] = [other, victim].map(|node| stage.cast(node, 0, Temper::PROMPT));
+        let (make, look) =
+            (|name| Call::OpenAndClose(name, O_CREAT, 0o666), || Call::Stat("/d/scene".into()));
+        stage.keep_names(victim);
+        stage.call(&remover, Call::MakeDirectory("/d".into(), 0o777)).await.unwrap();
+        stage.call(&remover, make("/d/scene".into())).await.unwrap();
+        stage.call(&looker, Call::OpenAndClose("/d/scene".into(), O_RDONLY, 0)).await.unwrap();
+        let losses = world().dice.pick(&[0, 2]);
+        for number in 0..losses {
+            seconds(3).await;
+            stage.call(&remover, make(format!("/d/{number}"))).await.unwrap();
+            stage.call(&looker, look()).await.unwrap();
+        }
+        let quiet = world().dice.pick(&[1, 20]);
+        seconds(quiet).await;
+        stage.call(&looker, look()).await.unwrap();
+        stage.call(&looker, Call::Stat("/d/new".into())).await.unwrap_err();
+        stage.simulation.freeze(host(victim));
+
+        let began = world().now();
+        stage.call(&remover, make("/d/new".into())).await.unwrap();
+        let took = world().now() - began;
+        assert!(took < Duration::from_secs(10) || (losses, quiet) != (2, 1), "it took {took:?}");
+        let seen =
+            timeout(Duration::from_secs(1), stage.call(&looker, Call::Stat("/d/new".into())));
+        assert!(seen.await.is_err(), "the frozen machine still answers for the name");
+    });
+}
+
 #[test]
 fn a_working_directorys_rename_does_not_return() {
     play(8, None, async |stage, victim, other| {

@@ -64,7 +64,7 @@ impl Data {
             WriteAt::End | WriteAt::ExactEnd(_) => {
                 let only_at = if let WriteAt::ExactEnd(end) = at { Some(end) } else { None };
                 if let Some(deferred) = held.deferred() {
-                    self.sizes.declare_append_only(inode, &deferred);
+                    self.sizes.waive_if_unread(inode, &deferred);
                 }
                 let append = |serial| Work::Append { data, only_at, drop_privileges, serial };
                 let mut unanswered = Unanswered(self, held.is_deferred().then_some(inode));

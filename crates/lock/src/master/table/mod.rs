@@ -135,21 +135,20 @@ impl Table {
 
     /// Those of `member`'s locks under which its kernel is known to show nothing once its lease is over.
     pub fn unshown(&self, member: Incarnation) -> Vec<LockId> {
-        let has = |lock, mode| {
-            self.held.get(&lock).is_some_and(|it| it.mode() == mode && it.contains(member))
-        };
+        let is_waived = |inode| self.mode_of(member, LockId::waiver(inode, member)) == Mode::Shared;
         let is_unshown = |lock: &LockId| match lock.kind {
             Kind::Host | Kind::Group | Kind::GroupMap | Kind::Rename | Kind::Slot | Kind::Gate => {
                 true
             }
-            Kind::Inode | Kind::Watch | Kind::Page | Kind::Span => {
-                has(LockId::append_only(lock.object, member), Mode::Shared)
-                    && has(LockId::new(Kind::Inode, lock.object, 0), Mode::Deferred)
-            }
-            Kind::Open | Kind::Zone | Kind::AppendOnly => false,
+            Kind::Inode | Kind::Watch | Kind::Page | Kind::Span => is_waived(lock.object),
+            Kind::Open | Kind::Zone | Kind::Waiver => false,
         };
         let its = self.held.iter().filter(|(_, holders)| holders.contains(member));
         its.map(|(&lock, _)| lock).filter(is_unshown).collect()
+    }
+
+    pub fn mode_of(&self, member: Incarnation, lock: LockId) -> Mode {
+        self.held.get(&lock).filter(|it| it.contains(member)).map_or(Mode::Unlocked, Holders::mode)
     }
 
     /// For a dead member. All go before any is granted, so that a new host is not told of it.
