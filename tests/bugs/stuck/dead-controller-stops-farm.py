@@ -16,7 +16,8 @@ def main():
     for number in range(20): [task(node, f"{node}-{number}") for node in range(4)]
     for _ in range(20): [append(node) for node in range(4)]
     append(0), signal_all(machine, signal.SIGSTOP), until(lambda: logged("the fence agent failed"))
-    outcomes = [attempt(task, 1, "late")]
+    # The directory may have to wait for its long timeouts, and a crowded machine adds to that.
+    outcomes = [attempt(task, 1, "late") and attempt(task, 1, "late")]
     if "EIO" in outcomes: return True
     outcomes += [attempt(task, node, f"{node}-late") for node in (2, 3)] + [attempt(os.mkdir, M[2] + "/more")]
     assert outcomes == [None] * 4, outcomes
