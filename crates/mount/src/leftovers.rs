@@ -145,7 +145,9 @@ impl Leftovers {
         if has_power_switch {
             self.proof.set(Word::Switched, member)?;
         }
-        self.proof.set(Word::Member, member).map(|()| true)
+        self.proof.set(Word::Member, member)?;
+        let _or_a_lapse_hides = self.proof.set(Word::Guarded, member);
+        Ok(true)
     }
 
     /// Whether the connection has ended, though the kernel may still have pages of it. That is so

@@ -20,7 +20,6 @@ use crate::cache::KernelCache;
 use crate::{Ended, FileServer, Membership, Mount, MountError, MountSettings, publishing};
 use glockworks_machine::linux::blocking::Lane;
 use glockworks_machine::linux::starvation::{self, Reliever, Report};
-use glockworks_supervisor::Word;
 
 /// Of the node's memory: once for data read ahead, once for the backlog, and once for the kernel's
 /// dirty pages, which it may hand us all at once.
@@ -126,27 +125,19 @@ async fn live(environment: &Environment, mut settings: NodeSettings) -> Result<(
             let (relief, filesystem) = (Tasks::default(), node.filesystem.clone());
             relief.spawn(relieve_the_starved(filesystem.clone(), mount.cache()));
             relief.spawn(show_life(Rc::clone(&node.member), mount.cache()));
-            let (member, leftovers) = (Rc::clone(&node.member), Rc::clone(&mount.leftovers));
-            let can_be_asked = leftovers
+            let can_be_asked = mount
+                .leftovers
                 .note_member(
                     settings.cluster_id,
                     &settings.member.name,
-                    member.incarnation(),
+                    node.member.incarnation(),
                     has_power_switch,
                 )
                 .map_err(|source| MountError::Mount {
                     path: settings.mount.mount_point.clone(),
                     source,
                 })?;
-            if can_be_asked {
-                let cache = mount.cache();
-                relief.spawn(async move {
-                    member.proof_is_awaited().await;
-                    cache.is_proof_awaited.set(true);
-                    let _or_a_lapse_hides =
-                        leftovers.proof.set(Word::Guarded, member.incarnation());
-                });
-            }
+            mount.cache().is_proof_awaited.set(can_be_asked);
             match mount.serve(filesystem, &node, stop.clone()).await? {
                 Ended::Stopped => return Ok(()),
                 Ended::Fenced if node.was_aborted().await => return Err(MountError::Aborted),

@@ -12,6 +12,7 @@ def task(node, name):
 def main():
     use_agent(f"test -e /dev/shm/controller && kill -KILL $(cat {MACHINE})"); machine = boot()
     os.mkdir(M[1] + "/frames"), save(M[1] + "/scene", b"old"); reader = Program(lambda: mapping(M[0] + "/scene"))
+    listing = os.scandir(M[0] + "/frames")
     # The log must be hot as the machine fails, and its host may be any node.
     for number in range(20): [task(node, f"{node}-{number}") for node in range(4)]
     for _ in range(20): [append(node) for node in range(4)]

@@ -11,7 +11,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
-use glockworks_net::{LEVEL_OF_0_6, LEVEL_OF_0_7};
+use glockworks_net::LEVEL_OF_0_7;
 use glockworks_runtime::{now, sleep, timeout};
 
 use super::turns::{RunOut, Turn};
@@ -48,16 +48,6 @@ impl Member {
         self.core.life.candidate.origin.is_some()
             && self.core.life.view.borrow().level >= LEVEL_OF_0_7
     }
-
-    /// Resolves once it is certain that none of this member's locks will move without proof.
-    pub async fn proof_is_awaited(&self) {
-        let core = &self.core;
-        core.life
-            .until(|| {
-                core.life.candidate.origin.is_some() && core.life.view().level >= LEVEL_OF_0_6
-            })
-            .await;
-    }
 }
 
 impl Fencer {
@@ -66,24 +56,18 @@ impl Fencer {
     pub(super) fn needs_proof_from(&self, entry: &MemberEntry) -> bool {
         entry.sentry.is_some()
             && entry.origin.is_some()
-            && self.life.view.borrow().level >= LEVEL_OF_0_6
             && !self.agent().is_some_and(|agent| agent.cuts_power())
     }
 
     /// Nothing says where the members of earlier eras ran, so an agent needs a list of all machines.
     pub(super) fn needs_proof_from_strangers(&self) -> bool {
         self.life.candidate.origin.is_some()
-            && self.life.view.borrow().level >= LEVEL_OF_0_6
             && !self.agent().is_some_and(|it| it.cuts_power() && !it.machines().is_empty())
     }
 
     /// Not with our own sentry's port, which is kept for the wait that safety needs.
     pub(super) fn asker(&self) -> Asker {
-        Asker {
-            ip: self.life.candidate.address.ip(),
-            sentry: None,
-            level: self.life.view.borrow().level,
-        }
+        Asker { ip: self.life.candidate.address.ip(), sentry: None }
     }
 
     /// A farewell is proof, so where that is needed this asks for as long as anybody is waiting.
@@ -111,9 +95,7 @@ impl Fencer {
         self.life
             .until(|| self.life.view.borrow().members.values().all(|it| it.sentry != entry.sentry))
             .await;
-        if self.life.view.borrow().level >= LEVEL_OF_0_6 {
-            sentry.dismiss(self.life.candidate.address.ip(), machine).await;
-        }
+        sentry.dismiss(self.life.candidate.address.ip(), machine).await;
     }
 
     /// Call once its lease is over.

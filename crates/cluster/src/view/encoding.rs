@@ -1,8 +1,8 @@
-//! A view is encoded as the fields of level 14, and then those that its own level has added.
+//! A view is encoded as the fields of level 15, and then those that its own level has added.
 
 use std::fmt;
 
-use glockworks_net::{LEVEL_OF_0_6, LEVEL_OF_0_7};
+use glockworks_net::LEVEL_OF_0_7;
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -16,17 +16,16 @@ struct FirstFields(#[serde(deserialize_with = "View::deserialize")] View);
 
 impl Serialize for View {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match self.level {
-            LEVEL_OF_0_7.. => (FirstFieldsOf(self), &self.rota, &self.stages).serialize(serializer),
-            LEVEL_OF_0_6 => (FirstFieldsOf(self), &self.rota).serialize(serializer),
-            _ => (FirstFieldsOf(self),).serialize(serializer),
+        match self.level >= LEVEL_OF_0_7 {
+            true => (FirstFieldsOf(self), &self.stages).serialize(serializer),
+            false => (FirstFieldsOf(self),).serialize(serializer),
         }
     }
 }
 
 impl<'de> Deserialize<'de> for View {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(3, Parts)
+        deserializer.deserialize_tuple(2, Parts)
     }
 }
 
@@ -42,11 +41,8 @@ impl<'de> Visitor<'de> for Parts {
     fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<View, A::Error> {
         let missing = |count| A::Error::invalid_length(count, &self);
         let FirstFields(mut view) = parts.next_element()?.ok_or_else(|| missing(0))?;
-        if view.level >= LEVEL_OF_0_6 {
-            view.rota = parts.next_element()?.ok_or_else(|| missing(1))?;
-        }
         if view.level >= LEVEL_OF_0_7 {
-            view.stages = parts.next_element()?.ok_or_else(|| missing(2))?;
+            view.stages = parts.next_element()?.ok_or_else(|| missing(1))?;
         }
         Ok(view)
     }

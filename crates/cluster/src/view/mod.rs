@@ -3,6 +3,7 @@
 
 mod change;
 mod duty;
+
 mod encoding;
 mod history;
 mod origin;
@@ -68,7 +69,6 @@ pub struct View {
     /// By shard number. `None` only while no master is serving.
     pub shards: Vec<Option<(MasterId, Epoch)>>,
     history: History,
-    #[serde(skip)]
     rota: Rota,
     #[serde(skip)]
     stages: Stages,
@@ -118,7 +118,7 @@ pub struct MemberEntry {
     /// If so, its machine's kernel caches pages of the volume.
     pub has_mount: bool,
     pub sentry: Option<crate::Sentry>,
-    /// Release 0.5.0 gives one only on a farm with a fence agent.
+    /// A member with no kernel behind it has none.
     pub origin: Option<Origin>,
     /// The earlier members of its machine that it answers for.
     pub predecessors: Vec<Incarnation>,

@@ -13,6 +13,7 @@ mod dead_controllers;
 mod directory_locks;
 mod economy;
 mod followers;
+mod fosters;
 mod full;
 mod full_store;
 mod going_back;
