@@ -50,7 +50,22 @@ Waiting 15 s for every directory would have stopped the main job for 20 s. So a 
 
 ## Measured
 
-MEASURED
+The main job ran on 8 nodes with 160 processes at 25 tasks a second, with a mock agent that acts at once. These are quick builds on three cores of a crowded machine.
+Each figure is one fault's longest task on a healthy node, in seconds. The controller stayed dead for 35 s. No answer was wrong, and no healthy node was fenced.
+
+| Fault | Before | Two stages | With [a watchdog](proof-by-a-watchdog.md) too |
+|---|---|---|---|
+| A daemon is killed | 3.9 | 0.30 | |
+| The same, on the log's host | 4.0 | | 0.27 |
+| A machine and its controller are off | 35, with errors | 20; 31, with errors | 18.1; 17.8 |
+| The longest time in which no task ended then | 25 | 4.2; 1.0 | 0.7; 0.9 |
+| The same fault, on the log's host | 36, with errors | 36; 36, with errors | 18.4 |
+
+The gain for a killed daemon comes from starting the agent at once. A real controller's time is added to it, for the files only.
+
+**Two stages alone do not save the main job.** I had expected them to. One task in ten reads the log, so every node soon retracts its waiver, and a new host must take the dead one for a reader.
+And tasks delete the outputs of others. A removal that waits for the dead node's lock on its file has the directory locked in its own kernel, so that node's creates wait too. With 96 nodes, by reasoning, that would reach them all within seconds.
+It is the watchdog that ends the errors.
 
 ## The simulator
 
@@ -62,4 +77,6 @@ The scripts in `dead_controllers` freeze a daemon and its supervisor over a kern
 - A master that fails between the stages has lost its record of the dead node's locks, so its shards wait for the proof. No standby takes shards meanwhile either.
 - A writer that waits for a dead node's file has its other holders called back, and later readers queue behind it.
 - Every removal or rename of a shared directory waits, since nobody knows the dead machine's working directories.
+- A waiver is taken once in each deferral. To take it again after each reader would cost the main job two requests for each review, and a round trip in its `open`.
+- A removal or a `chmod` needs nothing of the dead machine's pages. Its lock on a file could become a watch, for which only changes of the contents wait. But long timeouts would keep that for 15 s, by when a watchdog has freed everything.
 - A log that had cooled waits if the dead node had it open, or had its lock.

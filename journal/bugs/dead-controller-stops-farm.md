@@ -7,6 +7,6 @@ status = "fixed"
 Its locks all waited for the agent. It had the shared directory's lock, and the host of the shared log waited to tell it the size, so after 10 s next to no task of the main job ended.
 A dead node that had only ever appended to a log likewise failed the others' appends.
 
-[Fencing in two stages](../fencing-in-two-stages.md) frees those, and [a watchdog](../proof-by-a-watchdog.md) frees the rest. What still waits without one is [listed](locks-wait-for-operator.md).
+[Fencing in two stages](../fencing-in-two-stages.md) frees those, and [a watchdog](../proof-by-a-watchdog.md) frees the rest. Without one the main job still fails, by way of the files that the machine had read, which is [an open bug](locks-wait-for-operator.md).
 
 [`dead-controller-stops-farm`](../../tests/bugs/stuck/dead-controller-stops-farm.py) shows it on real mounts, and the simulator's `dead_controllers` on a model of the kernel.
