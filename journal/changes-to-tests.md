@@ -1458,3 +1458,12 @@ These were not read independently. [Names can now be cached for 15 s](long-timeo
 | `outsider-detaches-mounts` waits 15.5 s in place of 2.5 | Its setup failed, since the outsider found its names still cached |
 | So do `late-rename-revives-path`, `slow-rename-revives-path`, `cached-source-gives-einval` and `stuck-move-gives-einval` | They say that no name may be cached when they lock a directory |
 | The simulator's `late_replies::play` begins after 16 s in place of 3 | `a_reply_from_a_daemon_that_has_since_frozen_is_not_believed` failed, since its caller sent no request to be starved after |
+
+## With fencing in two stages
+
+These were not read independently.
+
+| Change | Why |
+|---|---|
+| The simulator's `power` checks that no member *leaves the view* while its machine may show old data. It used to check that of the replay | [The replay now comes first](fencing-in-two-stages.md). `dead_controllers` checks the locks that go with it |
+| The recorder reads a fencing's steps up to its last `release`, and then its end | The same. It still needs a preempt, the lease and the replay in that order, and `free` last |

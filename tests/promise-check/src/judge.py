@@ -367,12 +367,14 @@ class Judge:
                 j.flag("a survivor's fsync fails though the dead writer lost nothing", where)
 
     def fencings(j) -> None:
-        """Each must take its steps in order. With an agent, its machine must have lost its power, or joined again, before the replay."""
+        """Each must take its steps in order. With an agent, its machine must have lost its power, or joined again, before its end."""
         log = sorted(j.f["members"], key=lambda x: x["t"])
         for done in [x for x in log if x["event"] == "fencing done" and "slot" in x and not x.get("cause", "").startswith("it left")]:
             j.ops.add("fencing")
             own = [x for x in log if x["member"] == done["member"] and x["t"] <= done["t"]]
             steps = [x.get("step", x["event"]) for x in own]
+            if "release" in steps:  # the agent runs beside the first stage, and later turns skip that
+                steps = [x for x in steps[:len(steps) - 1 - steps[::-1].index("release")] if x != "agent"] + steps[-2:]
             if [x for x in steps if x in ("preempt", "replay")][-2:] != ["preempt", "replay"] or [x for x in steps if x != "proof"][-4:-1] != ["lease", "replay", "free"]:  # a farewell needs no other proof
                 j.flag("a fencing skips a step", f"{done}: {steps}")
             if {"by", "cause", "preempt_ms", "lease_ms", "replay_ms"} - {*done}:
