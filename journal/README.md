@@ -173,6 +173,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Long timeouts, from first sight](long-timeouts.md)
 - [Looks from the event loop](looks-from-the-event-loop.md)
 - [Moves between directories: one host for both](moves-between-hot-directories.md)
+- [One call for a fault, and blocks by the stretch](one-call-for-a-fault.md): advances, and why a tile's writer does not write it to the disk
 - [TLS records in shared buffers](records-in-shared-buffers.md): rustls works in buffers that a thread's connections share; records of our own gained 2.5% more, and were left
 - [Round trips on separate machines](round-trips-on-separate-machines.md)
 - [Scheduling, and groups of appends](scheduling-and-groups-of-appends.md): no scheduling of our own threads gained; writing appends at once did, at a price, and was not kept
@@ -182,6 +183,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Streaming one file](streaming-one-file.md)
 - [Syncing a tile by its pages' locks](syncing-a-tile.md): why release 0.6.0 collapsed at the peak
 - [The peak, as the hot path was redesigned](the-peak-after-the-redesign.md): every run at full size while the hot path was redesigned, and where a task's time then went
+- [The thin path](thin-path.md)
 - [Timing release 0.5.0](timing-release-0-5.md): every run of f5e8b610, in turn with two earlier releases, the floor and a local disk
 - [Waiting only for a page's own writes](waiting-only-for-a-pages-own-writes.md): a tile's tail on a slow disk
 - [What a tile and the textures cost](what-a-tile-costs.md): every event of a tile and of a task's texture reads, and six changes that gained little
@@ -230,6 +232,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Folders by topic, in one-way layers](folders-by-topic.md): the layers of `mount` and `fs`, and the list of what breaks them
 - [Lists that nobody edits](lists-that-nobody-edits.md)
 - [One queue for all tests](one-queue-for-all-tests.md)
+- [The shape of the mount](shape-of-mount.md): three crates out of `mount`, named fields in place of `Deref`, and one record each of replies and of risk
 - [The mount in storeys](storeys.md)
 
 ## Open bugs

@@ -5,9 +5,10 @@
 //! kernel shows these functions. A look that fails all the same loses no data: it makes `getcwd` late,
 //! a call wait a little or give a false error, or a dynamic loader busy.
 
+use glockworks_machine::Worker;
+
 use super::call::Call;
 use super::glances::{Patience, read_once_asleep};
-use glockworks_machine::Worker;
 
 pub const LOADING: &str = "load_elf_binary";
 /// An `io_uring` has a thread do its work here, at the end of any call.
@@ -49,6 +50,16 @@ impl Call {
     pub async fn stack(&self) -> Option<Stack> {
         let text = read_once_asleep(&*self.machine, self.thread(), "stack", Patience::Brief);
         Stack::parse(&text.await.ok()??)
+    }
+
+    /// For a request for a directory's attributes: whether it is seen to be a check after which the
+    /// caller looks for no name there. It then has found its names already, if it has any.
+    pub async fn is_past_walks(&self) -> bool {
+        // The second begins the names of the functions by which the kernel's own servers look one name up.
+        const BEFORE_A_LOOKUP: [&str; 2] = ["link_path_walk", "lookup_one"];
+        let text = read_once_asleep(&*self.machine, self.thread(), "stack", Patience::Full).await;
+        let text = String::from_utf8(text.ok().flatten().unwrap_or_default()).unwrap_or_default();
+        text.contains(" fuse_permission") && !BEFORE_A_LOOKUP.iter().any(|it| text.contains(it))
     }
 
     /// For a request for a list: whether the kernel wants it for a verdict, and no program will see it.
