@@ -30,12 +30,14 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Detecting failures without fencing the healthy](detecting-failures.md)
 - [Duties in turns](duties-in-turns.md): how a fencing leaves a member that cannot finish it
 - [Errors that outlasted their cause](errors-that-outlasted-their-cause.md)
+- [Fencing in two stages](fencing-in-two-stages.md): which of a dead node's locks need no proof, and how the masters know
 - [Finding a lost lock's holders exactly](finding-holders-exactly.md)
 - [A link's health is its progress](health-is-progress.md)
 - [Leases from the disk](leases-from-the-disk.md)
 - [No lock leaves a machine that has power](no-lock-leaves-a-machine-with-power.md)
 - [No lock moves without proof](no-lock-moves-without-proof.md): what a farm with no fence agent waits for, and why a lapse hides no ends
 - [Noting the disk's marks](noting-the-disks-marks.md): what masters keep on their own disks, and why no sync waits for it
+- [Proof by a watchdog](proof-by-a-watchdog.md): how a silent machine's locks move with no power controller
 - [Running a cluster on one machine](running-a-cluster-on-one-machine.md)
 - [Shortening the stall](shortening-the-stall.md)
 - [What a backlog costs](what-a-backlog-costs.md): kills at the peak; a late task costs no more; one new host for all of a stalled one's callers
@@ -315,6 +317,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Stores to a mapping under a snapshot stop their node's commits](bugs/stores-under-snapshot-stop-node.md)
 - [A thread's first call can outlast 30 s on a crowded machine](bugs/stranger-is-overtaken-in-a-crowd.md)
 - [Others get `EIO` while a node with one stuck recall is excused](bugs/stuck-holder-is-excused.md)
+- [A node that keeps pausing is never fenced](bugs/stuttering-node-is-kept.md)
 - [Some tests fail now and then on a busy machine](bugs/suite-fails-now-and-then.md)
 - [On a detached or read-only mount point, `syncfs` and a truncate can wait for each other until `EIO`](bugs/syncfs-deadlocks-truncate.md)
 - [A new era switches off a machine that had unmounted](bugs/unmounted-machine-is-off-in-new-era.md)
@@ -387,6 +390,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A node that was killed whole could not be started again](bugs/abandoned-mount-blocks-restart.md)
 - [A purge of an aborted mount counted as proof](bugs/abort-during-purge-counts-as-proof.md)
 - [Mappings show old data for good](bugs/aborted-connection-stale-mapping.md)
+- [A retired machine doubled the cost of syncs for good](bugs/absent-node-doubles-syncs.md)
 - [`snapshot adopt` took a volume from nodes that were waiting for their store](bugs/adopt-takes-live-volume.md)
 - [A long append was torn after one that had ended early](bugs/append-after-a-fault-is-torn.md)
 - [The file position was wrong after an append](bugs/append-position-is-wrong.md): the file position was wrong after an append that followed another node's
@@ -452,6 +456,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A damaged journal header kept a dead member from being recovered](bugs/damaged-header-stops-replay.md)
 - [One bad bit in the group map made an empty volume full](bugs/damaged-map-gives-enospc.md)
 - [A damaged group map still gave `ENOSPC` on a disk that had been formatted before](bugs/damaged-map-on-used-disk.md)
+- [One machine that could not be switched off stopped every node](bugs/dead-controller-stops-farm.md)
 - [A dead descriptor, or an `O_PATH` one, was taken for a lost lock](bugs/dead-descriptor-is-taken-for-lost-lock.md)
 - [`FIONREAD` gave zero or less on a node without a lease](bugs/dead-mount-gives-false-fionread.md)
 - [`FIONREAD` misses what other nodes have written since its own node died or was fenced](bugs/dead-mount-gives-old-fionread.md): as on ext4
@@ -849,6 +854,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Slow masters were excused](bugs/slow-master-kept.md)
 - [A fenced node's locks moved while its kernel was still dropping pages](bugs/slow-purge-stale-mapping.md)
 - [A node that was slow to open its files again gave their handles up for good](bugs/slow-reopen-breaks-handles.md)
+- [A slow search for readers sent a fencing round every node](bugs/slow-search-restarts-fencing.md)
 - [A small punch that wiped a later store](bugs/small-punch-wipes-later-store.md)
 - [A small write through an `io_uring` is taken for a piece of the one before](bugs/small-ring-write-is-refused.md)
 - [A gateway's crash undoes a rename that SMB had answered](bugs/smb-change-is-undone.md)
