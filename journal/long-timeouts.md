@@ -4,7 +4,7 @@ topic = "speed"
 
 # Long timeouts, from first sight
 
-**What a node holds shared keeps its attributes in the kernel for 15 s, and so do the names in a directory that it holds shared and has not lost lately.** A render task makes 6 fewer lookups, 10.9 in place of 16.9.
+**What a node holds shared keeps its attributes in the kernel for 15 s, and so do the names in a directory that it holds shared and has not lost lately.** A render task makes 6 fewer lookups, 11.3 in place of 17.8.
 
 ## The problem
 
@@ -17,7 +17,7 @@ Every timeout ended with the lease of 2 s, and a name had to earn its own by bei
 |---|---|
 | The daemon freezes, dies or is cut off | Each inode with a long timeout is on the supervisor's board, and the purge expires it. Every walk then asks about its directory first |
 | The node is fenced, and joins again | All names that could outlast the lease lapse, as after a recall |
-| All three processes, or the machine | Nothing. Its locks wait for the end of the superblock, or for the power to be cut, so its answers stay right |
+| All three processes, or the machine | Nothing. Its locks wait for the end of the superblock, or for the power to be cut, so its answers stay right. Those of directories [wait for the timeouts' end](fencing-in-two-stages.md) |
 
 It applies only once the view has the level that guarantees the proof. It leaves out kernels before 6.16, and a gateway's mount, whose server looks names up with the directory locked.
 At most 1,024 names a second are trusted at first sight, since each is recorded for 45 s. The others earn their timeouts as before.
@@ -30,21 +30,23 @@ An earlier trial gave 56 s, and one task in one run at full size took 25.6 s. Th
 2. The names lapse. They cannot be expired without that lock, so the directory's attributes are withheld meanwhile.
 3. The holder checks the directory's permissions once more, and is held like any walk. So it waits for the timeout, or its deadline of 25 s.
 
-That had always cost up to 1.75 s, or 15 s on a search path. Such a caller has found all its names already, so holding it gains nothing. After 10 ms its system call and stack are now read, and it goes on if it is past its walks.
-A caller that cannot be seen, such as a ring's worker, still waits. So does everybody else while the holder is slow for a reason of its own, which widens P65's exception.
+That had always cost up to 1.75 s, or 15 s on a search path. Such a caller has found all its names already, so holding it gains nothing. After 10 ms its stack is now read, and it goes on if it is past its walks.
+Everybody else still waits while the holder is slow for a reason of its own, which widens P65's exception.
 
 For the same reason a rename into another directory lets a long name lapse. Otherwise the renamed inode's demote could wait for its timeout, and other nodes with it.
 
-**A mistake.** At first those 10 ms did not end with the call's deadline. `a_queue_of_removals_ends_in_time_on_a_slow_disk` then failed, since each overdue call in the queue took that long again.
+**Two mistakes.** At first the caller also had to be in one of a list of system calls. The simulator's `mounts` seed 7 then showed a create that waited 15 s, since its driver shows another number. So would a 32-bit program or a ring. The stack alone now decides.
+
+And at first those 10 ms did not end with the call's deadline. `a_queue_of_removals_ends_in_time_on_a_slow_disk` then failed, since each overdue call in the queue took that long again.
 
 ## The gain
 
-`render` on 4 nodes at 83 tasks a second, for 12 and 15 s, one run each.
+`render` on 4 nodes at 83 tasks a second, one run each, by `scripts/count-events`. The first is of 10 s and leaves out the cold first second, and the second is of all 15.
 
 | For each task | Before | After |
 |---|---|---|
-| Lookups | 16.9 | 10.9 |
-| All requests | 64.6 | 60.2 |
+| Lookups | 17.8 | 11.3 |
+| All requests | 68.0 | 62.7 |
 
 The earlier trial, which imitated this on a release build, saved 3% of a task's processor time in each of two runs. Of the lookups that are left, 5.4 are in hot directories, and the rest are first sights.
 

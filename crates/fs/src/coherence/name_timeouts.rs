@@ -6,11 +6,12 @@
 //! not lost lately, is taken to be part of a library.
 
 use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 use std::time::Duration;
 
 use glockworks_cluster::Kind;
-use glockworks_runtime::{Instant, now, wall_clock};
-use rustc_hash::FxHashMap;
+use glockworks_runtime::{Instant, now, sleep, wall_clock};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{InodeState, Locks};
 use crate::interface::{Cacheable, InodeId, LONG_TIMEOUT};
@@ -30,6 +31,8 @@ const HEAD_START: Duration = Duration::from_millis(40);
 pub(crate) struct LostDirectories {
     times: RefCell<FxHashMap<InodeId, Instant>>,
     next_sweep: Cell<Instant>,
+    /// Those that are lost again and again. They get no long timeouts, and so can have waivers.
+    waived: RefCell<FxHashSet<InodeId>>,
 }
 
 impl LostDirectories {
@@ -42,6 +45,10 @@ impl LostDirectories {
         times.insert(directory, now());
     }
 
+    pub(super) fn is_waived(&self, directory: InodeId) -> bool {
+        self.waived.borrow().contains(&directory)
+    }
+
     fn was_lost_lately(&self, directory: InodeId) -> bool {
         self.times.borrow().get(&directory).is_some_and(|lost| lost.elapsed() < QUIET)
     }
@@ -52,28 +59,46 @@ impl Locks {
     pub(crate) fn cacheable_name<T>(&self, directory: &InodeState, value: T) -> Cacheable<T> {
         directory.searched.set(true);
         let mut answer = self.cacheable(directory, value);
-        let undisturbed = directory.undisturbed_since.get().elapsed();
-        let age = (wall_clock().as_secs() as i64).saturating_sub(directory.modified_seconds.get());
-        let earned = if self.is_wanted_elsewhere(directory) {
+        let undisturbed = || directory.undisturbed_since.get().elapsed();
+        let age =
+            || (wall_clock().as_secs() as i64).saturating_sub(directory.modified_seconds.get());
+        let earned = if answer.keep_for.is_zero() || self.is_wanted_elsewhere(directory) {
             Duration::ZERO
         } else if self.lost_directories.was_lost_lately(directory.id) {
-            undisturbed.saturating_sub(PROBATION) / 8
-        } else if age >= QUIET.as_secs() as i64 || answer.keep_for == LONG_TIMEOUT {
+            undisturbed().saturating_sub(PROBATION) / 8
+        } else if answer.keep_for == LONG_TIMEOUT || age() >= QUIET.as_secs() as i64 {
             return answer;
         } else if directory.only_here.get() {
-            (undisturbed + HEAD_START) / 2
+            (undisturbed() + HEAD_START) / 2
         } else {
-            undisturbed / 2
+            undisturbed() / 2
         };
         answer.keep_for = answer.keep_for.min(earned);
         answer
     }
 
     /// For the end of a demote that keeps nothing.
-    pub(crate) fn note_if_directory_is_lost(&self, state: &InodeState) {
+    pub(crate) fn note_if_directory_is_lost(self: &Rc<Self>, state: &InodeState) {
         if state.searched.take() && self.is_wanted_elsewhere(state) {
-            self.lost_directories.note(state.id);
+            let lost = &self.lost_directories;
+            if lost.was_lost_lately(state.id)
+                && self.node.member.may_be_fenced_in_stages()
+                && lost.waived.borrow_mut().insert(state.id)
+            {
+                self.waive(state.id);
+                self.node.tasks.spawn(Rc::clone(self).end_waiver_when_quiet(state.id));
+            }
+            lost.note(state.id);
         }
+    }
+
+    async fn end_waiver_when_quiet(self: Rc<Self>, directory: InodeId) {
+        let lost = &self.lost_directories;
+        while lost.was_lost_lately(directory) || self.retract_waiver(directory).await.is_err() {
+            sleep(QUIET / 4).await;
+        }
+        self.release_waiver(directory).await;
+        lost.waived.borrow_mut().remove(&directory);
     }
 
     fn is_wanted_elsewhere(&self, state: &InodeState) -> bool {

@@ -93,6 +93,7 @@ impl Demoting {
                 async move {
                     deferred.resign().await;
                     self.hosts.strike_keepers_off(state.id, &deferred).await;
+                    self.hosts.repay_advances(state.id, &deferred).await;
                     self.hosts.claims.recaller.dismiss_the_idle(&self.hosts, state.id).await;
                     self.node.hand_over(Owner::Inode(state.id)).await?;
                     self.sizes.finish_telling(&state).await;
@@ -119,7 +120,12 @@ impl Demoting {
                 Ok(())
             }
             .boxed_local(),
-            Kind::Open | Kind::Watch | Kind::GroupMap | Kind::Rename | Kind::Gate => return None,
+            Kind::Open
+            | Kind::Watch
+            | Kind::Waiver
+            | Kind::GroupMap
+            | Kind::Rename
+            | Kind::Gate => return None,
         })
     }
 
@@ -129,6 +135,7 @@ impl Demoting {
     /// The inode's lock must still be here, since the inode may be read into the cache.
     pub(super) async fn let_pages_go(&self, state: &InodeState, pages: Range<u64>) {
         self.settle_late_stores(state, pages.clone()).await;
+        self.hosts.forget_room(state, &pages);
         self.hosts.repay(state, &pages).await;
     }
 
@@ -226,6 +233,9 @@ impl Demoting {
         let metadata = self.locks.upper.recall_metadata(inode);
         join(pages, self.locks.recalls.watch((inode, self.node.next_number()), metadata)).await;
         self.let_pages_go(&state, ALL_PAGES).await;
+        if state.deferred().is_some_and(|it| it.standing.has_waived.get()) {
+            self.locks.release_waiver(inode).await;
+        }
         let release_host_lock = || self.node.member.release(lock_of(Kind::Host, inode));
         let (settled, protected) = loop {
             if let Some(deferred) = state.deferred() {

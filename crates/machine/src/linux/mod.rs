@@ -25,5 +25,6 @@ pub mod starvation;
 mod subordinates;
 pub mod tags;
 pub mod tuning;
+pub mod watchdog;
 
 pub use self::machine::Linux;

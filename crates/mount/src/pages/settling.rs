@@ -35,14 +35,13 @@ impl<F: Operations> FileData<F> {
             self.pages.backlog.landed(inode, &WHOLE_FILE).await;
         }
         if self.files.handles.borrow().file_mapped_only_by(handle).is_some() {
-            self.merge_for_the_last_time(inode).await;
+            Box::pin(self.merge_for_the_last_time(inode)).await;
             self.pages.backlog.landed(inode, &WHOLE_FILE).await;
         }
     }
 
     /// Call before the handle leaves the table.
     pub(crate) fn forget_pages_of(&self, handle: u64) {
-        self.sizes.readers.borrow_mut().note_close(handle);
         self.pages.refused_reads.borrow_mut().remove(&handle);
         if let Some(unmappable) = self.files.handles.borrow().file_mapped_only_by(handle) {
             self.retained().forget(unmappable);
