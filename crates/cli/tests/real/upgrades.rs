@@ -8,11 +8,14 @@ use std::process::Command;
 
 use glockworks_cli::Wiring;
 use glockworks_format::read_geometry;
+use glockworks_net::{Build, Levels};
 use glockworks_runtime::block_on;
 use nix::sys::signal::Signal;
 
 use crate::device::LoopDevice;
 use crate::farm::{Farm, Job, eventually, glockworks, mock_agent, seconds};
+use crate::orders::stop;
+use crate::releases::{another_release, run};
 
 fn volumes(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/volumes").join(name)
@@ -190,6 +193,32 @@ fn up_replaces_no_view_while_a_process_that_may_be_the_earlier_releases_runs() {
     farm.up("--only store,etcd-0").succeeds();
     assert!(farm.up("").fails().contains("glockworks down"));
     assert!(farm.run("status").fails().contains("an earlier version"));
+}
+
+/// As on separate machines. The farm is at this release's oldest level, which the next one lacks.
+#[test]
+// needs: kind=waits cores=2 seconds=10
+fn upgrade_replaces_the_view_of_a_dropped_level_only_once_its_masters_have_stopped() {
+    let (farm, level) = (unpack("16e49e38-full"), Build::this().levels.newest);
+    let next = another_release(&farm, Levels { oldest: level, newest: level + 1 });
+    farm.up("--only store,etcd-0").succeeds();
+    farm.up("--only master-0").succeeds();
+    let upgrade = || {
+        let (local, mut separate) = (farm.config(), farm.config());
+        separate.local = None;
+        separate.save().unwrap();
+        let ended = run(&next, "upgrade --config", &farm).ends();
+        local.save().unwrap();
+        ended
+    };
+    let (status, said) = upgrade();
+    assert!(status != Some(0) && said.contains("a master is running"), "{said}");
+    stop(&farm, "master-0");
+    let (status, said) = upgrade();
+    assert!(status == Some(0) && said.contains("is replaced"), "{said}");
+    run(&next, "up", &farm).succeeds();
+    assert_lists_as_it_did(&farm, &farm.on(0, ""));
+    farm.stop_and_check();
 }
 
 #[test]
