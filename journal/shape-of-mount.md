@@ -14,7 +14,7 @@ about = "three crates out of `mount`, named fields in place of `Deref`, and one 
 | Named fields in `mount`, `fs` and `cluster` | 561225c7, 5dd4634e, d329c092 | No use goes through `Deref`, and both macros are gone |
 | Level 14 is deleted | 1f07f159, de6f9167 | See [below](#level-14) |
 | `Handles`, `Holders` and `Durability` | fcb4a7b8 | `Handles` has 7 fields. Four tables by inode are one |
-| `Replies` | 0b127342 | Seven files use one record |
+| `Replies` | 0b127342 | Eight files use one record |
 | `census` | aafe649f | One module lists the machine's processes. The walks are not merged |
 
 ## Named fields
@@ -39,7 +39,7 @@ A script made the change. It first went by the text of each `impl`, and then by 
 | Hiding the ends of files at a mere lapse | It is also what a node does whose proof file could not be made, since no neighbour can then ask for it. The simulator has no proof file either. So four scripts still clear that word |
 | Reading the lists of locks that 0.5.0 leaves | It is three lines, a stopped farm may skip a release, and 0.6.0 needs the bit that marks the newer form |
 
-The kill of lock holders after 25 s did go. Every member with a kernel behind it now has its locks held until there is proof.
+The kill of lock holders after 25 s did go. A failed node's locks on files now always wait for proof, or for its machine to lose its power.
 
 ## One record of risk
 
@@ -54,11 +54,20 @@ There are two proofs that a thread has taken in a reply: its next request, and a
 `Replies::track` now gives a `Reply`, which accepts either. Its entry leaves the table with the next request or the last `Reply`, so nothing sweeps it.
 This is the one move that changes timing: a wait can end sooner, and a change of names whose thread has spoken since no longer holds up the next walk.
 
+**It gains no speed.** The guess was that it would spare reads of `/proc`. The main job ran on 8 nodes at 30 tasks a second, with quick builds on three cores of a crowded machine, with and without the commit in turn. Each figure is the least of a run's three windows.
+
+| For each task | Without | With |
+|---|---|---|
+| Reads of `/proc` | 24.6, 24.6, 25.3 | 24.6, 24.6, 28.9 |
+| Requests of the kernel | 50.2, 50.7, 50.7 | 50.5, 50.9, 53.7 |
+
+The last pair's high windows, up to 28.6 reads without it and 29.6 with it, were not traced. Most reads ask what a caller is doing, and not whether it has run. It was not measured at the peak.
+
 `metadata::receipts` still has a table of what each awaited answer carried, since recalls search that by inode. Two watches are not of replies, and still use `Watch`: that of a reader before a growth, and that of a silent second pass.
 
 ## The census
 
-The review asked for one walk of `/proc`, with one budget. That was not built.
+The review asked for one walk of `/proc`, with one budget. That was not built. The main job no longer walks at all: in 6 s of the run above, `strace` saw one node list no process or thread.
 
 | Walk | Why it cannot share |
 |---|---|
