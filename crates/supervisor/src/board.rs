@@ -16,6 +16,7 @@ use nix::sys::memfd::{MFdFlags, memfd_create};
 use super::kept::Kept;
 use glockworks_fuse::doorstep::Doorstep;
 use glockworks_machine::Machine;
+use glockworks_machine::linux::Linux;
 use glockworks_machine::linux::loan_book::LoanBook;
 
 const LEASE_END: usize = 0;
@@ -34,7 +35,12 @@ const OFFICE: usize = 7;
 const FAREWELL: usize = 8;
 /// The member that is being served, or zero once that is over.
 const MEMBER: usize = 10;
-const HEADER_WORDS: usize = 11;
+/// An agent is to cut the power despite the farewell.
+const IN_USE: usize = 11;
+const HAS_WATCHDOG: usize = 12;
+/// From when a cover has made the kernel clean, until it hands the mount back.
+const CLEAN: usize = 13;
+const HEADER_WORDS: usize = 14;
 const CLOSED: u64 = u64::MAX;
 /// A node, or zero; then what [`Row`] has.
 const ROW_WORDS: usize = 3;
@@ -148,6 +154,18 @@ impl Board {
         self.words()[COVERING].store(covering.into(), SeqCst);
     }
 
+    pub fn has_watchdog(&self) -> bool {
+        self.words()[HAS_WATCHDOG].load(SeqCst) != 0
+    }
+
+    pub fn note_watchdog(&self) {
+        self.words()[HAS_WATCHDOG].store(1, SeqCst);
+    }
+
+    pub fn set_clean(&self, is_clean: bool) {
+        self.words()[CLEAN].store(is_clean.into(), SeqCst);
+    }
+
     /// Whether the undertaker has failed all calls and emptied the cache, so that the cover never ends.
     pub fn is_forsaken(&self) -> bool {
         self.words()[FORSAKEN].load(SeqCst) != 0
@@ -189,6 +207,15 @@ impl Board {
 
     pub fn advance_farewell(&self, to: Farewell) {
         self.words()[FAREWELL].fetch_max(to as u64, SeqCst);
+    }
+
+    /// Call before the farewell is ready.
+    pub fn note_in_use(&self) {
+        self.words()[IN_USE].store(1, SeqCst);
+    }
+
+    pub fn is_in_use(&self) -> bool {
+        self.words()[IN_USE].load(SeqCst) != 0
     }
 
     pub fn is_farewell(&self, at_least: Farewell) -> bool {
@@ -255,11 +282,32 @@ impl Board {
         &self.words()[HEADER_WORDS + index * ROW_WORDS..][..ROW_WORDS]
     }
 
-    #[expect(unsafe_code, reason = "shared memory has no safe interface")]
     fn words(&self) -> &[AtomicU64] {
-        // SAFETY: the mapping is page-aligned and lives as long as `self`; its file never
-        // gets shorter, and both processes touch it only through these atomics.
-        let all = unsafe { std::slice::from_raw_parts(self.memory.as_ptr().cast(), WORDS) };
-        &all[Doorstep::WORDS + LoanBook::WORDS..]
+        words_in(&self.memory)
     }
+}
+
+/// The part of a board that the watchdog's feeder reads. It needs no FUSE device.
+pub struct Vitals(MmapRaw);
+
+impl Vitals {
+    pub fn open(file: &File) -> io::Result<Self> {
+        MmapRaw::map_raw(file).map(Self)
+    }
+
+    pub fn has_lease(&self) -> bool {
+        Duration::from_nanos(words_in(&self.0)[LEASE_END].load(SeqCst)) > Linux::since_boot()
+    }
+
+    pub fn is_clean(&self) -> bool {
+        [CLEAN, FAREWELL].into_iter().any(|word| words_in(&self.0)[word].load(SeqCst) != 0)
+    }
+}
+
+#[expect(unsafe_code, reason = "shared memory has no safe interface")]
+fn words_in(board: &MmapRaw) -> &[AtomicU64] {
+    // SAFETY: the mapping is page-aligned and outlives the result; its file never gets shorter, and
+    // all processes touch it only through these atomics.
+    let all = unsafe { std::slice::from_raw_parts(board.as_ptr().cast(), WORDS) };
+    &all[Doorstep::WORDS + LoanBook::WORDS..]
 }

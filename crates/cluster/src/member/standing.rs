@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use glockworks_disk::DiskError;
+use glockworks_net::LEVEL_OF_0_7;
 
 use super::calls::Calling;
 use super::life::Life;
@@ -67,6 +68,15 @@ impl Standing {
             wish => wish,
         };
         self.life.tell_of_store(None);
+        for &(victim, progress) in &*self.duties.progress.borrow() {
+            self.life.masters.broadcast(&ToMaster::Progress(victim, progress));
+        }
+        if let Some(time) = self.life.environment.watchdog
+            && view.level >= LEVEL_OF_0_7
+            && view.watchdog_of(self.life.incarnation).is_none()
+        {
+            self.life.masters.broadcast(&ToMaster::Watchdog(time));
+        }
         self.life.masters.broadcast(&ToMaster::Pulse(Pulse {
             epoch: view.epoch,
             wish,
