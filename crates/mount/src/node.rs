@@ -12,14 +12,14 @@ use glockworks_cluster::{
 };
 use glockworks_fs::interface::{Error, Operations};
 use glockworks_fs::{Filesystem, StartError};
+use glockworks_machine::linux::blocking::Lane;
+use glockworks_machine::linux::starvation::{self, Reliever, Report};
 use glockworks_runtime::{Tasks, now, sleep, timeout};
 use rustc_hash::FxHashSet;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::cache::KernelCache;
 use crate::{Ended, FileServer, Membership, Mount, MountError, MountSettings, publishing};
-use glockworks_machine::linux::blocking::Lane;
-use glockworks_machine::linux::starvation::{self, Reliever, Report};
 
 /// Of the node's memory: once for data read ahead, once for the backlog, and once for the kernel's
 /// dirty pages, which it may hand us all at once.

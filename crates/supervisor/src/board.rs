@@ -10,14 +10,14 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use glockworks_cluster::Incarnation;
-use memmap2::MmapRaw;
-use nix::sys::memfd::{MFdFlags, memfd_create};
-
-use super::kept::Kept;
 use glockworks_fuse::doorstep::Doorstep;
 use glockworks_machine::Machine;
 use glockworks_machine::linux::Linux;
 use glockworks_machine::linux::loan_book::LoanBook;
+use memmap2::MmapRaw;
+use nix::sys::memfd::{MFdFlags, memfd_create};
+
+use super::kept::Kept;
 
 const LEASE_END: usize = 0;
 const COVERING: usize = 1;

@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use glockworks_cluster::Sentry;
+use glockworks_fuse::request::Request;
+use glockworks_machine::linux::bell::Bell;
 use glockworks_runtime::{Socket, now, spawn};
 use nix::errno::Errno;
 use nix::sys::socket::{ControlMessage, ControlMessageOwned, MsgFlags, recvmsg, sendmsg};
@@ -15,9 +17,6 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
-
-use glockworks_fuse::request::Request;
-use glockworks_machine::linux::bell::Bell;
 
 /// What a supervisor and its undertaker look after.
 #[derive(Clone, Serialize, Deserialize)]

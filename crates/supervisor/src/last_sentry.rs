@@ -13,9 +13,9 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use glockworks_cluster::Sentry;
+use glockworks_machine::linux::procfs;
 
 use super::Proof;
-use glockworks_machine::linux::procfs;
 
 /// Its name, and its first argument, by which this program knows its part.
 pub const NAME: &str = "last-sentry";

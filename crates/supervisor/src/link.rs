@@ -14,6 +14,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use glockworks_cluster::{Incarnation, Sentry};
+use glockworks_fuse::device::Device;
+use glockworks_fuse::request::Request;
+use glockworks_machine::Machine;
+use glockworks_machine::linux::bell::Bell;
+use glockworks_machine::linux::{guards, tags};
 use glockworks_runtime::{sleep, spawn};
 use slab::Slab;
 use tokio::sync::Notify;
@@ -24,11 +29,6 @@ use super::channel::{self, Charge, Order, Passed, Report};
 use super::feeder::{self, WatchdogPaths, WatchdogRefusal};
 use super::waker::Departures;
 use super::{Proof, Starting, ends, last_purge, reap, start_as, waker};
-use glockworks_fuse::device::Device;
-use glockworks_fuse::request::Request;
-use glockworks_machine::Machine;
-use glockworks_machine::linux::bell::Bell;
-use glockworks_machine::linux::{guards, tags};
 
 /// The undertaker has no socket to the daemon.
 const LOOK_INTERVAL: Duration = Duration::from_millis(20);

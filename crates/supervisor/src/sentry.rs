@@ -8,16 +8,16 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use glockworks_cluster::{Remains, Sentry};
+use glockworks_fuse::device::Device;
+use glockworks_machine::Machine;
+use glockworks_machine::linux::abort_switch::AbortSwitch;
+use glockworks_machine::linux::machine::Linux;
 use glockworks_runtime::{now, sleep};
 
 use super::board::{Board, Farewell, Row};
 use super::cover::Cover;
 use super::undertaker::{Life, life_of};
 use super::{Proof, Word, last_sentry};
-use glockworks_fuse::device::Device;
-use glockworks_machine::Machine;
-use glockworks_machine::linux::abort_switch::AbortSwitch;
-use glockworks_machine::linux::machine::Linux;
 
 /// A node is usually being fenced within a tenth of this after its death.
 const LINGERING: Duration = Duration::from_millis(750);

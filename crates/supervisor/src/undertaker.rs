@@ -16,12 +16,6 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::{FusedFuture, FutureExt};
-use glockworks_runtime::{block_on, sleep, timeout};
-
-use super::board::Board;
-use super::channel::{self, Charge};
-use super::holders::Holders;
-use super::{LEASE_MARGIN, Proof, last_purge, reap, sentry, start_as};
 use glockworks_fuse::device::Device;
 use glockworks_machine::Machine;
 use glockworks_machine::linux::abort_switch::AbortSwitch;
@@ -31,6 +25,12 @@ use glockworks_machine::linux::loan_book::LoanBook;
 use glockworks_machine::linux::machine::Linux;
 use glockworks_machine::linux::procfs::{self, Unseen, status_of};
 use glockworks_machine::linux::{mount_table, starvation, tags};
+use glockworks_runtime::{block_on, sleep, timeout};
+
+use super::board::Board;
+use super::channel::{self, Charge};
+use super::holders::Holders;
+use super::{LEASE_MARGIN, Proof, last_purge, reap, sentry, start_as};
 
 /// Its name, and its first argument, by which this program knows its part.
 pub const NAME: &str = "undertaker";

@@ -15,17 +15,16 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use glockworks_lock::{Epoch, Incarnation, LockId, MasterId, MasterView, SHARD_COUNT, ShardId};
-use glockworks_net::Build;
-use serde::{Deserialize, Serialize};
-
 pub(crate) use change::{Change, Draft};
 pub(crate) use duty::HandBack;
 use duty::Rota;
 pub use duty::{Course, Duty};
+use glockworks_lock::{Epoch, Incarnation, LockId, MasterId, MasterView, SHARD_COUNT, ShardId};
+use glockworks_net::Build;
 use history::History;
 pub(crate) use history::{Kinship, Mark, Update};
 pub use origin::Origin;
+use serde::{Deserialize, Serialize};
 use stages::Stages;
 
 /// One unbroken line of views. A new era begins when the line is lost: the view store is empty, or

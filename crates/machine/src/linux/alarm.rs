@@ -16,6 +16,11 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use glockworks_fs::interface::PAGE_BYTES;
+use glockworks_fuse::abi::{
+    self, AttributesOut, EntryOut, InHeader, LengthOut, OpenOut, Stat, TransferIn, opcode, opened,
+};
+use glockworks_fuse::device::Device;
+use glockworks_fuse::request::Request;
 use nix::errno::Errno;
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use nix::sys::signal::{Signal, kill};
@@ -28,11 +33,6 @@ use zerocopy::IntoBytes;
 use super::census;
 use super::own_mount::Root;
 use super::{blocking, latch, mount_table, procfs};
-use glockworks_fuse::abi::{
-    self, AttributesOut, EntryOut, InHeader, LengthOut, OpenOut, Stat, TransferIn, opcode, opened,
-};
-use glockworks_fuse::device::Device;
-use glockworks_fuse::request::Request;
 
 /// No volume has such an inode, and no session gives out such a handle.
 const NUMBER: u64 = u64::MAX - 2;

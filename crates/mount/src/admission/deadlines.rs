@@ -16,7 +16,11 @@ use std::time::Duration;
 use glockworks_cluster::Silences;
 use glockworks_cluster::observer::Errand;
 use glockworks_fs::interface::Deadline;
+use glockworks_fuse::abi::opcode;
+use glockworks_fuse::request::Request;
+use glockworks_machine::Machine;
 use glockworks_runtime::{Instant, now, sleep};
+use glockworks_supervisor::Link;
 use nix::errno::Errno;
 use rustc_hash::FxBuildHasher;
 use slab::Slab;
@@ -25,10 +29,6 @@ use tokio::sync::Notify;
 use super::jams::Jams;
 use super::outages::Outages;
 use crate::callers::ages::{Ages, Step};
-use glockworks_fuse::abi::opcode;
-use glockworks_fuse::request::Request;
-use glockworks_machine::Machine;
-use glockworks_supervisor::Link;
 
 const TICK: Duration = Duration::from_millis(250);
 /// Ages are followed from when a request is found to be this old, or quicker ones have followed

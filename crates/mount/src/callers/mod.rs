@@ -17,6 +17,7 @@ mod writers;
 use std::cell::{OnceCell, RefCell};
 use std::rc::Rc;
 
+use glockworks_machine::Machine;
 use rustc_hash::FxHashSet;
 
 use self::detentions::Detentions;
@@ -24,7 +25,6 @@ use self::file_servers::FileServer;
 use self::replies::Replies;
 use self::turns::Turns;
 use self::writers::Writers;
-use glockworks_machine::Machine;
 
 /// The watches of one mount's callers, and the looks into their memory.
 pub struct Callers {

@@ -4,13 +4,13 @@
 
 use glockworks_cluster::records::Family;
 use glockworks_fs::interface::InodeId;
+use glockworks_machine::Guard;
+use glockworks_machine::linux::stakes::{Kind, Stake};
 use nix::errno::Errno;
 use rustc_hash::FxHashMap;
 
 use super::locked_files::LockedFiles;
 use super::lockers::Locker;
-use glockworks_machine::Guard;
-use glockworks_machine::linux::stakes::{Kind, Stake};
 
 /// For each user. Each directory can take two of the daemon's descriptors.
 const MOST_DIRECTORIES: usize = 4096;

@@ -16,6 +16,10 @@ use glockworks_cluster::records::{
     Conflict, Family, Owner, Range, RecordError, RecordMode, RecordResult, Target, Waiting,
 };
 use glockworks_fs::interface::{Deadline, InodeId, Operations, Side};
+use glockworks_fuse::abi::{self, FileLock, LockIn, opcode};
+use glockworks_machine::linux::killer::has_been_killed;
+use glockworks_machine::linux::stakes::ticks;
+use glockworks_machine::linux::tags::Lead;
 use glockworks_runtime::{sleep, timeout};
 use nix::errno::Errno;
 use tokio::sync::oneshot;
@@ -27,10 +31,6 @@ use crate::admission::deadlines::in_time;
 use crate::barriers::own_calls::Purpose;
 use crate::callers::call::{Call, Failure, Outcome};
 use crate::callers::intents::LockIntent;
-use glockworks_fuse::abi::{self, FileLock, LockIn, opcode};
-use glockworks_machine::linux::killer::has_been_killed;
-use glockworks_machine::linux::stakes::ticks;
-use glockworks_machine::linux::tags::Lead;
 
 /// The last offset that a file can have, where a range that has no end ends.
 const LAST_BYTE: u64 = i64::MAX as u64;

@@ -6,7 +6,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use glockworks_fs::interface::InodeId;
-
+use glockworks_machine::linux::tags::Tag;
+use glockworks_machine::runs::overlap;
 use glockworks_runtime::Instant;
 use nix::errno::Errno;
 use rangemap::RangeMap;
@@ -19,9 +20,6 @@ use super::long_appends::{LongWrite, Refused, Unfinished};
 use super::losses::HeardLosses;
 use super::programs::Claim;
 use crate::durability::HandleNumbers;
-
-use glockworks_machine::linux::tags::Tag;
-use glockworks_machine::runs::overlap;
 
 /// For each user but root. An open file keeps about 2 KiB of the daemon's memory in use.
 const MOST_HANDLES: usize = 1 << 17;

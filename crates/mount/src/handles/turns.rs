@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use glockworks_cluster::records::{Owner, Range, RecordMode, Waiting};
 use glockworks_fs::interface::{Deadline, InodeId, Operations};
+use glockworks_machine::linux::stakes::ticks;
 use glockworks_runtime::{Instant, now, sleep, timeout, timeout_at};
 use nix::errno::Errno;
 use rustc_hash::FxHashMap;
@@ -27,7 +28,6 @@ use super::holders::Holders;
 use super::locks::Wanted;
 use crate::admission::deadlines::in_time;
 use crate::barriers::own_calls::Purpose;
-use glockworks_machine::linux::stakes::ticks;
 
 /// How `opendir` and the tools that walk trees open a directory.
 const FOR_A_LISTING: i32 = libc::O_DIRECTORY | libc::O_NONBLOCK;

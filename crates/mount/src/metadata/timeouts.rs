@@ -7,7 +7,9 @@ use futures::FutureExt;
 use futures::future::{LocalBoxFuture, join_all};
 use glockworks_fs::access::Protection;
 use glockworks_fs::interface::{Deadline, InodeId, LONG_TIMEOUT, Renamed};
+use glockworks_fuse::abi;
 use glockworks_runtime::{Instant, now, timeout_at};
+use glockworks_supervisor::Listing;
 use rustc_hash::FxHashMap;
 
 use super::absences::Absences;
@@ -17,8 +19,6 @@ use super::names::NameCache;
 use super::receipts::Answer;
 use crate::barriers::guards::{Guard, start_guard};
 use crate::callers::watches::{Caller, USUAL_RECEIPT};
-use glockworks_fuse::abi;
-use glockworks_supervisor::Listing;
 
 /// The kernel rounds a timeout up to its clock's ticks, and honours it for one tick more.
 const ROUNDING: Duration = Duration::from_millis(21);
