@@ -39,6 +39,11 @@ For the same reason a rename into another directory lets a long name lapse. Othe
 
 And at first those 10 ms did not end with the call's deadline. `a_queue_of_removals_ends_in_time_on_a_slow_disk` then failed, since each overdue call in the queue took that long again.
 
+## The tests
+
+The simulator's `long_timeouts` has three stories. Each of these was taken out in turn, and one story then failed: the long timeouts, the holder's pass, the lapse after a fencing, and the rows for the supervisor.
+On real mounts, two nodes raced to rename 160 files that both had looked at. The longest rename of four runs took 0.04 s. That was not tried without the holder's pass, so it is not kept as a test.
+
 ## The gain
 
 `render` on 4 nodes at 83 tasks a second, one run each, by `scripts/count-events`. The first is of 10 s and leaves out the cold first second, and the second is of all 15.
