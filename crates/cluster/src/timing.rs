@@ -18,6 +18,10 @@ pub const RENEWALS_PER_LEASE: u32 = 4;
 /// For how long after the last renewal the masters can bridge a lease.
 pub const DISK_OUTAGE: Duration = milliseconds(30_000);
 
+/// No name or attribute stays in a kernel for longer. A dead member's directories wait for that, so all
+/// members must agree on it.
+pub const LONG_TIMEOUT: Duration = milliseconds(15_000);
+
 /// However long the lease is, masters and `fsck` take a pause in renewals to mean something.
 pub(crate) fn renewal_interval(lease: Duration) -> Duration {
     PULSE.min(lease / RENEWALS_PER_LEASE)
@@ -75,6 +79,9 @@ pub const CROWD_PATIENCE: u32 = 3;
 /// How long a dead member's locks wait, after its lease, for a machine that says it is still dropping
 /// pages. With the time to notice the death, the farm works again within a minute.
 pub const LONGEST_PURGE: Duration = milliseconds(40_000);
+
+/// A watchdog that takes longer than this to be proof counts as none.
+pub const LONGEST_RESET: Duration = milliseconds(3_600_000);
 
 /// A member hands a duty back when it has failed at it, or waited for a preempt, for this long.
 pub const FIRST_TURN: Duration = milliseconds(4_000);

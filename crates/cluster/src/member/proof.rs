@@ -5,19 +5,20 @@
 //! sentry, a later member on its machine, its [`Neighbours`], or an operator. In return, a node whose lease has
 //! merely lapsed need not hide the ends of its files.
 
+use std::cell::Cell;
 use std::future::pending;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
-use glockworks_runtime::{sleep, timeout};
-use tokio::sync::oneshot;
+use glockworks_net::LEVEL_OF_0_7;
+use glockworks_runtime::{now, sleep, timeout};
 
-use super::Fencer;
 use super::turns::{RunOut, Turn};
+use super::{Fencer, Member};
 use crate::sentry::Asker;
 use crate::timing::{LATE, PULSE};
-use crate::{Duty, Era, Incarnation, MemberEntry, Origin};
+use crate::{Duty, Era, Incarnation, MemberEntry, Origin, Remains};
 
 const ASKING_PAUSE: Duration = Duration::from_millis(100);
 /// After the first lease, a sentry is asked for this long at a time. A whole rack may be off.
@@ -39,6 +40,14 @@ pub trait Neighbours {
 
     /// Whether a node of that name may still show what it had in an era other than this one.
     fn has_stranger(&self, name: &str, era: Era) -> LocalBoxFuture<'static, bool>;
+}
+
+impl Member {
+    /// Whether its machine may keep some of its locks after its journal has been replayed.
+    pub fn may_be_fenced_in_stages(&self) -> bool {
+        self.core.life.candidate.origin.is_some()
+            && self.core.life.view.borrow().level >= LEVEL_OF_0_7
+    }
 }
 
 impl Fencer {
@@ -64,19 +73,24 @@ impl Fencer {
     /// A farewell is proof, so where that is needed this asks for as long as anybody is waiting.
     pub(super) async fn listen_for_farewell(
         self: Rc<Self>,
-        entry: MemberEntry,
-        tell: oneshot::Sender<()>,
+        (victim, entry): (Incarnation, MemberEntry),
+        turns: Weak<Cell<Option<Remains>>>,
     ) {
         let (Some(sentry), machine) = (entry.sentry, entry.address.ip()) else { return };
         let mut patience = entry.lease;
-        while !sentry.hears_farewell(self.asker(), machine, patience).await {
-            if tell.is_closed() || !self.needs_proof_from(&entry) {
+        let farewell = loop {
+            if let Some(farewell) = sentry.hear_farewell(self.asker(), machine, patience).await {
+                break farewell;
+            }
+            if turns.strong_count() == 0 || !self.needs_proof_from(&entry) {
                 return;
             }
             patience = LATE_ASKING;
             sleep(LATE_ASKING_PAUSE).await;
-        }
-        let _fenced_already = tell.send(());
+        };
+        turns.upgrade().inspect(|it| it.set(Some(farewell)));
+        self.standing.duties.timeouts_end.borrow_mut().insert(victim, now());
+        self.life.announce();
         // Until then another fencer may have to ask, about this member or a later one of its daemon.
         self.life
             .until(|| self.life.view.borrow().members.values().all(|it| it.sentry != entry.sentry))

@@ -77,6 +77,8 @@ pub(crate) struct Standing {
     has_raced: Cell<bool>,
     /// Where this node's last append ended, and when.
     last_append: Cell<Option<(u64, Instant)>>,
+    /// It has asked for the file's waiver, which it does once at most in each deferral.
+    pub(super) has_waived: Cell<bool>,
 }
 
 impl Standing {
@@ -211,6 +213,17 @@ impl Sizes {
         Rc::clone(&known.get_or_insert_with(from_the_grant).1)
     }
 
+    /// For an append to a hot file. A kernel with no handle that can read shows nothing of it.
+    pub(crate) fn waive_if_unread(&self, inode: InodeId, deferred: &Deferred) {
+        if !deferred.standing.has_waived.get()
+            && self.node.member.may_be_fenced_in_stages()
+            && self.locks.upper.interest(inode) < Interest::Everything
+        {
+            deferred.standing.has_waived.set(true);
+            self.locks.waive(inode);
+        }
+    }
+
     /// For a file's last close. A node stays a watcher, to spare its next open a call, unless the
     /// next append would probably have to tell it.
     pub(crate) fn stop_watching(self: &Rc<Self>, state: &InodeState) {
@@ -306,10 +319,12 @@ impl Sizes {
         inode: InodeId,
         watchers: &[Incarnation],
     ) -> Attempt<()> {
-        join_all(
-            watchers.iter().map(|&to| self.peers.tell::<bool>(to, inode, Message::Shrunk(inode))),
-        )
-        .await;
+        let tell = async |&to| {
+            if self.peers.tell::<bool>(to, inode, Message::Shrunk(inode)).await.is_none() {
+                self.node.member.outwait_removal(to).await;
+            }
+        };
+        join_all(watchers.iter().map(tell)).await;
         Ok(())
     }
 
@@ -323,7 +338,11 @@ impl Sizes {
                 self.follow_growth(to, growth).await
             } else {
                 let gone = Word { interest: Interest::Nothing, number: u64::MAX };
-                self.peers.tell(to, inode, Message::Grown(growth)).await.unwrap_or(gone)
+                let answer = self.peers.tell(to, inode, Message::Grown(growth)).await;
+                if answer.is_none() && watchers.is_a_reader(to) {
+                    Box::pin(self.locks.outwait_kernel(to, inode)).await;
+                }
+                answer.unwrap_or(gone)
             };
             if !watchers.note_answer(to, growth.size, word) {
                 return;
@@ -430,6 +449,9 @@ impl Hosts {
     pub(crate) async fn start_watching(self: &Rc<Self>, state: &InodeState) -> Attempt<u64> {
         let deferred = state.deferred().ok_or(Setback::Changed)?;
         let interest = self.locks.upper.interest(state.id);
+        if interest == Interest::Everything && deferred.standing.has_waived.get() {
+            self.locks.retract_waiver(state.id).await?;
+        }
         if deferred.standing.known.get() < interest {
             let word = Word { interest, number: self.node.next_number() };
             let answer = self.perform(state, Work::Watch(word)).await?;

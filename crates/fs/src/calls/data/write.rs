@@ -63,6 +63,9 @@ impl Data {
         let offset = match at {
             WriteAt::End | WriteAt::ExactEnd(_) => {
                 let only_at = if let WriteAt::ExactEnd(end) = at { Some(end) } else { None };
+                if let Some(deferred) = held.deferred() {
+                    self.sizes.waive_if_unread(inode, &deferred);
+                }
                 let append = |serial| Work::Append { data, only_at, drop_privileges, serial };
                 let mut unanswered = Unanswered(self, held.is_deferred().then_some(inode));
                 let answer = self.hosts.perform_once(&held, append).await;
