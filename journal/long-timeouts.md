@@ -17,7 +17,7 @@ Every timeout ended with the lease of 2 s, and a name had to earn its own by bei
 |---|---|
 | The daemon freezes, dies or is cut off | Each inode with a long timeout is on the supervisor's board, and the purge expires it. Every walk then asks about its directory first |
 | The node is fenced, and joins again | All names that could outlast the lease lapse, as after a recall |
-| All three processes, or the machine | Nothing. Its locks wait for the end of the superblock, or for the power to be cut, so its answers stay right |
+| All three processes, or the machine | Nothing. Its locks wait for the end of the superblock, or for the power to be cut, so its answers stay right. Those of directories [wait for the timeouts' end](fencing-in-two-stages.md) |
 
 It applies only once the view has the level that guarantees the proof. It leaves out kernels before 6.16, and a gateway's mount, whose server looks names up with the directory locked.
 At most 1,024 names a second are trusted at first sight, since each is recorded for 45 s. The others earn their timeouts as before.
@@ -38,6 +38,11 @@ For the same reason a rename into another directory lets a long name lapse. Othe
 **Two mistakes.** At first the caller also had to be in one of a list of system calls. The simulator's `mounts` seed 7 then showed a create that waited 15 s, since its driver shows another number. So would a 32-bit program or a ring. The stack alone now decides.
 
 And at first those 10 ms did not end with the call's deadline. `a_queue_of_removals_ends_in_time_on_a_slow_disk` then failed, since each overdue call in the queue took that long again.
+
+## The tests
+
+The simulator's `long_timeouts` has three stories. Each of these was taken out in turn, and one story then failed: the long timeouts, the holder's pass, the lapse after a fencing, and the rows for the supervisor.
+On real mounts, two nodes raced to rename 160 files that both had looked at. The longest rename of four runs took 0.04 s. That was not tried without the holder's pass, so it is not kept as a test.
 
 ## The gain
 

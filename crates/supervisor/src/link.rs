@@ -14,6 +14,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use glockworks_cluster::{Incarnation, Sentry};
+use glockworks_fuse::device::Device;
+use glockworks_fuse::request::Request;
+use glockworks_machine::Machine;
+use glockworks_machine::linux::bell::Bell;
+use glockworks_machine::linux::{guards, tags};
 use glockworks_runtime::{sleep, spawn};
 use slab::Slab;
 use tokio::sync::Notify;
@@ -21,13 +26,9 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 
 use super::board::{Board, Row};
 use super::channel::{self, Charge, Order, Passed, Report};
+use super::feeder::{self, WatchdogPaths, WatchdogRefusal};
 use super::waker::Departures;
 use super::{Proof, Starting, ends, last_purge, reap, start_as, waker};
-use glockworks_fuse::device::Device;
-use glockworks_fuse::request::Request;
-use glockworks_machine::Machine;
-use glockworks_machine::linux::bell::Bell;
-use glockworks_machine::linux::{guards, tags};
 
 /// The undertaker has no socket to the daemon.
 const LOOK_INTERVAL: Duration = Duration::from_millis(20);
@@ -122,6 +123,14 @@ impl Link {
         };
         let channel = starter.start()?;
         Ok(Self::over(opened, Some(starter), channel))
+    }
+
+    /// Returns how long after the end of a lease the kernel is clean, or the machine has been reset.
+    pub async fn start_watchdog(&self, paths: WatchdogPaths) -> Result<Duration, WatchdogRefusal> {
+        let starter = self.0.starter.as_ref().expect("only a real mount has a watchdog");
+        let time = feeder::start(paths, &starter.arguments, &starter.board, &starter.proof).await?;
+        self.0.board.note_watchdog();
+        Ok(time)
     }
 
     pub(super) fn over(

@@ -6,7 +6,7 @@
 //! of those very calls. So somebody must outlive both processes. The undertaker keeps away from
 //! whatever would kill them together: their process tree, session, control group and name.
 
-use std::ffi::CString;
+use std::ffi::{CStr, CString};
 use std::io::{self, Write};
 use std::os::fd::RawFd;
 use std::os::unix::net::UnixStream;
@@ -16,12 +16,6 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::{FusedFuture, FutureExt};
-use glockworks_runtime::{block_on, sleep, timeout};
-
-use super::board::Board;
-use super::channel::{self, Charge};
-use super::holders::Holders;
-use super::{LEASE_MARGIN, Proof, last_purge, reap, sentry, start_as};
 use glockworks_fuse::device::Device;
 use glockworks_machine::Machine;
 use glockworks_machine::linux::abort_switch::AbortSwitch;
@@ -31,6 +25,12 @@ use glockworks_machine::linux::loan_book::LoanBook;
 use glockworks_machine::linux::machine::Linux;
 use glockworks_machine::linux::procfs::{self, Unseen, status_of};
 use glockworks_machine::linux::{mount_table, starvation, tags};
+use glockworks_runtime::{block_on, sleep, timeout};
+
+use super::board::Board;
+use super::channel::{self, Charge};
+use super::holders::Holders;
+use super::{LEASE_MARGIN, Proof, last_purge, reap, sentry, start_as};
 
 /// Its name, and its first argument, by which this program knows its part.
 pub const NAME: &str = "undertaker";
@@ -66,14 +66,20 @@ pub async fn engage(
     })
 }
 
-/// The whole life of the process. Call before it has a second thread.
-pub fn run(socket: UnixStream) -> io::Result<()> {
+/// Takes this process away from whatever would kill the daemon. Call before it has a second thread.
+pub fn keep_apart(name: &CStr) -> io::Result<()> {
     nix::unistd::daemon(false, true)?;
-    let _namespace = mount_table::hold_namespace()?;
-    nix::sys::prctl::set_name(&CString::new(NAME)?)?;
+    nix::sys::prctl::set_name(name)?;
     leave_the_control_group();
     let _needs_a_capability =
         procfs::open_to_write("self/oom_score_adj").and_then(|mut file| file.write_all(b"-1000"));
+    Ok(())
+}
+
+/// The whole life of the process. Call before it has a second thread.
+pub fn run(socket: UnixStream) -> io::Result<()> {
+    keep_apart(&CString::new(NAME)?)?;
+    let _namespace = mount_table::hold_namespace()?;
     let ([device, board, post, proof, tag_set, _vault, _pipe], bell) =
         channel::receive_descriptors(&socket)?;
     tags::share_set(tag_set);
@@ -107,7 +113,7 @@ pub fn run(socket: UnixStream) -> io::Result<()> {
         if cover.purge.is_done() {
             proof.note_purge(&device, cover.has_open_files(&board));
         }
-        sentry::prepare_farewell(&*machine, &device, &board, &cover, charge.processes[0]);
+        sentry::prepare_farewell(&*machine, &device, (&board, &proof), &cover, charge.processes[0]);
         sentry::prepare_farewell_if_unmounted(
             (&switch, &device),
             &board,

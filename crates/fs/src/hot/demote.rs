@@ -120,7 +120,12 @@ impl Demoting {
                 Ok(())
             }
             .boxed_local(),
-            Kind::Open | Kind::Watch | Kind::GroupMap | Kind::Rename | Kind::Gate => return None,
+            Kind::Open
+            | Kind::Watch
+            | Kind::Waiver
+            | Kind::GroupMap
+            | Kind::Rename
+            | Kind::Gate => return None,
         })
     }
 
@@ -228,6 +233,9 @@ impl Demoting {
         let metadata = self.locks.upper.recall_metadata(inode);
         join(pages, self.locks.recalls.watch((inode, self.node.next_number()), metadata)).await;
         self.let_pages_go(&state, ALL_PAGES).await;
+        if state.deferred().is_some_and(|it| it.standing.has_waived.get()) {
+            self.locks.release_waiver(inode).await;
+        }
         let release_host_lock = || self.node.member.release(lock_of(Kind::Host, inode));
         let (settled, protected) = loop {
             if let Some(deferred) = state.deferred() {

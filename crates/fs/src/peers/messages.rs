@@ -106,7 +106,7 @@ pub(crate) struct Recall {
 
 impl Peers {
     /// Returns the answer, unless `to` has gone. A node that is marked dead can answer from its
-    /// caches until its lease has run out, which is certain only once it has left the view.
+    /// caches until its lease has run out, which is certain only once it has been replayed.
     pub(crate) async fn tell<T: DeserializeOwned>(
         &self,
         to: Incarnation,
@@ -123,7 +123,7 @@ impl Peers {
                 },
             }
         }
-        self.node.member.outwait_removal(to).await;
+        self.node.member.outwait_replay(to).await;
         None
     }
 }
