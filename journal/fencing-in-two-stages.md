@@ -71,6 +71,7 @@ It is the watchdog that ends the errors.
 
 `stages` runs the whole file system under faults with a slow agent, and checks that no member leaves the view while its machine may have old pages.
 The scripts in `dead_controllers` freeze a daemon and its supervisor over a kernel that goes on. The others must work on, and no change to what that kernel can show may be done, while fencers and masters die.
+Five faults were planted in one build: no retraction of a waiver, no wait for long timeouts, none for a rename, a file taken for pageless, and a quarter of the watchdog's time. The five scripts that guard those all failed.
 
 ## What is left
 
