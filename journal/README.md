@@ -186,6 +186,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Syncing a tile by its pages' locks](syncing-a-tile.md): why release 0.6.0 collapsed at the peak
 - [The peak, as the hot path was redesigned](the-peak-after-the-redesign.md): every run at full size while the hot path was redesigned, and where a task's time then went
 - [The thin path](thin-path.md)
+- [Tiles in a backlog](tiles-in-a-backlog.md): three cures that lost, and what is left
 - [Timing release 0.5.0](timing-release-0-5.md): every run of f5e8b610, in turn with two earlier releases, the floor and a local disk
 - [Waiting only for a page's own writes](waiting-only-for-a-pages-own-writes.md): a tile's tail on a slow disk
 - [What a tile and the textures cost](what-a-tile-costs.md): every event of a tile and of a task's texture reads, and six changes that gained little
@@ -253,7 +254,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A lease (`F_SETLEASE`) can have a holder on each node](bugs/lease-two-holders.md)
 
 **Stale or wrong data**
-- [The daemon still opens a mapped file in two cases](bugs/daemon-opens-mapped-file.md)
+- [Before Linux 6.16, the daemon opens a mapped file](bugs/daemon-opens-mapped-file.md)
 - [A failed append reaches `sendfile` late](bugs/failed-append-reaches-sendfile-late.md)
 - [With no fence agent, a fenced node's kernel goes by a false size](bugs/fenced-node-shows-false-size.md)
 - [`FIONREAD` on two nodes disagrees during a third's append](bugs/fionread-beside-growth.md)
@@ -758,6 +759,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A punch that failed after it had returned 0](bugs/punch-undone-by-outage.md)
 - [A punch wiped a store to a partly punched page, and `fsync` succeeded](bugs/punch-zeroes-edge-store.md)
 - [A punch zeroes a store that follows an `mprotect`](bugs/punch-zeroes-store-after-mprotect.md)
+- [A punch zeroed a store that followed an `mremap`](bugs/punch-zeroes-store-after-mremap.md)
 - [`msync` gives `EIO` in races with no fault](bugs/races-fail-msync.md)
 - [Silent nodes kept dead masters in office](bugs/rack-loss-stops-farm.md)
 - [A read after a punch gave the old bytes](bugs/read-ahead-outlives-punch.md)
