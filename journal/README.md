@@ -170,6 +170,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Earlier measurements](earlier-measurements.md)
 - [Fewer calls for a name in a hot directory](fewer-calls-for-a-name.md)
 - [Fewer requests for each task](fewer-requests-for-each-task.md)
+- [Guessing without waiters](guessing-without-waiters.md): why a directory's locks are guessed in cheap batches, and there is no lock for a run of inodes
 - [Hot means several writers](hot-means-several-writers.md): one writer that others watch
 - [Locks ahead of a sweep](locks-ahead-of-a-sweep.md): `rm -r` and `chmod -R` on another node's files
 - [Long timeouts, from first sight](long-timeouts.md)
@@ -184,6 +185,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Spares and tips](spares-and-tips.md): every message of a render task, and those that went
 - [Streaming one file](streaming-one-file.md)
 - [Syncing a tile by its pages' locks](syncing-a-tile.md): why release 0.6.0 collapsed at the peak
+- [The first second, again](the-first-second.md): what a cold node does in its first tasks, and what was cured
 - [The peak, as the hot path was redesigned](the-peak-after-the-redesign.md): every run at full size while the hot path was redesigned, and where a task's time then went
 - [The thin path](thin-path.md)
 - [Tiles in a backlog](tiles-in-a-backlog.md): three cures that lost, and what is left
@@ -198,6 +200,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [What the rules for right answers cost](what-the-rules-cost.md): checksums, witnesses, commits at close and notes, timed together beside 0.6.0
 - [Where the main job's time goes](where-the-main-jobs-time-goes.md)
 - [Where the time goes](where-the-time-goes.md): the main job at full size beside its limit: phases, the long tail, computing and waiting, and why the last were last
+- [Windows for files that grow side by side](windows-for-growing-files.md): why checksums cost a texture's readers a leaf, and why the cure is in the allocator
 
 **Proof**
 - [A model of the kernel](a-model-of-the-kernel.md): the simulator runs the real mount under it
