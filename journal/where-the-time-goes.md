@@ -111,6 +111,54 @@ A tile's `msync` now calls no other node, and shared names keep their long timeo
 **What to change.** They mostly wait, so it is how they coordinate. A node's kernel lets one write at a time into a file, and each node must append to the shared log 21 times a second.
 So an append may take 48 ms at most. At 1,300 tasks a second, with that lock always wanted, each took about 70.
 
+## On one machine, at 3c477430
+
+A group of appends now takes two commits, a few nodes do most of the hosting, and cached lookups take a shorter path. This machine's host took 14, 2 and 6% of its cores, and the rate followed that.
+Every answer was right. Single figures are the second run's, which was the best.
+
+**The peak is carried only on a quiet host, and then with a p99 of 165 times the limit. Tasks still queue for a log, and the busiest host's one thread is now nearly full.**
+The three runs overlap those of 1c5c7aaf, so they prove no gain.
+
+| | Measured | The limit |
+|---|---|---|
+| Tasks a second | 1,328, 1,971, 1,664 | 2,000 |
+| Tasks never begun | 8,537, 0, 3,004 | 0 |
+| A typical task, ms | 2,753, 434, 895 | 6.3 |
+| p99 of those begun, ms | 10,822, 2,966, 5,760 | 18 |
+| Processor, ms a task | 17.6, 13.3, 15.0 | 2.7 |
+| Half, 90% and the last of the nodes had finished, s | 20.13, 20.16, 20.23 | 20, 20, 20.02 |
+
+| Phase, ms | Typical | p99 | Mean | Mean in the slowest 1% | Mean in the other two runs |
+|---|---|---|---|---|---|
+| Behind the process's earlier tasks | 1.1 | 1,985 | 138 | 2,606 | 1,469, 338 |
+| Search for shaders | 0.2 | 90 | 6 | 7 | 9, 5 |
+| Read textures | 22 | 260 | 41 | 65 | 63, 39 |
+| Write the tile | 110 | 703 | 139 | 210 | 311, 199 |
+| Publish | 27 | 263 | 43 | 61 | 78, 48 |
+| **Append to two logs** | 155 | 1,020 | **241** | **719** | **1,333, 674** |
+| Review, one task in ten | 109 | 356 | 12 | 16 | 18, 15 |
+
+| In the 20 s | Shares |
+|---|---|
+| The 32 cores | Kernel 43%, user code 32%, network interrupts 7%, waiting for the disk 14%, stolen 2%, idle 2% |
+| A task's 13.3 ms of processor | Nodes' loops 8.2, their other threads 0.5, the store 1.8, masters 0.3, the load 2.3 |
+| A node's loop | Running 17%, queued for a core 18%. **The busiest ran 78%** (61 and 72% in the other runs), for 11,948 calls a second |
+| A task that has begun, 482 ms | Running 0.5%, queued for a core 17%, asleep 83% |
+| Asleep, for what | The kernel's lock on a log 43% (72 and 62%), the node's answer 34%, a page 19% |
+| What nodes wait for, for each task | 16.6 calls to hosts of 14 ms, 21 locks of 5.1 ms, 11.3 reads of 0.9 ms, 2.2 writes of 5.4 ms |
+| The store's disk | Busy 82%, writing 558 MB/s. A batch of its log takes 1.7 ms, and a commit 4.7 |
+
+**Why the last were last.** The last tenth hosted six times as many calls as the mean, and three times in the other runs. The tenth with the worst p99 were queued for a core more than the rest: 23% of the time.
+
+**What stands in the way**
+
+- **Processor time.** The peak needs 26.6 of the 32 cores, so the backlog of the cold start took the whole run to drain: the typical task fell from 945 ms to 192.
+- **One append at a time** from each node to the shared log, each behind a busy host and its commits.
+- **The store's disk,** which writes 2.7 times the job's data, and is 82 to 87% busy in every run.
+
+**What the processors compute** was sampled apart, with `--profile`: 12 nodes at 150 tasks a second on four crowded cores, in an unguided build of 1c5c7aaf.
+Sending had 13%, the cipher 3%, the FUSE device 8%, the disk 8%, going to sleep 8%, and all else 60%. The largest entry, with a tenth, was the kernel's `_raw_spin_unlock_irqrestore`, in which wakes end. No function of ours had 1%.
+
 ## On separate machines
 
 **The question.** On one machine the nodes share 32 cores, so its table cannot say whether the design or the processors set the limit. Does the peak hold when each of 96 nodes has its own processors and link? At what rate does something give, and what?
