@@ -223,3 +223,55 @@ Overloaded, it did under a third of what it had carried, and half of a task's ti
 Four times a mount was marked dead because "its network link is slow or loses packets, and others' do not". All were on the store's or a master's machine, and none was among the 96.
 Two were idle, during the overload on the worse link. One was writing the 1 GiB library from 16 processes: its writes failed with `EIO`, that run was abandoned, and the mount stayed out for 72 s. The fourth was idle, in an idle farm.
 Nearly every node complained of a link in the same minutes. Whether the tunnels were really bad, or a machine's own traffic was taken for a bad link, is not traced.
+
+## The load's trace
+
+The script needs a load that writes a line for each task, and `glockworks bench render` cannot yet. This is the change that was made to the outside load's source.
+
+```diff
+34c35
+<     string workload, phase = "all", records;
+---
+>     string workload, phase = "all", records, trace;
+59a61,63
+> struct Row { u64 node; double due, ran, queued, spent[STEPS]; } row, *rows;  // spent[TASK] is the wait to begin
+> std::atomic<u64>* row_count;
+> constexpr u64 MOST_ROWS = 1 << 20;
+76c80
+<     waits[me % SHARDS][step].add(now() - t);
+---
+>     waits[me % SHARDS][step].add(row.spent[step] = now() - t);
+395a400,417
+> void read_schedstat() {  // since the last time
+>     static int fd = open("/proc/self/schedstat", O_RDONLY);
+>     static u64 ran, queued;
+>     char text[99] = {}, *rest;
+>     must(pread(fd, text, sizeof text - 1, 0), "schedstat");
+>     u64 a = strtoull(text, &rest, 10), b = strtoull(rest, nullptr, 10);
+>     row.ran = (a - ran) * 1e-9, row.queued = (b - queued) * 1e-9, ran = a, queued = b;
+> }
+> void save_trace() {
+>     FILE* f = fopen(opt.trace.c_str(), "w");
+>     fputs("node due ran queued late search textures tile append publish review\n", f);
+>     for (Row* r = rows; r < rows + std::min<u64>(*row_count, MOST_ROWS); r++) {
+>         fprintf(f, "%lu %.6f %.6f %.6f", r->node, r->due, r->ran, r->queued);
+>         for (double s : r->spent) fprintf(f, " %.6f", s);
+>         fputs("\n", f);
+>     }
+>     fclose(f);
+> }
+401a424
+>     read_schedstat();
+409a433
+>         row = {me % opt.nodes, due}, row.spent[TASK] = now() - due;
+412a437
+>         read_schedstat(), rows[(*row_count)++ % MOST_ROWS] = row;
+423a449
+>     if (!opt.trace.empty()) save_trace();
+464c490
+<     std::map<string, string*> words = {{"--phase", &opt.phase}, {"--records", &opt.records}};
+---
+>     std::map<string, string*> words = {{"--phase", &opt.phase}, {"--records", &opt.records}, {"--trace", &opt.trace}};
+486a513
+>     rows = shared<Row>(MOST_ROWS), row_count = shared<std::atomic<u64>>(1);
+```
