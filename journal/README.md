@@ -358,6 +358,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A mount by NFS 4.2 is refused](bugs/nfs-4-2-is-refused.md)
 - [A listing by libnfs and NFS 4 fails if a name goes during it](bugs/nfs-4-listing-gives-estale.md)
 - [NFS refuses everybody a file whose mask gives less than others have](bugs/nfs-refuses-narrow-mask.md)
+- [Nodes on the servers' machines were fenced with no fault caused](bugs/nodes-beside-servers-are-fenced.md)
 - [Before Linux 6.18, a detached mount with only read-only users is still ended](bugs/old-kernels-end-read-only-detached-mount.md)
 - [A long cached write is cut short](bugs/old-kernels-long-write-is-cut.md)
 - [A missed page fails syncs, though it was not pinned](bugs/old-kernels-miss-fails-sync.md)
