@@ -72,7 +72,7 @@ The first version of advances (5a5fe46c) took only the groups that its host alre
 ## The cost
 
 - Loans remain, for files that are not hot, for volumes that are short of room, and for level 15. So this deletes nothing.
-- A hot file shows up to 16 MiB more in `st_blocks` for each stretch in use, and 1 GiB at most. A crash of its host and all of its mappers leaves that until it is next mapped while hot.
+- A hot file shows up to 16 MiB more in `st_blocks` for each stretch in use, and 1 GiB at most. If its host crashes and no mapper is left to withdraw, that stays until the file is next mapped while hot.
 - **The aim was missed by a call and a commit.** A tile has the fault's call, the write, and a withdrawal that nothing waits for. It has two commits. In a row are a master, the host, the disk and the host again, and each of the host's answers waits for a commit.
 
 [The simulator's stories](../crates/sim/tests/scripts/tiles.rs) crash hosts and painters, and check that a sync fails exactly when a dead node had a page.
