@@ -8,9 +8,9 @@ import json
 USUAL = {"kernel requests": 60, "calls": 16, "lock requests": 10.4, "commits": 7, "disk requests": 18, "reads of /proc": 25}
 #: Two counts move with the machine too: locks, for one, when two tasks overlap in a frame.
 MARGINS = dict.fromkeys(USUAL, 1.25) | {"lock requests": 2.5, "reads of /proc": 1.75}
-RATE = 30
+RATE = 20
 #: A stall of the machine adds events to one window, and a dearer task to all of them.
-WARMING_SECONDS, WINDOWS, WINDOW_SECONDS = 4, 4, 3
+WARMING_SECONDS, WINDOWS, WINDOW_SECONDS = 4, 4, 4
 COUNT_EVENTS = os.path.dirname(sys.argv[0]) + "/../../../scripts/count-events"
 
 
@@ -24,7 +24,7 @@ def count_window() -> dict[str, float]:
 
 def main() -> bool:
     seconds = WARMING_SECONDS + WINDOWS * WINDOW_SECONDS + 4
-    job = subprocess.Popen([BIN, "bench", "render", "--procs=32", f"--rate={RATE}", f"--seconds={seconds}", "--textures=256", "--seed=1", *M], stdout=subprocess.PIPE, text=True)
+    job = subprocess.Popen([BIN, "bench", "render", "--procs=32", "--in-turn", f"--rate={RATE}", f"--seconds={seconds}", "--textures=256", "--seed=1", *M], stdout=subprocess.PIPE, text=True)
     assert any(line.startswith("Rendering") for line in job.stdout)
     time.sleep(WARMING_SECONDS)
     windows = [count_window() for _ in range(WINDOWS)]

@@ -96,6 +96,7 @@ fn night(
         seconds,
         rate,
         textures: 256,
+        in_turn: false,
     };
     heading("Finding out how much this machine can carry");
     let trial = render::perform(&job(3.0, None), |_| ())?;

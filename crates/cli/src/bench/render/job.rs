@@ -30,6 +30,7 @@ pub struct Job {
     pub seconds: f64,
     pub rate: Option<f64>,
     pub textures: u64,
+    pub in_turn: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -39,6 +39,9 @@ pub struct Arguments {
     /// Files of 256 KiB in the texture library
     #[arg(long, default_value_t = 4096, value_parser = clap::value_parser!(u64).range(1..))]
     textures: u64,
+    /// Let only one task run at a time, so that the events that it causes can be counted
+    #[arg(long)]
+    in_turn: bool,
     /// Decides the data, and names the folder that the run leaves behind [default: random]
     #[arg(long)]
     seed: Option<u64>,
@@ -127,6 +130,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         seconds: arguments.seconds,
         rate: arguments.rate,
         textures: arguments.textures,
+        in_turn: arguments.in_turn,
     };
     let report = perform(&job, |_| ())?;
     report.print();

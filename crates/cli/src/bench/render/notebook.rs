@@ -49,6 +49,12 @@ impl Notebook {
         Ok(fs::read_to_string(self.0.join("start"))?.parse()?)
     }
 
+    /// The turn lasts until the result is dropped.
+    pub fn take_turn(&self) -> io::Result<File> {
+        let turn = append_to(&self.0.join("turn"))?;
+        turn.lock().map(|()| turn)
+    }
+
     pub fn pen(&self, worker: u64) -> io::Result<Pen> {
         Ok(Pen {
             notes: append_to(&self.page(worker))?,

@@ -48,7 +48,7 @@ pub fn work(arguments: &WorkerArguments) -> Result<()> {
         job,
         pen,
     };
-    let last = match worker.run() {
+    let last = match worker.run(&notebook) {
         Ok(missed) => Note::Finished { missed },
         Err(error) => Note::Failed(format!("{error:#}")),
     };
@@ -69,7 +69,7 @@ struct Worker {
 
 impl Worker {
     /// Returns how many tasks were due but never begun.
-    fn run(&mut self) -> Result<u64> {
+    fn run(&mut self, notebook: &Notebook) -> Result<u64> {
         let end_ns = self.start_ns + nanoseconds(self.job.seconds);
         let (mut due_ns, mut turn, mut missed) = (self.start_ns, 0, 0);
         loop {
@@ -83,6 +83,7 @@ impl Worker {
                 return Ok(missed);
             }
             std::thread::sleep(Duration::from_nanos(due_ns.saturating_sub(now_ns())));
+            let _alone = self.job.in_turn.then(|| notebook.take_turn()).transpose()?;
             let began_ns = now_ns();
             if began_ns > end_ns + GRACE.as_nanos() as u64 {
                 missed += 1;
