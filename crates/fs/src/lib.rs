@@ -38,10 +38,3 @@ pub use node::features::SUPERBLOCK_LOCK;
 pub use node::usage::read_usage;
 pub use settings::Settings;
 pub use volume::tally::commits;
-
-/// For trials only.
-pub(crate) fn trial(name: &str) -> bool {
-    static ON: std::sync::LazyLock<Vec<String>> =
-        std::sync::LazyLock::new(|| std::env::vars().filter_map(|it| Some(it.0.strip_prefix("GW_")?.to_owned())).collect());
-    ON.iter().any(|it| it == name)
-}

@@ -102,7 +102,7 @@ pub(crate) fn fill_hole(
     let before = extents::floor(change, tree, hole.start)?;
     let goal = before.filter(|it| it.logical_end() == hole.start).map(|it| it.run().end());
     let wanted = (hole.end - hole.start).try_into().unwrap_or(u32::MAX);
-    let run = if !crate::trial("NOWIN") && !unwritten && hole.start == change.inode(inode)?.size.get().div_ceil(PAGE_BYTES) {
+    let run = if !unwritten && hole.start == change.inode(inode)?.size.get().div_ceil(PAGE_BYTES) {
         allocate_at_end(change, inode, (hole.start, goal), wanted)?
     } else {
         space::allocate(change, change.room, goal, wanted)?

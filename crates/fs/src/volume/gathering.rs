@@ -37,7 +37,6 @@ impl SectorReader {
 
     /// As [`Disk::read_sealed`], but the disk is asked only when the other ready tasks have run.
     pub(super) async fn read(self: Rc<Self>, address: u64) -> Result<Bytes, DiskError> {
-        if crate::trial("NOGATHER") { return self.disk.read_sealed(address, self.sector_bytes).await; }
         let gathering = self.join(address);
         yield_now().await;
         self.open.borrow_mut().clear();

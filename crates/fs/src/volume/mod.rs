@@ -353,7 +353,7 @@ impl Storage {
     /// Has a writer's many blocks placed, if it has changed no other since `commit` was gathered. It
     /// has probably finished, and each file's first reader would otherwise wait for that write.
     pub(crate) fn place_if_finished(&self, commit: u64) {
-        if !crate::trial("NOPLACE") && self.cache.borrow().has_old_backlog(LARGE_BACKLOG, commit) {
+        if self.cache.borrow().has_old_backlog(LARGE_BACKLOG, commit) {
             self.ask(|demand| demand.place_before(commit));
         }
     }

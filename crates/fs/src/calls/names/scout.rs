@@ -58,7 +58,7 @@ impl Scout {
     /// A miss costs processor time, but far from the disk it is its two round trips that count.
     fn misses_worth_a_batch(&self, names: &Names, entries: u64) -> u32 {
         let entries = if self.is_listed.get() { 0 } else { entries.min(BATCH as u64) };
-        let by_work = if crate::trial("FIRST") { 1 } else { (entries as u32 / if crate::trial("OLD") || crate::trial("LATE") { 6 } else { GUESSED_PER_MISS }).max(2) };
+        let by_work = (entries as u32 / GUESSED_PER_MISS).max(2);
         let by_wait =
             (GUESS_COST * entries as u32).div_duration_f32(2 * names.node.storage.round_trip());
         if names.node.is_far() { (by_wait as u32).clamp(1, by_work) } else { by_work }
@@ -136,12 +136,6 @@ impl Names {
             let fetch =
                 async |&inode| self.fetch(self.locks.lock(inode, Mode::Shared).await?).await;
             join_all(unknown.iter().map(fetch)).await;
-            return Ok(());
-        }
-        if crate::trial("OLD") {
-            let attempt = Request::new(Mode::Shared, Wait::Try);
-            let fetch = async |inode| self.fetch(self.locks.acquire_inode(inode, attempt).await?).await;
-            join_all(unknown.into_iter().map(fetch)).await;
             return Ok(());
         }
         let refused = self.guess(unknown).await;
