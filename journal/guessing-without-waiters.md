@@ -54,6 +54,8 @@ It was one `quick` build with switches, on three cores of a crowded machine. Clu
 
 **The first seconds became dearer,** since the writer then places all its inodes. [Placing them beforehand](the-first-second.md) ends that.
 
+That build asked writers to share for any batch, and counted the first use of a guess as a miss.
+
 A second run compared it with nodes that had every lock and inode beforehand, which no design can beat. This took 0.761 ms, this with early placing 0.736, and those 0.710. So a lock for a run could save at most another 3.5% of the textures' part of a task.
 
 Five nodes overstate the writer's part: in a larger farm each file's one callback is shared among more readers.
@@ -61,8 +63,10 @@ Five nodes overstate the writer's part: in a larger farm each file's one callbac
 ## The cost
 
 - There are more requests than before, in fewer packets.
+- A node has locks on files that it never reads, as it had before, but sooner. If it dies with no proof, writers of those files wait too.
 - A writer that pauses for a second can lose its exclusive lock to a guess, and its next write then calls the guessers back. That happens once for each batch, and each pass over a directory doubles the misses that the next needs.
 
 ## The tests
 
 The model `prefetching` has 611,453 states, with crashed and deposed masters, resets and a fencing. The random walks and the simulator's lock clients prefetch too. `sim/tests/scripts/libraries.rs` kills a writer, a reader and a master during the guesses.
+Three of its stories count the work, and each fails with its own change switched off. No fault was planted for the other two.

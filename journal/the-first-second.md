@@ -37,4 +37,21 @@ Now a node with 256 or more blocks to place does so once 2 s have added none. Fe
 
 The method is that of [the guesses](guessing-without-waiters.md#figures).
 
+## All together
+
+This is the whole main job, on six nodes at 48 tasks a second for 45 s. Two clusters of one build ran at the same time, once, with and without the windows, the guesses and the placing. The switches are in 2391cc8c. Every answer was right.
+
+| For each task | First 21 of each node: without | With | All: without | With |
+|---|---|---|---|---|
+| Processor time, ms | 19.7 | 17.8 | 15.0 | 14.1 |
+| Wait for textures, ms | 22.7 | 16.2 | 10.4 | 8.6 |
+| Reads of the disk | 17.0 | 12.8 | 10.7 | 8.0 |
+| Callbacks | 5.8 | 3.4 | 1.63 | 0.45 |
+| Packets | 117 | 101 | 76 | 66 |
+| Lock requests | 30 | 66 | 17.7 | 18.6 |
+| Median, ms | 47 | 40 | 29 | 27 |
+| p99, ms | 133 | 145 | 111 | 108 |
+
+**No gain in the p99 was shown.** The first one is about the second slowest of 110 tasks. A node's first tasks still cost over a quarter more than its later ones, and nothing here was run at full size.
+
 A writer could also share its finished files unasked. That was not built: `tar x` and then `chmod -R` or `rm -r` would pay a round trip for each file.
