@@ -3,8 +3,8 @@
 //! The first to come *leads*: it waits for the commit before it, takes all that have come meanwhile,
 //! and writes their bytes ahead of its own. If anything is unusual, each is sent back to go alone.
 //!
-//! After that commit a small group can be answered early. A large one cannot, so it is written at once,
-//! or it would just miss the next commit, and wait for one more.
+//! After that commit a small group can be answered early, unless the log has readers. Any other is written
+//! at once, or it would just miss the next commit, and wait for one more.
 
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use glockworks_cluster::Incarnation;
 use glockworks_runtime::{Instant, now, yield_now};
-use tokio::sync::oneshot;
+use tokio::sync::{Mutex, oneshot};
 
 use super::{Answer, Serial, Work, tails};
 use crate::signal::Signal;
@@ -97,10 +97,21 @@ impl Gathering {
         }
     }
 
-    pub(super) async fn gather(&self, storage: &Storage) -> Vec<Follower> {
+    /// `appending` is held by whoever is writing at the log's end.
+    pub(super) async fn gather(
+        &self,
+        storage: &Storage,
+        appending: &Mutex<()>,
+        has_readers: bool,
+    ) -> Vec<Follower> {
         let is_ripe = || {
             let (commit, since) = self.oldest_awaited.get();
-            self.group.borrow().as_ref().is_some_and(|it| it.1.len() > tails::MOST_FOLLOWERS)
+            (has_readers
+                || self
+                    .group
+                    .borrow()
+                    .as_ref()
+                    .is_some_and(|it| it.1.len() > tails::MOST_FOLLOWERS))
                 && (storage.is_durable(commit) || since.elapsed() < STALL)
         };
         yield_now().await;
@@ -109,6 +120,8 @@ impl Gathering {
             _fenced = storage.commit_through(self.awaited_commit.get()) => {}
             () = self.has_grown.until(is_ripe) => {}
         }
+        // One group that goes on growing costs less than a queue of them.
+        drop(appending.lock().await);
         self.group.take().unwrap_or_default().1
     }
 }

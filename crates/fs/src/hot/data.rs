@@ -45,6 +45,7 @@ impl Site<'_> {
     ) -> Attempt<u64> {
         let inode = self.inode();
         let mut followers = self.followers.take();
+        self.only_appends.set(true);
         let _alone = match self.deferred() {
             Some(deferred) => Some(self.step_aside_for(deferred.appending.lock()).await?),
             None => None,
@@ -164,14 +165,25 @@ impl Site<'_> {
     pub(super) async fn read(&self, offset: u64, length: u32) -> Attempt<Bytes> {
         let (this, inode) = (self.hosts, self.inode());
         let size = self.inspect(View::Current, |at| regular_file(at, inode)).await?.size.get();
-        let length = size.saturating_sub(offset).min(length.into());
+        let wanted_end = offset.saturating_add(length.into());
+        let settled = self.settled_size(wanted_end);
+        let length = settled.unwrap_or(size).min(wanted_end).saturating_sub(offset);
+        let rest_on_less =
+            || settled.into_iter().for_each(|size| self.rest_on_rewrites(size.min(wanted_end)));
         let pages = pages_of(offset, length as usize);
         if length == 0 {
+            rest_on_less();
             return Ok(Bytes::new());
         }
         let _pages = self.take_pages(pages.clone(), Mode::Shared).await?;
         let layout = self.inspect(View::Current, |at| locate(at, inode, pages.clone())).await?;
-        match this.node.storage.fetch(inode, layout, offset, length).await {
+        rest_on_less();
+        // Appends wait while these pages are held, and have just left the last few in memory.
+        let fetched = match this.node.storage.edges_of(inode, &layout) {
+            Some(runs) => layout.assemble(inode, runs, offset, length),
+            None => this.node.storage.fetch(inode, layout, offset, length).await,
+        };
+        match fetched {
             Err(Error::DamagedData { .. }) => Box::pin(self.read_exactly(offset, length)).await,
             fetched => Ok(fetched?),
         }

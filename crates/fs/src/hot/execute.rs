@@ -8,8 +8,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use glockworks_cluster::{Deadline, Incarnation, Tenure};
-use glockworks_format::FileType;
 use glockworks_format::receipts::{self, Receipt};
+use glockworks_format::{FileType, Inode};
 use glockworks_runtime::{Instant, now};
 
 use super::appends::Follower;
@@ -41,6 +41,8 @@ pub(crate) struct Site<'a> {
     pub(super) size_shown: Cell<Option<(Rc<Watchers>, u64)>>,
     /// The latest commit that hosted work has read from, or written to.
     pub(super) rests_on: Cell<u64>,
+    /// Its transactions change no byte that the file already has.
+    pub(super) only_appends: Cell<bool>,
     /// The appends that this one is to write too, and afterwards those that it has written.
     pub(crate) followers: Cell<Vec<Follower>>,
 }
@@ -73,7 +75,7 @@ impl Serial {
 impl<'a> Site<'a> {
     pub(super) fn local(hosts: &'a Rc<Hosts>, state: &'a InodeState) -> Self {
         let caller = hosts.node.member.incarnation();
-        let (stay, size_shown, rests_on, followers) = Default::default();
+        let (stay, size_shown, rests_on, only_appends, followers) = Default::default();
         Self {
             hosts,
             state,
@@ -83,6 +85,7 @@ impl<'a> Site<'a> {
             stay,
             size_shown,
             rests_on,
+            only_appends,
             followers,
         }
     }
@@ -169,8 +172,7 @@ impl<'a> Site<'a> {
             }
             Work::AwaitWatchers(size) => {
                 self.inspect(view, |_| Ok(())).await?;
-                let shown = self.size_shown.take();
-                self.size_shown.set(shown.map(|(watchers, latest)| (watchers, latest.min(*size))));
+                self.show_at_most(*size);
                 Ok(Answer::Done)
             }
             Work::Find(name) if self.hosting.is_some() => self.find_settled(name).await,
@@ -349,6 +351,9 @@ impl<'a> Site<'a> {
         };
         let done = self.hosts.node.transact(checked).await;
         self.rest_on_all_changes();
+        if let Some(deferred) = self.deferred().filter(|_| !self.only_appends.get()) {
+            deferred.last_rewrite.set(self.rests_on.get());
+        }
         self.note_doubt();
         Ok(self.note_size(done?))
     }
@@ -369,6 +374,28 @@ impl<'a> Site<'a> {
         let is_overdue =
             |it: &(u64, Instant)| now() >= it.1 && !self.hosts.node.storage.is_durable(it.0);
         self.deferred().is_some_and(|it| it.in_doubt.borrow().iter().any(is_overdue))
+    }
+
+    /// The durable size, if a read up to `wanted_end` may take the file to end there. It need then wait
+    /// for no append, of which a busy log always has some on their way to the disk.
+    pub(super) fn settled_size(&self, wanted_end: u64) -> Option<u64> {
+        let (storage, deferred) = (&self.hosts.node.storage, self.deferred()?);
+        let size = Inode::view(&storage.durable_inode(self.inode())?).size.get();
+        // The other appends have not been answered, and so need not have happened yet.
+        let is_the_end = || self.end_of_tail().is_none() && !self.may_have_a_failed_change();
+        (storage.is_durable(deferred.last_rewrite.get()) && (wanted_end <= size || is_the_end()))
+            .then_some(size)
+    }
+
+    /// For work that shows nothing past `size`, which is durable.
+    pub(super) fn rest_on_rewrites(&self, size: u64) {
+        self.deferred().inspect(|deferred| self.rests_on.set(deferred.last_rewrite.get()));
+        self.show_at_most(size);
+    }
+
+    fn show_at_most(&self, size: u64) {
+        let shown = self.size_shown.take();
+        self.size_shown.set(shown.map(|(watchers, latest)| (watchers, latest.min(size))));
     }
 
     fn rest_on_all_changes(&self) {

@@ -40,7 +40,12 @@ impl Hosts {
         let (until, mut followers) = (Instant::from_nanoseconds(until), Vec::new());
         match deferred.gathering.join(caller, until, work) {
             Part::Alone => {}
-            Part::Leader => followers = deferred.gathering.gather(&self.node.storage).await,
+            Part::Leader => {
+                let has_readers = self.sizes.watchers(&state).has_readers();
+                let storage = &self.node.storage;
+                followers =
+                    deferred.gathering.gather(storage, &deferred.appending, has_readers).await;
+            }
             Part::Follower(placed) => {
                 if let Ok(answer) = placed.await {
                     return Ok(answer);

@@ -135,6 +135,10 @@ impl Watchers {
         self.activity.set(activity);
     }
 
+    pub(crate) fn has_readers(&self) -> bool {
+        !self.readers.borrow().is_empty()
+    }
+
     pub(crate) fn is_of_a_log(&self) -> bool {
         self.activity.get().period.is_some()
     }

@@ -9,6 +9,7 @@ use glockworks_format::sums::{self, Sum};
 use glockworks_format::{FileType, Geometry, Inode, Run, extents, inline};
 use serde::{Deserialize, Serialize};
 
+use super::edges::Sectors;
 use super::sums::check;
 use super::{Step, Storage, Transaction};
 use crate::interface::{Error, InodeId, LARGEST_FILE, PAGE_BYTES, Result};
@@ -208,6 +209,16 @@ impl Storage {
     pub(crate) async fn without_overwrites<T>(&self, read: impl Future<Output = T>) -> T {
         let _reading = self.summing.exact_reads.join();
         read.await
+    }
+
+    /// As [`Self::read_runs`], if recent writes have left every block in memory.
+    pub(crate) fn edges_of(&self, inode: InodeId, layout: &Layout) -> Option<Vec<Bytes>> {
+        let buffer = self.buffer.borrow();
+        let whole = |run: Run| {
+            let blocks = (run.start..run.end()).map(|block| buffer.get(inode, block, Sectors::ALL));
+            Some(blocks.collect::<Option<Vec<_>>>()?.concat().into())
+        };
+        layout.blocks().map(whole).collect()
     }
 
     /// Unchecked, and with whatever lies past the file's end.

@@ -136,3 +136,24 @@ fn a_node_that_seldom_appends_is_answered_early_only_while_others_keep_the_log_i
         assert!(is_durable(&seldom, file).await);
     });
 }
+
+/// A read used to hold the log's last page while it waited for the disk, and then waited for a commit.
+#[test]
+fn a_read_of_a_logs_end_needs_no_disk_and_shows_no_append_that_is_still_on_its_way() {
+    tell_once(ROOMY, async |simulation, nodes| {
+        let (file, [_, writer, reader]) = log_with_a_tail(nodes).await;
+        writer.append(file, bytes(4, 5000)).await.unwrap();
+        let read = || reader.does(Call::Read { inode: file, bytes: 4000..20_000, cached: false });
+        assert_eq!(read().await.data(), bytes(4, 1006));
+        simulation.farm.disk.stall();
+        let look = async {
+            world().sleep(Duration::from_millis(100)).await;
+            let began = world().now();
+            assert_eq!(read().await.data(), bytes(4, 1006));
+            assert!(world().now() - began < Duration::from_millis(100));
+            simulation.farm.disk.resume();
+        };
+        join(writer.append(file, bytes(5, 5000)), look).await.0.unwrap();
+        assert_eq!(read().await.data().len(), 6006);
+    });
+}

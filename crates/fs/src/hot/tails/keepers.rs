@@ -18,7 +18,6 @@ use super::MOST_BYTES;
 use crate::hot::appends::Follower;
 use crate::hot::{Deferred, Hosts, Site, Work};
 use crate::interface::InodeId;
-use crate::peers::watchers::Whom;
 use crate::setback::{Attempt, Setback};
 use crate::volume::losses::list_keepers;
 use crate::volume::{Owner, Storage};
@@ -104,7 +103,7 @@ impl Site<'_> {
                 // A log that has readers gives no early answers.
                 let has_readers = || {
                     let watchers = self.enter().map(|_pass| self.hosts.sizes.watchers(self.state));
-                    watchers.map(|it| it.are_behind(u64::MAX, Whom::Readers))
+                    watchers.map(|it| it.has_readers())
                 };
                 if !new.is_empty() && !has_readers()? {
                     match Box::pin(self.add_keepers((deferred, tenure), new)).await {
