@@ -96,6 +96,16 @@ pub(crate) fn start_serving(reaper: &Rc<Reaper>) {
                 (Some(node), Ok(Message::Adopt(inode))) => {
                     return encode(&Box::pin(node.hosts.adopt(inode)).await);
                 }
+                (Some(reaper), Ok(Message::Deputise(split, taken))) => {
+                    return encode(&reaper.hosts.claims.deputy.begin(
+                        &reaper.node.tasks,
+                        split,
+                        taken,
+                    ));
+                }
+                (Some(reaper), Ok(Message::Reserve(split, name))) => {
+                    return encode(&reaper.hosts.claims.deputy.reserve(split, name));
+                }
                 (None, _) => Err(Setback::NotHost),
                 (_, Err(_)) => Err(Error::Invalid.into()),
             };

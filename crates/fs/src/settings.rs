@@ -14,6 +14,9 @@ pub struct Settings {
     /// How many clean pages a node loses when another changes one byte of a large file. Every node
     /// must have the same, so only the simulator changes it.
     pub zone_pages: u64,
+    /// A host splits a directory's reservations among deputies after so many in a row, within a quarter
+    /// of a second. Only the simulator changes it.
+    pub creates_in_a_storm: u32,
     /// If the disk is a snapshot's, when that was taken, since 1970. Nothing that is written to it lasts.
     pub snapshot_time: Option<Duration>,
 }
@@ -24,6 +27,7 @@ impl Default for Settings {
             memory_bytes: 256 << 20,
             far_round_trip: Duration::from_micros(250),
             zone_pages: 1 << 14,
+            creates_in_a_storm: 3000,
             snapshot_time: None,
         }
     }

@@ -89,6 +89,7 @@ impl Message<Work> {
             }
             Self::Count(orphans) => orphans.iter().all(|&it| is_inode(it, geometry)),
             Self::ReadChunk(inode, bytes) => is_inode(*inode, geometry) && is_within_a_chunk(bytes),
+            Self::Deputise(..) | Self::Reserve(..) => true,
             Self::Grown(growth) => growth.is_well_formed(),
             Self::Moving { from, to } => {
                 [from.0, to.directory, to.parent].iter().all(|&it| is_inode(it, geometry))
@@ -181,6 +182,7 @@ impl Work {
                             && it.next_position >= *position
                     })
             }
+            (Self::Reserve(_), Answer::Referred(referral)) => referral.is_well_formed(),
             (Self::Insert { .. } | Self::Remove { .. } | Self::Rename { .. }, Answer::Done)
             | (Self::Reserve(_), Answer::Granted(_))
             | (Self::Claim(_), Answer::Granted(_) | Answer::Declined)

@@ -8,7 +8,7 @@ use glockworks_cluster::rivalry::Use;
 use glockworks_format::sums::Sum;
 use serde::{Deserialize, Serialize};
 
-use super::claims::{Claim, Delivery, Grant, Reservation};
+use super::claims::{Claim, Delivery, Grant, Referral, Reservation};
 use super::tails::Tail;
 use super::tips::Tips;
 use crate::interface::{AttributeChanges, Attributes, Error, InodeId, Interest, Listed, LossTally};
@@ -219,6 +219,8 @@ pub(crate) enum Answer {
     BornDescription(NonZeroU64, Attributes),
     BornMet(NonZeroU64, Attributes, Interest),
     BornEarlyMet(NonZeroU64, Attributes, Tail),
+    /// A reservation is to be asked of a deputy. From level 16.
+    Referred(Referral),
 }
 
 impl Answer {

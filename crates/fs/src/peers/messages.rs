@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use glockworks_cluster::records::Target;
 use glockworks_cluster::{CallError, Incarnation, Tenure};
-use glockworks_lock::claims::Claimant;
+use glockworks_lock::claims::{Claimant, NameKey, SplitId};
 use glockworks_runtime::sleep;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -65,6 +65,10 @@ pub(crate) enum Message<W> {
     ReadChunk(InodeId, Range<u64>),
     /// For a foster, from `hot::adoption`. The answer is the host, if it knows one. From level 16.
     Adopt(InodeId),
+    /// For a deputy, with the names that it must refuse. Each of these two is answered by whether it is
+    /// granted. From level 16.
+    Deputise(SplitId, Vec<NameKey>),
+    Reserve(SplitId, NameKey),
 }
 
 impl<W: Serialize> Message<W> {

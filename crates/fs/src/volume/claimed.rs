@@ -79,7 +79,11 @@ impl Rolls {
     }
 
     pub(super) fn require_unclaimed(&self, directory: InodeId, name: &[u8]) -> Step<()> {
-        match self.with(directory, |roll| roll.holder(key_of(name))).flatten() {
+        let holder = |roll: &mut Roll<_>| {
+            roll.end_split();
+            roll.holder(key_of(name))
+        };
+        match self.with(directory, holder).flatten() {
             None => Ok(()),
             slot => Err(Stop::Wants(Want::Claims { directory, slot })),
         }

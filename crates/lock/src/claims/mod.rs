@@ -10,7 +10,10 @@
 //! bring *spare* names, which the sender expects to change next. Once it has been used, it *covers*
 //! every change to names that the sender holds, and such a change needs no claim of its own.
 //!
-//! Six rules carry the protocol:
+//! In a storm of creates the host *splits* the reservations among *deputies*, by the names' hashes. It
+//! *refers* each sender to them, and then only takes deliveries in.
+//!
+//! Eight rules carry the protocol:
 //!
 //! 1. **Enrol first.** A claim is answered only once the directory durably lists its sender's slot,
 //!    and the names that it rests on are durable.
@@ -22,6 +25,10 @@
 //!    live intents of two slots never share a name, and need no common order.
 //! 6. **Only unclaimed names are spared, and every delivery ends the cover.** So a covered intent
 //!    is in the first delivery that can end the claims on its names.
+//! 7. **A deputy grants a name once**, and never one that existed or was claimed when its split began.
+//! 8. **A referral is a claim on every name.** The host's first use of any name ends the split, and waits
+//!    for a recall of each referred sender, who then forgets the deputies. So deputies are never asked
+//!    what they have granted, and their deaths lose nothing.
 //!
 //! `tests/protocol/claims.rs` checks them in every order of events, with deaths at every step.
 
@@ -37,6 +44,13 @@ use crate::Incarnation;
 /// One unbroken enrolment of one sender in one directory. It is drawn at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Term(pub u64);
+
+/// A recall through this number, or a greater one, also ends its sender's referrals.
+pub const REFERRALS: u64 = u64::MAX - 1;
+
+/// Drawn at random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SplitId(pub u64);
 
 /// A hash of a name. Two names that share one only make each other wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use std::hash::{Hash, Hasher};
 
 use rustc_hash::FxHashMap;
 
-use super::{Claimant, Delivery, Intent, NameKey};
+use super::{Claimant, Delivery, Intent, NameKey, REFERRALS, SplitId};
 
 #[derive(Clone, Debug, Hash)]
 pub enum Purpose<C> {
@@ -45,17 +45,22 @@ pub struct Roll<C> {
     claimants: BTreeMap<u32, Enrolled<C>>,
     /// The slot of the latest claim, and how many it has had in a row.
     run: (u32, u32),
+    /// While there is one, the host has used no name since it began.
+    split: Option<SplitId>,
+    /// The slots that may be asking deputies, each with the number of its latest referral.
+    referred: BTreeMap<u32, u64>,
 }
 
 impl<C: Hash> Hash for Roll<C> {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        (BTreeMap::from_iter(&self.names), &self.claimants).hash(state);
+        (BTreeMap::from_iter(&self.names), &self.claimants, self.split, &self.referred).hash(state);
     }
 }
 
 impl<C> Default for Roll<C> {
     fn default() -> Self {
-        Self { names: FxHashMap::default(), claimants: BTreeMap::new(), run: (0, 0) }
+        let (names, claimants, run, split, referred) = Default::default();
+        Self { names, claimants, run, split, referred }
     }
 }
 
@@ -64,9 +69,44 @@ impl<C: Clone> Roll<C> {
         Some(self.claimants.get(&slot)?.claimant)
     }
 
-    /// The slot that must be recalled before `name` is used.
+    /// The slot that must be recalled before `name` is used. Call [`Self::end_split`] first.
     pub fn holder(&self, name: NameKey) -> Option<u32> {
-        Some(self.names.get(&name)?.0)
+        self.names.get(&name).map(|it| it.0).or(self.referred.keys().next().copied())
+    }
+
+    /// Returns the claimed names, which its deputies must refuse along with those that exist.
+    /// `None` if somebody may still be asking an earlier split's.
+    pub fn begin_split(&mut self, id: SplitId) -> Option<Vec<NameKey>> {
+        (self.split.is_none() && self.referred.is_empty()).then(|| {
+            self.split = Some(id);
+            self.names.keys().copied().collect()
+        })
+    }
+
+    pub fn split(&self) -> Option<SplitId> {
+        self.split
+    }
+
+    pub fn end_split(&mut self) {
+        self.split = None;
+    }
+
+    /// Call before the reservation `number` is answered with the split's deputies.
+    pub fn refer(&mut self, claimant: Claimant, number: u64) {
+        assert!(self.split.is_some() && self.claimant(claimant.slot) == Some(claimant));
+        let latest = self.referred.entry(claimant.slot).or_default();
+        *latest = number.max(*latest);
+    }
+
+    pub fn is_referred(&self, claimant: Claimant) -> bool {
+        self.referred.contains_key(&claimant.slot) && self.claimant(claimant.slot) == Some(claimant)
+    }
+
+    /// Call once the directory has committed the delivery that answers a recall of [`REFERRALS`].
+    pub fn end_referrals(&mut self, claimant: Claimant, through: u64) {
+        if self.is_referred(claimant) && self.referred[&claimant.slot] <= through {
+            self.referred.remove(&claimant.slot);
+        }
     }
 
     /// Whether `name` has been nobody else's since that claim. Its sender then knows what the name
@@ -90,16 +130,20 @@ impl<C: Clone> Roll<C> {
     }
 
     pub fn latest_claim(&self, slot: u32) -> Option<u64> {
-        self.claimants.get(&slot)?.claims.iter().map(|claim| claim.number).max()
+        let latest = self.claimants.get(&slot)?.claims.iter().map(|claim| claim.number).max();
+        if self.referred.contains_key(&slot) { Some(REFERRALS) } else { latest }
     }
 
     pub fn has_reservations(&self, claimant: Claimant) -> bool {
-        self.claims_of(claimant).iter().any(Claim::is_reservation)
+        self.is_referred(claimant) || self.claims_of(claimant).iter().any(Claim::is_reservation)
     }
 
     /// Whether a claim numbered up to `through` has yet to end.
     pub fn owes(&self, claimant: Claimant, through: u64) -> bool {
-        self.claims_of(claimant).iter().any(|claim| claim.number <= through)
+        match through {
+            REFERRALS => self.is_referred(claimant),
+            _ => self.claims_of(claimant).iter().any(|claim| claim.number <= through),
+        }
     }
 
     /// Enrols `claimant` too, if it is new. Any earlier one of its slot must have been dismissed.
@@ -173,6 +217,7 @@ impl<C: Clone> Roll<C> {
     /// Call once the directory has committed that it no longer lists `claimant`.
     pub fn dismiss(&mut self, claimant: Claimant) {
         self.release(claimant, u64::MAX);
+        self.end_referrals(claimant, u64::MAX);
         self.claimants.retain(|_, enrolled| enrolled.claimant != claimant);
     }
 

@@ -54,6 +54,8 @@ pub struct Shape {
     pub volume: Volume,
     pub memory_bytes: u64,
     pub cached_locks: usize,
+    /// See [`Settings::creates_in_a_storm`].
+    pub creates_in_a_storm: u32,
     pub longest_rest: Duration,
 }
 
@@ -67,6 +69,7 @@ impl Shape {
             volume: Volume::draw(),
             memory_bytes: dice.pick(&[64 << 10, 1 << 20, 256 << 20]),
             cached_locks: dice.pick(&[4, 64, 100_000, 100_000]),
+            creates_in_a_storm: 1,
             longest_rest: Duration::from_millis(dice.pick(&[300, 1000, 8000])),
         }
     }
@@ -150,8 +153,12 @@ impl Simulation {
     async fn prepare(upper: Upper, shape: Shape) -> Rc<Self> {
         note(format_args!("{shape:?}"));
         // Files here are far smaller than a real zone.
-        let settings =
-            Settings { memory_bytes: shape.memory_bytes, zone_pages: 1, ..Settings::default() };
+        let settings = Settings {
+            memory_bytes: shape.memory_bytes,
+            zone_pages: 1,
+            creates_in_a_storm: shape.creates_in_a_storm,
+            ..Settings::default()
+        };
         let plan = Plan {
             nodes: shape.nodes,
             masters: 3,

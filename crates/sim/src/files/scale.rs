@@ -62,6 +62,7 @@ pub async fn simulate(nodes: u16, report: impl Fn(Act) + 'static) {
             volume,
             memory_bytes: 256 << 20,
             cached_locks: 100_000,
+            creates_in_a_storm: u32::MAX,
             longest_rest: Duration::ZERO,
         },
     );

@@ -9,6 +9,7 @@ mod claims;
 mod contention;
 mod crashes;
 mod crowds;
+mod deputies;
 mod directory_locks;
 mod economy;
 mod followers;

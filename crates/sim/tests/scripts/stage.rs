@@ -21,6 +21,7 @@ pub const ROOMY: Shape = Shape {
     volume: Volume::ROOMY,
     memory_bytes: 256 << 20,
     cached_locks: 100_000,
+    creates_in_a_storm: u32::MAX,
     longest_rest: Duration::ZERO,
 };
 pub const TINY: Shape = Shape { volume: Volume::TINY, ..ROOMY };

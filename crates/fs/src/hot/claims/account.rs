@@ -1,16 +1,19 @@
 //! What a node keeps about its own claims in one directory.
 
 use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::Either;
-use glockworks_lock::claims::{Sender, Term};
+use glockworks_lock::claims::{REFERRALS, Sender, Term};
+use glockworks_runtime::{Instant, now};
 use rustc_hash::FxHashSet;
 use tokio::sync::{Mutex, MutexGuard};
 
 use super::habits::Habits;
 use super::sending::Wanted;
-use super::{Claim, Delivery, Grant, Intent, Reservation, Seat, Spares, slots};
+use super::{Claim, Delivery, Grant, Intent, Referral, Reservation, Seat, Spares, slots};
 use crate::hot::Work;
 use crate::interface::{InodeId, Result};
 use crate::setback::Attempt;
@@ -22,6 +25,8 @@ use crate::volume::{Owner, Storage};
 /// So many lookups after a create may reserve their names. Nodes that merely poll for a name would
 /// otherwise keep recalling each other.
 const RESERVATIONS_PER_CREATE: u32 = 8;
+/// A create follows its lookup within this time.
+const FRESH_FOR: Duration = Duration::from_millis(100);
 
 pub(super) struct Account {
     sender: RefCell<Sender<NameChange>>,
@@ -32,6 +37,7 @@ pub(super) struct Account {
     /// The sender's latest claim. It counts only while that is open.
     reservation: RefCell<Option<Reserved>>,
     reservations_left: Cell<u32>,
+    referral: RefCell<Option<Rc<Referral>>>,
     commit: Cell<u64>,
     pub(super) is_due: Signal,
 }
@@ -43,6 +49,7 @@ pub(super) struct Reserved {
     name: Bytes,
     spares: Spares,
     doomed_asked_for: usize,
+    since: Instant,
 }
 
 /// One call's turn to claim. However that ends, it leaves no claim open but a reservation.
@@ -79,6 +86,7 @@ impl Account {
             claiming,
             reservation,
             reservations_left,
+            referral: RefCell::default(),
             commit,
             is_due,
         }
@@ -114,6 +122,16 @@ impl Account {
             .or_else(if_spared)
     }
 
+    pub(super) fn referral(&self) -> Option<Rc<Referral>> {
+        self.referral.borrow().clone()
+    }
+
+    /// Without its reservation, that create would go to the host, and so end the split.
+    pub(super) fn awaits_a_referred_create(&self) -> bool {
+        self.referral.borrow().is_some()
+            && self.reservation.borrow().as_ref().is_some_and(|it| it.since.elapsed() < FRESH_FOR)
+    }
+
     pub(super) fn give_up_reservation(&self) -> Option<u64> {
         let number = self.reservation.take()?.number;
         self.sender.borrow_mut().close();
@@ -122,6 +140,7 @@ impl Account {
 
     pub(super) async fn deliver(&self, storage: &Storage, through: u64) -> Result<Delivery> {
         let delivery = self.sender.borrow_mut().deliver(through);
+        self.referral.borrow_mut().take_if(|_| through >= REFERRALS);
         self.free_spares.borrow_mut().clear();
         self.habits.borrow_mut().note_delivery();
         storage.commit_through(self.commit()).await.map(|()| delivery)
@@ -216,7 +235,29 @@ impl Turn<'_> {
             name,
             spares,
             doomed_asked_for,
+            since: now(),
         }));
+    }
+
+    /// The recall that has voided a reservation may have been meant to end its referral.
+    pub(super) fn keep_referral(&self, referral: Referral) {
+        self.account.referral.replace((!self.is_void()).then(|| Rc::new(referral)));
+    }
+
+    /// Returns whether the name was free. If not, or if that is not known, the host must be asked.
+    pub(super) async fn ask_deputy(&self, node: &impl Seat, mut asked: Reservation) -> bool {
+        let referral = self.account.referral().filter(|it| self.account.kept() < it.allowance);
+        match referral {
+            Some(referral) if referral.split.reserve(node, key_of(&asked.name)).await => {
+                asked.spares = Spares { next: None, doomed: Vec::new() };
+                self.keep_reservation(asked, Grant::new(referral.term));
+                true
+            }
+            _ => {
+                self.account.referral.take();
+                false
+            }
+        }
     }
 
     /// Only a create can do without its host. A rename could, but would then leave no bequest.

@@ -17,7 +17,7 @@ use crate::volume::space::{Room, rooms};
 use crate::volume::{Owner, Step, Stop, Transaction, View, Want, entries};
 
 /// Bounds a host's memory, and what taking the intents in can need of the volume's reserve.
-const CLAIMED_NAMES_MAX: usize = 1 << 16;
+pub(super) const CLAIMED_NAMES_MAX: usize = 1 << 16;
 /// Guesses must leave room for the claims that are needed.
 const SPARED_NAMES_MAX: usize = CLAIMED_NAMES_MAX / 2;
 /// A host with fewer blocks at hand may be on a full volume, where a new name must be able to fail.
@@ -65,6 +65,9 @@ impl Site<'_> {
     pub(in crate::hot) async fn reserve(&self, wanted: &Reservation) -> Attempt<Answer> {
         let (Reservation { number, name, spares, unused }, _pass) = (wanted, self.enter()?);
         self.cancel(*unused);
+        if let Some(referral) = self.refer(*number).await? {
+            return Ok(Answer::Referred(referral));
+        }
         let is_next_taken = |at: &mut Transaction| -> Step<bool> {
             let Some(next) = &spares.next else { return Ok(false) };
             Ok(entries::find_stored(at, self.inode(), next)?.is_some())
@@ -73,9 +76,9 @@ impl Site<'_> {
             Ok((entries::find(at, self.inode(), name)?, is_next_taken(at)?, self.has_room(at)?))
         };
         let (found, was_next_taken, has_room) = self.inspect(View::Current, look).await?;
-        let shown_at = self.deferred().and_then(|deferred| deferred.times_shown_at.get());
-        let is_allowed = has_room && shown_at.is_none_or(|it| it.elapsed() >= WATCHED_FOR);
+        let is_allowed = has_room && !self.is_watched();
         let Some(claimant) = self.claimant().filter(|_| is_allowed && found.is_none()) else {
+            self.deferred().inspect(|deferred| deferred.storm.calm());
             return self.settle_name(name, found).await;
         };
         let mut grant =
@@ -84,6 +87,7 @@ impl Site<'_> {
         let spared = spares.doomed.iter().copied().chain(next.filter(|_| !was_next_taken));
         grant.refused_spares = self.spare(claimant, spared.collect());
         grant.refused_spares.extend(next.filter(|_| was_next_taken));
+        self.note_reservation();
         let bears = |at: &mut Transaction| {
             Ok(entries::find_stored(at, self.inode(), name)?.is_none()
                 && (was_next_taken || !is_next_taken(at)?)
@@ -95,6 +99,11 @@ impl Site<'_> {
             self.hosts.node.storage.commit(Owner::Inode(self.inode())).await?;
         }
         Ok(Answer::Granted(grant))
+    }
+
+    pub(super) fn is_watched(&self) -> bool {
+        let shown_at = self.deferred().and_then(|deferred| deferred.times_shown_at.get());
+        shown_at.is_some_and(|it| it.elapsed() < WATCHED_FOR)
     }
 
     /// Returns the names that it refuses.
@@ -120,16 +129,11 @@ impl Site<'_> {
                 |(other, claim): (_, Option<_>)| other != claimant && claim.is_some();
             roll.run().is_multiple_of(LONE_RUN) && !roll.claimants().any(is_in_the_way)
         });
-        Grant {
-            term: claimant.term,
-            count: 0,
-            should_host: is_alone == Some(true),
-            refused_spares: Vec::new(),
-        }
+        Grant { should_host: is_alone == Some(true), ..Grant::new(claimant.term) }
     }
 
     /// The caller, if it is enrolled.
-    fn claimant(&self) -> Option<Claimant> {
+    pub(super) fn claimant(&self) -> Option<Claimant> {
         let slot = self.hosts.node.member.view().members.get(&self.caller())?.slot?;
         let enrolled =
             self.hosts.node.space.rolls.with(self.inode(), |roll| roll.claimant(slot))?;
@@ -144,7 +148,7 @@ impl Site<'_> {
         }
     }
 
-    fn has_room(&self, at: &mut Transaction) -> Step<bool> {
+    pub(super) fn has_room(&self, at: &mut Transaction) -> Step<bool> {
         let free: u32 = rooms(at, Room::Blocks)?.iter().map(|(_, free)| free).sum();
         let claimed = at.space.rolls.with(self.inode(), |roll| roll.claimed_names());
         Ok(free >= FREE_BLOCKS_MIN
@@ -219,6 +223,7 @@ impl Site<'_> {
             }
             None => hosts.node.storage.commit(Owner::Inode(directory)).await?,
         }
+        self.review_split(delivery).await?;
         Ok(Answer::Done)
     }
 
@@ -233,6 +238,7 @@ impl Site<'_> {
 
     /// Work that shows a whole directory names no name, so no claim would stop its transaction.
     pub(in crate::hot) async fn catch_up_for(&self, work: &Work) -> Attempt<()> {
+        self.note_use(work);
         let has_roll = || self.hosts.node.space.rolls.has(self.inode());
         match work {
             // What changes once a listing has begun, it may or may not show.

@@ -3,13 +3,16 @@
 //! [`glockworks_lock::claims`] has the protocol and its rules. Here it meets the disk and the network:
 //! a node asks for claims and delivers its intents ([`sending`]), a host grants them ([`granting`]),
 //! and whoever has the directory calls them in ([`recalling`]), if need be from a dead node's slot.
+//! In a storm of creates, the host leaves the reservations to [`deputies`] (see [`splitting`]).
 
 mod account;
+mod deputies;
 mod granting;
 mod habits;
 mod recalling;
 mod sending;
 mod slots;
+mod splitting;
 
 use std::rc::Rc;
 
@@ -18,9 +21,11 @@ use glockworks_cluster::Member;
 use glockworks_lock::claims::{self, NameKey, Term};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::deputies::{Deputy, Referral};
 pub(crate) use self::recalling::Recaller;
 pub(crate) use self::sending::{Claimed, Senders, Wanted};
 pub(crate) use self::slots::VacantSlots;
+pub(super) use self::splitting::Storm;
 use super::{Answer, Work};
 use crate::coherence::InodeState;
 use crate::interface::{InodeId, Result};
@@ -38,6 +43,7 @@ pub(crate) struct Claims {
     pub(crate) senders: Senders,
     pub(crate) recaller: Recaller,
     pub(crate) vacant_slots: VacantSlots,
+    pub(crate) deputy: Rc<Deputy>,
 }
 
 /// All that claims need of the node that they are on.
@@ -102,6 +108,12 @@ pub(crate) struct Grant {
     /// Only the sender changes the directory, and would need no calls as its host.
     pub(super) should_host: bool,
     refused_spares: Vec<NameKey>,
+}
+
+impl Grant {
+    fn new(term: Term) -> Self {
+        Self { term, count: 0, should_host: false, refused_spares: Vec::new() }
+    }
 }
 
 /// How many intents or claimants one transaction may deal with.

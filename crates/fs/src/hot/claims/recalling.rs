@@ -8,7 +8,7 @@ use futures::FutureExt;
 use futures::future::join_all;
 use glockworks_cluster::{Incarnation, Kind, Mode};
 use glockworks_format::claimants;
-use glockworks_lock::claims::{Claimant, Roll, Term};
+use glockworks_lock::claims::{Claimant, REFERRALS, Roll, Term};
 use glockworks_runtime::{now, sleep, spawn, timeout, timeout_at};
 
 use super::{Delivery, Seat, batch_size};
@@ -58,6 +58,7 @@ impl Recaller {
         let Some(slot) = slot else { return self.inherit(node, directory).await };
         let rolls = &node.space().rolls;
         match rolls.with(directory, |roll| (roll.claimant(slot), roll.latest_claim(slot))) {
+            Some((_, Some(REFERRALS))) => self.recall_all(node, directory, Roll::is_referred).await,
             Some((Some(claimant), latest)) => {
                 let through = latest.unwrap_or(u64::MAX);
                 self.recall(node, Recall { directory, claimant, through }).await
@@ -138,7 +139,11 @@ impl Recaller {
         let fetched = timeout(ANSWER_PATIENCE, self.fetch(node, recall));
         let mut delivery = fetched.await.or(Err(Setback::Busy))??;
         rolls.with(directory, |roll| roll.add_bequests(claimant, &mut delivery));
-        settle(node, directory, claimant, &delivery).await
+        settle(node, directory, claimant, &delivery).await?;
+        if through >= REFERRALS {
+            rolls.with(directory, |roll| roll.end_referrals(claimant, delivery.through));
+        }
+        Ok(())
     }
 
     /// Ends the terms of all whom an earlier host has left listed.

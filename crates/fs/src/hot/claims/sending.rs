@@ -26,10 +26,9 @@ use crate::volume::{Owner, Step, Transaction};
 /// A delivery costs a commit on each side. But it must come before a directory that is only being
 /// read cools, or its first reader would have to make it hot again.
 const DELIVERY_PAUSE: Duration = Duration::from_secs(1);
-/// So many intents are delivered without the pause.
-const FULL_DELIVERY: usize = 256;
-/// With so many undelivered, changes go the slow way, which holds their callers back.
-const KEPT_MAX: usize = 4 * FULL_DELIVERY;
+/// With so many undelivered, changes go the slow way, which holds their callers back. A quarter of
+/// that is delivered without the pause.
+pub(super) const KEPT_MAX: usize = 1024;
 
 pub(crate) struct Wanted {
     pub(crate) change: NameChange,
@@ -66,6 +65,10 @@ impl Default for Senders {
         let latest_number = Cell::new(first_number);
         Self { accounts, first_number, latest_number, untended, is_leaving, accounts_changed }
     }
+}
+
+fn is_full(account: &Account) -> bool {
+    account.kept() >= account.referral().map_or(KEPT_MAX, |it| it.allowance).div_ceil(4)
 }
 
 impl Senders {
@@ -129,7 +132,7 @@ impl Senders {
         };
         let commit = storage.last_commit(Owner::Inode(node.space().slot_inode()));
         turn.record(Intent { number, term, change }, reserved, commit);
-        if account.kept() >= FULL_DELIVERY {
+        if is_full(&account) {
             account.is_due.raise();
         }
         drop(turn);
@@ -147,19 +150,25 @@ impl Senders {
         directory: &InodeState,
         name: &[u8],
     ) -> Attempt<Option<Option<Child>>> {
-        let is_remote = directory.deferred().is_some_and(|deferred| !deferred.is_host());
-        let Some(account) = self.account(directory.id).filter(|_| is_remote) else {
+        // The host's own lookups would end a split.
+        let may_reserve =
+            directory.deferred().is_some_and(|it| !it.is_host() || it.storm.is_near());
+        let Some(account) = self.account(directory.id).filter(|_| may_reserve) else {
             return Ok(None);
         };
         let Some(turn) = account.turn_to_reserve() else { return Ok(None) };
         let reservation = turn.reserve(node, self.next_number(), name);
-        Ok(Some(match node.ask(directory, Work::Reserve(reservation.clone().into())).await? {
-            Answer::Granted(grant) => {
-                turn.keep_reservation(reservation, grant);
-                None
+        if account.referral().is_none() {
+            match node.ask(directory, Work::Reserve(reservation.clone().into())).await? {
+                Answer::Referred(referral) => turn.keep_referral(referral),
+                Answer::Granted(grant) => {
+                    turn.keep_reservation(reservation, grant);
+                    return Ok(Some(None));
+                }
+                found => return Ok(Some(answer!(Found, found))),
             }
-            found => answer!(Found, found),
-        }))
+        }
+        Ok(turn.ask_deputy(node, reservation).await.then_some(None))
     }
 
     /// What `name` stands for, if this node has a claim on it.
@@ -211,10 +220,10 @@ impl Senders {
         let is_unused = || account.is_idle() && Rc::strong_count(&account) == 2;
         while !(self.is_leaving.get() && is_unused()) {
             let is_due = || {
-                account.kept() >= FULL_DELIVERY
-                    || self.is_leaving.get() && (!account.is_idle() || is_unused())
+                is_full(&account) || self.is_leaving.get() && (!account.is_idle() || is_unused())
             };
             if timeout(DELIVERY_PAUSE, account.is_due.until(is_due)).await.is_err()
+                && !account.awaits_a_referred_create()
                 || self.is_leaving.get()
             {
                 account.give_up_reservation();

@@ -38,6 +38,7 @@ pub(super) async fn set_the_stage(programs_per_node: Range<u64>) -> (Stage, Vec<
         volume: Volume::ROOMY,
         memory_bytes: 256 << 20,
         cached_locks: 100_000,
+        creates_in_a_storm: u32::MAX,
         longest_rest: Duration::from_secs(world.dice.pick(&[1, 10, 30])),
     };
     let simulation = Simulation::start_under(Upper::RealMount, shape).await;
