@@ -5,7 +5,7 @@ about = "the calls, notices and commits of the main job's two appends, and why a
 
 # What an append costs
 
-**Conclusion.** Three small rules took calls and commits out of appends. The aim of 87,000 appends a second on 96 nodes was not reached, and by reasoning cannot be while appends keep their order.
+**Conclusion.** A few small rules took calls, commits and waits out of appends. The aim of 87,000 appends a second on 96 nodes was not reached, and by reasoning cannot be while appends keep their order.
 
 The figures are of quick builds on four cores of a crowded machine, so only the counts are steady. The load is the main job's two appends alone, on 48 nodes, with 128 tasks in a frame. Each node then meets a frame's log as often as on 96.
 
@@ -47,7 +47,26 @@ For each task, at 500 a second, with the first rule below already in place:
 The shared log then costs one call for each append and no notice, which is the least. Where the cores are full, appends race anyway, so the second rule changes nothing.
 
 A group used to wait for the commit under way, and then often missed the next, which something else had started. So an append took two commits or three, by chance.
-[Writing every append at once](scheduling-and-groups-of-appends.md#appends) is no faster than this, and had two costs. A small group still waits, since it can then be answered early, and nothing is written to a stalled disk.
+[Writing every append at once](scheduling-and-groups-of-appends.md#appends) is no faster than this, and had two costs. A small group still waits if it can then be answered early, and nothing is written to a stalled disk.
+
+## A log that has readers
+
+At the peak, with commits of 8 ms, [most tasks queued for the kernel's lock on the shared log](where-the-time-goes.md). One task in ten reads that log's end, so it always has readers, and no append is answered early.
+Readers and appends also waited for each other. A hosted read held the last page while it read the disk, and then waited for the commit of appends that it did not show.
+
+These are of 48 nodes that each append 21 times a second, and read after one append in ten, on a disk 7 ms away. They are one run each, of 6 or 7 s, and the first two ran while the machine was busier.
+
+| With each rule added | A task's median, ms | A read's p99, ms |
+|---|---|---|
+| None | 39.5 | 38 |
+| Groups of over four are written at once | 34.1 | 42 |
+| A group goes on growing while an earlier one is being written | 27.7 | 37 |
+| A read takes the last blocks from memory, where appends have left them | 26.1 | 36 |
+| A read ends at the durable size, unless an answered append lies beyond, and so waits for no commit | 21.3 | 20 |
+| While there are readers, every group is written at once | 20.6 | 22 |
+
+An append now waits for the commit under way, for its own, and for the readers to be told the size.
+Telling the readers a tail in place of a commit would spare both commits. But each reader's open and `fstat` would then wait for one, so by reasoning the p99 would not gain. It was not built.
 
 ## What is left
 

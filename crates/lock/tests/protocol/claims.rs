@@ -6,7 +6,9 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use glockworks_lock::Incarnation;
-use glockworks_lock::claims::{Claimant, Delivery, Intent, NameKey, Purpose, Roll, Sender, Term};
+use glockworks_lock::claims::{
+    Claimant, Delivery, Intent, NameKey, Purpose, REFERRALS, Roll, Sender, SplitId, Term,
+};
 use rustc_hash::FxHashSet;
 
 /// The file that each name stands for.
@@ -68,6 +70,9 @@ enum Flaw {
     ReusesTerms,
     SparesAClaimedName,
     DeliveryKeepsTheCover,
+    DeputyGrantsAClaimedName,
+    RecallKeepsTheReferral,
+    KeepsAVoidReferral,
 }
 
 #[derive(Clone, Default, PartialEq, Hash)]
@@ -93,6 +98,8 @@ enum Message {
     Grant(Intent<Change>),
     /// The grant of a reservation, with the other name if that was spared.
     Reserved(Intent<Change>, Option<usize>),
+    Referred(SplitId, Intent<Change>),
+    ToDeputy(SplitId, Intent<Change>),
     Recall {
         host: u8,
         claimant: Claimant,
@@ -100,20 +107,26 @@ enum Message {
     },
     Recalled {
         claimant: Claimant,
-        ends_term: bool,
+        through: u64,
         delivery: Delivery<Change>,
     },
     Deliver(Delivery<Change>),
     Delivered(u64),
     /// From a host to itself, since its task may wake some time after the commit.
     Release(Claimant, u64),
+    EndReferrals(Claimant, u64),
 }
 
 impl Message {
     fn is_for_the_host(&self) -> bool {
         !matches!(
             self,
-            Self::Grant(_) | Self::Reserved(..) | Self::Recall { .. } | Self::Delivered(_)
+            Self::Grant(_)
+                | Self::Reserved(..)
+                | Self::Referred(..)
+                | Self::ToDeputy(..)
+                | Self::Recall { .. }
+                | Self::Delivered(_)
         )
     }
 }
@@ -131,6 +144,7 @@ struct Node {
     /// `None` once it has died.
     sender: Option<Sender<Change>>,
     latest: u64,
+    referral: Option<(SplitId, Term)>,
     slot: Vec<Intent<Change>>,
     durable_slot: Vec<Intent<Change>>,
 }
@@ -141,6 +155,8 @@ struct Budget {
     recalls: u8,
     deliveries: u8,
     hosts: u8,
+    /// If there are any, both senders are enrolled from the start.
+    splits: u8,
     /// Whether reservations bring the other name, and cover later changes.
     has_spares: bool,
 }
@@ -157,6 +173,8 @@ struct World {
     /// Each with the slot that it is to or from.
     network: Vec<(usize, Message)>,
     terms: u64,
+    /// For each split, the names that its deputy refuses. One that has died just never answers.
+    deputies: Vec<[bool; 2]>,
 }
 
 #[derive(Clone, Debug)]
@@ -166,6 +184,8 @@ enum Event {
     Deliver(usize),
     Die(usize),
     Recall(usize),
+    Split,
+    EndSplit,
     HostCommits,
     HostDies,
     HostResigns,
@@ -174,13 +194,35 @@ enum Event {
 
 impl World {
     fn new(left: Budget, flaw: Option<Flaw>) -> Self {
-        let node =
-            Node { sender: Some(Sender::new(0)), latest: 0, slot: vec![], durable_slot: vec![] };
+        let node = Node {
+            sender: Some(Sender::new(0)),
+            latest: 0,
+            referral: None,
+            slot: vec![],
+            durable_slot: vec![],
+        };
         let truth = [Some(u8::MAX), None];
-        let durable = Directory { entries: truth, listed: [None; 2] };
-        let host = Host { directory: durable.clone(), ..Host::default() };
+        let (mut durable, mut roll) = (Directory { entries: truth, listed: [None; 2] }, None);
+        for slot in (0..2).filter(|_| left.splits > 0) {
+            let claimant = Claimant { slot, incarnation: Incarnation(slot.into()), term: Term(0) };
+            let roll: &mut Roll<_> = roll.get_or_insert_default();
+            roll.grant(claimant, 0, [None; 2], Purpose::Change);
+            roll.release(claimant, 0);
+            durable.listed[slot as usize] = Some((claimant, 0));
+        }
+        let host = Host { directory: durable.clone(), roll, ..Host::default() };
         let nodes = [node.clone(), node];
-        Self { flaw, left, truth, durable, host, nodes, network: vec![], terms: 0 }
+        Self {
+            flaw,
+            left,
+            truth,
+            durable,
+            host,
+            nodes,
+            network: vec![],
+            terms: 0,
+            deputies: vec![],
+        }
     }
 
     fn has(&self, flaw: Flaw) -> bool {
@@ -210,7 +252,11 @@ impl World {
                 }
             }
         }
-        allow(self.host.directory != self.durable, Event::HostCommits);
+        let is_split = self.host.roll.as_ref().map(|roll| roll.split().is_some());
+        let is_durable = self.host.directory == self.durable;
+        allow(self.left.splits > 0 && is_split == Some(false) && is_durable, Event::Split);
+        allow(is_split == Some(true), Event::EndSplit);
+        allow(!is_durable, Event::HostCommits);
         allow(self.left.hosts > 0, Event::HostDies);
         allow(self.left.hosts > 0, Event::HostResigns);
         events
@@ -220,7 +266,7 @@ impl World {
         match *event {
             Event::Claim(slot, change) => {
                 self.left.claims -= 1;
-                let Node { sender: Some(sender), latest, slot: current, durable_slot } =
+                let Node { sender: Some(sender), latest, referral, slot: current, durable_slot } =
                     &mut self.nodes[slot]
                 else {
                     unreachable!("the dead claim nothing");
@@ -259,7 +305,18 @@ impl World {
                     }
                     _ => {
                         sender.open(number);
-                        Message::Claim(Claim { number, change, after, stands_alone, unused })
+                        match referral.filter(|_| change.from.is_none() && after == [None; 2]) {
+                            Some((split, term)) => {
+                                Message::ToDeputy(split, Intent { number, term, change })
+                            }
+                            None => Message::Claim(Claim {
+                                number,
+                                change,
+                                after,
+                                stands_alone,
+                                unused,
+                            }),
+                        }
                     }
                 };
                 self.network.push((slot, message));
@@ -285,6 +342,17 @@ impl World {
                 let host = self.left.hosts;
                 self.network.push((slot, Message::Recall { host, claimant, through }));
             }
+            Event::Split => {
+                self.left.splits -= 1;
+                let roll = self.host.roll.as_mut().expect("it has a roll");
+                if let Some(mut claimed) = roll.begin_split(SplitId(self.deputies.len() as u64)) {
+                    claimed.retain(|_| !self.has(Flaw::DeputyGrantsAClaimedName));
+                    let is_taken =
+                        |name| claimed.contains(&key(name)) || self.durable.entries[name].is_some();
+                    self.deputies.push([0, 1].map(is_taken));
+                }
+            }
+            Event::EndSplit => self.host.roll.iter_mut().for_each(Roll::end_split),
             Event::HostCommits => self.commit()?,
             Event::HostDies => self.change_host(),
             Event::HostResigns => {
@@ -328,25 +396,53 @@ impl World {
                     );
                 }
             }
+            (Message::Referred(split, intent), Some(sender)) => {
+                if sender.is_open() && node.latest == intent.number
+                    || self.flaw == Some(Flaw::KeepsAVoidReferral)
+                {
+                    node.referral = Some((split, intent.term));
+                    self.network.push((slot, Message::ToDeputy(split, intent)));
+                }
+            }
+            (Message::ToDeputy(SplitId(split), intent), _) => {
+                let name = intent.change.to.expect("it is a create");
+                if !std::mem::replace(&mut self.deputies[split as usize][name], true) {
+                    self.network.push((slot, Message::Reserved(intent, None)));
+                }
+            }
             (Message::Delivered(through), Some(sender)) => {
                 node.slot.retain(|intent| intent.number > through);
                 sender.forget(through);
             }
-            (Message::Grant(_) | Message::Reserved(..) | Message::Delivered(_), None) => {}
+            (
+                Message::Grant(_)
+                | Message::Reserved(..)
+                | Message::Referred(..)
+                | Message::Delivered(_),
+                None,
+            ) => {}
             (Message::Recall { host, claimant, through }, sender) => {
+                let is_kept = self.flaw == Some(Flaw::RecallKeepsTheReferral);
+                node.referral.take_if(|_| through >= REFERRALS && !is_kept);
                 let delivery = match sender {
                     Some(_) if self.flaw == Some(Flaw::RecallVoidsNothing) => self.deliver(slot, 0),
                     Some(_) => self.deliver(slot, through),
                     None => Delivery::last(node.durable_slot.clone()),
                 };
-                let reply =
-                    Message::Recalled { claimant, ends_term: through == u64::MAX, delivery };
+                let reply = Message::Recalled { claimant, through, delivery };
                 self.network.extend((host == self.left.hosts).then_some((slot, reply)));
             }
-            (Message::Recalled { claimant, ends_term: true, delivery }, _) => {
+            (Message::Recalled { claimant, through: u64::MAX, delivery }, _) => {
                 self.take_in(claimant, Delivery::last(delivery.intents));
             }
-            (Message::Recalled { claimant, delivery, .. }, _) => self.take_in(claimant, delivery),
+            (Message::Recalled { claimant, through, delivery }, _) => {
+                let end = (slot, Message::EndReferrals(claimant, delivery.through));
+                self.host.after_commit.extend((through == REFERRALS).then_some(end));
+                self.take_in(claimant, delivery);
+            }
+            (Message::EndReferrals(claimant, through), _) => {
+                self.host.roll.iter_mut().for_each(|roll| roll.end_referrals(claimant, through));
+            }
             (Message::Deliver(delivery), _) => {
                 if self.are_claims_known() {
                     self.host.after_commit.push((slot, Message::Delivered(delivery.through)));
@@ -380,13 +476,23 @@ impl World {
     fn find(&self, name: usize) -> Option<Option<u8>> {
         let holder = self.host.roll.as_ref().and_then(|roll| roll.holder(NameKey(name as u64)));
         let is_free = holder.is_none() || self.has(Flaw::UsesAClaimedName);
-        (self.are_claims_known() && is_free).then_some(self.host.directory.entries[name])
+        let is_split = self.host.roll.as_ref().is_some_and(|roll| roll.split().is_some());
+        (self.are_claims_known() && is_free && !is_split)
+            .then_some(self.host.directory.entries[name])
     }
 
     /// A claim that would be refused or have to wait is dropped, since it could as well come later.
     fn judge(&mut self, slot: usize, Claim { number, change, after, stands_alone, unused }: Claim) {
         if let (Some(roll), Some(unused)) = (&mut self.host.roll, unused) {
             roll.claimant(slot as u32).into_iter().for_each(|it| roll.cancel(it, unused));
+        }
+        if let Some(roll) =
+            self.host.roll.as_mut().filter(|_| change.from.is_none() && after == [None; 2])
+            && let Some((split, claimant)) = roll.split().zip(roll.claimant(slot as u32))
+        {
+            roll.refer(claimant, number);
+            let intent = Intent { number, term: claimant.term, change };
+            return self.host.after_commit.push((slot, Message::Referred(split, intent)));
         }
         let mut is_borne = true;
         for (name, before, _) in change.names() {
@@ -522,12 +628,14 @@ fn explore(budget: Budget, flaw: Option<Flaw>) -> Result<usize, String> {
     visit(&World::new(budget, flaw), &mut seen).map(|()| seen.len())
 }
 
-const BUDGETS: [Budget; 5] = [
-    Budget { claims: 2, recalls: 2, deliveries: 1, hosts: 1, has_spares: false },
-    Budget { claims: 3, recalls: 1, deliveries: 0, hosts: 1, has_spares: false },
-    Budget { claims: 2, recalls: 2, deliveries: 0, hosts: 2, has_spares: false },
-    Budget { claims: 3, recalls: 1, deliveries: 0, hosts: 1, has_spares: true },
-    Budget { claims: 2, recalls: 2, deliveries: 1, hosts: 1, has_spares: true },
+const BUDGETS: [Budget; 7] = [
+    Budget { claims: 2, recalls: 2, deliveries: 1, hosts: 1, splits: 0, has_spares: false },
+    Budget { claims: 3, recalls: 1, deliveries: 0, hosts: 1, splits: 0, has_spares: false },
+    Budget { claims: 2, recalls: 2, deliveries: 0, hosts: 2, splits: 0, has_spares: false },
+    Budget { claims: 3, recalls: 1, deliveries: 0, hosts: 1, splits: 0, has_spares: true },
+    Budget { claims: 2, recalls: 2, deliveries: 1, hosts: 1, splits: 0, has_spares: true },
+    Budget { claims: 2, recalls: 2, deliveries: 1, hosts: 1, splits: 1, has_spares: false },
+    Budget { claims: 3, recalls: 1, deliveries: 0, hosts: 0, splits: 2, has_spares: true },
 ];
 
 #[test]
@@ -551,6 +659,9 @@ fn every_rule_is_needed() {
         ReusesTerms,
         SparesAClaimedName,
         DeliveryKeepsTheCover,
+        DeputyGrantsAClaimedName,
+        RecallKeepsTheReferral,
+        KeepsAVoidReferral,
     ] {
         assert!(
             BUDGETS.iter().rev().any(|&budget| explore(budget, Some(flaw)).is_err()),
