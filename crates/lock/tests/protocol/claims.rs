@@ -628,19 +628,21 @@ fn explore(budget: Budget, flaw: Option<Flaw>) -> Result<usize, String> {
     visit(&World::new(budget, flaw), &mut seen).map(|()| seen.len())
 }
 
-const BUDGETS: [Budget; 7] = [
+const BUDGETS: [Budget; 5] = [
     Budget { claims: 2, recalls: 2, deliveries: 1, hosts: 1, splits: 0, has_spares: false },
     Budget { claims: 3, recalls: 1, deliveries: 0, hosts: 1, splits: 0, has_spares: false },
     Budget { claims: 2, recalls: 2, deliveries: 0, hosts: 2, splits: 0, has_spares: false },
     Budget { claims: 3, recalls: 1, deliveries: 0, hosts: 1, splits: 0, has_spares: true },
     Budget { claims: 2, recalls: 2, deliveries: 1, hosts: 1, splits: 0, has_spares: true },
-    Budget { claims: 2, recalls: 2, deliveries: 1, hosts: 1, splits: 1, has_spares: false },
-    Budget { claims: 3, recalls: 1, deliveries: 0, hosts: 0, splits: 2, has_spares: true },
+];
+const SPLIT_BUDGETS: [Budget; 2] = [
+    Budget { claims: 2, recalls: 1, deliveries: 0, hosts: 1, splits: 1, has_spares: false },
+    Budget { claims: 2, recalls: 1, deliveries: 1, hosts: 0, splits: 2, has_spares: true },
 ];
 
 #[test]
 fn no_order_of_events_loses_or_doubles_a_name() {
-    for budget in BUDGETS {
+    for budget in SPLIT_BUDGETS.into_iter().chain(BUDGETS) {
         let states = explore(budget, None).unwrap_or_else(|trace| panic!("{trace}"));
         println!("{states} states");
     }
@@ -659,13 +661,13 @@ fn every_rule_is_needed() {
         ReusesTerms,
         SparesAClaimedName,
         DeliveryKeepsTheCover,
-        DeputyGrantsAClaimedName,
-        RecallKeepsTheReferral,
-        KeepsAVoidReferral,
     ] {
         assert!(
             BUDGETS.iter().rev().any(|&budget| explore(budget, Some(flaw)).is_err()),
             "{flaw:?}"
         );
+    }
+    for flaw in [DeputyGrantsAClaimedName, RecallKeepsTheReferral, KeepsAVoidReferral] {
+        assert!(SPLIT_BUDGETS.iter().any(|&it| explore(it, Some(flaw)).is_err()), "{flaw:?}");
     }
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::{join, join_all};
 use glockworks_sim::devices::Host;
 use glockworks_sim::farm::Fault;
@@ -95,8 +96,14 @@ fn synced_appends_to_one_log_share_commits() {
         };
         join_all(nodes.iter().map(write_lines)).await;
         let before = simulation.farm.disk.writes();
-        join_all(nodes.iter().map(write_lines)).await;
+        // The usual disk is so quick that little gathers for each commit.
+        let work = join_all(nodes.iter().map(write_lines)).shared();
+        let delay = Duration::from_millis(10);
+        let slow_down =
+            |node: &Node| simulation.farm.disk.slow_path(node.host, delay, work.clone());
+        join_all(nodes.iter().map(slow_down)).await;
         let writes = simulation.farm.disk.writes() - before;
+        println!("{writes} writes");
         assert!(writes < 160, "{writes} writes to the disk for 200 lines");
         assert_eq!(nodes[2].read(log).await.len(), 401);
     });
