@@ -70,3 +70,108 @@ The busiest host's loop ran 46% of the time, so no one thread is the limit.
 
 **What to change.** The machines are busy, so each needs less to do. A task here makes 112 FUSE requests, 49 calls to hosts and 51 requests for locks. [When the peak was carried](the-peak-after-the-redesign.md#where-the-time-goes) those were 74, 15 and 17.
 The backlog starts at once: the typical task of the first 2 s already takes 2.4 s.
+
+## On one machine, at 1c5c7aaf
+
+A tile's `msync` now calls no other node, and shared names keep their long timeouts. This is another such machine, whose host took 15, 14 and 6% of its cores. Every answer was right.
+
+**A task is much cheaper, and the peak is still not carried. The tasks now queue to append to a log, while a seventh of the cores have nothing to run.**
+
+| | Measured | The limit |
+|---|---|---|
+| Tasks a second | 1,250, 1,348, 1,748 | 2,000 |
+| Tasks never begun | 9,887, 7,722, 930 | 0 |
+| A typical task, ms | 4,076, 3,258, 413 | 6.3 |
+| p99 of those begun, ms | 12,963, 11,480, 3,509 | 18 |
+| Processor, ms a task | 18.3, 17.6, 14.6 | 2.7 |
+| Half, 90% and the last of the nodes had finished, s | 21.45, 21.52, 21.55 | 20, 20, 20.02 |
+
+| Phase, ms | Typical | p99 | Mean | Mean in the slowest 1% | Mean in the other two runs |
+|---|---|---|---|---|---|
+| Behind the process's earlier tasks | 1.6 | 2,156 | 142 | 2,468 | 2,520, 1,978 |
+| Search for shaders | 0.2 | 66 | 6 | 6 | 16, 14 |
+| Read textures | 25 | 193 | 38 | 23 | 71, 84 |
+| Write the tile | 102 | 566 | 127 | 174 | 228, 235 |
+| Publish | 37 | 199 | 48 | 56 | 69, 81 |
+| **Append to two logs** | 139 | 1,877 | **335** | **1,243** | **1,825, 1,531** |
+| Review, one task in ten | 84 | 281 | 10 | 7 | 14, 15 |
+
+| In the 20 s | Shares |
+|---|---|
+| The 32 cores | Kernel 40%, user code 31%, network interrupts 7%, waiting for the disk 12%, stolen 6%, idle 3% |
+| A task's 14.6 ms of processor | Nodes' loops 9.3, their other threads 0.5, the store 2.1, masters 0.4, the load 2.4 |
+| A node's loop | Running 17%, queued for a core 19% |
+| A task that has begun, 565 ms | Running 0.4%, queued for a core 15%, asleep 85% |
+| Asleep, for what | The kernel's lock on a log 47% (84 and 81% in the other runs), the node's answer 33%, a page 17% |
+| What nodes wait for, for each task | 17.5 calls to hosts of 14 ms, 22 locks of 3.9 ms, 11.6 reads of 1.0 ms, 4.6 writes of 7.8 ms |
+| The store's disk | Busy 82%, writing 510 MB/s. A batch of its log takes 2.4 ms, and a commit 6.8 |
+
+**Why the last were last.** Again none stands out: the last tenth had as many tasks, and loops no busier. The busiest host's loop ran 48% of the time.
+
+**What to change.** They mostly wait, so it is how they coordinate. A node's kernel lets one write at a time into a file, and each node must append to the shared log 21 times a second.
+So an append may take 48 ms at most. At 1,300 tasks a second, with that lock always wanted, each took about 70.
+
+## On separate machines
+
+**The question.** On one machine the nodes share 32 cores, so its table cannot say whether the design or the processors set the limit. Does the peak hold when each of 96 nodes has its own processors and link? At what rate does something give, and what?
+
+**The peak does not hold. These machines carry 1,000 tasks a second, and at 2,000 the append to the shared log gives, as it does on one machine.** The rate was therefore lowered to find the edge, and never raised.
+
+The store had 8 cores, and three masters and 96 nodes had 2 each. All were virtual, and joined by tunnels that use their own cores, so this says little about a real network. Their hosts took 8 to 14% of the cores.
+Each column is one run of 15 s, in an unguided build of dd58d7eb, where a group of appends takes two commits and a few nodes do most of the hosting. Every answer was right.
+
+| The limit | Measured with bare sockets | So at best |
+|---|---|---|
+| A round trip | 2.3 ms | **36 ms** for a task: the 6.3 above, and 13 round trips in a row, which is a reasoned count |
+| The store's link | 635 MB/s out, or 434 in | **About 1,500 tasks a second**, at 218 kB out and 144 in, if the two ways share the tunnel's time |
+| A node's link | 12,651 short calls a second | As many calls for one host |
+
+| Offered each second | 500 | 1,000 | 2,000 |
+|---|---|---|---|
+| Done each second | 481 | 979 | **748** |
+| Never begun | 0 | 3 | 14,166 |
+| A task, ms: typical, p99 | 172, 718 | 366, 2,839 | 5,467, 15,803 |
+| Search | 0.8, 41 | 0.5, 31 | 0.6, 37 |
+| Textures | 50, 263 | 48, 474 | 76, 807 |
+| Tile | 51, 320 | 113, **2,221** | 334, 6,710 |
+| Publish | 15, 108 | 37, 347 | 85, 1,285 |
+| Append | 32, 172 | 64, 318 | **2,593**, 5,331 |
+| Review | 78, 284 | 162, 430 | 317, 1,143 |
+| Half, 90% and the last of the nodes had finished, s | 15.10, 15.24, 15.42 | 15.69, 16.68, 16.90 | 19.56, 19.77, 19.94 |
+| All cores: busy, stolen, nothing to run | 15, 9, 77% | 22, 8, 69% | 26, 14, 61% |
+| A task that has begun: running, queued for a core | 1.9, 1.3% | 0.8, 0.7% | 0.1, 0.2% |
+| Asleep for: the node's answer, a page, the lock on a log | 50, 47, 1% | 55, 36, 2% | 25, 13, **57%** |
+| For each task: calls to nodes, and ms each | 23, 8 | 25, 21 | 36, 49 |
+| Locks | 68, 6 | 49, 9 | 89, 15 |
+| Reads of the disk | 11, 4 | 10, 7 | 15, 13 |
+| Writes | 5.8, 4 | 3.1, 7 | 3.5, 14 |
+| The busiest loop: running, queued for a core | 25, 15% | 39, 20% | 40, 30% |
+| The store's link, MB/s: in, out | 82, 137 | 142, 213 | 146, 217 |
+| A bare round trip to the store, mean ms | 2.7 | 4.8 | 10.4 |
+| The store's disk: busy, MB/s | 52%, 153 | 61%, 288 | 67%, 284 |
+
+- **They wait, and mostly for each other.** A call to a node takes 3 to 20 bare round trips. The store itself answers a write in 0.7 to 2.9 ms.
+- **Even at a quarter of the peak, a task takes five times the limit.** It asks for 68 locks, against 22 on one machine. A node that is far from the disk [asks for locks ahead](round-trips-on-separate-machines.md#what-was-built), which may be why.
+- **The slowest 1% at 1,000 a second are tiles:** 1,881 ms of their 3,294, and another 1,017 behind an earlier task. That is worst in the first seconds.
+- **The last nodes** had no more tasks than the rest. At 1,000 a second, the tenth with the worst p99 hosted four times as many calls as the mean. So a host's own programs pay for its work.
+- **Overload lowers the rate.** A late task needs half as many calls again, and nearly twice the locks, so the same link carries a quarter fewer.
+- **One hot inode is held to its host's link.** Flat out, one directory took 12,234 creates a second, and one log 10,644 appends. That is 97 and 84% of the bare calls.
+
+### With a worse link to the store
+
+The first store's machine lost up to half of its cores to its host, and its link carried 391 MB/s out or 253 in. It was replaced for the runs above. These are of 1c5c7aaf.
+
+| Offered each second | 250 | 500 | 2,000, for 20 s |
+|---|---|---|---|
+| Done each second | 247 | 468 | **136** |
+| A task, ms: typical, p99 | 165, 595 | 401, 1,255 | 17,907, 24,632 |
+| A bare round trip to the store, mean ms | 4.5 | 11.6 | 86.5 |
+| Locks for each task done | 123 | 74 | 462 |
+
+Overloaded, it did under a third of what it had carried, and half of a task's time was its tile's. Only 4 tasks in 10 that began had ended within the 20 s, which raises that count of locks.
+
+### Machines were fenced with no fault caused
+
+Four times a mount was marked dead because "its network link is slow or loses packets, and others' do not". All were on the store's or a master's machine, and none was among the 96.
+Two were idle, during the overload on the worse link. One was writing the 1 GiB library from 16 processes: its writes failed with `EIO`, that run was abandoned, and the mount stayed out for 72 s. The fourth was idle, in an idle farm.
+Nearly every node complained of a link in the same minutes. Whether the tunnels were really bad, or a machine's own traffic was taken for a bad link, is not traced.

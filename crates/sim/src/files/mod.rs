@@ -157,6 +157,7 @@ impl Simulation {
             memory_bytes: shape.memory_bytes,
             zone_pages: 1,
             creates_in_a_storm: shape.creates_in_a_storm,
+            stretch_pages: 128,
             ..Settings::default()
         };
         let plan = Plan {
