@@ -52,7 +52,7 @@ So where the cores are the limit it loses, since two deputies are woken more oft
 
 ## The tests
 
-The exhaustive model of claims has splits, and three more planted flaws. The simulator's stories in `deputies` kill the host, a deputy or another sender, and run storms under random faults, in which 608 splits began. They found each of four planted bugs.
+The exhaustive model of claims has splits, and three more planted flaws. It also passed once with an unasked delivery among two splits, in 5.2 million states. The simulator's stories in `deputies` kill the host, a deputy or another sender, and run storms under random faults, in which 608 splits began. They found each of four planted bugs.
 The random scenarios split after every reservation.
 
 ## Limits

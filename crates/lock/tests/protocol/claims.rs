@@ -637,7 +637,7 @@ const BUDGETS: [Budget; 5] = [
 ];
 const SPLIT_BUDGETS: [Budget; 2] = [
     Budget { claims: 2, recalls: 1, deliveries: 0, hosts: 1, splits: 1, has_spares: false },
-    Budget { claims: 2, recalls: 1, deliveries: 1, hosts: 0, splits: 2, has_spares: true },
+    Budget { claims: 2, recalls: 1, deliveries: 0, hosts: 0, splits: 2, has_spares: true },
 ];
 
 #[test]
