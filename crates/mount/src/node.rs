@@ -1,5 +1,6 @@
 //! A node's life: one mount, and as many incarnations as it takes.
 
+use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -11,14 +12,14 @@ use glockworks_cluster::{
 };
 use glockworks_fs::interface::{Error, Operations};
 use glockworks_fs::{Filesystem, StartError};
+use glockworks_machine::linux::blocking::Lane;
+use glockworks_machine::linux::starvation::{self, Reliever, Report};
 use glockworks_runtime::{Tasks, now, sleep, timeout};
 use rustc_hash::FxHashSet;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::cache::KernelCache;
 use crate::{Ended, FileServer, Membership, Mount, MountError, MountSettings, publishing};
-use glockworks_machine::linux::blocking::Lane;
-use glockworks_machine::linux::starvation::{self, Reliever, Report};
 
 /// Of the node's memory: once for data read ahead, once for the backlog, and once for the kernel's
 /// dirty pages, which it may hand us all at once.
@@ -46,6 +47,8 @@ pub struct NodeSettings {
     pub awaits_controller: bool,
     /// Makes it a gateway's mount.
     pub file_server: Option<FileServer>,
+    /// The device that resets this machine if it has no lease and its kernel is not clean.
+    pub watchdog: Option<PathBuf>,
 }
 
 /// Joins, mounts and serves, and rejoins whenever the node is fenced. Stops cleanly on `SIGTERM`,
@@ -98,7 +101,11 @@ async fn live(environment: &Environment, mut settings: NodeSettings) -> Result<(
     mount.report_to(&environment.observer);
     let leftovers = Rc::clone(&mount.leftovers);
     let has_unreachable_cache = Rc::new(move || leftovers.has_unreachable_cache());
-    let environment = &Environment { has_unreachable_cache, ..environment.clone() };
+    let watchdog = match &settings.watchdog {
+        Some(device) => mount.start_watchdog(device, &environment.observer).await?,
+        None => None,
+    };
+    let environment = &Environment { has_unreachable_cache, watchdog, ..environment.clone() };
     let has_power_switch = environment.fence_agent.as_ref().is_some_and(|it| it.cuts_power());
     let serve = async {
         settings.member.origin = mount.leftovers.origin();
