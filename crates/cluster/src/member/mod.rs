@@ -272,6 +272,11 @@ impl Member {
         self.core.locking.acquire(lock, request)
     }
 
+    /// See [`glockworks_lock::Client::prefetch`]. Resolves once the masters have answered.
+    pub async fn prefetch(&self, locks: impl Iterator<Item = LockId> + Clone, asks_to_share: bool) {
+        self.core.locking.prefetch(locks, asks_to_share).await;
+    }
+
     /// In place of a shared [`Holder`], for work that ends before the next `await`. `None` if that would have had to wait.
     pub fn visit(&self, lock: LockId) -> Option<Mode> {
         let life = &self.core.life;
@@ -326,6 +331,11 @@ impl Member {
     /// See [`glockworks_lock::Client::take_value`].
     pub fn take_value(&self, lock: LockId) -> Option<Told> {
         self.core.locking.locks.client.borrow_mut().take_value(lock)
+    }
+
+    /// See [`glockworks_lock::Client::peek_value`].
+    pub fn peek_value(&self, lock: LockId) -> Option<Told> {
+        self.core.locking.locks.client.borrow().peek_value(lock).cloned()
     }
 
     /// See [`glockworks_lock::Client::is_popular`].

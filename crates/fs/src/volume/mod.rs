@@ -17,6 +17,7 @@ mod edges;
 mod effort;
 pub(crate) mod entries;
 pub(crate) mod file;
+mod gathering;
 pub(crate) mod growth;
 pub(crate) mod lists;
 pub(crate) mod losses;
@@ -33,6 +34,7 @@ pub(crate) mod tally;
 mod transaction;
 mod unmade;
 pub(crate) mod unwritten;
+mod windows;
 mod witnesses;
 
 use std::cell::{Cell, OnceCell, RefCell};
@@ -41,7 +43,7 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures::FutureExt;
-use futures::future::{LocalBoxFuture, OptionFuture, Shared};
+use futures::future::{LocalBoxFuture, OptionFuture, Shared, join};
 use glockworks_cluster::Deadline;
 use glockworks_disk::{Disk, DiskError};
 use glockworks_format::{
@@ -54,6 +56,7 @@ use self::cache::Cache;
 pub(crate) use self::commit::Committer;
 use self::commit::Demand;
 use self::edges::Sectors;
+use self::gathering::SectorReader;
 pub(crate) use self::patient::PatientDisk;
 use self::sums::Summing;
 pub(crate) use self::transaction::{Step, Stop, Transaction, Want};
@@ -62,6 +65,8 @@ use crate::interface::{Error, InodeId, Result};
 use crate::signal::{Queue, Signal};
 
 const BLOCK: usize = BLOCK_BYTES as usize;
+/// Fewer blocks than this can be placed in one write when they are wanted.
+const LARGE_BACKLOG: usize = 256;
 
 /// What a block belongs to, and so which lock covers it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -104,6 +109,8 @@ pub(crate) type Onlooker = Box<dyn Fn(Vec<u64>)>;
 
 pub(crate) struct Storage {
     disk: Rc<dyn Disk>,
+    /// For inodes and their witnesses.
+    sectors: Rc<SectorReader>,
     /// For addresses, which are the same at any size.
     geometry: Geometry,
     /// As the superblock was when last read. The volume may grow at any time.
@@ -131,6 +138,7 @@ pub(crate) struct Storage {
 impl Storage {
     pub(crate) fn new(disk: Rc<dyn Disk>, geometry: Geometry, settings: &Settings) -> Self {
         Self {
+            sectors: SectorReader::new(Rc::clone(&disk), geometry.sector_bytes()),
             disk,
             geometry: geometry.allowing_growth(),
             latest_geometry: Cell::new(geometry),
@@ -342,6 +350,14 @@ impl Storage {
         cache.gathering()
     }
 
+    /// Has a writer's many blocks placed, if it has changed no other since `commit` was gathered. It
+    /// has probably finished, and each file's first reader would otherwise wait for that write.
+    pub(crate) fn place_if_finished(&self, commit: u64) {
+        if self.cache.borrow().has_old_backlog(LARGE_BACKLOG, commit) {
+            self.ask(|demand| demand.place_before(commit));
+        }
+    }
+
     /// Leaves the journal with nothing to replay. Nothing may change meanwhile.
     pub(crate) async fn empty_journal(&self) -> Result<()> {
         self.ask(Demand::empty_journal);
@@ -382,19 +398,22 @@ impl Storage {
             Some(copy) => async { Ok(copy) }.boxed_local().shared(),
             None => {
                 asked_at = Some(now());
-                self.disk.read_sealed(place.address, length).shared()
+                match is_inode {
+                    true => Rc::clone(&self.sectors).read(place.address).boxed_local().shared(),
+                    false => self.disk.read_sealed(place.address, length).shared(),
+                }
             }
         };
         let loading = self.cache.borrow_mut().join_load(place, start);
         // A copy has been checked by the node that gave it.
         let testimony = is_from_disk.then(|| self.read_witness(place));
-        let loaded = loading.clone().await;
+        let (loaded, testimony) = join(loading.clone(), OptionFuture::from(testimony)).await;
         if let Some(took) = asked_at.filter(|_| loaded.is_ok()).map(Instant::elapsed) {
             self.quickest_load.update(|quickest| Some(quickest.unwrap_or(took).min(took)));
         }
         let outcome: Result<_> = async {
             let block = loaded?;
-            let testimony = OptionFuture::from(testimony).await.transpose()?.flatten();
+            let testimony = testimony.transpose()?.flatten();
             Ok((self.judge(&block, place, testimony.as_deref()).await?, block, testimony))
         }
         .await;

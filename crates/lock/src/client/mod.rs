@@ -185,6 +185,23 @@ impl Client {
         acquired
     }
 
+    /// Asks for a lock shared, for a caller who may never come, unless it is cached or wanted already.
+    ///
+    /// To the master this is a try, which may [ask to share](crate::Wait::TryAndAskToShare). But nobody
+    /// waits for it, so it has no deadline and no outcome: a grant just leaves the lock cached.
+    pub fn prefetch(&mut self, lock: LockId, asks_to_share: bool, now: Instant) {
+        if !self.leaving && !self.glocks.contains_key(&lock) {
+            self.glocks.insert(lock, Glock::new(lock));
+            self.update(lock, now, |glock, context| glock.prefetch(asks_to_share, context));
+            self.evict_over_budget();
+        }
+    }
+
+    /// Whether the answer to a [`Self::prefetch`] is still to come.
+    pub fn is_prefetching(&self, lock: LockId) -> bool {
+        self.glocks.get(&lock).is_some_and(Glock::is_prefetching)
+    }
+
     /// For a reader that will have finished before any other event. Returns the cached mode, if that is
     /// shared or exclusive and nobody is in the way. It causes no action.
     pub fn visit(&mut self, lock: LockId, now: Instant) -> Option<Mode> {
@@ -308,6 +325,11 @@ impl Client {
     /// What the master said of the lock's value, if it has been held shared ever since. Only once.
     pub fn take_value(&mut self, lock: LockId) -> Option<Told> {
         self.context.values.remove(&lock)
+    }
+
+    /// What [`Self::take_value`] would return.
+    pub fn peek_value(&self, lock: LockId) -> Option<&Told> {
+        self.context.values.get(&lock)
     }
 
     /// Whether several others shared the lock when it was granted, and it has been shared ever since.

@@ -147,6 +147,7 @@ impl Data {
             if !state.is_deferred() && self.hosts.loans.has_any_of(inode) {
                 drop(self.node.member.release(lock_of(Kind::Inode, inode)));
             }
+            self.node.space.windows.vacate(inode);
             self.sizes.stop_watching(&state);
             self.locks.linger_if_closed(&state);
             self.locks.inodes.remove_if_unused(inode);

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use glockworks_cluster::Mode;
+use glockworks_cluster::{Kind, Mode};
 
 use super::Names;
 use super::scout::Scout;
@@ -13,6 +13,7 @@ use crate::calls::checks::check_stored;
 use crate::coherence::InodeState;
 use crate::hot::{Work, answer};
 use crate::interface::{Attributes, Cacheable, Error, InodeId, Listed};
+use crate::node::lock_of;
 use crate::setback::{Attempt, Setback};
 use crate::volume::entries::{self, Child, check_name};
 
@@ -144,7 +145,9 @@ impl Names {
                 return Ok(self.locks.cacheable_name(&directory, None));
             };
             directory.notes.get::<Scout>().note_lookup();
-            if self.locks.inodes.get(child.inode).is_none() {
+            if self.locks.inodes.get(child.inode).is_none()
+                && self.node.member.cached_mode(lock_of(Kind::Inode, child.inode)) == Mode::Unlocked
+            {
                 self.note_cold_lookup(&directory);
             }
             let held = self.locks.lock(child.inode, Mode::Shared).await?;
