@@ -183,6 +183,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Searching only our own callers](searching-only-our-own-callers.md)
 - [Spans of pages, which split where nodes meet](spans-of-pages.md)
 - [Spares and tips](spares-and-tips.md): every message of a render task, and those that went
+- [Splitting a storm of creates](splitting-a-storm-of-creates.md): one directory's reservations, shared among several nodes
 - [Streaming one file](streaming-one-file.md)
 - [Syncing a tile by its pages' locks](syncing-a-tile.md): why release 0.6.0 collapsed at the peak
 - [The first second, again](the-first-second.md): what a cold node does in its first tasks, and what was cured
