@@ -10,6 +10,7 @@ mod contention;
 mod crashes;
 mod crowds;
 mod dead_controllers;
+mod deputies;
 mod directory_locks;
 mod economy;
 mod followers;
