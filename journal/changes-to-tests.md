@@ -1469,3 +1469,10 @@ These were not read independently.
 | The simulator's `power` checks that no member *leaves the view* while its machine may show old data. It used to check that of the replay | [The replay now comes first](fencing-in-two-stages.md). `dead_controllers` checks the locks that go with it |
 | The recorder reads a fencing's steps up to its last `release`, and then its end | The same. It still needs a preempt, the lease and the replay in that order, and `free` last |
 | `nor_does_one_if_the_disk_has_fenced` no longer requires that nothing is replayed before the agent. It waits for the first stage, and then finds the inode's lock still held | It failed with the new order. Where only the agent fences the disk, nothing may be replayed, as before |
+
+## With tasks that take turns
+
+| Change | Why |
+|---|---|
+| `task-counts-rise` runs one task at a time, 20 a second, and allows every count a quarter more. It allowed 2.5 times the lock requests and 1.75 times the reads of `/proc` | **Stricter.** Even so it failed on a crowded machine, with 28 and 32 lock requests, since tiles overlapped. In nine crowded runs in turn they were 7.9 to 9.2, and no other count moved by over 3%. It no longer sees what only overlapping tasks cost. Its figure for disk requests rose from 18 to 19.9, since fewer tasks share the leases' writes |
+| `old-node-renames-for-real` aborts its detached mount after its verdict is known | The rig forces off only listed mounts, so its end hung in 3 of 15 runs |

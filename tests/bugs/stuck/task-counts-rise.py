@@ -1,13 +1,12 @@
 # needs: kind=busy cores=4 seconds=25
 """A change makes one task of the main job cause more events. Each such rise looks harmless, and together they can halve the farm's speed.
-Right: none is above its figure here by more than its margin. Lower a figure when its count falls. Raise one only with a reason in the journal."""
+Right: none is above its figure here by more than a quarter. Lower a figure when its count falls. Raise one only with a reason in the journal."""
 from rig import *
 import json
 
-#: For each task. Unlike times, these repeat while no task waits for a processor.
-USUAL = {"kernel requests": 60, "calls": 16, "lock requests": 10.4, "commits": 7, "disk requests": 18, "reads of /proc": 25}
-#: Two counts move with the machine too: locks, for one, when two tasks overlap in a frame.
-MARGINS = dict.fromkeys(USUAL, 1.25) | {"lock requests": 2.5, "reads of /proc": 1.75}
+#: For each task. Unlike times, these repeat, since tasks take turns and so never meet in a frame.
+USUAL = {"kernel requests": 52, "calls": 15.3, "lock requests": 8.7, "commits": 6.5, "disk requests": 19.9, "reads of /proc": 24}
+MARGIN = 1.25
 RATE = 20
 #: A stall of the machine adds events to one window, and a dearer task to all of them.
 WARMING_SECONDS, WINDOWS, WINDOW_SECONDS = 4, 4, 4
@@ -32,7 +31,7 @@ def main() -> bool:
     least = {name: min(window[name] for window in windows) for name in USUAL}
     for name, count in least.items():
         print(f"{name}: {count:.1f}, usually {USUAL[name]}")
-    return any(count > USUAL[name] * MARGINS[name] for name, count in least.items())
+    return any(count > USUAL[name] * MARGIN for name, count in least.items())
 
 
 M[:] = [f"{DIR}/mnt/{node}" for node in range(8)]
