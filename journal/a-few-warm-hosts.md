@@ -21,7 +21,7 @@ A trial on release 0.5.0 that sent everything to one node in 24 saved 2.3 and 2.
 | Move hosting once many nodes call | A handover is a commit, a round of tails and a refusal for each caller, and a frame lives for seconds. Not built |
 | **Ask a foster to try** | It is the try that any node may make, so no rule changes. The asker waits 25 ms at most, and then tries itself |
 | The trial's choice of the youngest nodes | Each join would move the fosters, and a machine that keeps restarting would always be one. The oldest are used |
-| The trial's lack of a limit | Twelve pairs of nodes, each with a busy file of its own, would share one thread. So a foster that hosts over 16,000 calls a second declines for a second, and gives up the inode that it was last called for |
+| The trial's lack of a limit | Twelve pairs of nodes, each with a busy file of its own, would share one thread. So a foster that hosts over 8,000 calls a second declines for a second, and gives up the inode that it was last called for |
 | For the news: a commit's number in every answer | It needs a new level, and a number in each tail. Not built |
 | **The same notice, held back for the next answer** | No message changes. The commit comes after 400 ms in place of 500, so the keeper still knows within half a second |
 
@@ -34,6 +34,9 @@ These are one run each, of quick builds on four cores of a crowded machine. The 
 | Neither | 18.8 | 1.06 |
 | Fosters | 18.3 | 0.97 |
 | And the news with answers | 17.9 | 0.99 |
+
+**My wrong guess** was a limit of 16,000 calls a second. [At full size](where-the-time-goes.md) the busiest loop was 61 to 78% busy at 8,000 to 12,000, where it had been under half busy without fosters.
+The lower limit has not been timed there. Nor has any run shown that fosters save processor time on this release.
 
 ## What a foster's death costs
 

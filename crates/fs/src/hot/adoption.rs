@@ -26,8 +26,8 @@ const SMALLEST_FARM: usize = 12;
 /// It needs three round trips. A foster that is paused costs each new hot inode this much.
 const PATIENCE: Duration = Duration::from_millis(25);
 const PERIOD: Duration = Duration::from_millis(250);
-/// For each period. It is about half of what one thread can do.
-const MOST_CALLS: u64 = 4000;
+/// For each period. Where the cores are full, that is about half of what one thread can do.
+const MOST_CALLS: u64 = 2000;
 /// So many written bytes cost a host as much as one more call.
 const BYTES_OF_A_CALL: usize = 32 << 10;
 
