@@ -85,7 +85,7 @@ impl Locks {
                 && self.node.member.may_be_fenced_in_stages()
                 && lost.waived.borrow_mut().insert(state.id)
             {
-                self.waive(state.id);
+                drop(self.waive(state.id));
                 self.node.tasks.spawn(Rc::clone(self).end_waiver_when_quiet(state.id));
             }
             lost.note(state.id);

@@ -7,21 +7,28 @@
 //! The master must know that a waiver has ended before the kernel is given more. So the node then takes
 //! it deferred, which it is granted only after it has given the shared mode up.
 
+use futures::FutureExt;
+use futures::future::{LocalBoxFuture, Shared};
 use glockworks_cluster::{Incarnation, LockError, LockId, Mode, Request, Wait};
 
 use super::Locks;
 use crate::interface::InodeId;
 use crate::node::patient;
 
+/// Ends when a request for a waiver has been granted or has failed.
+pub(crate) type Waiving = Shared<LocalBoxFuture<'static, ()>>;
+
 impl Locks {
     fn waiver(&self, inode: InodeId) -> LockId {
         LockId::waiver(inode.0, self.node.member.incarnation())
     }
 
-    /// Nothing waits for the grant, since without it a fencing only frees less.
-    pub(crate) fn waive(&self, inode: InodeId) {
+    /// No call waits for the grant, since without it a fencing only frees less.
+    pub(crate) fn waive(&self, inode: InodeId) -> Waiving {
         let granted = self.node.member.acquire(self.waiver(inode), patient(Mode::Shared));
-        self.node.tasks.spawn(async move { drop(granted.await) });
+        let waiving = granted.map(drop).boxed_local().shared();
+        self.node.tasks.spawn(waiving.clone());
+        waiving
     }
 
     pub(crate) async fn retract_waiver(&self, inode: InodeId) -> Result<(), LockError> {
@@ -29,6 +36,9 @@ impl Locks {
     }
 
     /// The master hears of this before it hears anything more about the inode.
+    ///
+    /// Await the [`Waiving`] or a retraction first. A request that still waits would go to the
+    /// next master, and the waiver would then stay for good.
     pub(crate) async fn release_waiver(&self, inode: InodeId) {
         self.node.member.release(self.waiver(inode)).await;
     }

@@ -233,7 +233,8 @@ impl Demoting {
         let metadata = self.locks.upper.recall_metadata(inode);
         join(pages, self.locks.recalls.watch((inode, self.node.next_number()), metadata)).await;
         self.let_pages_go(&state, ALL_PAGES).await;
-        if state.deferred().is_some_and(|it| it.standing.has_waived.get()) {
+        if let Some(waiving) = state.deferred().and_then(|it| it.standing.waiving.get().cloned()) {
+            waiving.await;
             self.locks.release_waiver(inode).await;
         }
         let release_host_lock = || self.node.member.release(lock_of(Kind::Host, inode));

@@ -25,7 +25,7 @@
 //! A watcher needs no lock to follow growth. If it does not answer within seconds, it is being
 //! fenced, or one of its readers gets no processor.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
@@ -39,6 +39,7 @@ use glockworks_runtime::{Instant, Tasks, now, timeout};
 use super::{Deferred, Hosts, Work, answer};
 use crate::coherence::InodeState;
 use crate::coherence::Locks;
+use crate::coherence::waivers::Waiving;
 use crate::interface::{Attributes, Error, InodeId, Interest};
 use crate::node::Node;
 use crate::node::lock_of;
@@ -77,8 +78,8 @@ pub(crate) struct Standing {
     has_raced: Cell<bool>,
     /// Where this node's last append ended, and when.
     last_append: Cell<Option<(u64, Instant)>>,
-    /// It has asked for the file's waiver, which it does once at most in each deferral.
-    pub(super) has_waived: Cell<bool>,
+    /// Its request for the file's waiver, which it makes once at most in each deferral.
+    pub(super) waiving: OnceCell<Waiving>,
 }
 
 impl Standing {
@@ -215,12 +216,11 @@ impl Sizes {
 
     /// For an append to a hot file. A kernel with no handle that can read shows nothing of it.
     pub(crate) fn waive_if_unread(&self, inode: InodeId, deferred: &Deferred) {
-        if !deferred.standing.has_waived.get()
+        if deferred.standing.waiving.get().is_none()
             && self.node.member.may_be_fenced_in_stages()
             && self.locks.upper.interest(inode) < Interest::Everything
         {
-            deferred.standing.has_waived.set(true);
-            self.locks.waive(inode);
+            _ = deferred.standing.waiving.set(self.locks.waive(inode));
         }
     }
 
@@ -449,7 +449,7 @@ impl Hosts {
     pub(crate) async fn start_watching(self: &Rc<Self>, state: &InodeState) -> Attempt<u64> {
         let deferred = state.deferred().ok_or(Setback::Changed)?;
         let interest = self.locks.upper.interest(state.id);
-        if interest == Interest::Everything && deferred.standing.has_waived.get() {
+        if interest == Interest::Everything && deferred.standing.waiving.get().is_some() {
             self.locks.retract_waiver(state.id).await?;
         }
         if deferred.standing.known.get() < interest {
