@@ -1458,6 +1458,8 @@ These were not read independently. [Names can now be cached for 15 s](long-timeo
 |---|---|
 | `outsider-detaches-mounts` waits 15.5 s in place of 2.5 | Its setup failed, since the outsider found its names still cached |
 | So do `late-rename-revives-path`, `slow-rename-revives-path`, `cached-source-gives-einval` and `stuck-move-gives-einval` | They say that no name may be cached when they lock a directory |
+| So does `proc-read-keeps-node-out`, in place of 5 s | It passed idly. By the node's count, the user's lookup never reached the daemon |
+| `killed-daemon-costs-its-lease` also looks at a file that the node holds exclusively | **Stricter.** All its timeouts had become long, so it no longer tested that a farewell ends the short ones |
 | The simulator's `late_replies::play` begins after 16 s in place of 3 | `a_reply_from_a_daemon_that_has_since_frozen_is_not_believed` failed, since its caller sent no request to be starved after |
 
 ## With fencing in two stages
