@@ -40,6 +40,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Proof by a watchdog](proof-by-a-watchdog.md): how a silent machine's locks move with no power controller
 - [Running a cluster on one machine](running-a-cluster-on-one-machine.md)
 - [Shortening the stall](shortening-the-stall.md)
+- [Testing the two stages](testing-the-two-stages.md): what a model that had not written them tried on the stages, the watchdog and long timeouts
 - [What a backlog costs](what-a-backlog-costs.md): kills at the peak; a late task costs no more; one new host for all of a stalled one's callers
 - [When etcd, or the disk, comes back from the past](when-etcd-forgets.md)
 - [Who writes the view, and how it spreads](who-writes-the-view.md)
@@ -267,6 +268,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`getcwd` can give an old path just after another node's rename](bugs/getcwd-lags-behind-rename.md)
 - [`getcwd` keeps a removed or old path on a node that is fenced](bugs/getcwd-on-fenced-node.md)
 - [A store to a pinned page reaches the file late](bugs/late-store-is-merged-late.md)
+- [A paused guest wakes to show old names](bugs/paused-guest-shows-old-names.md)
 - [The file position is wrong after appends that race](bugs/racing-append-position-is-wrong.md)
 - [A write through an `io_uring` that races a growth is in doubt](bugs/racing-ring-write-is-in-doubt.md)
 
@@ -616,6 +618,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A store to a pinned page undid a later change that had been synced](bugs/late-store-undoes-synced-change.md)
 - [Late threads overflowed the daemon's stack](bugs/late-threads-abort-daemon.md)
 - [A range of user numbers that was given out after the mount could deny everybody record locks](bugs/late-user-numbers-deny-locks.md)
+- [A waiver that was granted late freed a mapped file](bugs/late-waiver-frees-mapped-file.md)
 - [A node that opened a file after another's lost store was not told](bugs/later-opener-misses-loss.md)
 - [A later opener that writes is not told of a dead node's loss](bugs/later-writer-misses-loss.md): as on ext4
 - [A launcher's other jobs are killed](bugs/launchers-other-jobs-are-killed.md)
