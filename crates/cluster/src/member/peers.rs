@@ -103,10 +103,6 @@ impl Peer {
                 self.dialler = Some(core.start_dialler(to, None));
             }
         }
-        static RELAY: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("GW_X").is_ok_and(|it| it.contains("relay")));
-        if *RELAY && let Some(relay) = core.good_relay() {
-            return Path::Through(relay).send(core, to, frame);
-        }
         match &self.route {
             Some(path) => path.send(core, to, frame),
             None => self.backlog.push(frame),
