@@ -19,7 +19,7 @@ A profile of 24 nodes was flat on both sides. In the host, 47% of the samples we
 | Option | Verdict |
 |---|---|
 | A node sends many reservations in one call | The kernel holds the directory's lock from a create's lookup to its end, so a node has only one at a time |
-| Calls go through the masters, which batch them | Tried on 24 nodes. The host took 113 µs for each create in place of 94, and the masters 128 in place of 19. Little gathers at the rate that four cores allow |
+| Calls go through the masters, which batch them | Tried on 24 nodes (03aa5a31). The host took 113 µs for each create in place of 94, and the masters 128 in place of 19. Little gathers at the rate that four cores allow |
 | Guess the next names from a run of numbers | [Refused before](spares-and-tips.md#spares), since it serves only some ways of naming |
 | A shorter path in the host | No function has 2%. Not built |
 | Several trees for one directory, each with its host | It would spread deliveries, renames and unlinks too. It needs a new format, and listings, times and `fsck` across the parts. Not built |

@@ -17,7 +17,7 @@ To gather several it must answer before the host has placed them. Then an append
 So at most 96 appends are under way, and 87,000 a second needs each back within 1.1 ms. That is two commits of 0.56 ms, with no time left for the calls.
 [The other nodes' processor time](what-limits-a-busy-host.md) allows 64,000 at most.
 
-Calls can be batched on their way, by sending them through the masters. At the 7,000 a second that four cores allow, little gathers: the host took 128 µs for each append in place of 78, and the masters 94 in place of 4. It was not tried at full size, and not kept.
+Calls can be batched on their way, by sending them through the masters. At the 7,000 a second that four cores allow, little gathers: the host took 128 µs for each append in place of 78, and the masters 94 in place of 4. It was not tried at full size, and not kept (03aa5a31).
 
 ## Where two appends went
 
