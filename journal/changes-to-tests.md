@@ -1478,3 +1478,4 @@ These were not read independently.
 |---|---|
 | `task-counts-rise` runs one task at a time, 20 a second, and allows every count a quarter more. It allowed 2.5 times the lock requests and 1.75 times the reads of `/proc` | **Stricter.** Even so it failed on a crowded machine, with 28 and 32 lock requests, since tiles overlapped. In nine crowded runs in turn they were 7.9 to 9.2, and no other count moved by over 3%. It no longer sees what only overlapping tasks cost. Its figure for disk requests rose from 18 to 19.9, since fewer tasks share the leases' writes |
 | `old-node-renames-for-real` aborts its detached mount after its verdict is known | The rig forces off only listed mounts, so its end hung in 3 of 15 runs |
+| The audit starts no new client on a crashed machine until its mount has been forced off | The test was wrong, since a machine that is off runs nothing. In one whole run, nine clients were restarted within that 160 ms, entered the dead mount by its cached attributes, and stayed there. Under `up` such a working directory [holds the node's locks](../docs/failures.md), so no node started. [Long timeouts](long-timeouts.md) probably made that likelier. The faults in which programs outlive their daemon are unchanged |

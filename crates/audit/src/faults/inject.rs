@@ -314,10 +314,13 @@ impl<'a> Injection<'a> {
         self.fault.spares_clients = false;
         let mut pids: Vec<_> = machines.iter().flat_map(|&node| self.machine(node)).collect();
         pids.extend(self.stage.cluster.pids(others));
+        // A machine that is off starts no program, and one that entered its dead mount would keep it.
+        let held_back = self.stage.crew.hold_back();
         // Stopped first, so that no daemon gets to flush what its dying applications close.
         process::signal(&pids, SIGSTOP);
         self.kill_pids(&pids)?;
         machines.iter().for_each(|&node| self.stage.cluster.force_unmount(node));
+        drop(held_back);
         pause(self.length(DOWNTIME))?;
         self.start(&processes)
     }

@@ -103,6 +103,11 @@ impl Crew {
         on_node.map(|member| member.child.id()).collect()
     }
 
+    /// No client is replaced until the result is dropped.
+    pub fn hold_back(&self) -> impl Drop {
+        self.members()
+    }
+
     /// Replaces the clients that a signal has ended.
     pub fn tend(&self) -> Result<()> {
         for member in self.members().iter_mut() {
