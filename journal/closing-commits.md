@@ -47,8 +47,8 @@ The main job ran on 8 nodes at 100 tasks a second. The cluster spent 16.9, 16.3 
 
 ## A child's close
 
-At first any close of a copy of the descriptor committed, so starting a program waited for the disk. Now **a close leaves the commit to the only process that has written through the handle, if that has yet to close it** (`mount::handles::authors`).
-The kernel names the table of descriptors in each write and flush, so this needs no look at the caller. That process's own close, or its end, commits. If several have written, or a mapping has been stored to, every close commits.
+At first any close of a copy of the descriptor committed, so starting a program waited for the disk. Now **a close leaves the commit to the opener, if only that has written through the handle and it has yet to close it** (`mount::handles::authors`).
+The kernel names the table of descriptors in each write and flush, so this needs no look at the caller. That process's own close, or its end, commits. If [another has written](bugs/openers-close-commits-nothing.md), or a mapping has been stored to, every close commits.
 
 To spare only a close that an `exec` makes was not built. `/proc` cannot be read safely then, and Python's children close their descriptors by themselves.
 [`child-waits-for-parents-writes`](../tests/bugs/hangs/child-waits-for-parents-writes.py) is the test.

@@ -283,9 +283,11 @@ impl Handles {
         }
     }
 
-    pub fn note_write(&mut self, (inode, handle): (InodeId, u64), table: Option<u64>) {
+    pub fn note_write(&mut self, (inode, handle): (InodeId, u64), thread: u32, table: Option<u64>) {
         self.files.entry(inode).and_modify(|file| file.is_written_here = true);
-        self.handles.entry(handle).and_modify(|it| it.authors.note_write(table));
+        self.handles
+            .entry(handle)
+            .and_modify(|it| it.authors.note_write(table, thread == it.opener.thread));
     }
 
     /// Returns whether its commit can be left to a later flush. Anybody may have stored to a mapping.
