@@ -28,6 +28,23 @@ Each file has the next step, or the fix that followed: the first and the third a
 | [`loss-during-remount-is-hidden`](bugs/loss-during-remount-is-hidden.md) | The remount could give `EBUSY`, without making unmounts busy. Nothing was built |
 | [`failed-append-reaches-sendfile-late`](bugs/failed-append-reaches-sendfile-late.md) | The proof covers only `FIONREAD`. A host that tells readers first was never built |
 
+### The fixes that followed
+
+Another model tried those two fixes and their neighbours, on three nodes of one machine. It wrote none of them. They made no entry a limit, so there was no new proof to judge.
+
+| Change | What was tried | Result |
+|---|---|---|
+| A child's close | A crash after eight ways of sharing a descriptor: redirections of `bash` and `dash`, a kept descriptor, `cat`, a child in the background, a killed child, and a worker that stays | **[The last lost a closed file](bugs/openers-close-commits-nothing.md).** Fixed |
+| Guards of listings | Six lockers on three nodes, with mixed kinds of open | 1,529 grants, and never two holders |
+| | `find`, `du` and `tar` on three nodes at once, `git`, and `find` beside `rm -r` | No error but for names that had gone |
+| | `flock -n` beside listings | [Often refused beside a tight loop](bugs/listers-refuse-free-lock.md) |
+| | 4,200 open directories on two nodes, and then a fencing | [`ENFILE` after 4,096](bugs/many-listings-are-refused.md). The program lived, and its node served again. Asking for the turns took 8% of a core |
+| | All masters paused | `find` took 7.8 s over 31 directories, which is the stated 250 ms for each |
+| The latch | Read-only binds, the helper's remount, and eight unmounts just after a guarded listing | All worked. A shutdown under systemd was not run |
+| A ring's `writev`, the first witness, the punch and the merge of late stores | Only read, and the first only in part | Nothing found |
+
+The verdict on `dead-mount-grants-directory-lock` was not checked.
+
 ## Limits that hold
 
 | Bug | Why | What the proof leaves out |

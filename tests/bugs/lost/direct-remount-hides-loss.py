@@ -3,9 +3,15 @@
 from remounts import *
 
 
+def unmounts(node: int) -> bool:
+    return subprocess.run(["umount.glockworks", M[node]], executable=BIN).returncode == 0
+
+
 def main() -> bool:
     remount_read_only(0, lose_folders(0, signal.SIGSTOP))
-    return subprocess.run(["umount.glockworks", M[0]], executable=BIN).returncode == 0
+    until(lambda: open_latch(1) or try_to_remount(1))
+    assert unmounts(1), "a node that has lost nothing cannot be unmounted either"
+    return unmounts(0)
 
 
 del M[2:]
