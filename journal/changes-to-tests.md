@@ -1425,7 +1425,7 @@ The reading above says that a starved call may have a stall's length more. It ca
 
 ## After the second whole run of 0.7.0
 
-These were not read independently.
+[Their verdicts are below](#from-af7a1229-on).
 
 | Change | Why |
 |---|---|
@@ -1435,10 +1435,9 @@ These were not read independently.
 | `task-counts-rise` allows 2.5 times its lock requests, and 1.75 times its reads of `/proc` | **Weaker, and eased after a failure.** [Those counts move with the machine](counting-a-tasks-events.md) |
 | `snapshot-shares-stores-reserve` tries a write of its first fill again after `ENOSPC` | **Eased after a failure**, in its setup only. Sizes and verdict are unchanged. The refusal is [an open bug](bugs/btrfs-store-refuses-for-a-moment.md), which 0.6.0 has too |
 
-## With the guards of listings, and the latch
-## With the deletion of level 14
+## With the guards of listings, the latch, and the deletion of level 14
 
-These were not read independently.
+[Their verdicts are below](#from-af7a1229-on).
 
 | Change | Why |
 |---|---|
@@ -1450,9 +1449,10 @@ These were not read independently.
 | `etcd-backup-lowers-level`, `idle-raise-is-forgotten`, `stopped-upgrade-keeps-old-level` and `old-volume-cannot-publish` begin with a folder of 0.6.0, in place of 0.5.0 | Out of date: they need a cluster that runs at an older level, which is now 15. Their steps and verdicts are the same |
 | `mapper-from-before-raise-hides-loss` is deleted | It needs a cluster at level 14 |
 | Four tests of the sentry sign their datagrams | Out of date: they tested the unsigned form. The forger now copies the prefix too, so it must be stopped by the signature and not only by the filter |
+
 ## With long timeouts
 
-These were not read independently. [Names can now be cached for 15 s](long-timeouts.md), so each setup that waited for them to run out waits longer. No verdict or limit changed.
+[Their verdicts are below](#from-af7a1229-on). [Names can now be cached for 15 s](long-timeouts.md), so each setup that waited for them to run out waits longer. No verdict or limit changed.
 
 | Change | Why |
 |---|---|
@@ -1464,7 +1464,7 @@ These were not read independently. [Names can now be cached for 15 s](long-timeo
 
 ## With fencing in two stages
 
-These were not read independently.
+[Their verdicts are below](#from-af7a1229-on).
 
 | Change | Why |
 |---|---|
@@ -1478,3 +1478,39 @@ These were not read independently.
 |---|---|
 | `task-counts-rise` runs one task at a time, 20 a second, and allows every count a quarter more. It allowed 2.5 times the lock requests and 1.75 times the reads of `/proc` | **Stricter.** Even so it failed on a crowded machine, with 28 and 32 lock requests, since tiles overlapped. In nine crowded runs in turn they were 7.9 to 9.2, and no other count moved by over 3%. It no longer sees what only overlapping tasks cost. Its figure for disk requests rose from 18 to 19.9, since fewer tasks share the leases' writes |
 | `old-node-renames-for-real` aborts its detached mount after its verdict is known | The rig forces off only listed mounts, so its end hung in 3 of 15 runs |
+
+## From af7a1229 on
+
+This is a model's reading, up to 9a2fa859. It had written none of these. It ran only what is said here, and put no bug back.
+
+### Weaker
+
+| Change | What was given up |
+|---|---|
+| The simulator's `power` | The check of each replay, as the product's promise changed. Its successor looks only at the views that working members get. A farm with an agent now also excuses every error and wait in an episode. That costs `power` nothing, whose members are idle, but the new `stages` cannot see a bystander stall. Only `dead_controllers` can |
+| `nor_does_one_if_the_disk_has_fenced` | That nothing is replayed before the agent, for the same reason. It still finds the file's lock held, and now counts the replays exactly |
+| The recorder's order of steps | The agent's place among them. Nothing there checks which locks move at the first stage. The check of power at a fencing's end is unchanged |
+| `task-counts-rise`, with wider margins | Lock requests could rise by 150%. **Restored:** every margin is a quarter again, and every figure is lower than at af7a1229 |
+| `task-counts-rise`, with tasks that take turns | It no longer counts what two tasks cost when they meet in a frame |
+| `snapshot-shares-stores-reserve` | A false `ENOSPC` in its setup passes. That is an open bug, and the verdict is as strict |
+| `crowds::synced_appends_to_one_log_share_commits` slows the disk by 10 ms. **It was not listed** | That commits are shared on a quick disk. Its limit is unchanged, and a commit for each of its 200 lines would still exceed it |
+| `mapper-from-before-raise-hides-loss` is deleted | Nothing that can still happen: its level, and the code that it tested, are gone |
+
+### As strict, or stricter
+
+| Change | Remarks |
+|---|---|
+| `Publishers`, `upkeep`'s `wipe`, `inode-goes-back` | A line that never reaches the log still fails the last |
+| The Rust tests are `busy` again, and three that wait share a core. **Not listed** | Only the queue changed |
+| `remounts.remount_read_only`, and the scripts that no longer cover `/run` | Stricter: their checks of `umount` had been idle. `direct-remount-hides-loss` now also unmounts a node that lost nothing, so that cannot recur unseen |
+| `loss-during-remount-is-hidden` | Stricter. But no test brings a loss between the helper's two syncs |
+| `listing-handle-lock-two-holders`, `punch-zeroes-store-after-mprotect`, `killed-daemon-costs-its-lease` | Stricter |
+| The four scripts that begin with a folder of 0.6.0 | The same steps, one level up. `upgrades.rs` still opens the folders of 0.5.0 |
+| The sentry's four tests | Each case has its signed form |
+| The scripts that outwait the long timeouts, and `late_replies::play` | Only their setups wait longer |
+| `tails::log_with_a_tail` and `two-deaths-hide-lost-append`, which [their bug's file](bugs/synced-appends-commit-one-by-one.md) lists | The tail still has two early answers. The script was run once, and lost its line, so it is not idle. It does not assert that loss |
+| `old-node-renames-for-real` aborts its detached mount. **Not listed** | That follows its verdict |
+| `layers` drops the layers that became crates, or were deleted. **Not listed** | Cargo now keeps that order, and the list of breaches has not grown |
+| The test of a node's safety moved from `exposure` to `durability`. **Not listed** | The same four states, now with a real loss |
+| The models of locks and of claims gain prefetches and splits, and the simulator's `ROOMY` has no storms. **Not listed** | The old budgets and flaws are all still run |
+| The rest | They only add, or follow a moved module |

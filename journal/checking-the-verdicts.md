@@ -43,7 +43,7 @@ Another model tried those two fixes and their neighbours, on three nodes of one 
 | The latch | Read-only binds, the helper's remount, and eight unmounts just after a guarded listing | All worked. A shutdown under systemd was not run |
 | A ring's `writev`, the first witness, the punch and the merge of late stores | Only read, and the first only in part | Nothing found |
 
-The verdict on `dead-mount-grants-directory-lock` was not checked.
+`dead-mount-grants-directory-lock` holds as a comparison with ext4 and XFS: the same calls get the same answers, and the second holder can make nothing. It covers a dead daemon. No run covers a living node that has yet to hear of its fencing.
 
 ## Limits that hold
 

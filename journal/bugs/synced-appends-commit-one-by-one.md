@@ -26,5 +26,5 @@ Side by side on 24 nodes, with quick builds on a crowded machine, the old code m
 `crowds::synced_appends_to_one_log_share_commits` counts the disk's writes for 200 synced lines from 40 nodes, on a disk 10 ms away. There are 80, and the limit is 160. It was not run on the old code, which needed a commit for each line.
 It first used the simulator's usual disk, on which little gathers. There the count rose from 93 to 164 once [groups of appends were written sooner](../what-an-append-costs.md).
 
-Two tests changed, and nobody else has checked that. `tails::log_with_a_tail` expected a node's very first append to be answered early. It now asserts that the first is durable, and makes its tail of the second.
+Two tests changed, and [were found as strict](../changes-to-tests.md#from-af7a1229-on). `tails::log_with_a_tail` expected a node's very first append to be answered early. It now asserts that the first is durable, and makes its tail of the second.
 `two-deaths-hide-lost-append` appends three lines before its last sync, where it appended one, so that the sync still has a listing to strike off.
