@@ -1489,7 +1489,7 @@ This is a model's reading, up to 9a2fa859. It had written none of these. It ran 
 |---|---|
 | The simulator's `power` | The check of each replay, as the product's promise changed. Its successor looks only at the views that working members get. A farm with an agent now also excuses every error and wait in an episode. That costs `power` nothing, whose members are idle, but the new `stages` cannot see a bystander stall. Only `dead_controllers` can |
 | `nor_does_one_if_the_disk_has_fenced` | That nothing is replayed before the agent, for the same reason. It still finds the file's lock held, and now counts the replays exactly |
-| The recorder's order of steps | The agent's place among them. Nothing there checks which locks move at the first stage. The check of power at a fencing's end is unchanged |
+| The recorder's order of steps | The agent's place among them. This check says nothing of which locks move at the first stage. The check of power at a fencing's end is unchanged |
 | `task-counts-rise`, with wider margins | Lock requests could rise by 150%. **Restored:** every margin is a quarter again, and every figure is lower than at af7a1229 |
 | `task-counts-rise`, with tasks that take turns | It no longer counts what two tasks cost when they meet in a frame |
 | `snapshot-shares-stores-reserve` | A false `ENOSPC` in its setup passes. That is an open bug, and the verdict is as strict |
@@ -1509,7 +1509,7 @@ This is a model's reading, up to 9a2fa859. It had written none of these. It ran 
 | The sentry's four tests | Each case has its signed form |
 | The scripts that outwait the long timeouts, and `late_replies::play` | Only their setups wait longer |
 | `tails::log_with_a_tail` and `two-deaths-hide-lost-append`, which [their bug's file](bugs/synced-appends-commit-one-by-one.md) lists | The tail still has two early answers. The script was run once, and lost its line, so it is not idle. It does not assert that loss |
-| `old-node-renames-for-real` aborts its detached mount. **Not listed** | That follows its verdict |
+| `old-node-renames-for-real` aborts its detached mount | That follows its verdict |
 | `layers` drops the layers that became crates, or were deleted. **Not listed** | Cargo now keeps that order, and the list of breaches has not grown |
 | The test of a node's safety moved from `exposure` to `durability`. **Not listed** | The same four states, now with a real loss |
 | The models of locks and of claims gain prefetches and splits, and the simulator's `ROOMY` has no storms. **Not listed** | The old budgets and flaws are all still run |
