@@ -1470,4 +1470,4 @@ These were not read independently.
 |---|---|
 | The simulator's `power` checks that no member *leaves the view* while its machine may show old data. It used to check that of the replay | [The replay now comes first](fencing-in-two-stages.md). `dead_controllers` checks the locks that go with it |
 | The recorder reads a fencing's steps up to its last `release`, and then its end | The same. It still needs a preempt, the lease and the replay in that order, and `free` last |
-| `nor_does_one_if_the_disk_has_fenced` no longer requires that nothing is replayed before the agent. It waits for the first stage, and then finds the inode's lock still held | It failed with the new order. Where only the agent fences the disk, nothing may be replayed, as before |
+| `dead-controller-stops-farm`, the simulator's `dead_controllers` and half the runs of `stages` have a watchdog that is too slow to act, in place of none | Out of date: [only then are there two stages](bugs/paused-guest-shows-old-names.md). Their steps and verdicts are the same. With no watchdog, `power` again checks the replay, and `nor_does_one_if_the_disk_has_fenced` is as in 0.6.0 |

@@ -14,6 +14,8 @@ Proof is needed only for what a kernel shows without asking: pages and sizes of 
 
 ## What is built
 
+**Only a member with [a watchdog](proof-by-a-watchdog.md) has two stages.** At first every member had, as in the middle column of the figures below. But [a paused guest then woke to show old names](bugs/paused-guest-shows-old-names.md).
+
 The lease and the replay now run beside the agent. The view then marks the member *replayed*, and the masters sort its locks.
 
 | Lock | Goes | How the master knows |
@@ -61,7 +63,7 @@ Each figure is one fault's longest task on a healthy node, in seconds. The contr
 | The longest time in which no task ended then | 25 | 4.2; 1.0 | 0.7; 0.9 |
 | The same fault, on the log's host | 36, with errors | 36; 36, with errors | 18.4 |
 
-The gain for a killed daemon comes from starting the agent at once. A real controller's time is added to it, for the files only.
+The gain for a killed daemon comes from starting the agent at once. A real controller's time is added to it, with a watchdog for the files only.
 
 **Two stages alone do not save the main job.** I had expected them to. One task in ten reads the log, so every node soon retracts its waiver, and a new host must take the dead one for a reader.
 And tasks delete the outputs of others. A removal that waits for the dead node's lock on its file has the directory locked in its own kernel, so that node's creates wait too. With 96 nodes, by reasoning, that would reach them all within seconds.

@@ -45,7 +45,7 @@ A node that starts after a feeder was killed must not feed the watchdog again, o
 
 ## The tests
 
-[`silent-machine-keeps-files`](../tests/bugs/stuck/silent-machine-keeps-files.py) has a pipe for a device. In the simulator, half the runs of `stages` have watchdogs that reset as late as they may, and no member may leave the view before that.
+[`silent-machine-keeps-files`](../tests/bugs/stuck/silent-machine-keeps-files.py) has a pipe for a device. In the simulator, the runs of `stages` have watchdogs that reset as late as they may, and no member may leave the view before that.
 
 Linux's own driver was tried once, outside the suite: `softdog` with `soft_noboot=1`, in an emulated guest with 6.12. It did not fire while the daemon was frozen for 20 s with a file open, and it was stopped after an unmount and after a crash of the daemon.
 It fired when the feeder was killed, and a second mount then refused to feed it. No hardware watchdog was tried, nor a shutdown under systemd, nor a driver with `nowayout=1`.

@@ -6,12 +6,12 @@ about = "what a model that had not written them tried on the stages, the watchdo
 # Testing the two stages
 
 A model that had not written them read [the two stages](fencing-in-two-stages.md), [the watchdog](proof-by-a-watchdog.md) and [long timeouts](long-timeouts.md), and then tried them on real mounts of one machine, with a quick build.
-Both bugs were found by reading. The faults below found none.
+Both bugs were found by reading. The faults below found none. They were run before either fix, or between the two, so every member had two stages.
 
 | Bug | |
 |---|---|
 | [A waiver that was granted late freed a mapped file](bugs/late-waiver-frees-mapped-file.md) | Fixed |
-| [A paused guest wakes to show old names](bugs/paused-guest-shows-old-names.md) | Open |
+| [A paused guest woke to show old names](bugs/paused-guest-shows-old-names.md) | Fixed, by keeping two stages for members with a watchdog |
 
 ## Names and attributes under faults
 
@@ -41,7 +41,7 @@ The device was a pipe. A far machine had a mapping, cached attributes, and a `fl
 | The node is told to stop while the store is away | Stopped the watchdog | |
 | The daemon is killed, alone or with its supervisor | Stopped the watchdog | 0.2 s |
 | The daemon stops, and its supervisor is killed | Ran on | 17.3 s |
-| The supervisor is killed once the kernel is clean, and the daemon wakes | Stopped the watchdog | 17 s |
+| The supervisor is killed once the kernel is clean, and the daemon wakes | Stopped the watchdog | 11.3 s more |
 | All three are killed | Was reset | 14.6 s |
 
 ## Tests that long timeouts had made idle

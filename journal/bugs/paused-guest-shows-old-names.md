@@ -1,13 +1,10 @@
 +++
-status = "open"
-class = "wrong-data"
-issue = "**A paused virtual machine can wake to show old names**, and old attributes of directories, if it was fenced meanwhile and no agent switched it off. Unmount before you pause or suspend a node."
-scripts = ["paused-guest-shows-old-names"]
+status = "fixed"
 +++
 
-# A paused guest wakes to show old names
+# A paused guest woke to show old names
 
-A model found it by reading [the two stages](../fencing-in-two-stages.md), which brought it in. In 0.6.0 [no lock moved without proof](../no-lock-moves-without-proof.md).
+A model found it by reading [the two stages](../fencing-in-two-stages.md), which brought it in. No release had it: in 0.6.0 [no lock moved without proof](../no-lock-moves-without-proof.md).
 
 ## How it shows
 
@@ -21,11 +18,11 @@ By reading, that lasts until it hears that it is dead or its lease ends, which i
 
 Also by reading, [a suspend to RAM](suspend-gives-stale-reads.md) does the same for a moment. The lease counts that sleep, but the kernel's timeouts do not.
 
-## What could be done
+## The fix
 
 Nothing on the machine can help, since it cannot tell that it stood still.
-The first stage could be kept for members that have a watchdog, whose operator has already said that they are never paused, and for those that have said farewell.
-That would cost little: two stages alone [do not save the main job](../fencing-in-two-stages.md#measured). It was not built, and `dead-controller-stops-farm` and the simulator's `dead_controllers` would then need watchdogs.
+So only a member with a watchdog has two stages, or takes waivers. A watchdog is already forbidden on a machine that may be paused or suspended.
+Two stages alone [did not save the main job](../fencing-in-two-stages.md#measured) anyway.
 
 ## The test
 

@@ -6,8 +6,6 @@ status = "fixed"
 
 **With a fence agent, [no lock leaves a machine that has power](../no-lock-leaves-a-machine-with-power.md).** No test suspends a machine. To the others it is a frozen one, which is the case `freeze` of [`power-cut-leaves-nothing-stale`](../../tests/bugs/lost/power-cut-leaves-nothing-stale.py). Until 0.6.0, what follows was true of [a farm that chose `"none"`](no-fence-agent.md).
 
-Fencing in two stages has since [brought it back for names](paused-guest-shows-old-names.md).
-
 ## How it shows
 
 Cached names, attributes and mappings are briefly stale after a suspend to RAM that bypasses systemd. Do not suspend a node.

@@ -156,7 +156,7 @@ pub struct Nodes {
     // default because a failed machine's locks can then wait for an operator
     // (journal/no-lock-moves-without-proof.md). Choose it only where nothing can cut a machine's power.
     pub fence_agent: String,
-    // With this device, a silent machine's locks on files move after about 18 s, even if no agent can
+    // With this device, a silent machine's locks move after about 18 s, even if no agent can
     // cut its power. It is off because it can reset the machine, and is no proof where it stops with the
     // machine, as in a guest that is paused. Turn it on for every farm of real machines. See
     // journal/proof-by-a-watchdog.md.

@@ -4,8 +4,8 @@
 //! takes those below. The last is a master's again: it removes the member from the view, and only
 //! that frees its locks. A survivor that takes over starts from the top, so each step is repeatable.
 //!
-//! A machine that gives no proof must not stop the farm. So from level 16 a fencing that has to wait
-//! for the agent or for proof [splits](Fencing::split) into two stages.
+//! A machine that gives no proof must not stop the farm. So if it has a watchdog, a fencing that has
+//! to wait for the agent or for proof [splits](Fencing::split) into two stages.
 
 use std::time::Duration;
 

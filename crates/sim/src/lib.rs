@@ -34,7 +34,7 @@ pub enum Subject {
     Mounts,
     /// The same, on Linux 6.1 and 6.12.
     OldMounts,
-    /// As `files` or `mounts`, with a slow fence agent and perhaps watchdogs.
+    /// As `files` or `mounts`, with a slow fence agent and watchdogs.
     Stages,
     /// As `files`, followed by damage to the volume and its repair.
     Repair,

@@ -1,4 +1,4 @@
-//! Idle members under faults, on a farm with a fence agent. No member may be removed while its
+//! Idle members under faults, on a farm with a fence agent. No journal may be replayed while its
 //! machine could show old data, and no machine that is back at work may lose its power.
 
 use std::rc::Rc;

@@ -1,11 +1,11 @@
 # needs: kind=waits cores=2 seconds=25
 """While no master serves, a node appends to a hot log, and so asks for its waiver. It then reserves room in the log, which ends the deferral. The request outlived that, and was granted for good.
 When the machine froze later, it lost its lock with the first stage, and its mapping showed old bytes. Right: a write waits for the fence agent."""
-from power import *
+from watchdog import *
 from proofs import Change
 MASTERS = [it for it in KEEPERS if it.startswith("master")]
 def main():
-    use_agent(f"test -e /dev/shm/controller && kill -KILL $(cat {MACHINE})"); machine = boot()
+    use_agent(f"test -e /dev/shm/controller && kill -KILL $(cat {MACHINE})"); machine = boot_with_slow_watchdog()
     save(M[1] + "/log", b"old"); others = [os.open(top + "/log", os.O_WRONLY | os.O_APPEND) for top in M[1:]]
     for log in others * 20: os.write(log, b"line\n")
     own = os.open(M[0] + "/log", os.O_WRONLY | os.O_APPEND)

@@ -1,6 +1,6 @@
-# needs: kind=waits cores=2 seconds=35
-"""A node is a virtual machine that is paused with all its clocks, and the fence agent fails. Its directories' locks move without proof. When it goes on, its daemon takes its lease for good,
-and calls a new file missing. Here its processes are stopped, and a library turns their clocks back. Right: the lookup waits or fails, or else the file is not made until there is proof."""
+# needs: kind=waits cores=2 seconds=60
+"""A node is a virtual machine that is paused with all its clocks, and the fence agent fails. Its directories' locks moved without proof. When it went on, its daemon took its lease for good,
+and called a new file missing. Here its processes are stopped, and a library turns their clocks back. Right: the lookup waits or fails, or else the file is not made until there is proof."""
 from power import *
 SOURCE = r"""
 #include <dlfcn.h>

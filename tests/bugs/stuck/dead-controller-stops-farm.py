@@ -1,7 +1,7 @@
 # needs: kind=waits cores=2 seconds=30
 """A machine freezes, and its power controller is dead. It had appended to the farm's log and made files in the shared directory, so every node's work waited for the agent.
-Right: only the file that it has mapped waits."""
-from power import *
+Right: if it has a watchdog, only the file that it has mapped waits."""
+from watchdog import *
 from proofs import Change
 def append(node):
     f = os.open(f"{M[node]}/log", os.O_CREAT | os.O_WRONLY | os.O_APPEND, 0o644)
@@ -10,7 +10,7 @@ def append(node):
 def task(node, name):
     save(f"{M[node]}/frames/{name}.part", b"tile"), os.rename(f"{M[node]}/frames/{name}.part", f"{M[node]}/frames/{name}"), append(node)
 def main():
-    use_agent(f"test -e /dev/shm/controller && kill -KILL $(cat {MACHINE})"); machine = boot()
+    use_agent(f"test -e /dev/shm/controller && kill -KILL $(cat {MACHINE})"); machine = boot_with_slow_watchdog()
     os.mkdir(M[1] + "/frames"), save(M[1] + "/scene", b"old"); reader = Program(lambda: mapping(M[0] + "/scene"))
     listing = os.scandir(M[0] + "/frames")
     # The log must be hot as the machine fails, and its host may be any node.

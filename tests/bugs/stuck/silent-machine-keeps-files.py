@@ -3,28 +3,20 @@
 Right: with a watchdog they move, once that has reset the machine or the machine has emptied its cache. An unmount stops the watchdog.
 The watchdog is a pipe that this script reads, and a preloaded library answers the request for its timeout. No real one is opened."""
 from proofs import *
-from power import Program, mapping
+from watchdog import *
 import select, uuid
-FAR, ADDRESS, PIPE = "/dev/shm/far", "192.0.2.7", "/dev/shm/watchdog"
-LIBRARY = r'''
-#include <linux/watchdog.h>
-#include <sys/syscall.h>
-long syscall(long, ...);
-int ioctl(int file, unsigned long request, void *argument) {
-    return request == WDIOC_SETTIMEOUT ? 0 : syscall(SYS_ioctl, file, request, argument);
-}'''
-marked = lambda: {int(path.split("/")[2]) for path in glob.glob("/proc/[0-9]*/environ") if "RIG_MARK=far" in attempt(lambda: open(path, errors="replace").read())}
+FAR = "/dev/shm/far"
 
 
 class Machine:
     def __init__(self):
-        self.state, self.programs, pipe = "running", [], os.open(PIPE, os.O_RDWR)
+        self.state, self.programs, pipe = "running", [], os.open(DEVICE, os.O_RDWR)
         threading.Thread(target=self.watch, args=(pipe,), daemon=True).start()
         with open("/dev/shm/boot", "w") as file: print(uuid.uuid4(), file=file)
         apart = 'mount --bind /dev/shm/boot /proc/sys/kernel/random/boot_id && mount -t tmpfs none /run && exec "$@"'
         command = [BIN, "mount", FAR, "--name", "far", "--address", ADDRESS, "--config", DIR]
         count = len(logged("member has a watchdog"))
-        self.daemon = subprocess.Popen(["unshare", "-m", "--propagation", "unchanged", "sh", "-c", apart, "sh", *command], env={**os.environ, "RIG_MARK": "far", "LD_PRELOAD": "/dev/shm/watchdog.so"})
+        self.daemon = subprocess.Popen(["unshare", "-m", "--propagation", "unchanged", "sh", "-c", apart, "sh", *command], env=ENVIRONMENT)
         until(lambda: os.path.exists(FAR + "/scene") and len(logged("member has a watchdog")) > count and len(marked()) == 4)
 
     def watch(self, pipe):
@@ -39,11 +31,7 @@ class Machine:
 
 
 def main():
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", "/dev/shm/watchdog.so", "-x", "c", "-"], input=LIBRARY, text=True, check=True)
-    os.mkfifo(PIPE), os.mkdir(FAR), subprocess.run(f"ip address add {ADDRESS}/32 dev lo && mount --make-shared /dev/shm", shell=True, check=True)
-    text = open(DIR + "/cluster.toml").read()
-    if "# watchdog = " not in text: return True
-    with open(DIR + "/cluster.toml", "w") as file: file.write(re.sub("# watchdog = .*", f'watchdog = "{PIPE}"', text))
+    install_watchdog(), os.mkfifo(DEVICE), os.mkdir(FAR), subprocess.run("mount --make-shared /dev/shm", shell=True, check=True)
     save(M[0] + "/scene", b"one"); machine = Machine()
 
     # Only the daemon stands still. Its sentry gives no farewell, so the watchdog is the only proof.

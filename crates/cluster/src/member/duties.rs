@@ -173,7 +173,7 @@ impl Fencer {
             .spawn(Rc::clone(self).listen_for_farewell((victim, entry.clone()), farewell));
         let case = Case { turn, victim, entry, displaced, began, times: RefCell::default() };
         self.take_steps(&case, &mut fencing, |step| !matches!(step, Step::RunAgent { .. })).await?;
-        if self.has_two_stages(entry)
+        if self.has_two_stages(victim, entry)
             && let Some(mut first) = fencing.split()
         {
             let is_due = !self.life.view.borrow().is_replayed(victim);
@@ -213,8 +213,10 @@ impl Fencer {
         Ok(())
     }
 
-    fn has_two_stages(&self, entry: &MemberEntry) -> bool {
-        self.life.view.borrow().level >= LEVEL_OF_0_7
+    /// The first stage counts on the machine's clocks, which stand still in a guest that is paused.
+    /// A machine that has a watchdog is never paused, by its operator's word.
+    fn has_two_stages(&self, victim: Incarnation, entry: &MemberEntry) -> bool {
+        self.life.view.borrow().watchdog_of(victim).is_some()
             && (self.needs_proof_from(entry) || self.agent_after_preempt(entry).is_some())
     }
 

@@ -1,5 +1,6 @@
-//! When the fence agent is run. If there is one, no lock on a file moves until it has succeeded, because
-//! a machine can show its old pages for as long as it has power. If the disk cannot be trusted to
+//! When the fence agent is run. If there is one, no lock moves until it has succeeded, because a machine
+//! with no watchdog can show its old pages for as long as it has power.
+//! If the disk cannot be trusted to
 //! fence, the agent also comes before the preempt.
 //!
 //! A machine is spared if it joins again with proof that nothing is left of the dead member: see

@@ -11,7 +11,6 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
-use glockworks_net::LEVEL_OF_0_7;
 use glockworks_runtime::{now, sleep, timeout};
 
 use super::turns::{RunOut, Turn};
@@ -46,7 +45,7 @@ impl Member {
     /// Whether its machine may keep some of its locks after its journal has been replayed.
     pub fn may_be_fenced_in_stages(&self) -> bool {
         self.core.life.candidate.origin.is_some()
-            && self.core.life.view.borrow().level >= LEVEL_OF_0_7
+            && self.core.life.view.borrow().watchdog_of(self.incarnation()).is_some()
     }
 }
 

@@ -82,15 +82,15 @@ impl Switch {
 
 #[test]
 fn no_lock_moves_until_the_agent_has_succeeded() {
-    locks_wait_for(Switch::new(), false);
+    locks_wait_for(Switch::new());
 }
 
 #[test]
-fn nor_does_a_files_if_the_disk_has_fenced() {
-    locks_wait_for(Switch::beside_reservations(), true);
+fn nor_does_one_if_the_disk_has_fenced() {
+    locks_wait_for(Switch::beside_reservations());
 }
 
-fn locks_wait_for(switch: Switch, may_replay: bool) {
+fn locks_wait_for(switch: Switch) {
     run(async |rig| {
         switch.break_down();
         let (survivor, victim) = (switch.join(&rig, "a").await, switch.join(&rig, "b").await);
@@ -100,11 +100,8 @@ fn locks_wait_for(switch: Switch, may_replay: bool) {
 
         // Longer than a lease.
         switch.until_calls(4).await;
-        if may_replay {
-            survivor.outwait_replay(incarnation).await;
-        }
         assert_eq!(obstacle(&survivor, 1).await, Some(incarnation));
-        assert_eq!(rig.replayed().len(), usize::from(may_replay));
+        assert!(rig.replayed().is_empty());
         fs::remove_file(switch.folder.path().join("broken")).unwrap();
         drop(take(&survivor, 1).await);
         assert!(switch.calls().iter().all(|call| call == "action=off nodename=b plug=2"));

@@ -276,10 +276,14 @@ impl Recovery for WatchedRecovery {
         let (farm, host) = (Rc::clone(&self.farm), self.host);
         let owner = farm.lives.in_slot(slot).filter(|life| life.stage.get() == Stage::Joined);
         let is_early = owner.as_ref().is_some_and(|life| !life.is_preempted() || life.has_lease());
+        let power = farm.power.get().filter(|it| it.watchdog.get().is_none());
+        let is_stale =
+            power.zip(owner.as_ref()).is_some_and(|(it, life)| it.may_show_old_data(life));
         Box::pin(async move {
             // A replayer that has itself been fenced may believe anything, and can do no harm.
             disk.read(0, disk.sector_bytes()).await?;
             assert!(!is_early, "slot {slot} was replayed while its owner could still use it");
+            assert!(!is_stale, "slot {slot} was replayed while its machine could show old data");
             if let Some(on_replay) = farm.on_replay.take() {
                 _ = on_replay.send(host);
             }

@@ -149,7 +149,7 @@ impl Power {
         });
     }
 
-    fn may_show_old_data(&self, life: &Life) -> bool {
+    pub(super) fn may_show_old_data(&self, life: &Life) -> bool {
         !life.has_wound_down.get()
             && self.with(life.host, |machine| machine.uncleaned.contains(&life.incarnation))
     }

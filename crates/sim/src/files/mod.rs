@@ -114,11 +114,14 @@ pub async fn simulate(upper: Upper) {
     torment_and_check(Simulation::start_under(upper, shape).await).await;
 }
 
+/// It allows two stages, and leaves the second to the agent.
+pub const SLOW_WATCHDOG: Duration = Duration::from_secs(3000);
+
 /// The same with a slow fence agent, so that much happens between the two stages of a fencing.
 pub async fn simulate_with_agent() {
     let dice = &world().dice;
     let upper = dice.pick(&[Upper::StandIn, Upper::StandIn, Upper::RealMount]);
-    let watchdog = dice.one_in(2).then_some(Duration::from_secs(12));
+    let watchdog = if dice.one_in(2) { Duration::from_secs(12) } else { SLOW_WATCHDOG };
     torment_and_check(Simulation::start_with_agent(upper, Shape::draw(), watchdog).await).await;
 }
 
@@ -163,14 +166,10 @@ impl Simulation {
         simulation
     }
 
-    pub async fn start_with_agent(
-        upper: Upper,
-        shape: Shape,
-        watchdog: Option<Duration>,
-    ) -> Rc<Self> {
+    pub async fn start_with_agent(upper: Upper, shape: Shape, watchdog: Duration) -> Rc<Self> {
         let simulation = Self::prepare(upper, shape).await;
         simulation.farm.install_power_switch();
-        watchdog.inspect(|&time| simulation.farm.install_watchdogs(time));
+        simulation.farm.install_watchdogs(watchdog);
         simulation.boot().await;
         simulation
     }

@@ -6,7 +6,7 @@ use futures::future::{join, join_all};
 use glockworks_runtime::timeout;
 use glockworks_sim::devices::Host;
 use glockworks_sim::files::races::{Actor, Stage};
-use glockworks_sim::files::{Shape, Simulation, Upper};
+use glockworks_sim::files::{SLOW_WATCHDOG, Shape, Simulation, Upper};
 use glockworks_sim::kernel::{Answer, Call, Temper};
 use glockworks_sim::world::{self, Detail, world};
 use libc::{O_APPEND, O_CREAT, O_RDONLY, O_RDWR, O_WRONLY};
@@ -21,7 +21,7 @@ const WORD: u64 = 8;
 /// The script is given the node that is to fail, and one that is not.
 fn play(
     seeds: u64,
-    watchdog: Option<Duration>,
+    watchdog: Duration,
     script: impl AsyncFn(&Stage, usize, usize) + Copy + 'static,
 ) {
     for seed in 0..seeds {
@@ -78,7 +78,7 @@ async fn append_everywhere(stage: &Stage) -> Vec<Actor> {
 /// Each node is the victim in turn, so that is sometimes the host of the log or of the directory.
 #[test]
 fn the_others_work_on_in_a_shared_directory_and_a_shared_log() {
-    play(24, None, async |stage, victim, other| {
+    play(24, SLOW_WATCHDOG, async |stage, victim, other| {
         let (farm, top) = (&stage.simulation.farm, stage.cast(other, 0, Temper::PROMPT));
         stage.call(&top, Call::MakeDirectory("/frames".into(), 0o777)).await.unwrap();
         append_everywhere(stage).await;
@@ -139,7 +139,7 @@ async fn check(stage: &Stage, victim: usize, change: (&Actor, Call), look: (&Act
 
 #[test]
 fn a_page_that_the_machine_shows_does_not_change() {
-    play(12, None, async |stage, victim, other| {
+    play(12, SLOW_WATCHDOG, async |stage, victim, other| {
         let writer = open(stage, other, "/frame", O_CREAT | O_RDWR).await;
         stage.call(&writer, Call::Write(0, 1)).await.unwrap();
         let mapper = open(stage, victim, "/frame", O_RDWR).await;
@@ -154,7 +154,7 @@ fn a_page_that_the_machine_shows_does_not_change() {
 
 #[test]
 fn a_log_does_not_grow_once_the_machine_has_opened_it_to_read() {
-    play(12, None, async |stage, victim, other| {
+    play(12, SLOW_WATCHDOG, async |stage, victim, other| {
         let appenders = append_everywhere(stage).await;
         let reader = open(stage, victim, "/log", O_RDONLY).await;
         let end = 4 * NODES as u64 * WORD;
@@ -167,7 +167,7 @@ fn a_log_does_not_grow_once_the_machine_has_opened_it_to_read() {
 /// In some seeds the directory was contended, long enough ago for its waiver to have ended, or not.
 #[test]
 fn a_name_is_made_only_once_the_machine_has_stopped_calling_it_missing() {
-    play(16, None, async |stage, victim, other| {
+    play(16, SLOW_WATCHDOG, async |stage, victim, other| {
         let [remover, looker] = [other, victim].map(|node| stage.cast(node, 0, Temper::PROMPT));
         let (make, look) =
             (|name| Call::OpenAndClose(name, O_CREAT, 0o666), || Call::Stat("/d/scene".into()));
@@ -199,7 +199,7 @@ fn a_name_is_made_only_once_the_machine_has_stopped_calling_it_missing() {
 
 #[test]
 fn a_working_directorys_rename_does_not_return() {
-    play(8, None, async |stage, victim, other| {
+    play(8, SLOW_WATCHDOG, async |stage, victim, other| {
         let [mover, dweller] = [other, victim].map(|node| stage.cast(node, 0, Temper::PROMPT));
         stage.call(&mover, Call::MakeDirectory("/old".into(), 0o777)).await.unwrap();
         stage.call(&dweller, Call::ChangeDirectory("/old".into())).await.unwrap();
@@ -212,7 +212,7 @@ fn a_working_directorys_rename_does_not_return() {
 
 #[test]
 fn a_watchdog_frees_the_files_too() {
-    play(8, Some(Duration::from_secs(12)), async |stage, victim, other| {
+    play(8, Duration::from_secs(12), async |stage, victim, other| {
         let writer = open(stage, other, "/frame", O_CREAT | O_RDWR).await;
         stage.call(&writer, Call::Write(0, 1)).await.unwrap();
         let mapper = open(stage, victim, "/frame", O_RDONLY).await;
