@@ -1,0 +1,30 @@
+# needs: kind=waits cores=2 seconds=40
+"""Two nodes only read holes of a hot sparse file through writable mappings, and close it. Its host is killed before it has given its advances back. The file keeps them, though it is read again and nobody maps it.
+Right: a file that is only read stays sparse. The script does not know the host, so it kills each mapper's node in turn. With CONTROL=1 nobody is killed."""
+from tools import *
+SIZE, STRETCH = 128 << 20, 16 << 20
+def keeps_blocks(victim: int) -> bool:
+    name = f"/frame-{victim}"
+    blocks = lambda: os.stat(M[2] + name).st_blocks * 512
+    save(M[2] + name, b""), os.truncate(M[2] + name, SIZE)
+    files = [os.open(top + name, os.O_RDWR) for top in M[:2]]
+    for file in files * 4: os.utime(file)
+    views = [mmap.mmap(file, SIZE) for file in files]
+    for number in range(SIZE // STRETCH): assert views[number % 2][number * STRETCH + (1 << 20)] == 0
+    assert blocks() >= STRETCH, f"there was no advance, but {blocks()} bytes"
+    for view in views: view.close()
+    for file in files: os.close(file)
+    # A withdrawal that came after the crash would make the next host look at the advances.
+    time.sleep(0.5)
+    if not os.environ.get("CONTROL"): os.kill(pid(f"node-{victim}"), signal.SIGKILL)
+    with open(M[2] + name, "rb") as reader: assert reader.read() == bytes(SIZE)
+    with contextlib.suppress(TimeoutError): until(lambda: blocks() < STRETCH, 15)
+    print(f"node {victim}: the file keeps {blocks()} bytes")
+    start()
+    return blocks() >= STRETCH
+def main():
+    # A host advances a whole stretch only from groups that it has.
+    for node, top in enumerate(M): save(f"{top}/other-{node}", bytes(1 << 20))
+    return any(map(keeps_blocks, (1, 0)))
+del M[3:]
+run(main, "--size", "256G")
