@@ -231,6 +231,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Independent testers](testers.md): what they found, and the leads that are left
 - [Testing the rules at the kernel's edge and the gateways](testing-the-edges-rules.md)
 - [Testing the new format](testing-the-new-format.md): what was tried against checksums, witnesses and the upgrade to them
+- [Testing the tiles](testing-the-tiles.md): no lost store, and two ways to keep lent blocks
 - [Two gaps in the audit: syncs of names, and slow runs](two-gaps-in-the-audit.md)
 
 **Working on it**
@@ -338,6 +339,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Both the old and the new owner are refused](bugs/chown-refuses-both-owners.md)
 - [One node's crash kills a locked file's mappers on healthy nodes](bugs/crash-kills-other-nodes-mappers.md)
 - [After a crash, a sync gives `EIO` though nothing was lost](bugs/crash-raises-false-alarm.md)
+- [A dead host leaves its advances with the file](bugs/dead-host-leaves-advances.md)
 - [A dead node's clean pages fail another node's sync](bugs/dead-mapper-fails-others-sync.md)
 - [An open file description's lock is misreported](bugs/description-lock-is-misreported.md)
 - [A healthy node's move once gave `EIO` after 2.7 s, beside a cut link](bugs/early-eio-beside-cut.md)
@@ -349,6 +351,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A write gives `ENOSPC` though it has room](bugs/full-store-refuses-allocated-space.md)
 - [On a full volume, a small shared file cannot be read](bugs/full-volume-fails-small-read.md)
 - [Filling the volume gave other nodes `EIO` and `SIGBUS`](bugs/full-volume-gives-eio.md)
+- [A full volume turns advances into data](bugs/full-volume-keeps-advances.md)
 - [NFS-Ganesha keeps a file open for a second too long](bugs/ganesha-closes-a-second-late.md)
 - [After a crash, `fsync` fails for a hot file whose store another node has just synced](bugs/hot-file-fails-fsync.md)
 - [Calls in hot directories give `EIO` on a starved machine](bugs/hot-moves-on-starved-machine.md)
