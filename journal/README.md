@@ -269,7 +269,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`getcwd` can give an old path just after another node's rename](bugs/getcwd-lags-behind-rename.md)
 - [`getcwd` keeps a removed or old path on a node that is fenced](bugs/getcwd-on-fenced-node.md)
 - [A store to a pinned page reaches the file late](bugs/late-store-is-merged-late.md)
-- [A paused guest wakes to show old names](bugs/paused-guest-shows-old-names.md)
 - [The file position is wrong after appends that race](bugs/racing-append-position-is-wrong.md)
 - [A write through an `io_uring` that races a growth is in doubt](bugs/racing-ring-write-is-in-doubt.md)
 
@@ -467,7 +466,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A damaged journal header kept a dead member from being recovered](bugs/damaged-header-stops-replay.md)
 - [One bad bit in the group map made an empty volume full](bugs/damaged-map-gives-enospc.md)
 - [A damaged group map still gave `ENOSPC` on a disk that had been formatted before](bugs/damaged-map-on-used-disk.md)
-- [One machine that could not be switched off stopped every node](bugs/dead-controller-stops-farm.md)
+- [One machine that could not be switched off stopped every node, with no setting against it](bugs/dead-controller-stops-farm.md)
 - [A dead descriptor, or an `O_PATH` one, was taken for a lost lock](bugs/dead-descriptor-is-taken-for-lost-lock.md)
 - [`FIONREAD` gave zero or less on a node without a lease](bugs/dead-mount-gives-false-fionread.md)
 - [`FIONREAD` misses what other nodes have written since its own node died or was fenced](bugs/dead-mount-gives-old-fionread.md): as on ext4
@@ -749,6 +748,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Any sleep in state D was taken for an old call](bugs/own-thread-taken-for-overdue-call.md)
 - [A directory's file handle can give `ESTALE` if its node pauses while another renames it](bugs/pause-makes-directorys-handle-stale.md)
 - [A direct read that ended while the daemon was paused lost its store in silence](bugs/paused-daemon-loses-pinned-store.md)
+- [A paused guest woke to show old names](bugs/paused-guest-shows-old-names.md)
 - [A rename or a removal was refused by a new mode and an old name](bugs/permission-refused-wrongly.md)
 - [A pinned page that the supervisor dropped lost its store in silence](bugs/pin-outlasts-paused-daemon.md)
 - [A store to a pinned page was lost](bugs/pinned-page-loses-store.md)
