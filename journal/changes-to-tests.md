@@ -1482,14 +1482,15 @@ The reading above says that a starved call may have a stall's length more. It ca
 
 ## From af7a1229 on
 
-This is a model's reading, up to 9a2fa859. It had written none of these. It ran only what is said here, and put no bug back.
+This is a model's reading, up to 57dd9180. It had written none of these. It ran only what is said here, and put no bug back.
 
 ### Weaker
 
 | Change | What was given up |
 |---|---|
-| The simulator's `power` | The check of each replay, as the product's promise changed. Its successor looks only at the views that working members get. A farm with an agent now also excuses every error and wait in an episode. That costs `power` nothing, whose members are idle, but the new `stages` cannot see a bystander stall. Only `dead_controllers` can |
-| `nor_does_one_if_the_disk_has_fenced` | That nothing is replayed before the agent, for the same reason. It still finds the file's lock held, and now counts the replays exactly |
+| The simulator's `power` | The check of each replay. **Restored** where there is no watchdog. With one, only the views that working members get are checked. A farm with an agent now also excuses every error and wait in an episode. That costs `power` nothing, whose members are idle, but the new `stages` cannot see a bystander stall. Only `dead_controllers` can |
+| `nor_does_one_if_the_disk_has_fenced` | That nothing is replayed before the agent. **Restored**, byte for byte |
+| `dead-controller-stops-farm`, `dead_controllers` and `stages` have a slow watchdog in place of none | That a farm with no watchdog works on, which the product no longer promises. Their steps are the same |
 | The recorder's order of steps | The agent's place among them. This check says nothing of which locks move at the first stage. The check of power at a fencing's end is unchanged |
 | `task-counts-rise`, with wider margins | Lock requests could rise by 150%. **Restored:** every margin is a quarter again, and every figure is lower than at af7a1229 |
 | `task-counts-rise`, with tasks that take turns | It no longer counts what two tasks cost when they meet in a frame |
@@ -1514,4 +1515,5 @@ This is a model's reading, up to 9a2fa859. It had written none of these. It ran 
 | `layers` drops the layers that became crates, or were deleted. **Not listed** | Cargo now keeps that order, and the list of breaches has not grown |
 | The test of a node's safety moved from `exposure` to `durability`. **Not listed** | The same four states, now with a real loss |
 | The models of locks and of claims gain prefetches and splits, and the simulator's `ROOMY` has no storms. **Not listed** | The old budgets and flaws are all still run |
+| `silent-machine-keeps-files` shares its setup. **Not listed** | Its verdicts on the locks are the same |
 | The rest | They only add, or follow a moved module |
