@@ -356,7 +356,9 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Calls in hot directories give `EIO` on a starved machine](bugs/hot-moves-on-starved-machine.md)
 - [An unused `O_RDWR` handle keeps a file from being cached on two nodes](bugs/idle-writer-empties-readers-caches.md)
 - [After a killed copy, a new NBD reader is refused](bugs/killed-copy-refuses-next-reader.md)
+- [A loop of listings makes another node's `flock -n` fail](bugs/listers-refuse-free-lock.md)
 - [A lost lock kills processes that never worked under it](bugs/lost-lock-kills-bystanders.md)
+- [A user can have only 4,096 directories open](bugs/many-listings-are-refused.md)
 - [A container cannot have the volume with mapped ids](bugs/mapped-ids-are-refused.md)
 - [A former holder is killed with a lock's holders, after all of its node's processes were](bugs/massacre-kills-former-holders.md)
 - [A directory's move gives `ESTALE` beside a cut](bugs/move-beside-cut-gives-estale.md)
@@ -733,6 +735,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [One name in `cluster.toml` that does not resolve stops every command and mount](bugs/one-unknown-name-stops-every-command.md)
 - [An open for writing gave `EIO` while the masters were away](bugs/open-for-writing-needs-master.md)
 - [An open undoes the time of access that was set after it](bugs/open-undoes-restored-access-time.md)
+- [A job's `close` committed nothing if its worker had written the file](bugs/openers-close-commits-nothing.md)
 - [A node failed its calls for a thread that was waiting on another node's mount](bugs/other-mounts-caller-fails-calls.md)
 - [Another node's rename published a file whose write was lost](bugs/other-node-publishes-lost-write.md)
 - [A locked file's mapper died in an outage of the masters](bugs/outage-kills-locked-mapper.md)
