@@ -231,6 +231,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Independent testers](testers.md): what they found, and the leads that are left
 - [Testing the rules at the kernel's edge and the gateways](testing-the-edges-rules.md)
 - [Testing the new format](testing-the-new-format.md): what was tried against checksums, witnesses and the upgrade to them
+- [Testing the tiles](testing-the-tiles.md): no lost store, and two ways to keep lent blocks
 - [Two gaps in the audit: syncs of names, and slow runs](two-gaps-in-the-audit.md)
 
 **Working on it**
@@ -268,7 +269,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`getcwd` can give an old path just after another node's rename](bugs/getcwd-lags-behind-rename.md)
 - [`getcwd` keeps a removed or old path on a node that is fenced](bugs/getcwd-on-fenced-node.md)
 - [A store to a pinned page reaches the file late](bugs/late-store-is-merged-late.md)
-- [A paused guest wakes to show old names](bugs/paused-guest-shows-old-names.md)
 - [The file position is wrong after appends that race](bugs/racing-append-position-is-wrong.md)
 - [A write through an `io_uring` that races a growth is in doubt](bugs/racing-ring-write-is-in-doubt.md)
 
@@ -338,6 +338,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Both the old and the new owner are refused](bugs/chown-refuses-both-owners.md)
 - [One node's crash kills a locked file's mappers on healthy nodes](bugs/crash-kills-other-nodes-mappers.md)
 - [After a crash, a sync gives `EIO` though nothing was lost](bugs/crash-raises-false-alarm.md)
+- [A dead host leaves its advances with the file](bugs/dead-host-leaves-advances.md)
 - [A dead node's clean pages fail another node's sync](bugs/dead-mapper-fails-others-sync.md)
 - [An open file description's lock is misreported](bugs/description-lock-is-misreported.md)
 - [A healthy node's move once gave `EIO` after 2.7 s, beside a cut link](bugs/early-eio-beside-cut.md)
@@ -349,12 +350,15 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A write gives `ENOSPC` though it has room](bugs/full-store-refuses-allocated-space.md)
 - [On a full volume, a small shared file cannot be read](bugs/full-volume-fails-small-read.md)
 - [Filling the volume gave other nodes `EIO` and `SIGBUS`](bugs/full-volume-gives-eio.md)
+- [A full volume turns advances into data](bugs/full-volume-keeps-advances.md)
 - [NFS-Ganesha keeps a file open for a second too long](bugs/ganesha-closes-a-second-late.md)
 - [After a crash, `fsync` fails for a hot file whose store another node has just synced](bugs/hot-file-fails-fsync.md)
 - [Calls in hot directories give `EIO` on a starved machine](bugs/hot-moves-on-starved-machine.md)
 - [An unused `O_RDWR` handle keeps a file from being cached on two nodes](bugs/idle-writer-empties-readers-caches.md)
 - [After a killed copy, a new NBD reader is refused](bugs/killed-copy-refuses-next-reader.md)
+- [A loop of listings makes another node's `flock -n` fail](bugs/listers-refuse-free-lock.md)
 - [A lost lock kills processes that never worked under it](bugs/lost-lock-kills-bystanders.md)
+- [A user can have only 4,096 directories open](bugs/many-listings-are-refused.md)
 - [A container cannot have the volume with mapped ids](bugs/mapped-ids-are-refused.md)
 - [A former holder is killed with a lock's holders, after all of its node's processes were](bugs/massacre-kills-former-holders.md)
 - [A directory's move gives `ESTALE` beside a cut](bugs/move-beside-cut-gives-estale.md)
@@ -464,7 +468,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A damaged journal header kept a dead member from being recovered](bugs/damaged-header-stops-replay.md)
 - [One bad bit in the group map made an empty volume full](bugs/damaged-map-gives-enospc.md)
 - [A damaged group map still gave `ENOSPC` on a disk that had been formatted before](bugs/damaged-map-on-used-disk.md)
-- [One machine that could not be switched off stopped every node](bugs/dead-controller-stops-farm.md)
+- [One machine that could not be switched off stopped every node, with no setting against it](bugs/dead-controller-stops-farm.md)
 - [A dead descriptor, or an `O_PATH` one, was taken for a lost lock](bugs/dead-descriptor-is-taken-for-lost-lock.md)
 - [`FIONREAD` gave zero or less on a node without a lease](bugs/dead-mount-gives-false-fionread.md)
 - [`FIONREAD` misses what other nodes have written since its own node died or was fenced](bugs/dead-mount-gives-old-fionread.md): as on ext4
@@ -731,6 +735,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [One name in `cluster.toml` that does not resolve stops every command and mount](bugs/one-unknown-name-stops-every-command.md)
 - [An open for writing gave `EIO` while the masters were away](bugs/open-for-writing-needs-master.md)
 - [An open undoes the time of access that was set after it](bugs/open-undoes-restored-access-time.md)
+- [A job's `close` committed nothing if its worker had written the file](bugs/openers-close-commits-nothing.md)
 - [A node failed its calls for a thread that was waiting on another node's mount](bugs/other-mounts-caller-fails-calls.md)
 - [Another node's rename published a file whose write was lost](bugs/other-node-publishes-lost-write.md)
 - [A locked file's mapper died in an outage of the masters](bugs/outage-kills-locked-mapper.md)
@@ -746,6 +751,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Any sleep in state D was taken for an old call](bugs/own-thread-taken-for-overdue-call.md)
 - [A directory's file handle can give `ESTALE` if its node pauses while another renames it](bugs/pause-makes-directorys-handle-stale.md)
 - [A direct read that ended while the daemon was paused lost its store in silence](bugs/paused-daemon-loses-pinned-store.md)
+- [A paused guest woke to show old names](bugs/paused-guest-shows-old-names.md)
 - [A rename or a removal was refused by a new mode and an old name](bugs/permission-refused-wrongly.md)
 - [A pinned page that the supervisor dropped lost its store in silence](bugs/pin-outlasts-paused-daemon.md)
 - [A store to a pinned page was lost](bugs/pinned-page-loses-store.md)
