@@ -1518,3 +1518,9 @@ This is a model's reading, up to 57dd9180. It had written none of these. It ran 
 | The models of locks and of claims gain prefetches and splits, and the simulator's `ROOMY` has no storms. **Not listed** | The old budgets and flaws are all still run |
 | `silent-machine-keeps-files` shares its setup. **Not listed** | Its verdicts on the locks are the same |
 | The rest | They only add, or follow a moved module |
+
+## With absent nodes in `status`
+
+| Change | Why |
+|---|---|
+| `a_revoked_machine_is_shut_out_for_good…` waits until `status` names the machine only as absent. It waited until it was not named | Out of date, and it failed every time. The new form also fails if `status` itself does. It was not read independently |

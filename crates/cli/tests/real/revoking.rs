@@ -100,7 +100,11 @@ fn a_revoked_machine_is_shut_out_for_good_while_the_others_work_on() {
             assert!(is_revocation(&answer.unwrap_err()));
         }
     });
-    eventually("it is fenced", seconds(60), || !farm.run("status").ends().1.contains("render-07"));
+    eventually("it is fenced", seconds(60), || {
+        let status = farm.run("status").ends().1;
+        let mentions = Vec::from_iter(status.lines().filter(|it| it.contains("render-07")));
+        matches!(mentions[..], [only] if only.starts_with("Absent"))
+    });
     drop(victim);
     load.await_progress();
     load.stop();
