@@ -1,10 +1,12 @@
 //! A machine freezes with its kernel still answering, and its power controller is dead.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
 use glockworks_runtime::timeout;
 use glockworks_sim::devices::Host;
+use glockworks_sim::farm::Life;
 use glockworks_sim::files::races::{Actor, Stage};
 use glockworks_sim::files::{Shape, Simulation, Upper};
 use glockworks_sim::kernel::{Answer, Call, Temper};
@@ -12,6 +14,7 @@ use glockworks_sim::world::{self, Detail, world};
 use libc::{O_APPEND, O_CREAT, O_RDONLY, O_RDWR, O_WRONLY};
 
 use crate::followers::pause;
+use crate::fosters::FARM;
 use crate::stage::{ROOMY, seconds};
 
 const NODES: usize = 4;
@@ -225,4 +228,42 @@ fn a_watchdog_frees_the_files_too() {
         stage.call(&writer, Call::Write(0, 2)).await.unwrap();
         routes.iter().for_each(|&route| farm.links.mend(route));
     });
+}
+
+/// Returns the foster of a large farm, and two other nodes. Its controller is dead.
+async fn farm_with_a_foster() -> (Rc<Simulation>, [usize; 3]) {
+    let simulation = Simulation::start_with_agent(Upper::RealMount, FARM, None).await;
+    seconds(3).await;
+    let age = |life: &Rc<Life>| {
+        let member = life.member().unwrap();
+        (member.view().members[&member.incarnation()].joined_epoch, member.incarnation())
+    };
+    let oldest = simulation.farm.lives.unfinished().into_iter().min_by_key(age).unwrap().host;
+    simulation.farm.set_controller(oldest, false);
+    let count = usize::from(FARM.nodes);
+    let foster = (0..count).find(|&it| host(it) == oldest).unwrap();
+    (simulation, [0, 1, 2].map(|it| (foster + it) % count))
+}
+
+#[test]
+fn a_foster_holds_up_no_file_that_it_has_never_opened() {
+    for (seed, flags) in (0..4).zip([APPENDING, O_CREAT | O_RDWR].into_iter().cycle()) {
+        let replay = format!("run this test again; it failed with seed {seed}");
+        world::run(seed, replay, Detail::OnFailure, async move {
+            let (simulation, [foster, first, second]) = farm_with_a_foster().await;
+            let stage = Stage::new(&simulation, String::new());
+            let users = [open(&stage, first, "/f", flags).await, open(&stage, second, "/f", flags).await];
+            for actor in users.iter().cycle().take(16) {
+                stage.call(actor, Call::Write(0, 1)).await.unwrap();
+            }
+            simulation.freeze(host(foster));
+            for actor in &users {
+                stage.call(actor, Call::Write(WORD, 2)).await.expect("a foster holds the file up");
+                stage.call(actor, Call::Close).await.expect("a foster holds the file up");
+            }
+            simulation.farm.set_controller(host(foster), true);
+            simulation.farm.until_whole().await;
+            simulation.stop().await;
+        });
+    }
 }

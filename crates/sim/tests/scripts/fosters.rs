@@ -17,7 +17,7 @@ use glockworks_sim::world::world;
 use crate::stage::{Node, ROOMY, bytes, heat, seconds, tell, tell_once};
 
 /// It keeps one foster while a few of its nodes are away.
-const FARM: Shape = Shape { nodes: 16, volume: Volume { slots: 32, ..Volume::ROOMY }, ..ROOMY };
+pub const FARM: Shape = Shape { nodes: 16, volume: Volume { slots: 32, ..Volume::ROOMY }, ..ROOMY };
 
 /// The oldest comes first.
 async fn nodes_by_age(simulation: &Simulation) -> Vec<Node> {
