@@ -11,6 +11,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use glockworks_cluster::{Deferral, Incarnation, Kind, Mode, Request, Tenure, View, Wait};
+use glockworks_format::FileType;
 use glockworks_net::LEVEL_OF_0_7;
 use glockworks_runtime::{Instant, now, timeout};
 use rustc_hash::FxBuildHasher;
@@ -19,6 +20,7 @@ use super::{Deferred, Hosts, Work};
 use crate::interface::InodeId;
 use crate::node::lock_of;
 use crate::peers::messages::Message;
+use crate::volume;
 
 const NODES_FOR_EACH_FOSTER: usize = 24;
 /// In a smaller farm, it is worth more that the host is one of the inode's users.
@@ -99,7 +101,15 @@ impl Hosts {
         let _alone = deferred.finding_host.lock().await;
         if !deferred.has_looked_for_host.replace(true) && !deferred.is_host() {
             deferred.is_adopted.set(true);
-            self.try_to_host(inode, &deferred).await.ok()?;
+            // Its machine must not hold up a file that it only hosts, if that dies without proof.
+            if let Some(_hosting) = self.try_to_host(inode, &deferred).await.ok()?
+                && self.node.member.may_be_fenced_in_stages()
+                && let Ok(stored) =
+                    self.node.inspect(volume::View::Current, |at| at.inode(inode)).await
+                && stored.file_type() == Some(FileType::Regular)
+            {
+                self.sizes.waive_if_unread(inode, &deferred);
+            }
         }
         deferred.last_host(self.node.member.incarnation())
     }

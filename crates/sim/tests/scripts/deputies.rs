@@ -15,7 +15,7 @@ use glockworks_sim::files::{Shape, Simulation};
 use glockworks_sim::world::world;
 
 use crate::claims::modified;
-use crate::stage::{Node, ROOMY, tell, tell_once};
+use crate::stage::{Node, ROOMY, seconds, tell, tell_once};
 use crate::young_files::{crash, links};
 
 const STORMY: Shape = Shape { nodes: 5, creates_in_a_storm: 8, ..ROOMY };
@@ -111,6 +111,26 @@ fn a_create_through_a_deputy_changes_the_times() {
         let (before, after) =
             (modified(&nodes[1], earlier).await, modified(&nodes[2], directory).await);
         assert!(after.seconds > before.seconds);
+    });
+}
+
+/// A referral is a claim on every name, so this is the price of a split.
+#[test]
+fn a_lookup_of_any_name_waits_for_a_silent_sender() {
+    tell_once(STORMY, async |simulation, _| {
+        let (directory, nodes) = storm(simulation).await;
+        make_unheard(simulation, &nodes, directory).await;
+        let (silent, began) = (simulation.farm.process(nodes[4].host).unwrap(), world().now());
+        let pause = async {
+            world().pause(silent);
+            seconds(1).await;
+            world().resume(silent);
+        };
+        let look = async {
+            assert_eq!(links(&nodes[2], directory, "heat-0").await, Some(1));
+            assert!(world().now() - began >= Duration::from_secs(1));
+        };
+        join(pause, look).await;
     });
 }
 
