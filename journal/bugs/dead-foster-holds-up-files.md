@@ -8,7 +8,7 @@ A model found it by reading [the fosters](../a-few-warm-hosts.md) beside [the tw
 
 ## How it shows
 
-A foster's machine freezes, and neither an agent nor a watchdog gives proof. Writes to the hot files that it had adopted then give `EIO` after 25 s, though none of its programs had opened them.
+A foster's machine freezes, and its agent fails. Until its watchdog's time has passed, writes to the hot files that it had adopted wait, or give `EIO` after 25 s, though none of its programs had opened them.
 With one foster, that is every file that has turned hot.
 
 ## The cause
@@ -19,6 +19,8 @@ A foster holds the file's deferred lock, and only an append asked for a waiver. 
 
 A foster asks for the waiver as it adopts a regular file, by the same rule as an appender. Its own programs' first open, other than to append, retracts that, for one round trip.
 It reads the inode before it answers, to learn the type. The asker's first work would have waited for that read anyway.
+
+A node with no watchdog has one stage and no waivers. All its locks wait for proof, and a foster's include those of the files that it hosts.
 
 ## The test
 

@@ -235,7 +235,8 @@ fn play_with_a_foster(flags: i32, script: impl AsyncFn(&Stage, usize, &[Actor]) 
     for seed in 0..3 {
         let replay = format!("run this test again; it failed with seed {seed}");
         world::run(seed, replay, Detail::OnFailure, async move {
-            let simulation = Simulation::start_with_agent(Upper::RealMount, FARM, None).await;
+            let simulation =
+                Simulation::start_with_agent(Upper::RealMount, FARM, SLOW_WATCHDOG).await;
             let (farm, count) = (&simulation.farm, usize::from(FARM.nodes));
             seconds(3).await;
             let age = |life: &Rc<Life>| {
