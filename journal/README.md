@@ -230,6 +230,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [A tester of the core's promises](testers-promises.md): what was covered in 0.6.0, and the leads that are left
 - [Independent testers](testers.md): what they found, and the leads that are left
 - [Testing the rules at the kernel's edge and the gateways](testing-the-edges-rules.md)
+- [Testing the hosts](testing-the-hosts.md): what was tried against fosters, deputies, groups of appends and a log's reads
 - [Testing the new format](testing-the-new-format.md): what was tried against checksums, witnesses and the upgrade to them
 - [Testing the tiles](testing-the-tiles.md): no lost store, and two ways to keep lent blocks
 - [Two gaps in the audit: syncs of names, and slow runs](two-gaps-in-the-audit.md)
@@ -470,6 +471,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A damaged group map still gave `ENOSPC` on a disk that had been formatted before](bugs/damaged-map-on-used-disk.md)
 - [One machine that could not be switched off stopped every node, with no setting against it](bugs/dead-controller-stops-farm.md)
 - [A dead descriptor, or an `O_PATH` one, was taken for a lost lock](bugs/dead-descriptor-is-taken-for-lost-lock.md)
+- [A foster without proof held up files that it had never opened](bugs/dead-foster-holds-up-files.md)
 - [`FIONREAD` gave zero or less on a node without a lease](bugs/dead-mount-gives-false-fionread.md)
 - [`FIONREAD` misses what other nodes have written since its own node died or was fenced](bugs/dead-mount-gives-old-fionread.md): as on ext4
 - [On a dead mount, a file handle gives `ESTALE` though its file has a name](bugs/dead-mount-makes-handle-stale.md): as on XFS
