@@ -21,7 +21,9 @@ Release 0.6.0 carried half of what 0.5.0 did, and no test noticed. Each of the f
 
 The wrong guess was that counts do not depend on the machine. They do once tasks wait for each other, so the test has its own cores, and a low rate. The one high count of `/proc` was not traced.
 
-With a margin of a quarter for all, the test failed a whole run on 13.2 lock requests, while the other five counts stayed put and tasks took 17 ms. So lock requests now have a margin of 2.5 times, and `/proc` of 1.75, and the test is blunt for those two. A load that hands one task at a time to each node in turn would have no overlap, and could be strict. It is not built.
+With a margin of a quarter for all, the test failed a whole run on 13.2 lock requests, while the other five counts stayed put and tasks took 17 ms. Margins of 2.5 times for lock requests and 1.75 for `/proc` made the test blunt, and it still failed on a crowded machine, with 28 and 32.
+
+So its tasks now take turns (`bench render --in-turn`), and every margin is a quarter again. In nine crowded runs, three at a time on four cores, lock requests were 7.9 to 9.2 and the other counts moved by under 3%. The price is that the test cannot see what only overlapping tasks cost.
 
 ## The queue
 

@@ -57,3 +57,16 @@ One run each says little about a test that fails by chance. The other heavy scri
 That this was the cause is inferred from those figures. The suite has over twenty tests on Ceph, most of which share cores, so it could have met the same. A cluster now takes 1,536 (`bdev_aio_max_queue_depth`).
 
 **`tests/promise-check/selftest` stays out of `make test`.** Its one run passed, but took 96 s. It doctors five random places of a new record for each kind of lie, and two kinds were caught in only 2 and 3 of their 5, so it would fail by chance.
+
+## Whole runs of 0.7.0
+
+Each was of a fresh clone, on 32 cores.
+
+| Commit | Machine | Minutes | Failed | Cause |
+|---|---|---|---|---|
+| 80e81ad7 | Alone | 23.8 | `snapshots-fill-store-aborts` | [A bug, now fixed](overwrites-outrun-snapshot.md) |
+| dd58d7eb | Load up to 470 | 29.7 | `vacant-slot-replays-freed-inode` | Its 299 closes took over 1.4 s, so it missed its scene. The load is the likely cause, and nothing was changed |
+| 9a2fa859 | Load about 200 | 26.1 | `audit-short/short-bounce` | The audit restarted clients on a machine that was meant to be off. [It no longer does](../changes-to-tests.md#with-tasks-that-take-turns) |
+| | | | `a_revoked_machine_is_shut_out_for_good…` | Out of date, since `status` lists absent nodes |
+
+The 573 scripts that share cores also passed once on four cores of a crowded machine. `a_failed_asynchronous_write…`, which had failed one earlier run, passed 60 times, and is still not traced.
