@@ -1,0 +1,112 @@
++++
+topic = "speed"
+about = "the main job on 96 nodes beside releases 0.5.0 and 0.6.0, and through a killed node, master and store"
++++
+
+# Timing the work for 0.7.0
+
+**The main job has won back most of what 0.6.0 lost, and has not passed 0.5.0.** It does twice 0.6.0's tasks at the peak. Flat out, it does 1.57 times 0.6.0's and 0.83 of 0.5.0's.
+
+Each pair of commits ran in turn, three times, the older first, with 96 nodes on a 32-core machine that did nothing else. Each pair had a fresh machine, so compare only within a table.
+No run was left out, and every answer was right. [performance.md](../docs/performance.md#how-it-was-measured) describes the loads.
+
+The newer commit was built after a fresh `make guide`, and each release with the counts that it shipped. [0.6.0's were stale](what-the-fixes-cost.md#at-ed48f36f), so some of the gain over it may come from new counts.
+A ratio is of medians. *Stolen* is the share of the cores that the machine's host took, from `/proc/stat`, over a load with its set-up and its check.
+
+## Against 0.5.0
+
+| | 0.5.0 (1b0ceb9c) | c172a9f6 | Ratio | The aim |
+|---|---|---|---|---|
+| **The peak:** tasks/s of 2,000 | 1,975, 1,986, 1,999 | 1,987, 1,982, 1,987 | 1.00 | |
+| Missed | 0, 0, 0 | 0, 0, 0 | | None: met |
+| Median, ms | 102, 42, 47 | 111, 115, 108 | 2.36 | |
+| p99, ms | 549, 262, 352 | 446, 421, 488 | 1.27 | 0.25, and 100 ms: **missed** |
+| Longest, ms | 1,219, 675, 991 | 881, 963, 1,372 | 0.97 | |
+| Processor ms a task | 13.9, 11.9, 11.9 | 11.9, 12.0, 12.1 | 1.01 | 0.65: **missed** |
+| Stolen, % | 1.3, 0.7, 1.5 | 1.0, 0.7, 1.1 | | |
+| **Flat out:** tasks/s | 2,408, 2,170, 2,525 | 1,746, 2,005, 2,046 | 0.83 | 1.5: **missed** |
+| Median, ms | 145, 163, 137 | 201, 173, 168 | 1.19 | |
+| p99, ms | 433, 446, 433 | 549, 502, 517 | 1.19 | |
+| Longest, ms | 655, 855, 738 | 991, 738, 760 | 1.03 | |
+| Processor ms a task | 12.3, 13.2, 11.7 | 13.5, 12.7, 12.7 | 1.03 | |
+| Stolen, % | 0.3, 0.6, 0.2 | 2.8, 1.8, 0.4 | | |
+| **One directory:** creates/s | 38,623, 43,155, 42,437 | 41,309, 44,702, 42,530 | 1.00 | 2: **missed** |
+| Median, ms | 9.6, 8.5, 8.8 | 8.8, 8.3, 8.5 | 0.97 | |
+| p99, ms | 28, 27, 26 | 29, 27, 24 | 1.00 | |
+| Longest, ms | 168, 159, 168 | 154, 159, 150 | 0.92 | |
+| Processor ms each | 0.53, 0.49, 0.51 | 0.51, 0.48, 0.49 | 0.96 | |
+| Stolen, % | 0.7, 0.1, 0.2 | 0.6, 0.4, 0.1 | | |
+| **One log:** appends/s | 33,345, 34,941, 35,946 | 32,480, 33,387, 35,623 | 0.96 | 3: **missed** |
+| Median, ms | 13.2, 13.2, 12.9 | 13.2, 13.2, 12.5 | 1.00 | |
+| p99, ms | 31, 29, 29 | 34, 31, 32 | 1.13 | |
+| Longest, ms | 108, 93, 90 | 102, 90, 201 | 1.09 | |
+| Processor ms each | 0.50, 0.48, 0.48 | 0.53, 0.51, 0.47 | 1.05 | |
+| Stolen, % | 0.4, 0.2, 0.1 | 1.0, 0.8, 0.5 | | |
+
+The peak's median and the flat-out rate are worse than in every run of 0.5.0. The peak's p99 and its processor time lie within 0.5.0's range.
+Flat out, c172a9f6 kept 24 to 26 cores busy, and 0.5.0 kept 29 to 30. So it loses by waiting, at about the same cost for a task. What it waits for was not measured here.
+
+## Against 0.6.0
+
+Since c172a9f6, a log's reads hold up no appends, deputies share a storm of creates, and a busy host gives inodes up sooner. a6c58a26 did not run beside 0.5.0.
+
+| | 0.6.0 (16e49e38) | a6c58a26 | Ratio |
+|---|---|---|---|
+| **The peak:** tasks/s of 2,000 | 895, 959, 1,117 | 1,877, 1,939, 1,991 | 2.02 |
+| Missed | 16,996, 15,626, 12,681 | 1, 0, 0 | |
+| Median, ms | 6,772, 6,383, 5,346 | 287, 695, 88 | 0.04 |
+| p99, ms | 16,930, 16,437, 15,042 | 2,202, 2,407, 352 | 0.13 |
+| Longest, ms | 20,822, 20,215, 20,215 | 4,892, 6,017, 1,116 | 0.24 |
+| Processor ms a task | 34.8, 31.2, 28.2 | 13.2, 13.2, 12.1 | 0.42 |
+| Stolen, % | 0.7, 2.6, 0.1 | 2.2, 3.4, 0.2 | |
+| **Flat out:** tasks/s | 1,241, 1,091, 1,178 | 1,841, 1,972, 1,845 | 1.57 |
+| Median, ms | 262, 295, 278 | 195, 179, 189 | 0.68 |
+| p99, ms | 991, 1,052, 935 | 502, 565, 502 | 0.51 |
+| Longest, ms | 1,256, 1,414, 1,256 | 783, 991, 806 | 0.64 |
+| Processor ms a task | 23.1, 24.5, 23.6 | 13.1, 12.9, 13.3 | 0.56 |
+| Stolen, % | 0.2, 1.9, 1.2 | 0.8, 0.6, 0.3 | |
+| **One directory:** creates/s | 37,744, 33,644, 36,870 | 43,935, 48,443, 50,949 | 1.31 |
+| Median, ms | 10.2, 11.1, 9.9 | 5.5, 4.7, 4.8 | 0.48 |
+| p99, ms | 29, 42, 38 | 50, 55, 52 | **1.34** |
+| Longest, ms | 129, 150, 240 | 806, 738, 600 | **4.93** |
+| Processor ms each | 0.60, 0.64, 0.61 | 0.54, 0.50, 0.46 | 0.82 |
+| Stolen, % | 0.5, 0.6, 0.3 | 4.0, 0.3, 0.0 | |
+| **One log:** appends/s | 23,215, 24,853, 27,948 | 29,983, 33,700, 40,832 | 1.36 |
+| Median, ms | 20.0, 18.9, 16.8 | 14.5, 13.2, 11.8 | 0.70 |
+| p99, ms | 41, 37, 34 | 34, 31, 25 | 0.84 |
+| Longest, ms | 133, 105, 111 | 118, 93, 80 | 0.84 |
+| Processor ms each | 0.72, 0.69, 0.64 | 0.55, 0.53, 0.45 | 0.77 |
+| Stolen, % | 0.8, 0.5, 0.1 | 2.1, 0.3, 0.1 | |
+
+- **The peak has no room to spare.** It is as much as the farm does flat out. The p99 was 0.35 s with 0.2% stolen, and over 2 s in both runs with more than 2%. These runs cannot tell the host's part in that from the changes since c172a9f6.
+- **The slowest creates are slower than 0.6.0's,** in every run. c172a9f6 had no such tail, so the deputies are the suspect. That was not traced.
+
+## Flat out, from 4,000 processes
+
+These are of a6c58a26, each within a minute of the run from 384 processes above. The aim was 0.9 of that run's rate. Two runs of three met it, and the ratio of the medians is 0.98.
+
+| | Three runs |
+|---|---|
+| Tasks/s | 1,567, 1,805, 1,968 |
+| Over the rate from 384 processes | 0.85, 0.92, 1.07 |
+| Median, ms | 2,015, 1,844, 1,639 |
+| p99, ms | 5,190, 4,220, 4,347 |
+| Longest, ms | 6,017, 5,506, 5,841 |
+| Processor ms a task | 16.7, 16.0, 15.1 |
+| Stolen, % | 2.5, 0.6, 0.1 |
+
+## Through failures
+
+One process of a6c58a26 was killed 8 s into the peak, and started again after 2 s. Each ran only once, with no older commit beside it. Every answer was right, and no call hung.
+
+| Killed | Tasks/s | Missed | Median, ms | p99, ms | Longest, ms | Failed processes | Processor ms a task | Stolen, % |
+|---|---|---|---|---|---|---|---|---|
+| A node | 1,459 | 5,901 | 2,553 | 10,243 | 16,437 | 35 | 14.9 | 7.7 |
+| A master | 1,901 | 0 | 397 | 1,900 | 4,347 | 0 | 13.2 | 3.5 |
+| The store | 1,677 | 1,819 | 1,639 | 7,622 | 11,193 | 0 | 13.3 | 0.8 |
+
+The killed node ran about 42 processes, and the five errors that the load printed were all on its mount. That run had the busiest host of all, and [such a host alone](where-the-time-goes.md#on-one-machine-at-3c477430) has cost thousands of tasks.
+
+## Not timed
+
+The fixes after a6c58a26, among them [the commit at an opener's close](bugs/openers-close-commits-nothing.md), and the counts that are committed in `guide/`.
