@@ -191,6 +191,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [The peak, as the hot path was redesigned](the-peak-after-the-redesign.md): every run at full size while the hot path was redesigned, and where a task's time then went
 - [The thin path](thin-path.md)
 - [Tiles in a backlog](tiles-in-a-backlog.md): three cures that lost, and what is left
+- [Timing the work for 0.7.0](timing-0-7.md): the main job on 96 nodes beside releases 0.5.0 and 0.6.0, and through a killed node, master and store
 - [Timing release 0.5.0](timing-release-0-5.md): every run of f5e8b610, in turn with two earlier releases, the floor and a local disk
 - [Waiting only for a page's own writes](waiting-only-for-a-pages-own-writes.md): a tile's tail on a slow disk
 - [What a tile and the textures cost](what-a-tile-costs.md): every event of a tile and of a task's texture reads, and six changes that gained little
