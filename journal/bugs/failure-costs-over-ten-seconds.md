@@ -1,15 +1,15 @@
 +++
 status = "open"
 class = "hangs"
-issue = "**One failure has cost other nodes 12.6 s, and 22.5 s on a SAN**, at the farm's peak or on busy machines. Allow for that in timeouts."
+issue = "**One failure has cost other nodes 16.4 s, and 22.5 s on a SAN**, at the farm's peak or on busy machines. Allow for that in timeouts."
 races = ["failure-costs-over-ten-seconds"]
 +++
 
-# One failure has cost other nodes 12.6 s, and 22.5 s on a SAN
+# One failure has cost other nodes 16.4 s, and 22.5 s on a SAN
 
 ## How it shows
 
-One failure has cost other nodes 12.6 s, and 22.5 s on a SAN, at the farm's peak or on busy machines. Allow for that in timeouts.
+One failure has cost other nodes 16.4 s, and 22.5 s on a SAN, at the farm's peak or on busy machines. Allow for that in timeouts.
 
 In [one run of a6c58a26 at the peak](../timing-0-7.md#through-failures), with a node killed, the longest task took 16.4 s. That counts its time in the backlog, on a busy host, so it is not one call's wait.
 

@@ -68,5 +68,6 @@ Each was of a fresh clone, on 32 cores.
 | dd58d7eb | Load up to 470 | 29.7 | `vacant-slot-replays-freed-inode` | Its 299 closes took over 1.4 s, so it missed its scene. The load is the likely cause, and nothing was changed |
 | 9a2fa859 | Load about 200 | 26.1 | `audit-short/short-bounce` | The audit restarted clients on a machine that was meant to be off. [It no longer does](../changes-to-tests.md#with-tasks-that-take-turns) |
 | | | | `a_revoked_machine_is_shut_out_for_good…` | Out of date, since `status` lists absent nodes |
+| 9187a59f | Alone, but for its first six minutes | 26.3 | None of 1,050 | |
 
 The 573 scripts that share cores also passed once on four cores of a crowded machine. `a_failed_asynchronous_write…`, which had failed one earlier run, passed 60 times, and is still not traced.
