@@ -290,7 +290,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [etcd cannot use an address that moves with its role](bugs/etcd-refuses-second-address.md)
 - [A node can stand still, and be fenced](bugs/event-loop-waits-for-starved-program.md)
 - [Calls have taken up to 35 s while some node could not be fenced](bugs/excused-waits-over-30-s.md)
-- [One failure has cost other nodes 12.6 s, and 22.5 s on a SAN](bugs/failure-costs-over-ten-seconds.md)
+- [One failure has cost other nodes 16.4 s, and 22.5 s on a SAN](bugs/failure-costs-over-ten-seconds.md)
 - [A machine on Linux 6.1 once hung after its mounts were forced off](bugs/guest-does-not-end.md)
 - [A hung daemon delays its supervisor's proof](bugs/hung-daemon-delays-proof.md)
 - [Directories that the kernel will not drop take a node past its memory budget](bugs/kept-directories-outgrow-memory-budget.md)
