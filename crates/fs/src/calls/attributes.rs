@@ -95,8 +95,12 @@ impl Calls {
     }
 
     pub(crate) fn outline_of_file(&self, file: InodeId) -> Option<Attributes> {
-        let seen = self.locks.inodes.get(file)?.deferred()?.last_seen.of_plain_file();
-        seen.filter(|_| !self.node.member.lease_left().is_zero())
+        let deferred = self.locks.inodes.get(file)?.deferred()?;
+        let seen = Attributes {
+            size: deferred.last_seen.expected_size(),
+            ..deferred.last_seen.of_plain_file()?
+        };
+        Some(seen).filter(|_| !self.node.member.lease_left().is_zero())
     }
 
     /// What [`Self::attributes`] would answer, if that needs no wait.

@@ -35,7 +35,9 @@ impl Calls {
         }
         let deferred = self.locks.inodes.get(inode).and_then(|state| state.deferred());
         if deferred.is_some_and(|it| {
-            !it.standing.is_told_of_everything() && it.last_seen.of_directory().is_none()
+            let is_all_durable = it.standing.is_told_of_everything()
+                && it.last_seen.greatest_heard_of() <= it.last_seen.described_size();
+            !is_all_durable && it.last_seen.of_directory().is_none()
         }) {
             let held = self.locks.lock(inode, Mode::Shared).await?;
             if let Some(deferred) = held.deferred() {

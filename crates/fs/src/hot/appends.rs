@@ -1,10 +1,7 @@
 //! Joining the short appends that reach a host together, so that they cost it one transaction.
 //!
-//! The first to come *leads*: it waits for the commit before it, takes all that have come meanwhile,
+//! The first to come *leads*: it waits for the group before it, takes all that have come meanwhile,
 //! and writes their bytes ahead of its own. If anything is unusual, each is sent back to go alone.
-//!
-//! After that commit a small group can be answered early, unless the log has readers. Any other is written
-//! at once, or it would just miss the next commit, and wait for one more.
 
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
@@ -14,8 +11,7 @@ use glockworks_cluster::Incarnation;
 use glockworks_runtime::{Instant, now, yield_now};
 use tokio::sync::{Mutex, oneshot};
 
-use super::{Answer, Serial, Work, tails};
-use crate::signal::Signal;
+use super::{Answer, Serial, Work};
 use crate::volume::Storage;
 
 /// A longer append gains little, and would be copied once more.
@@ -33,26 +29,26 @@ pub(crate) struct Follower {
     pub(crate) serial: Serial,
     pub(crate) data: Bytes,
     pub(crate) drop_privileges: bool,
-    pub(super) placed: oneshot::Sender<Answer>,
+    pub(super) placed: oneshot::Sender<Placed>,
 }
+
+/// A follower's answer, and the commit that must be durable before it is sent.
+pub(super) type Placed = (Answer, u64);
 
 pub(super) enum Part {
     Alone,
     /// It must call [`Gathering::gather`].
     Leader,
     /// Fails if the append must go alone after all.
-    Follower(oneshot::Receiver<Answer>),
+    Follower(oneshot::Receiver<Placed>),
 }
 
 #[derive(Default)]
 pub(super) struct Gathering {
     /// The leader's slot and its followers, while there is a leader.
     group: RefCell<Option<(u32, Vec<Follower>)>>,
-    /// The number of the last commit that an append has waited for.
-    awaited_commit: Cell<u64>,
-    /// The oldest such commit that may not be durable, and since when it has been waited for.
+    /// The oldest commit that an append may be waiting for, and since when.
     oldest_awaited: Cell<(u64, Instant)>,
-    has_grown: Signal,
 }
 
 impl Gathering {
@@ -62,7 +58,7 @@ impl Gathering {
             return Part::Alone;
         };
         match &mut *self.group.borrow_mut() {
-            _ if data.len() > LONGEST_JOINED => Part::Alone,
+            _ if !(1..=LONGEST_JOINED).contains(&data.len()) => Part::Alone,
             // A slot has only one receipt. Its node sends a second append if it has given one up.
             Some((leader, followers))
                 if followers.len() == MOST_FOLLOWERS
@@ -74,9 +70,6 @@ impl Gathering {
             Some((_, followers)) => {
                 let ((placed, offset), data) = (oneshot::channel(), data.clone());
                 followers.push(Follower { caller, until, serial, data, drop_privileges, placed });
-                if followers.len() == tails::MOST_FOLLOWERS + 1 {
-                    self.has_grown.raise();
-                }
                 Part::Follower(offset)
             }
             none => {
@@ -91,34 +84,17 @@ impl Gathering {
     }
 
     pub(super) fn note_wait(&self, commit: u64, storage: &Storage) {
-        self.awaited_commit.set(commit);
         if storage.is_durable(self.oldest_awaited.get().0) {
             self.oldest_awaited.set((commit, now()));
         }
     }
 
     /// `appending` is held by whoever is writing at the log's end.
-    pub(super) async fn gather(
-        &self,
-        storage: &Storage,
-        appending: &Mutex<()>,
-        has_readers: bool,
-    ) -> Vec<Follower> {
-        let is_ripe = || {
-            let (commit, since) = self.oldest_awaited.get();
-            (has_readers
-                || self
-                    .group
-                    .borrow()
-                    .as_ref()
-                    .is_some_and(|it| it.1.len() > tails::MOST_FOLLOWERS))
-                && (storage.is_durable(commit) || since.elapsed() < STALL)
-        };
+    pub(super) async fn gather(&self, storage: &Storage, appending: &Mutex<()>) -> Vec<Follower> {
         yield_now().await;
-        tokio::select! {
-            biased;
-            _fenced = storage.commit_through(self.awaited_commit.get()) => {}
-            () = self.has_grown.until(is_ripe) => {}
+        let (commit, since) = self.oldest_awaited.get();
+        if !storage.is_durable(commit) && since.elapsed() >= STALL {
+            let _fenced = storage.commit_through(commit).await;
         }
         // One group that goes on growing costs less than a queue of them.
         drop(appending.lock().await);

@@ -159,6 +159,7 @@ impl Site<'_> {
         if !is_on_the_disk {
             storage.commit(Owner::Inode(inode)).await?;
         }
+        self.outwait_proposals(pages.end.saturating_mul(PAGE_BYTES)).await;
         Ok(current)
     }
 

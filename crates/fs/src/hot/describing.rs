@@ -19,10 +19,13 @@ impl Hosts {
     }
 
     async fn describe_by(self: &Rc<Self>, state: &InodeState, work: Work) -> Attempt<Attributes> {
+        let expected = state.deferred().map_or(0, |it| it.last_seen.expected_size());
         let mut attributes = answer!(Description, self.perform(state, work).await?);
         if let Some(deferred) = state.deferred() {
             deferred.described_at.set(glockworks_runtime::now());
             let seen = deferred.last_seen.note(attributes);
+            // A description waits for the outcome of every size that was told before it was asked for.
+            deferred.last_seen.doubt(expected);
             // A host does make a directory smaller.
             if seen.mode & libc::S_IFMT == libc::S_IFREG {
                 attributes = seen;

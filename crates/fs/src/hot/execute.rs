@@ -17,7 +17,7 @@ use super::entries::{insert_once, remove_once, rename_once};
 use super::{Answer, Deferred, Hosts, Serial, Work};
 use crate::coherence::InodeState;
 use crate::interface::{Error, InodeId, Interest};
-use crate::peers::watchers::{Watchers, Word};
+use crate::peers::watchers::{Watchers, Whom, Word};
 use crate::setback::{Attempt, Setback};
 use crate::signal::Pass;
 use crate::volume::entries::{self, Child};
@@ -126,12 +126,21 @@ impl<'a> Site<'a> {
         self.catch_up_for(work).await?;
         let shows_size = match work {
             Work::Describe | Work::Outline | Work::AwaitWatchers(_) => true,
-            Work::Watch(word) => word.interest == Interest::Everything,
+            Work::Watch(word) => {
+                word.interest == Interest::Everything && !self.hosts.sizes.tells_first()
+            }
             _ => false,
         };
+        if shows_size {
+            let size = if let Work::AwaitWatchers(size) = work { *size } else { u64::MAX };
+            self.outwait_proposals(size).await;
+        }
         // The durable view lacks the appends that have been answered early, and those that have failed.
         let is_current = self.hosting.is_none()
-            || shows_size && (self.end_of_tail().is_some() || self.may_have_a_failed_change());
+            || shows_size
+                && (self.has_answered_early()
+                    || self.has_told_ahead()
+                    || self.may_have_a_failed_change());
         let view = if is_current { View::Current } else { View::Durable };
         match work {
             Work::Claim(claim) => self.grant(claim).await,
@@ -173,9 +182,14 @@ impl<'a> Site<'a> {
                 Ok(Answer::Done)
             }
             Work::AwaitWatchers(size) => {
-                self.inspect(view, |_| Ok(())).await?;
+                let is_true =
+                    self.inspect(view, |at| at.inode(self.inode())).await?.size.get() >= *size;
                 self.show_at_most(*size);
-                Ok(Answer::Done)
+                Ok(if is_true || !self.hosts.sizes.tells_first() {
+                    Answer::Done
+                } else {
+                    Answer::Declined
+                })
             }
             Work::Find(name) if self.hosting.is_some() => self.find_settled(name).await,
             _ if work.changes_inode() => self.transact(|change| self.step(change, work)).await,
@@ -281,16 +295,25 @@ impl<'a> Site<'a> {
     fn watch(&self, reading: &mut Transaction, word: Word) -> Step<Answer> {
         let file = attributes::describe(reading, self.inode())?;
         let deferred = self.deferred().ok_or(Setback::Changed)?;
+        let watchers = self.hosts.sizes.watchers(self.state);
+        self.state.has_unseen_version.set(false);
+        if self.hosts.sizes.tells_first() {
+            let size = watchers.greatest_size().max(file.size);
+            watchers.join(self.caller, word, size);
+            return Ok(Answer::Joined(file.born, file, word.interest, size));
+        }
         let mut uncommitted = deferred.tails.uncommitted.borrow_mut();
         let tail = match word.interest {
-            Interest::Appends => uncommitted.lend(self.caller, u64::MAX, file.size),
+            Interest::Appends => {
+                let end = uncommitted.answered_end();
+                uncommitted.lend(self.caller, end, file.size)
+            }
             // An append has been answered early since the view was chosen.
-            _ if uncommitted.end() > Some(file.size) => return Err(Setback::Changed.into()),
+            _ if uncommitted.answered_end() > file.size => return Err(Setback::Changed.into()),
             _ => None,
         };
         let size = tail.as_ref().and_then(|it| it.end()).unwrap_or(file.size);
-        self.state.has_unseen_version.set(false);
-        self.hosts.sizes.watchers(self.state).join(self.caller, word, size);
+        watchers.join(self.caller, word, size);
         Ok(tail.map_or(Answer::Met((file, word.interest)), |it| Answer::EarlyMet(file, it)))
     }
 
@@ -339,7 +362,8 @@ impl<'a> Site<'a> {
             return self.hosts.transact_resizing(self.state, body).await;
         }
         let _pass = self.enter()?;
-        let checked = |change: &mut Transaction| {
+        let untold = Cell::new(None);
+        let mut checked = |change: &mut Transaction| {
             // The locks that a dead caller relied on may be another node's by now.
             if !self.hosts.node.member.is_member(self.caller) {
                 return Err(Error::Fenced.into());
@@ -349,9 +373,22 @@ impl<'a> Site<'a> {
             }
             let view = self.hosts.node.member.view();
             change.author = view.members.get(&self.caller).and_then(|it| it.slot);
-            Ok((body(change)?, self.hosted_size(change)?))
+            let before = self.hosted_size(change)?;
+            let (output, size) = (body(change)?, self.hosted_size(change)?);
+            if let Some(size) = size.filter(|_| size > before && self.hosts.sizes.tells_first())
+                && self.hosts.sizes.watchers(self.state).are_behind(size, Whom::Readers)
+            {
+                untold.set(Some(size));
+                return Err(Setback::Changed.into());
+            }
+            Ok((output, size))
         };
-        let done = self.hosts.node.transact(checked).await;
+        let mut _proposal = None;
+        let done = loop {
+            let done = self.hosts.node.transact(&mut checked).await;
+            let Some(size) = untold.take() else { break done };
+            Box::pin(_proposal.insert(self.propose(size)).tell_readers()).await;
+        };
         self.rest_on_all_changes();
         if let Some(deferred) = self.deferred().filter(|_| !self.only_appends.get()) {
             deferred.last_rewrite.set(self.rests_on.get());
@@ -384,7 +421,7 @@ impl<'a> Site<'a> {
         let (storage, deferred) = (&self.hosts.node.storage, self.deferred()?);
         let size = Inode::view(&storage.durable_inode(self.inode())?).size.get();
         // The other appends have not been answered, and so need not have happened yet.
-        let is_the_end = || self.end_of_tail().is_none() && !self.may_have_a_failed_change();
+        let is_the_end = || !self.has_answered_early() && !self.may_have_a_failed_change();
         (storage.is_durable(deferred.last_rewrite.get()) && (wanted_end <= size || is_the_end()))
             .then_some(size)
     }

@@ -3,6 +3,8 @@
 //! No host changes an inode's owners or permissions, or frees it, or changes a file's links, or
 //! makes a file shorter. Those all end the deferral. So one description serves for as long as the
 //! deferral lasts, wherever the times and the exact size do not matter.
+//!
+//! A size that this node is only [told](super::proposals) is kept apart, since it may not come true.
 
 use std::cell::{Cell, OnceCell};
 use std::rc::Rc;
@@ -16,6 +18,9 @@ pub(crate) struct LastSeen {
     size: Cell<u64>,
     /// The greatest size in a host's description, which it gives only once every watcher has it.
     described_size: Cell<u64>,
+    /// The greatest size that this node has been told, and the greatest of those that is in doubt.
+    told: Cell<u64>,
+    doubted: Cell<u64>,
     lists: [OnceCell<Rc<AccessList>>; 2],
 }
 
@@ -57,6 +62,31 @@ impl LastSeen {
 
     pub(crate) fn described_size(&self) -> u64 {
         self.described_size.get()
+    }
+
+    pub(crate) fn note_told(&self, size: u64) {
+        self.told.update(|told| told.max(size));
+    }
+
+    /// No append that a reader's host has answered lies beyond this.
+    pub(crate) fn greatest_heard_of(&self) -> u64 {
+        self.told.get().max(self.size.get())
+    }
+
+    /// The size that the kernel may have, with no reason to lower it. It is not fit to be shown.
+    pub(crate) fn expected_size(&self) -> u64 {
+        if self.told.get() > self.doubted.get() {
+            self.greatest_heard_of()
+        } else {
+            self.size.get()
+        }
+    }
+
+    /// A doubt costs only time: the kernel's size is then compared with a new description.
+    pub(crate) fn doubt(&self, size: u64) {
+        if size > self.size.get() {
+            self.doubted.update(|doubted| doubted.max(size));
+        }
     }
 
     pub(crate) fn note_data_up_to(&self, end: u64) {

@@ -17,7 +17,6 @@ use crate::peers::messages::Call;
 use crate::peers::watchers::Whom;
 use crate::setback::{Attempt, Setback};
 use crate::signal::Pass;
-use crate::volume::Owner;
 
 /// Well short of the time for which a caller waits for an answer.
 const LONGEST_HANDOVER: Duration = Duration::from_secs(2);
@@ -41,13 +40,13 @@ impl Hosts {
         match deferred.gathering.join(caller, until, work) {
             Part::Alone => {}
             Part::Leader => {
-                let has_readers = self.sizes.watchers(&state).has_readers();
-                let storage = &self.node.storage;
                 followers =
-                    deferred.gathering.gather(storage, &deferred.appending, has_readers).await;
+                    deferred.gathering.gather(&self.node.storage, &deferred.appending).await;
             }
             Part::Follower(placed) => {
-                if let Ok(answer) = placed.await {
+                if let Ok((answer, commit)) = placed.await {
+                    self.node.storage.commit_through(commit).await?;
+                    self.node.confirm_lease().await;
                     return Ok(answer);
                 }
             }
@@ -84,7 +83,6 @@ impl Hosts {
         work: &Work,
     ) -> Attempt<Answer> {
         let deferred = state.deferred().ok_or(Setback::NotHost)?;
-        let owner = Owner::Inode(state.id);
         if !followers.is_empty() {
             deferred.activity.note_shared_use();
         }
@@ -105,7 +103,7 @@ impl Hosts {
         let racer =
             grown.map(|(watchers, size)| Racer::new(&self.sizes, state.id, watchers, *size));
         let untold = || shown.as_ref().filter(|(all, size)| all.are_behind(*size, Whom::Readers));
-        let (mut appended, mut is_early) = (Vec::new(), false);
+        let (mut appended, mut may_be_early) = (Vec::new(), false);
         if let (Some((watchers, size)), Work::Append { data, .. }, &Ok(Answer::Offset(offset))) =
             (&shown, work, &outcome)
         {
@@ -114,18 +112,24 @@ impl Hosts {
             appended.extend(others.map(|(it, at)| (it.caller, at..at + it.data.len() as u64)));
             let now = now();
             appended.iter().for_each(|(by, bytes)| watchers.note_append(*by, bytes, now));
-            is_early = appended[0].1.end == *size
-                && untold().is_none()
-                && site.admit_to_tail(&deferred, (work, offset), &followers);
-            if !is_early {
-                let storage = &self.node.storage;
-                deferred.gathering.note_wait(storage.last_commit(owner), storage);
+            if appended[0].1.end == *size {
+                site.add_to_tail(&deferred, (work, offset), &followers);
+                may_be_early = untold().is_none();
             }
+        }
+        let (storage, commit) = (&self.node.storage, site.rests_on.get());
+        let commit_for = |(sender, bytes): &(Incarnation, Range<u64>)| {
+            let is_early = may_be_early && site.admit_early(&deferred, *sender, bytes.end);
+            if is_early { 0 } else { commit }
+        };
+        let commits = Vec::from_iter(appended.iter().map(commit_for));
+        if commits.contains(&commit) {
+            deferred.gathering.note_wait(commit, storage);
         }
         // Every other answer waits, an error too. So does a layout whose size the watchers are to be told.
         let is_borne = outcome.as_ref().is_ok_and(Answer::is_borne_by_the_disk);
-        if !(is_early || is_borne && untold().is_none()) {
-            self.node.storage.commit_through(site.rests_on.get()).await?;
+        if !(may_be_early || is_borne && untold().is_none()) {
+            storage.commit_through(commit).await?;
         }
         if let Some((watchers, size)) = untold() {
             self.sizes.tell_watchers(state.id, watchers, *size, Whom::Readers).await;
@@ -137,8 +141,14 @@ impl Hosts {
         };
         // A host that was fenced unawares would answer from a cache that others have moved past.
         self.node.confirm_lease().await;
-        for (follower, placed) in followers.into_iter().zip(appended.iter().rev()) {
-            let _node_has_ended = follower.placed.send(answer(placed));
+        for (follower, (placed, &commit)) in
+            followers.into_iter().zip(appended.iter().zip(&commits).rev())
+        {
+            let answer = if commit == 0 { answer(placed) } else { Answer::Offset(placed.1.start) };
+            let _node_has_ended = follower.placed.send((answer, commit));
+        }
+        if let Some(&own) = commits.first() {
+            storage.commit_through(own).await?;
         }
         if let Some(racer) = racer {
             racer.finish(deferred.gathering.has_leader()).await?;

@@ -10,13 +10,13 @@
 //! - Opening needs the inode's lock, so no watcher can come while that is held exclusively. While it
 //!   is deferred, a new watcher tells the host.
 //! - An exclusive holder tells the watchers before it grows the file. They need its lock to see more.
-//! - A host tells them after its commit, once for a whole group of appends, and holds back every
-//!   answer that shows the new size. Told sooner, they would take its old sizes for a shrink.
+//! - A host [does the same](super::proposals) for those that can read, once for a whole group of appends.
+//!   Before level 16 it tells them after its commit, and holds back every answer that shows the new size.
 //! - A watcher that only appends needs the size for the position after an append, and that can be
 //!   right only if no other overlaps it. So only the last of a race tells it. See [`Racer`].
-//! - Watchers are told one by one. So one that is asked for a size which it has only been told of
-//!   waits until the others have it too.
-//! - A host can die between its commit and its telling. So after each recovery, watchers ask for the sizes themselves.
+//! - Watchers are told one by one. So one that must show a size which no host has described waits
+//!   until that is true, and the others have it too.
+//! - A host can die between its telling and its commit. So after each recovery, watchers ask for the sizes themselves.
 //! - A watcher whose supervisor has hidden the file's end from the kernel is told no more until the
 //!   lock has moved.
 //! - A size can be lowered only under the inode's lock. So whoever shortens the file lets that go,
@@ -34,9 +34,10 @@ use std::time::Duration;
 use futures::future::join_all;
 use glockworks_cluster::{Incarnation, Kind, Mode, Tenure};
 use glockworks_format::FileType;
+use glockworks_net::LEVEL_OF_0_7;
 use glockworks_runtime::{Instant, Tasks, now, timeout};
 
-use super::{Deferred, Hosts, Work, answer};
+use super::{Answer, Deferred, Hosts, Work, answer};
 use crate::coherence::InodeState;
 use crate::coherence::Locks;
 use crate::coherence::waivers::Waiving;
@@ -83,7 +84,7 @@ pub(crate) struct Standing {
 }
 
 impl Standing {
-    /// If so, no append is answered before it is durable.
+    /// If so, no append is answered before this node has heard of its end.
     pub(crate) fn is_told_of_everything(&self) -> bool {
         self.known.get() == Interest::Everything
     }
@@ -156,9 +157,8 @@ impl<'a> Racer<'a> {
         if (self.has_raced || is_followed) && !self.may_go() {
             let _relieved = timeout(self.watchers.patience(), may_go()).await;
         }
-        // Those who are told get no tail with it.
         if !self.may_go() {
-            self.sizes.node.storage.commit(Owner::Inode(self.inode)).await?;
+            self.sizes.prepare_to_tell(self.inode).await?;
         }
         if !self.may_go() {
             self.sizes.start_telling(self.inode, self.watchers, self.size, Whom::All);
@@ -177,7 +177,7 @@ impl Drop for Racer<'_> {
             let (this, watchers) = (Rc::clone(self.sizes), Rc::clone(self.watchers));
             let (inode, size) = (self.inode, self.size);
             self.sizes.node.tasks.spawn(async move {
-                if this.node.storage.commit(Owner::Inode(inode)).await.is_ok() {
+                if this.prepare_to_tell(inode).await.is_ok() {
                     this.start_telling(inode, &watchers, size, Whom::All);
                 }
             });
@@ -195,6 +195,22 @@ pub(crate) struct Sizes {
 impl Sizes {
     pub(crate) fn new(peers: Rc<Peers>) -> Rc<Self> {
         Rc::new(Self { node: Rc::clone(&peers.node), locks: Rc::clone(&peers.locks), peers })
+    }
+
+    /// An earlier release takes each size that a host tells it for a durable one.
+    pub(super) fn tells_first(&self) -> bool {
+        self.node.member.view().level >= LEVEL_OF_0_7
+    }
+
+    async fn prepare_to_tell(&self, inode: InodeId) -> Attempt<()> {
+        if !self.tells_first() {
+            self.node.storage.commit(Owner::Inode(inode)).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn known_watchers(&self, state: &InodeState) -> Option<Rc<Watchers>> {
+        Some(Rc::clone(&state.notes.find::<Watching>()?.watchers.borrow().as_ref()?.1))
     }
 
     /// For the holder of the inode's exclusive lock, or of its host lock.
@@ -258,11 +274,14 @@ impl Sizes {
         }
     }
 
-    /// Whether every watcher is known to have at least `size`, which this node has seen the file have.
+    /// Whether the file is known to reach `size`, and every watcher to have that.
     pub(crate) fn is_size_everywhere(&self, inode: InodeId, size: u64) -> bool {
         self.locks.inodes.get(inode).is_some_and(|state| match state.deferred() {
             Some(deferred) => deferred.last_seen.described_size() >= size,
-            None => matches!(state.mode(), Mode::Shared | Mode::Exclusive),
+            None => {
+                matches!(state.mode(), Mode::Shared | Mode::Exclusive)
+                    && self.node.inspect_at_once(|at| Ok(at.inode(inode)?.size.get())) >= Some(size)
+            }
         })
     }
 
@@ -278,7 +297,7 @@ impl Sizes {
         watchers.answered.until(|| !watchers.are_behind(size, whom)).await;
     }
 
-    fn start_telling(
+    pub(super) fn start_telling(
         self: &Rc<Self>,
         inode: InodeId,
         watchers: &Rc<Watchers>,
@@ -355,12 +374,17 @@ impl Sizes {
         let reviews = Tasks::default();
         loop {
             self.node.member.next_recovery().await;
-            let is_away = |state: &Rc<InodeState>| {
-                !matches!(state.mode(), Mode::Shared | Mode::Exclusive)
-                    && self.locks.upper.is_watching(state.id)
-            };
-            let files =
-                Vec::from_iter(self.locks.inodes.all().into_iter().filter(is_away).map(|it| it.id));
+            let mut files = Vec::new();
+            for state in self.locks.inodes.all() {
+                if matches!(state.mode(), Mode::Shared | Mode::Exclusive) {
+                    continue;
+                }
+                if self.locks.upper.is_watching(state.id) {
+                    files.push(state.id);
+                } else if let Some(deferred) = state.deferred() {
+                    deferred.last_seen.doubt(deferred.last_seen.expected_size());
+                }
+            }
             let upper = Rc::clone(&self.locks.upper);
             reviews.spawn(async move {
                 for some in files.chunks(REVIEWED_AT_ONCE) {
@@ -389,7 +413,7 @@ impl Sizes {
         let word =
             say(if is_hidden { Interest::Nothing } else { self.locks.upper.interest(inode) });
         if let Some(deferred) = state.deferred() {
-            deferred.last_seen.note_data_up_to(size);
+            deferred.last_seen.note_told(size);
             deferred.standing.lower(word);
         }
         if word.interest > Interest::Nothing {
@@ -444,7 +468,7 @@ impl Hosts {
         }
     }
 
-    /// Makes this node a watcher, and returns a size that the file has had since. The caller holds
+    /// Makes this node a watcher, and returns the size that its kernel needs. The caller holds
     /// the inode's deferred lock.
     pub(crate) async fn start_watching(self: &Rc<Self>, state: &InodeState) -> Attempt<u64> {
         let deferred = state.deferred().ok_or(Setback::Changed)?;
@@ -460,7 +484,7 @@ impl Hosts {
                 deferred.standing.confirm(word);
             }
         }
-        Ok(deferred.last_seen.size())
+        Ok(deferred.last_seen.greatest_heard_of())
     }
 
     /// Describes a regular file for a lookup. The caller holds its lock.
@@ -480,11 +504,16 @@ impl Hosts {
     }
 
     /// No lock but a deferred one is granted before its last holder has finished telling.
-    pub(crate) async fn await_watchers(self: &Rc<Self>, inode: InodeId, size: u64) -> Attempt<()> {
+    pub(crate) async fn await_watchers(
+        self: &Rc<Self>,
+        inode: InodeId,
+        size: u64,
+    ) -> Attempt<bool> {
         let held = self.locks.lock(inode, Mode::Shared).await?;
-        if !self.sizes.is_size_everywhere(inode, size) {
-            self.perform(&held, Work::AwaitWatchers(size)).await?;
+        if !held.is_deferred() {
+            return Ok(self.size_in_this_tenure(&held).await? >= size);
         }
-        Ok(())
+        Ok(self.sizes.is_size_everywhere(inode, size)
+            || matches!(self.perform(&held, Work::AwaitWatchers(size)).await?, Answer::Done))
     }
 }

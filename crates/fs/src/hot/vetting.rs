@@ -150,6 +150,9 @@ impl Work {
             (Self::Meet(_) | Self::Watch(_), Answer::EarlyMet(it, tail)) => {
                 describes(it, inode, geometry) && tail.is_well_formed()
             }
+            (Self::Meet(_) | Self::Watch(_), Answer::Joined(_, it, _, size)) => {
+                describes(it, inode, geometry) && *size <= SIZE_MAX
+            }
             (_, Answer::EarlyOffset(_, tail)) if !tail.is_well_formed() => false,
             (Self::Commit | Self::Repay(_) | Self::Withdraw, Answer::Done) => true,
             (Self::Lend(pages), Answer::Lent(runs)) => {
@@ -189,8 +192,8 @@ impl Work {
             | (Self::Reserve(_), Answer::Granted(_))
             | (Self::Claim(_), Answer::Granted(_) | Answer::Declined)
             | (Self::Deliver(_) | Self::Collect, Answer::Done)
-            | (Self::Move(_), Answer::Done | Answer::Declined)
-            | (Self::Attract(_) | Self::Gather | Self::AwaitWatchers(_), Answer::Done) => true,
+            | (Self::Move(_) | Self::AwaitWatchers(_), Answer::Done | Answer::Declined)
+            | (Self::Attract(_) | Self::Gather, Answer::Done) => true,
             (Self::Locate(pages) | Self::MayStore(pages), Answer::Layout(layout)) => {
                 layout.fits(pages, geometry)
             }

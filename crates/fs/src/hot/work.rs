@@ -104,7 +104,8 @@ pub(crate) enum Work {
     Gather,
     /// Is answered once every append that has been answered is durable.
     Commit,
-    /// Is answered once every watcher has at least this size, or the file's if that is less.
+    /// Is answered once every watcher has at least this size, or the file's if that is less. From
+    /// level 16 it is then `Declined`.
     AwaitWatchers(u64),
     Claim(Box<Claim>),
     /// Is answered once the directory has committed these intents.
@@ -228,10 +229,10 @@ pub(crate) enum Answer {
     /// Stands for `Layout`, with its sums. From level 16, which every node of a volume with sums has.
     SummedLayout(Layout, Vec<Sum>),
     Scrubbed(Scrubbed),
-    /// These stand for `Description`, `Met` and `EarlyMet`, with a time of birth. From level 16 too.
+    /// Stands for `Description`, with a time of birth. From level 16 too.
     BornDescription(NonZeroU64, Attributes),
-    BornMet(NonZeroU64, Attributes, Interest),
-    BornEarlyMet(NonZeroU64, Attributes, Tail),
+    /// Replaces `Met` and `EarlyMet` at level 16. It has the time of birth, and [tells](super::proposals) a size.
+    Joined(Option<NonZeroU64>, Attributes, Interest, u64),
     /// A reservation is to be asked of a deputy. From level 16.
     Referred(Referral),
     /// With the layout's sums while it travels, and how many of the first pages have blocks.
@@ -253,18 +254,11 @@ impl Answer {
             Self::Description(it @ Attributes { born: Some(born), .. }) => {
                 Self::BornDescription(born, it)
             }
-            Self::Met((it @ Attributes { born: Some(born), .. }, interest)) => {
-                Self::BornMet(born, it, interest)
-            }
-            Self::EarlyMet(it @ Attributes { born: Some(born), .. }, tail) => {
-                Self::BornEarlyMet(born, it, tail)
-            }
             other => other,
         }
     }
 
     pub(super) fn unpacked(self) -> Self {
-        let with = |born, attributes| Attributes { born: Some(born), ..attributes };
         match self {
             Self::SummedLayout(mut layout, sums) => {
                 layout.sums = sums;
@@ -274,9 +268,9 @@ impl Answer {
                 layout.sums = sums;
                 Self::Prepared((layout, Vec::new(), with_blocks))
             }
-            Self::BornDescription(born, it) => Self::Description(with(born, it)),
-            Self::BornMet(born, it, interest) => Self::Met((with(born, it), interest)),
-            Self::BornEarlyMet(born, it, tail) => Self::EarlyMet(with(born, it), tail),
+            Self::BornDescription(born, it) => {
+                Self::Description(Attributes { born: Some(born), ..it })
+            }
             other => other,
         }
     }

@@ -12,7 +12,7 @@ use glockworks_runtime::Instant;
 use serde::{Deserialize, Serialize};
 
 use crate::interface::Interest;
-use crate::signal::Signal;
+use crate::signal::{Queue, Signal, Ticket};
 
 /// The last of a race waits this long for a successor, for each call that one would save it.
 const PATIENCE_FOR_EACH: Duration = Duration::from_micros(250);
@@ -48,6 +48,9 @@ pub(crate) struct Watchers {
     wanted_by_all: Cell<u64>,
     /// The greatest size that a host has read or written, which may not be durable yet.
     seen: Cell<u64>,
+    /// The sizes that changes are waiting to give the file. See `hot::proposals`.
+    proposed: RefCell<Vec<u64>>,
+    pub(crate) proposals: Queue,
     activity: Cell<Activity>,
     /// How many changes that may have grown the file have not been answered.
     racers: Cell<u32>,
@@ -93,6 +96,7 @@ impl Watchers {
 
     /// For a node that is opening the file, and is about to learn from its answer that it has `size`.
     pub(crate) fn join(&self, member: Incarnation, word: Word, size: u64) {
+        self.wanted.update(|wanted| wanted.max(size));
         let mut members = self.members.borrow_mut();
         let watcher = members.entry(member).or_insert(Watcher { size, ..Watcher::default() });
         watcher.said = watcher.said.max(word.number);
@@ -139,10 +143,6 @@ impl Watchers {
         self.activity.set(activity);
     }
 
-    pub(crate) fn has_readers(&self) -> bool {
-        !self.readers.borrow().is_empty()
-    }
-
     pub(crate) fn is_of_a_log(&self) -> bool {
         self.activity.get().period.is_some()
     }
@@ -168,6 +168,24 @@ impl Watchers {
             self.seen.set(size);
             self.moved_on.raise();
         }
+    }
+
+    pub(crate) fn has_seen(&self, size: u64) -> bool {
+        self.seen.get() >= size
+    }
+
+    pub(crate) fn propose(&self, size: u64) -> Ticket {
+        self.proposed.borrow_mut().push(size);
+        self.wanted.update(|wanted| wanted.max(size));
+        self.moved_on.raise();
+        self.proposals.join()
+    }
+
+    pub(crate) fn end_proposal(&self, size: u64) {
+        let mut proposed = self.proposed.borrow_mut();
+        let place = proposed.iter().position(|&it| it == size).expect("it has been proposed");
+        proposed.swap_remove(place);
+        self.wanted.set(proposed.iter().copied().fold(self.seen.get(), u64::max));
     }
 
     pub(crate) fn greatest_size(&self) -> u64 {

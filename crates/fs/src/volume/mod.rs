@@ -277,10 +277,14 @@ impl Storage {
     }
 
     pub(crate) async fn commit_through(&self, number: u64) -> Result<()> {
+        self.ask_for_commit(number);
+        self.await_commit(number).await
+    }
+
+    pub(crate) fn ask_for_commit(&self, number: u64) {
         if number > self.cache.borrow().durable() {
             self.ask(|demand| demand.commit(number));
         }
-        self.await_commit(number).await
     }
 
     /// Does not ask for it.

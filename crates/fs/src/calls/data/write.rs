@@ -72,7 +72,7 @@ impl Data {
                 unanswered.1 = None;
                 let offset = answer!(Offset, answer?);
                 if let Some(deferred) = held.deferred() {
-                    let has_raced = offset > deferred.last_seen.size();
+                    let has_raced = offset > deferred.last_seen.greatest_heard_of();
                     deferred.standing.note_append(offset..offset + length, has_raced);
                 }
                 offset

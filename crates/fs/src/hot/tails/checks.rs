@@ -88,8 +88,9 @@ impl World {
         host.file.extend(receipt.is_none().then_some(byte));
         let serial = Serial { slot: node as u32, sequence: 1 };
         let piece = Piece { offset, data: vec![byte].into(), caller, serial };
+        host.uncommitted.record([piece], self.disk.len() as u64);
         if offset + 1 < host.file.len() as u64
-            || !host.uncommitted.admit(vec![piece], self.disk.len() as u64)
+            || !host.uncommitted.admit(offset + 1, self.disk.len() as u64)
         {
             self.disk = host.file.clone();
         }

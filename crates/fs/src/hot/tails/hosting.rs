@@ -8,7 +8,7 @@ use glockworks_cluster::{Incarnation, Kind, Tenure};
 use glockworks_format::{FileType, Inode};
 use glockworks_runtime::{random, timeout};
 
-use super::{MOST_FOLLOWERS, Piece, Tail};
+use super::{LONGEST_PIECE, Piece, Tail};
 use crate::hot::appends::{Follower, offsets_before};
 use crate::hot::{Deferred, Site, Work};
 use crate::node::lock_of;
@@ -85,26 +85,25 @@ impl Site<'_> {
         Ok(this.node.storage.commit(Owner::Inode(inode)).await?)
     }
 
-    /// For an append that has just been made at `offset`. Returns whether it needs no commit.
-    pub(crate) fn admit_to_tail(
+    /// For an append that has just been made at `offset`, behind those of its followers.
+    pub(crate) fn add_to_tail(
         &self,
-        deferred: &Rc<Deferred>,
+        deferred: &Deferred,
         (work, offset): (&Work, u64),
         followers: &[Follower],
-    ) -> bool {
+    ) {
+        let storage = &self.hosts.node.storage;
         let (&Work::Append { ref data, serial: Some(serial), .. }, Some(sector)) =
-            (work, self.hosts.node.storage.durable_inode(self.inode()))
+            (work, storage.durable_inode(self.inode()))
         else {
-            return false;
+            return;
         };
         // A tail does not say whether an append has cleared these bits.
         let durable = Inode::view(&sector);
         if durable.mode.get() & (libc::S_ISUID | libc::S_ISGID) != 0
-            || followers.len() > MOST_FOLLOWERS
-            // No other node would keep it, so one crash would lose it with nobody left to say so.
-            || self.caller == self.hosts.node.member.incarnation()
+            || !(1..=LONGEST_PIECE).contains(&data.len())
         {
-            return false;
+            return;
         }
         let piece = |(it, offset): (&Follower, _)| Piece {
             offset,
@@ -114,13 +113,24 @@ impl Site<'_> {
         };
         let mut pieces = vec![Piece { offset, data: data.clone(), caller: self.caller, serial }];
         pieces.extend(followers.iter().rev().zip(offsets_before(offset, followers)).map(piece));
-        pieces.reverse();
-        let is_listed =
-            |it: &Piece| deferred.tails.keepers.has_durably(it.caller, &self.hosts.node.storage);
-        if !pieces.iter().all(is_listed) {
-            return false;
+        let (tails, mut uncommitted) = (&deferred.tails, deferred.tails.uncommitted.borrow_mut());
+        uncommitted.record(pieces.into_iter().rev(), durable.size.get());
+        if storage.is_durable(tails.asked_for.get()) && uncommitted.is_ripe() {
+            tails.asked_for.set(self.rests_on.get());
+            storage.ask_for_commit(self.rests_on.get());
         }
-        let is_admitted = deferred.tails.uncommitted.borrow_mut().admit(pieces, durable.size.get());
+    }
+
+    /// Whether the append of `sender` that ends at `end` needs no commit. The host is never listed: no
+    /// other node need keep its append, so one crash would lose that with nobody left to say so.
+    pub(crate) fn admit_early(
+        &self,
+        deferred: &Rc<Deferred>,
+        sender: Incarnation,
+        end: u64,
+    ) -> bool {
+        let is_admitted = deferred.tails.keepers.has_durably(sender, &self.hosts.node.storage)
+            && deferred.tails.uncommitted.borrow_mut().admit(end, self.durable_size());
         if is_admitted && !deferred.tails.is_confirming.replace(true) {
             self.start_confirming(deferred);
         }
@@ -128,21 +138,20 @@ impl Site<'_> {
     }
 
     /// An inode leaves the cache only when all of it is durable.
-    fn durable_size(&self) -> u64 {
+    pub(crate) fn durable_size(&self) -> u64 {
         let sector = self.hosts.node.storage.durable_inode(self.inode());
         sector.map_or(u64::MAX, |it| Inode::view(&it).size.get())
     }
 
-    /// The size that the appends which have been answered early give the file, if there are any.
-    pub(crate) fn end_of_tail(&self) -> Option<u64> {
-        let end = self.deferred()?.tails.uncommitted.borrow().end();
-        end.filter(|&end| end > self.durable_size())
+    /// Whether an append that has been answered is not durable.
+    pub(crate) fn has_answered_early(&self) -> bool {
+        let end = self.deferred().map_or(0, |it| it.tails.uncommitted.borrow().answered_end());
+        end > 0 && end > self.durable_size()
     }
 
     /// For an answer that shows `size`. `None` if that is durable by now.
     pub(crate) fn lend_tail(&self, to: Incarnation, size: u64) -> Option<Tail> {
         let mut uncommitted = self.deferred()?.tails.uncommitted.borrow_mut();
-        uncommitted.end()?;
         uncommitted.lend(to, size, self.durable_size())
     }
 

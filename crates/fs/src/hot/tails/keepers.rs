@@ -14,7 +14,7 @@ use glockworks_cluster::{Incarnation, Tenure};
 use glockworks_runtime::{Instant, now, sleep};
 use tokio::sync::Mutex;
 
-use super::MOST_BYTES;
+use super::LONGEST_PIECE;
 use crate::hot::appends::Follower;
 use crate::hot::{Deferred, Hosts, Site, Work};
 use crate::interface::InodeId;
@@ -96,16 +96,11 @@ impl Site<'_> {
     ) -> Attempt<()> {
         let keepers = &deferred.tails.keepers;
         match work {
-            Work::Append { data, .. } if data.len() <= MOST_BYTES => {
+            Work::Append { data, .. } if data.len() <= LONGEST_PIECE => {
                 let senders = followers.iter().map(|it| it.caller).chain([self.caller]);
                 let others = senders.filter(|&it| it != self.hosts.node.member.incarnation());
                 let new = Vec::from_iter(others.filter(|&it| keepers.note_append(it)));
-                // A log that has readers gives no early answers.
-                let has_readers = || {
-                    let watchers = self.enter().map(|_pass| self.hosts.sizes.watchers(self.state));
-                    watchers.map(|it| it.has_readers())
-                };
-                if !new.is_empty() && !has_readers()? {
+                if !new.is_empty() {
                     match Box::pin(self.add_keepers((deferred, tenure), new)).await {
                         Ok(()) | Err(Setback::Failed(_)) => {}
                         Err(setback) => return Err(setback),

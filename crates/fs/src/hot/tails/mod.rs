@@ -4,7 +4,8 @@
 //! whole tail, up to the size that it shows, and its receiver keeps that until it is durable. So any
 //! survivor can put back its own append and all before it, and no line ever moves or leaves a hole.
 //!
-//! 1. **A tail starts at the durable size, and is short.** Any other append waits for its commit.
+//! 1. **A tail starts at the durable size, and is short.** Any other append waits for its commit, but
+//!    is in later tails too, so that those behind it need not wait.
 //! 2. **Only an appender is shown an uncommitted size**, and with its tail. All else commits first.
 //! 3. **A new host collects first**: it asks every holder of the deferred lock for its tail, and
 //!    commits what the file lacks. A node gives that lock up only once it keeps no tail.
@@ -32,10 +33,11 @@ use crate::signal::Signal;
 use crate::volume::file::SIZE_MAX;
 
 /// Each early answer carries up to this much.
-const MOST_PIECES: usize = 16;
-const MOST_BYTES: usize = 4096;
-/// A greater group's one commit costs less than a tail for each.
-pub(super) const MOST_FOLLOWERS: usize = 3;
+const MOST_PIECES: usize = 64;
+const MOST_BYTES: usize = 16 << 10;
+const LONGEST_PIECE: usize = 4096;
+/// A commit is asked for when the tail has this share of that, so that it is over before the tail is full.
+const RIPE_SHARE: usize = 4;
 
 /// One node's part in one hot file's tails.
 #[derive(Default)]
@@ -48,6 +50,8 @@ pub(crate) struct Tails {
     collecting: Mutex<()>,
     /// Whether a task is seeing to the commit of `uncommitted`, and of `kept`.
     is_confirming: Cell<bool>,
+    /// The last commit that was asked for because the tail had grown long.
+    asked_for: Cell<u64>,
     pub(super) is_keeping: Cell<bool>,
     /// Somebody is waiting for `kept` to be durable as far as this.
     pub(super) wanted: Cell<u64>,
@@ -122,37 +126,50 @@ impl Tail {
 /// The host's side.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Uncommitted {
+    /// It has a gap for each other change that has grown the file.
     tail: Tail,
-    /// Of any append that has ever been in it.
+    /// Of any append that has ever been answered early.
     greatest_end: u64,
     /// Those who have been given some of it since they were last told what is durable.
     keepers: BTreeSet<Incarnation>,
 }
 
 impl Uncommitted {
-    /// For appends that have just been made. Returns whether they may be answered early.
-    fn admit(&mut self, new: Vec<Piece>, durable_size: u64) -> bool {
+    /// For appends that have just been made, or have been found to be done.
+    fn record(&mut self, new: impl IntoIterator<Item = Piece>, durable_size: u64) {
         self.tail.drop_up_to(durable_size);
-        let all = || self.tail.pieces.iter().chain(&new);
-        let is_fit = new[0].offset == self.tail.end().unwrap_or(durable_size)
-            && all().count() <= MOST_PIECES
-            && all().map(|piece| piece.data.len()).sum::<usize>() <= MOST_BYTES;
+        let end = self.tail.end().unwrap_or(durable_size);
+        self.tail.pieces.extend(new.into_iter().filter(|piece| piece.offset >= end));
+    }
+
+    /// Returns whether the append that ends at `size` may be answered early.
+    fn admit(&mut self, size: u64, durable_size: u64) -> bool {
+        self.tail.drop_up_to(durable_size);
+        let mut end = durable_size;
+        for piece in self.tail.pieces.iter().take(MOST_PIECES) {
+            end = if piece.offset == end && end < size { piece.end() } else { break };
+        }
+        let is_fit = end == size && (1..=MOST_BYTES as u64).contains(&(end - durable_size));
         if is_fit {
-            self.greatest_end = new[new.len() - 1].end();
-            self.tail.pieces.extend(new);
+            self.greatest_end = self.greatest_end.max(size);
         }
         is_fit
     }
 
-    pub(super) fn end(&self) -> Option<u64> {
-        self.tail.end()
+    fn is_ripe(&self) -> bool {
+        let bytes: usize = self.tail.pieces.iter().map(|piece| piece.data.len()).sum();
+        self.tail.pieces.len() >= MOST_PIECES / RIPE_SHARE || bytes >= MOST_BYTES / RIPE_SHARE
     }
 
-    /// What must go with an answer that shows `size`.
+    pub(super) fn answered_end(&self) -> u64 {
+        self.greatest_end
+    }
+
+    /// What must go with an answer that shows `size`, which is durable or has been admitted.
     pub(super) fn lend(&mut self, to: Incarnation, size: u64, durable_size: u64) -> Option<Tail> {
         self.tail.drop_up_to(durable_size);
-        let mut tail = self.tail.clone();
-        tail.pieces.retain(|piece| piece.offset < size);
+        let pieces = self.tail.pieces.iter().take_while(|piece| piece.offset < size);
+        let tail = Tail { series: self.tail.series, pieces: pieces.cloned().collect() };
         tail.end()?;
         self.keepers.insert(to);
         Some(tail)

@@ -189,7 +189,7 @@ impl<F: Operations> SizeGate<F> {
         loop {
             if is_hidden(size) {
                 in_time(self.gateway.link.caught_up()).await?;
-            } else if rounds >= ROUNDS_TO_FOLLOW || self.sizes.size_bounds(inode).ceiling <= size {
+            } else if rounds >= ROUNDS_TO_FOLLOW || !self.may_be_too_great(inode, size) {
                 self.raise_for_a_caller(inode, size).await?;
                 if !is_hidden(size) {
                     break;
@@ -201,6 +201,12 @@ impl<F: Operations> SizeGate<F> {
         }
         self.drop_unless_exact(attributes);
         Ok(false)
+    }
+
+    /// Whether the kernel's size may need lowering, given that the file's has just been `size`.
+    fn may_be_too_great(&self, inode: InodeId, size: u64) -> bool {
+        let ceiling = self.sizes.size_bounds(inode).ceiling;
+        ceiling > size && ceiling > self.cx.filesystem.expected_size(inode)
     }
 
     /// Follows [`Self::admit_shown`] for a hot file, whose size this node may have been told before
@@ -217,6 +223,7 @@ impl<F: Operations> SizeGate<F> {
             }
             return Ok(());
         };
+        let mut rounds = 0;
         loop {
             let size = self.sizes.size_bounds(inode).ceiling;
             if !self.cx.filesystem.is_size_everywhere(inode, size) {
@@ -229,9 +236,15 @@ impl<F: Operations> SizeGate<F> {
                     sleep(LOOK_INTERVAL).await;
                     continue;
                 };
-                told?;
-                self.drop_unless_exact(attributes);
+                // The growth that the kernel was told of has failed.
+                if !told? && rounds < ROUNDS_TO_FOLLOW {
+                    rounds += 1;
+                    drop(held);
+                    Box::pin(self.show_end(inode)).await?;
+                    continue;
+                }
             }
+            self.drop_unless_exact(attributes);
             self.sizes.send_size(inode, thread, size, Effect::Seek);
             return Ok(());
         }
@@ -250,7 +263,7 @@ impl<F: Operations> SizeGate<F> {
 
     async fn impose_size(&self, attributes: &mut Attributes, thread: u32) -> Outcome {
         let inode = attributes.inode;
-        if self.sizes.size_bounds(inode).ceiling > attributes.size {
+        if self.may_be_too_great(inode, attributes.size) {
             let hold = self.hold_size(inode).await?;
             attributes.size = hold.attributes.size;
             in_time(self.sizes.see_landed(inode, comes_unlocked)).await?;
@@ -323,7 +336,9 @@ impl<F: Operations> SizeGate<F> {
         passed: &mut Vec<u64>,
     ) -> Outcome {
         let size = self.cx.filesystem.attributes(inode).await?.value.size;
-        if self.sizes.ceiling_without(inode, passed) <= size {
+        if self.sizes.ceiling_without(inode, passed)
+            <= size.max(self.cx.filesystem.expected_size(inode))
+        {
             return Ok(());
         }
         let is_raising =

@@ -1,0 +1,109 @@
+//! A host tells a file's readers of a new size before it grows the file.
+//!
+//! So a change that fails for want of a reader has not happened, and one that has happened is within
+//! every reader's size. Telling needs no commit, since a size that is told is no fact: a kernel must ask
+//! for every byte below it, and its node shows only sizes that a host has described.
+//!
+//! - Whatever could show the old end waits for the outcome: a description, and a fill of the last page.
+//! - A size that does not come true is taken back as a shrink is, under the inode's lock.
+//! - A watcher that misses that learns it from its next description. See [`super::last_seen`].
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use glockworks_cluster::Mode;
+use glockworks_runtime::sleep;
+
+use super::{Hosts, Site};
+use crate::interface::{Error, InodeId};
+use crate::peers::watchers::{Watchers, Whom};
+use crate::setback::Attempt;
+use crate::signal::Ticket;
+
+/// Most changes that are given up are sent again within this time, and then make the size true.
+const PATIENCE: Duration = Duration::from_millis(100);
+
+/// A size that a change is waiting to give its file. Drop it when the change has been made or given up.
+pub(super) struct Proposal {
+    hosts: Rc<Hosts>,
+    inode: InodeId,
+    watchers: Rc<Watchers>,
+    size: u64,
+    ticket: Option<Ticket>,
+}
+
+impl Proposal {
+    pub(super) async fn tell_readers(&self) {
+        self.hosts.sizes.tell_watchers(self.inode, &self.watchers, self.size, Whom::Readers).await;
+    }
+}
+
+impl Drop for Proposal {
+    fn drop(&mut self) {
+        let (inode, size) = (self.inode, self.size);
+        if self.watchers.has_seen(size) {
+            return self.watchers.end_proposal(size);
+        }
+        let (this, watchers) = (Rc::clone(&self.hosts), Rc::clone(&self.watchers));
+        let ticket = self.ticket.take();
+        self.hosts.node.tasks.spawn(async move {
+            // A size that is still on its way would uncover the zeros in a last page that went out now.
+            this.sizes.tell_watchers(inode, &watchers, size, Whom::Readers).await;
+            watchers.end_proposal(size);
+            drop(ticket);
+            // It may have relieved the last of a race.
+            this.sizes.start_telling(inode, &watchers, watchers.greatest_size(), Whom::All);
+            loop {
+                sleep(PATIENCE).await;
+                let take_back = async || this.take_size_back(inode, &watchers, size).await;
+                if !matches!(this.node.call_patiently(take_back).await, Err(Error::Unavailable(_)))
+                {
+                    return;
+                }
+            }
+        });
+    }
+}
+
+impl Hosts {
+    async fn take_size_back(
+        self: &Rc<Self>,
+        inode: InodeId,
+        watchers: &Watchers,
+        size: u64,
+    ) -> Attempt<()> {
+        if self.describe(&*self.locks.lock(inode, Mode::Shared).await?).await?.size >= size {
+            return Ok(());
+        }
+        // The end of the deferral makes those that have closed the file forget the size too.
+        drop(self.locks.lock_exactly(inode, Mode::Shared).await?);
+        let mut others = watchers.members();
+        others.retain(|&it| it != self.node.member.incarnation());
+        self.locks.upper.review_size(inode).await;
+        self.sizes.announce_shrink(inode, &others).await
+    }
+}
+
+impl Site<'_> {
+    pub(super) fn propose(&self, size: u64) -> Proposal {
+        let watchers = self.hosts.sizes.watchers(self.state);
+        let ticket = Some(watchers.propose(size));
+        Proposal { hosts: Rc::clone(self.hosts), inode: self.inode(), watchers, size, ticket }
+    }
+
+    /// Ends when the file is known to reach `size`, or each change that is waiting now has had its outcome.
+    pub(super) async fn outwait_proposals(&self, size: u64) {
+        if self.deferred().is_some()
+            && let Some(watchers) = self.hosts.sizes.known_watchers(self.state)
+            && !watchers.has_seen(size)
+        {
+            watchers.proposals.until_all_so_far_have_left().await;
+        }
+    }
+
+    /// Whether some watcher may have been told a size that the durable view lacks.
+    pub(super) fn has_told_ahead(&self) -> bool {
+        let watchers = self.hosts.sizes.known_watchers(self.state);
+        watchers.is_some_and(|it| it.size_to_tell() > self.durable_size())
+    }
+}
