@@ -1,17 +1,19 @@
 # needs: kind=waits cores=2 seconds=32
 """A host's own append gives EIO, since it cannot tell a reader's node. That kernel's size, by which `sendfile` goes, grows after the call has failed.
-Right: once a call has failed, it changes nothing more."""
+Right: once a call has failed, it changes nothing more. A reader that was told of the append gets the true size back, with no `stat` of its own."""
 from failed_appends import *
 
 
 def main() -> bool:
     files = open_hot_log()
-    reader = os.open(M[3] + "/log", os.O_RDONLY)
+    readers = [os.open(top + "/log", os.O_RDONLY) for top in M]
     with failed_appends(files):
-        first = kernels_size(reader)
+        first = [kernels_size(it) for it in readers]
     log = read_log_when_settled()
-    print(f"the reader's kernel had {first} bytes after the failure, and the file now has {len(log)}")
-    return first < len(log)
+    sizes = lambda: [kernels_size(it) for it in readers]
+    with contextlib.suppress(TimeoutError): until(lambda: set(sizes()) == {len(log)}, 15)
+    print(f"the readers' kernels had {first} bytes after the failure, and have {sizes()} now. The file has {len(log)}")
+    return min(first) < len(log) or set(sizes()) != {len(log)}
 
 
 run(main)

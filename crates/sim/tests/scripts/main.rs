@@ -33,6 +33,7 @@ mod moves;
 mod opens;
 mod outages;
 mod overlaps;
+mod proposals;
 mod punches;
 mod races;
 mod reaping;

@@ -9,6 +9,7 @@ use futures::future::{join, join_all};
 use glockworks_cluster::{Kind, LockId};
 use glockworks_fs::Filesystem;
 use glockworks_fs::interface::{InodeId, Operations};
+use glockworks_runtime::timeout;
 use glockworks_sim::files::Simulation;
 use glockworks_sim::files::call::{Answer, Call};
 use glockworks_sim::world::world;
@@ -155,5 +156,28 @@ fn a_read_of_a_logs_end_needs_no_disk_and_shows_no_append_that_is_still_on_its_w
         };
         join(writer.append(file, bytes(5, 5000)), look).await.0.unwrap();
         assert_eq!(read().await.data().len(), 6006);
+    });
+}
+
+/// The host's own append waits for its commit, and so did all that came behind it.
+#[test]
+fn an_append_behind_the_hosts_own_is_answered_early_and_puts_that_back_too() {
+    tell_once(ROOMY, async |simulation, nodes| {
+        let (file, nodes) = log_with_a_tail(nodes).await;
+        simulation.farm.disk.stall();
+        let behind = async {
+            world().sleep(Duration::from_millis(20)).await;
+            let append = nodes[2].append(file, bytes(5, 1));
+            timeout(Duration::from_millis(200), append)
+                .await
+                .expect("it waited for the disk")
+                .unwrap();
+            simulation.farm.kill(nodes[0].host);
+            simulation.farm.disk.resume();
+            simulation.farm.start(nodes[0].host);
+        };
+        let crash = simulation.farm.episode(vec![nodes[0].host], true, behind);
+        let _interrupted = join(nodes[0].append(file, bytes(4, 1)), crash).await;
+        assert_eq!(nodes[1].read(file).await, [&WHOLE[..], &[4, 5]].concat());
     });
 }

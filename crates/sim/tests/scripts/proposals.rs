@@ -1,0 +1,149 @@
+//! Sizes that a host tells a log's readers before the log has them, through real mounts.
+
+use std::time::Duration;
+
+use futures::future::join;
+use glockworks_cluster::{Kind, LockId};
+use glockworks_runtime::timeout;
+use glockworks_sim::devices::Host;
+use glockworks_sim::files::races::{Actor, Stage};
+use glockworks_sim::kernel::{Answer, Call, Temper};
+use glockworks_sim::world::world;
+use libc::{O_APPEND, O_CREAT, O_RDONLY, O_WRONLY};
+
+use crate::followers::{open, play};
+
+const WORD: u64 = 8;
+const MOMENT: Duration = Duration::from_millis(200);
+/// Longer than a host goes on with a call.
+const STARVATION: Duration = Duration::from_secs(6);
+
+/// Each of its words is its own offset.
+struct Log<'a> {
+    stage: &'a Stage,
+    end: u64,
+    /// The host, and then the others.
+    nodes: [usize; 3],
+    writers: [Actor; 3],
+    readers: [Actor; 3],
+}
+
+impl<'a> Log<'a> {
+    /// `None` under the policy that gives no file a host.
+    async fn hot(stage: &'a Stage) -> Option<Self> {
+        let on_all = async |flags| {
+            let on = |node| open(stage, node, flags, Temper::PROMPT);
+            [on(0).await, on(1).await, on(2).await]
+        };
+        let (writers, readers) =
+            (on_all(O_CREAT | O_WRONLY | O_APPEND).await, on_all(O_RDONLY).await);
+        let Ok(Answer::Status(status)) = stage.call(&readers[0], Call::StatFile).await else {
+            panic!("the log has no status");
+        };
+        let mut log = Self { stage, end: 0, nodes: [0, 1, 2], writers, readers };
+        for turn in 0..15 {
+            log.append(turn % 3).await;
+        }
+        let lock = LockId::new(Kind::Host, status.inode, 0);
+        let is_host = |node| stage.mount(node).life.member().unwrap().tenure(lock).is_some();
+        log.nodes.sort_by_key(|&node| !is_host(node));
+        if is_host(log.nodes[0]) {
+            return Some(log);
+        }
+        log.close(&[0, 1, 2]).await;
+        None
+    }
+
+    async fn append(&mut self, node: usize) {
+        self.stage.call(&self.writers[node], Call::Write(0, self.end)).await.unwrap();
+        self.end += WORD;
+    }
+
+    async fn read(&self, node: usize, call: Call) -> Answer {
+        self.stage.call(&self.readers[node], call).await.unwrap()
+    }
+
+    /// A reader of the last node stands still with the old last page, so that its kernel cannot be
+    /// told. Meanwhile `sender` appends, and dies.
+    async fn die_appending(&self, sender: usize, meanwhile: impl Future) {
+        let (farm, dead) = (&self.stage.simulation.farm, Host::Node(sender as u16));
+        self.readers[self.nodes[2]].starve_with_a_page(STARVATION);
+        let starve = self.read(self.nodes[2], Call::Send(self.end - WORD));
+        let append = async {
+            world().sleep(MOMENT).await;
+            let write = self.stage.call(&self.writers[sender], Call::Write(0, self.end));
+            assert!(!matches!(timeout(MOMENT, write).await, Ok(Ok(_))), "it told nobody");
+            let kill = async {
+                farm.kill(dead);
+                farm.start(dead);
+            };
+            join(farm.episode(vec![dead], true, kill), meanwhile).await;
+        };
+        join(starve, append).await;
+    }
+
+    async fn close(self, nodes: &[usize]) {
+        for &node in nodes {
+            for actor in [&self.writers[node], &self.readers[node]] {
+                self.stage.call(actor, Call::Close).await.unwrap();
+            }
+        }
+    }
+}
+
+#[test]
+fn an_append_beside_readers_waits_for_no_commit_and_each_of_them_can_send_it() {
+    play(2, async |stage, _| {
+        let Some(mut log) = Log::hot(stage).await else { return };
+        let [_, one, other] = log.nodes;
+        // A node's first open of a hot file may ask for its losses, which does wait.
+        stage.call(&open(stage, one, O_RDONLY, Temper::PROMPT).await, Call::Close).await.unwrap();
+        for node in [one, one, one, other] {
+            log.append(node).await;
+        }
+        stage.simulation.farm.disk.stall();
+        let (began, first) = (world().now(), log.end);
+        for node in [one, other, one] {
+            log.append(node).await;
+        }
+        let late = open(stage, one, O_RDONLY, Temper::PROMPT).await;
+        assert!(world().now() - began < Duration::from_millis(300), "they waited for the disk");
+        stage.simulation.farm.disk.resume();
+        for offset in [first + 2 * WORD, first] {
+            for node in log.nodes {
+                assert_eq!(log.read(node, Call::Send(offset)).await, Answer::Number(offset));
+            }
+        }
+        stage.call(&late, Call::Close).await.unwrap();
+        log.close(&[0, 1, 2]).await;
+    });
+}
+
+/// The sender is the host in half of the seeds. The reader that has been told looks before the outcome, or after it.
+#[test]
+fn an_append_that_could_not_be_told_to_every_reader_is_never_seen() {
+    play(32, async |stage, seed| {
+        let Some(mut log) = Log::hot(stage).await else { return };
+        let ([host, other, starved], end) = (log.nodes, log.end);
+        let (sender, told) = if seed % 2 == 0 { (host, other) } else { (other, host) };
+        let look = async {
+            let (call, answer) = match seed / 4 % 4 {
+                0 => (Call::Send(end), Answer::End),
+                1 => (Call::SeekEnd, Answer::Number(end)),
+                2 => (Call::Read(end), Answer::End),
+                _ => return,
+            };
+            assert_eq!(log.read(told, call).await, answer);
+        };
+        log.die_appending(sender, look).await;
+        for node in [starved, told] {
+            assert_eq!(log.read(node, Call::Send(end)).await, Answer::End);
+        }
+        log.append(told).await;
+        for node in [starved, told] {
+            assert_eq!(log.read(node, Call::Send(end)).await, Answer::Number(end));
+            assert_eq!(log.read(node, Call::SeekEnd).await, Answer::Number(end + WORD));
+        }
+        log.close(&[starved, told]).await;
+    });
+}
