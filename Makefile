@@ -1,6 +1,6 @@
 # Each target first installs whatever it needs and the machine lacks (Debian 12, with Rust).
 
-.PHONY: build guide quick lint build-tests test lists bugs soak races fuzz demo deb rpm studio clean
+.PHONY: build guide quick lint build-tests test lists reference bugs soak races fuzz demo deb rpm studio clean
 
 build:
 	@scripts/install-missing build run
@@ -32,6 +32,7 @@ test:
 	@scripts/install-missing build run lint test
 ifeq ($(ONLY)$(TIMES),)
 	scripts/lists --check
+	scripts/links
 	cargo fetch --locked
 	scripts/isolated tests/run target/release --build $(if $(RENEW),--renew)
 else
@@ -43,6 +44,11 @@ endif
 lists:
 	@scripts/install-missing lists
 	scripts/lists
+
+# docs/reference.md, from the commands' help and the configuration's comments.
+reference:
+	@scripts/install-missing build
+	WRITE_REFERENCE=1 cargo test --profile quick --locked --workspace --lib --bins the_reference_is
 
 # Only the scripts that show bugs (tests/bugs/README.md), on the quick build. ONLY names folders or scripts.
 bugs: quick

@@ -66,7 +66,7 @@ That is 1.9 times CephFS's rate by the medians, and the aim was twice. CephFS do
 At 15 tasks/s the median was 102 ms, the p99 488, and a task cost the OSDs 57 ms. The machine's load was 70 to 230, so times are rough.
 The two pairs that ran back to back gave 2.5 and 1.8 times CephFS's rate. The prototype's tasks made 27 to 38 writes, and today's make 10 to 16.
 
-I expected a quiet machine to confirm that ratio. [It gave only 1.4](../docs/sizing.md#the-main-job-on-ceph), at 3afcd8d6: 255, 294 and 268 tasks a second against 171, 185 and 188.
+I expected a quiet machine to confirm that ratio. [It gave only 1.4](../docs/sizing.md), at 3afcd8d6: 255, 294 and 268 tasks a second against 171, 185 and 188.
 On four cores the processors bound both, and we use fewer. On 32 most were idle. Flat out, our slowest step was the tile, with a p99 of 1.0 to 1.7 s against CephFS's 0.3 to 0.5. Presumably a neighbour waits for a span while its holder waits for the slow disk.
 
 Nothing was tuned for Ceph. Each write costs the OSDs 2 to 3 ms, so the next gain is fewer of them. The journal's second half could go first, since Ceph has checksums and copies of its own.

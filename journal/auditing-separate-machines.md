@@ -6,7 +6,7 @@ topic = "proof"
 
 Until now every process that the audit judged had shared one kernel, one clock and a loopback network, and a power
 cut was a flag of the store's. This was done by someone who had not read the file system's code, from the brief and
-the user documents. [docs/separate-machines.md](../docs/separate-machines.md) tells how to repeat it.
+the user documents. [docs/separate-machines.md](../crates/audit/separate-machines.md) tells how to repeat it.
 
 ## One record from many clocks
 

@@ -187,3 +187,46 @@ has the method.
 
 On the idle machine the p99 is 24, 17 and 20 times the median bare round trip, which is how we read the
 target. It is 3.4, 2.0 and 2.5 times the bare round trip's own p99.
+
+## Beside CephFS, at release 0.4.0
+
+16 mounts, 128 processes and the Ceph of `up --disk ceph`, with three OSDs and three copies, shared one quiet machine of 32 cores and its one disk. The build was release 0.4.0.
+CephFS had the same OSDs and settings, one metadata server, and its FUSE client. Its kernel client is faster, and could not be tried. The two ran in turn, for 10 s at each rate, with a library of 256 MiB.
+
+| | Glockworks on RBD | CephFS |
+|---|---|---|
+| Flat out: tasks/s | 255, 294, 268 | 171, 185, 188 |
+| Flat out: p99, s | 1.5, 1.8, 2.1 | 1.1, 1.3, 1.1 |
+| At 100 tasks/s: median, ms | 63, 62, 65 | 226, 207, 213 |
+| At 100 tasks/s: p99, ms | 783, 1,256, 1,083 | 549, 517, 565 |
+| Wrong answers | None | 650 to 2,918 in each run, before the check was cut short |
+
+That is 1.4 times CephFS's rate by the medians, where the aim was twice, and our p99 is longer. CephFS does not promise coherent mappings.
+
+## What ACLs cost a render task, at release 0.6.0
+
+The kernel asks the daemon for an inode's list whenever it judges anybody but the owner afresh, whether or not there is one. Linux 7.3 asks about the mount's top folder in every walk.
+
+| Who runs a render task | Its requests to the daemon | Of those, about lists |
+|---|---|---|
+| The owner of the folders and files | 88 | 0 |
+| The owner of only the top folder | 109 | 21 |
+| Anybody else | 142 | 57 |
+
+## SAN devices that have been tried
+
+No hardware array, and no Fibre Channel. All of these are software targets, used from emulated machines.
+Only the tests of `make test` have run on the present code. The rest are of earlier commits.
+
+| Device | What ran on it |
+|---|---|
+| The Linux 6.12 SCSI target over iSCSI, with 512-byte and 4 KiB sectors | The conformance tests, with `"reservations"`; and with 512-byte sectors, [a whole cluster under faults](checking-the-san-from-outside.md) |
+| The same, through dm-multipath with two paths each | The same. No path failed during them; that is tested only on a model |
+| The Linux 7.3 NVMe target over its loop transport | The conformance tests, with `"weak-reservations"`, since it cannot persist. No whole cluster |
+| tgt 1.0.85 over iSCSI, which can neither abort nor persist | Whole clusters: [faults under load](fencing-on-a-san.md#trials), and [the comparison](earlier-measurements.md#against-gfs2-and-ocfs2-at-118dbb6) |
+| Loop devices, with both sector sizes | The conformance tests of transfers, and the refusal |
+
+No real power controller has been driven. `"agent"` ran under load with a script that powers an emulated machine off.
+
+`make test` runs the conformance tests on the block store, loop devices and a model of an array. To run them on a
+spare volume of your own array, see `crates/disk/tests/real_device.rs`.

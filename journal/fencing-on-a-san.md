@@ -50,7 +50,7 @@ Reasoned, not measured against each other, unless a figure is given.
 
 ## Trials
 
-[docs/san.md](../docs/san.md#what-has-been-tried) lists the devices on which the conformance tests ran.
+[docs/san.md](../docs/san.md) lists the devices on which the conformance tests ran.
 
 **Faults under load**, at `6d7dcf6`: three emulated machines on tgt with `"weak-reservations"`, each with a node and a master, on a
 busy host. Nine processes each made a file, synced it, appended a line to one log and synced that, noting elsewhere what had succeeded.

@@ -4,7 +4,7 @@ topic = "proof"
 
 # xfstests and pjdfstest
 
-[semantics.md](../docs/semantics.md#outside-suites) has the latest counts. This is how they were first run, at 8073195 on Linux 6.18, and what came of it.
+[semantics.md](../docs/internals/testing.md#outside-suites) has the latest counts. This is how they were first run, at 8073195 on Linux 6.18, and what came of it.
 Then pjdfstest passed, and of xfstests' generic tests 275 passed and 22 failed. Six of those were our bugs: 015, 274, 478 and 683 to 685. All six passed at 5eb8357,
 where fsstress found [a hang for programs outside the daemon's process namespace](bugs/outsiders-are-refused.md), and SQLite [lost sight of a transaction](bugs/sqlite-wal-hides-commit.md) in its WAL mode.
 Five more failed for features that the volume lacks, and did not run to an end at 5eb8357: 192, 477, 530, 622 and 705.

@@ -5,7 +5,7 @@ about = "by an outside recorder"
 
 # Checks of the numbered promises
 
-[An outside recorder](../tests/promise-check/README.md) checks [the numbered promises](../docs/numbered-promises.md). It was first written without sight of the code, and kept outside the project until after 0.5.0.
+[An outside recorder](../tests/promise-check/README.md) checks [the numbered promises](../tests/promise-check/promises.md). It was first written without sight of the code, and kept outside the project until after 0.5.0.
 Each run starts a cluster of 3 to 9 nodes, loads it for 25 s while parts of it fail, and judges what every client sent and got back. With its trials, it can judge 141 of the 286 promises.
 Known bugs are not excused. *Kept* means only that these runs did not show otherwise, and the [known issues](../docs/known-issues.md) break several promises that are kept here.
 
@@ -153,7 +153,7 @@ It grew during the runs, and eleven early ones are left out. Two were trials, an
 it mounted a device twice, gave `grow` a size for a device, hid the store's folder from `fsck`, or waited for masters before starting the nodes that those needed.
 Two more records were judged again, after false alarms about a member that had left and a folder that was bare between two mounts.
 
-- On a device no trace has the `fence` events that [the trace's rules](../docs/trace.md) need. The judge takes them from the fencer's log.
+- On a device no trace has the `fence` events that [the trace's rules](../docs/internals/trace.md) need. The judge takes them from the fencer's log.
 - The check of P71 and P132 takes any later join of a machine for its proof. A false proof would show only as a stale read, or a holder that lives.
 - Not tried: reservations, a device that stalls or fails, an agent together with Ceph, and `sudden` on such a farm.
 

@@ -6,7 +6,7 @@ topic = "proof"
 
 `audit races` makes two calls meet on real mounts, and asks whether one local Linux file system could have given the same answers.
 At 49bafaa it fails 950 of its 4,560 pairs in three minutes, and shows 13 of the 16 known bugs that need no fault.
-[docs/promises.md](../docs/promises.md#every-pair-of-calls) says what it does. It was written without sight of the file system's code.
+[docs/promises.md](../crates/audit/README.md#every-pair-of-calls) says what it does. It was written without sight of the file system's code.
 
 ## The problem
 

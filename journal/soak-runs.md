@@ -20,7 +20,7 @@ In all four races [a sync gave `EIO` beside a punch or a zeroing](bugs/races-fai
 **The Debian package** was unpacked outside the checkout, and not installed. The main job ran twice from it on four nodes, with every answer right, and `fsck` was clean.
 The second run offered 100 tasks a second, which was more than the busy cores carried, so it missed 28 tasks.
 
-**Upgrades from 0.5.0** (1b0ceb9c) followed [the runbook](../docs/runbook.md#upgrading-while-the-farm-works), with signals and the mount helpers in place of systemd.
+**Upgrades from 0.5.0** (1b0ceb9c) followed [the runbook](../docs/upkeep.md#while-the-farm-works), with signals and the mount helpers in place of systemd.
 The tester's own load had synced appends, renames, mapped stores and locked counters on four nodes, and was read back through each node and after a restart.
 
 | Farm | Steps | Result |
@@ -159,7 +159,7 @@ so one that passes again is weak evidence.
 
 Run by someone who wrote none of the file system, on separate machines of 8 cores (Linux 7.3), each with one whole cluster.
 Builds had no link-time optimisation. Seeds were fresh, except where a row says otherwise. From af1400b on, the audit
-has six more faults and seven more probes ([../docs/promises.md](../docs/promises.md)). The last column is the longest
+has six more faults and seven more probes ([../docs/promises.md](../crates/audit/README.md)). The last column is the longest
 wait on another node during a single failure, including what that call would have waited anyway.
 
 | Commit | What | Runs | Faults | Million calls | Failed | Wait, s |

@@ -11,7 +11,7 @@ An independent tester of the fix for [a missed farewell](missed-farewell-keeps-l
 A farm of several machines has no fence agent. A job holds a lock on a mount that has been detached, and the daemon is killed. Another node's write to that file was still waiting 13 s later, in 13 runs of 13.
 It went on after `glockworks fence NODE --is-off`. Without the `umount -l` it succeeds at once (2 of 2).
 
-It breaks P72. By [failures.md](../../docs/failures.md#without-a-fence-agent), a crashed daemon's locks move "when its supervisor has emptied the cache".
+It breaks P72. By [failures.md](../../docs/fencing.md#without-a-fence-agent), a crashed daemon's locks move "when its supervisor has emptied the cache".
 
 A node that is stopped by `SIGTERM` while it is cut off also leaves no sentry, and its locks stay when the link is back (1 run). That table does allow this.
 

@@ -12,7 +12,7 @@ A farm of several machines has `fence_agent = "none"`. A daemon is killed while 
 Another node still could not write a file that it had read 35 s later, in 3 runs of 3. It could after `glockworks fence NODE --is-off`. A stall of 1 s was enough in a fourth run.
 With no stall the write succeeds after 0.1 s (2 of 2). With release 0.5.0 and the stall it does after 2.1 s (2 of 2), so this is new.
 
-It breaks P72. Its exception points to [failures.md](../../docs/failures.md#without-a-fence-agent), by which a crashed daemon's locks move "when its supervisor has emptied the cache, if that takes under 2 s".
+It breaks P72. Its exception points to [failures.md](../../docs/fencing.md#without-a-fence-agent), by which a crashed daemon's locks move "when its supervisor has emptied the cache, if that takes under 2 s".
 
 ## The cause
 

@@ -12,7 +12,7 @@ An independent tester of the fix for [a farm with no fence agent](no-fence-agent
 The new nodes join, but hand the old ones' fencings back and forth. All 64 shards stay rebuilding, and nothing mounts. It showed in 5 runs of 5, of which the longest waited for 75 s.
 With the same `/run` in both containers the cluster is up after 4 s (2 of 2). So it is with release 0.5.0 and a new `/run` (1 of 1), so this is new.
 
-It breaks P87. Its exception points to [failures.md](../../docs/failures.md#without-a-fence-agent), by which the locks under `up` wait only "until no program has a file of that mount mapped or open for reading".
+It breaks P87. Its exception points to [failures.md](../../docs/fencing.md#without-a-fence-agent), by which the locks under `up` wait only "until no program has a file of that mount mapped or open for reading".
 
 `status` names the way round only while a turn is at the step `proof`. Each new turn waits out the lease again, and meanwhile `status` names no command.
 

@@ -9,7 +9,7 @@ status = "fixed"
 An independent tester of the fix for [a farm with no fence agent](no-fence-agent.md) found it.
 
 Under `glockworks up`, a folder of the volume is an overlay's lower layer, as in a container, and a program maps a file there. The node's three processes are killed together, or root aborts its mount.
-Another node's write and `fsync` then succeed, and the mapping still shows the old bytes. That breaks P3 and P6, and the rule in [failures.md](../../docs/failures.md#without-a-fence-agent) that the locks wait until no program has a file mapped or open for reading.
+Another node's write and `fsync` then succeed, and the mapping still shows the old bytes. That breaks P3 and P6, and the rule in [failures.md](../../docs/fencing.md#without-a-fence-agent) that the locks wait until no program has a file mapped or open for reading.
 
 | Reader | Fault | Runs with a stale read |
 |---|---|---|

@@ -6,7 +6,7 @@ status = "fixed"
 
 ## How it showed
 
-An independent tester of the operator's tools found it, at 64a21240. It takes only [the manual's steps](../../docs/deployment.md#upgrading).
+An independent tester of the operator's tools found it, at 64a21240. It takes only [the manual's steps](../../docs/upkeep.md#upgrading).
 
 After `down`, the new program and `up`, a cluster of 0.5.0 is still at level 14. P340 calls those steps the whole upgrade. `status` says "All is well", and in another line asks for `raise-level`.
 On such a cluster [a frozen machine's mapping](frozen-machine-stale-mapping.md) showed old bytes after another node's synced write, which breaks P3. After `raise-level` it did not.

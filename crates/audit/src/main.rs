@@ -1,4 +1,4 @@
-//! Checks Glockworks' promises from outside, while things fail under load. `docs/promises.md` lists
+//! Checks Glockworks' promises from outside, while things fail under load. `crates/audit/README.md` lists
 //! them. This program knows the product only by its documents and its command line.
 //!
 //! A [`run`] starts a [`cluster`], puts a [`load`] on its mounts and injects [`faults`]. All that

@@ -165,7 +165,7 @@ pub struct Nodes {
     // planted double grant in the same millisecond (journal/planting-bugs-for-the-audit.md). It is
     // off because it costs a `write` for each change of mode, and its files keep growing. What that
     // costs in speed was not measured. Turn it on for an audit, or to see why a lock moves slowly.
-    // docs/trace.md describes it.
+    // docs/internals/trace.md describes it.
     pub trace: bool,
     // This lets a node mount on a machine whose other file systems need leases, as an NFS or Samba
     // server's do. It gains no speed. It is off because each node can then grant a lease on the

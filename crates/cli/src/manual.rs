@@ -75,7 +75,7 @@ const MANUAL: &str = "Glockworks Manual";
 const DATE: &str = "\"\"";
 
 /// The file's own comments are its manual.
-fn configuration_page() -> String {
+fn commented_example() -> String {
     let at = |host, port| SocketAddr::from(([192, 0, 2, host], port));
     let three = |port| [2, 3, 4].map(|host| at(host, port)).to_vec();
     let example = Config::new(Path::new(""), three(ETCD_PORT), three(MASTER_PORT));
@@ -92,7 +92,10 @@ fn configuration_page() -> String {
         }),
         ..example
     };
+    example.commented()
+}
 
+fn configuration_page() -> String {
     let mut page = Roff::new();
     page.control("TH", ["glockworks", "5", DATE, SOURCE, MANUAL]).control("SH", ["NAME"]);
     page.text([roman("cluster.toml - the configuration of a Glockworks cluster")]);
@@ -100,7 +103,7 @@ fn configuration_page() -> String {
         "glockworks init writes /etc/glockworks/cluster.toml. These are its settings, with their \
          defaults. The addresses and the identifier are examples.",
     )]);
-    let text = example.commented();
+    let text = commented_example();
     let mut comment = Vec::new();
     for line in text.lines() {
         match line.strip_prefix("# ") {
@@ -130,6 +133,38 @@ fn write(folder: &Path, name: &str, section: u8, page: &[u8]) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn describe(command: &clap::Command, page: &mut String) {
+        let name = command.get_bin_name().unwrap_or(command.get_name());
+        let help = command.clone().term_width(0).render_help().to_string();
+        let lines = help.lines().filter(|line| !line.trim_start().starts_with("-h, --help"));
+        let help = lines.map(str::trim_end).collect::<Vec<_>>().join("\n");
+        *page +=
+            &format!("### {name}\n\n```\n{}\n```\n\n", help.trim_end_matches("Options:").trim());
+        let shown = command.get_subcommands().filter(|command| !command.is_hide_set());
+        shown.for_each(|command| describe(command, page));
+    }
+
+    /// `make reference` sets the variable.
+    #[test]
+    fn the_reference_is_what_the_program_says() {
+        let mut page = "<!-- `make reference` writes this from the program's own help. -->\n\
+            # Commands and settings\n\n## Commands\n\n"
+            .to_owned();
+        let mut root = Command::command().disable_help_subcommand(true);
+        root.build();
+        describe(&root, &mut page);
+        page += &format!(
+            "## Settings\n\nThis is `cluster.toml` with its defaults. A real one has only one of \
+             `[store]`, `[device]` and `[ceph]`.\n\n```toml\n{}```\n",
+            commented_example()
+        );
+        let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/reference.md");
+        if std::env::var_os("WRITE_REFERENCE").is_some() {
+            fs::write(path, &page).unwrap();
+        }
+        assert!(fs::read_to_string(path).unwrap() == page, "out of date: run `make reference`");
+    }
 
     #[test]
     fn every_command_and_flag_has_words_for_its_page() {

@@ -32,7 +32,7 @@ pub struct FormatArguments {
     config: ConfigArgument,
     // This lets a disk that holds something be used again. No gain was measured. It is off because
     // what the disk held is lost for good. Turn it on only when none of that is wanted. No journal
-    // entry covers the switch itself; P141 in docs/numbered-promises.md does. Even with it, another
+    // entry covers the switch itself; P141 in tests/promise-check/promises.md does. Even with it, another
     // cluster's volume is refused (journal/bugs/mount-of-other-farms-disk.md).
     /// Destroy what the disk holds
     #[arg(long)]

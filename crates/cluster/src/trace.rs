@@ -1,4 +1,4 @@
-//! An opt-in record of a member's mode changes, for checking from outside. See docs/trace.md.
+//! An opt-in record of a member's mode changes, for checking from outside. See docs/internals/trace.md.
 
 use std::cell::RefCell;
 use std::fs::File;

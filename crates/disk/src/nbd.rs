@@ -1,4 +1,4 @@
-//! The wire format: fixed newstyle NBD, and our extension to it (see `docs/block-store.md`).
+//! The wire format: fixed newstyle NBD, and our extension to it (see `docs/internals/store.md`).
 
 use std::io;
 

@@ -1,4 +1,4 @@
-//! The structures on the shared disk. `docs/format.md` has the whole picture.
+//! The structures on the shared disk. `docs/internals/format.md` has the whole picture.
 //!
 //! Metadata blocks are plain bytes, named by a [`Place`]. One that comes from the disk must pass
 //! [`Geometry::verify`], after which no view of it can panic; one that goes to the disk or into

@@ -24,7 +24,7 @@ const SIGNATURE_REACH: u64 = 2 << 20;
 pub struct MkfsOptions {
     // This lets a disk that holds something be used again. No gain was measured. It is off because
     // what the disk held is lost for good. Turn it on only when none of that is wanted. No journal
-    // entry covers the switch itself; P141 in docs/numbered-promises.md does.
+    // entry covers the switch itself; P141 in tests/promise-check/promises.md does.
     /// Destroy what the disk holds.
     pub force: bool,
     /// Leave the cluster's area as it is, for a cluster that remembers how far its ledger has come.

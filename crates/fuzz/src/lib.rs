@@ -1,4 +1,4 @@
-//! Seeded fuzzing on stable Rust, for the other crates' tests. `docs/fuzzing.md` lists the targets.
+//! Seeded fuzzing on stable Rust, for the other crates' tests. `crates/fuzz/README.md` lists the targets.
 //!
 //! It has no feedback from coverage. It gets deep instead by starting from what is valid: real
 //! blocks with their checksums mended afterwards, and messages [invented](Fuzzer::invent) from

@@ -18,7 +18,7 @@ use crate::Fuzzer;
 const SECONDS_VARIABLE: &str = "FUZZ_SECONDS";
 // This goes straight to one case. The time that saves was not measured. It is off because it skips
 // all the others. Set it to the seed that a failure names. No journal entry covers it;
-// docs/fuzzing.md does.
+// crates/fuzz/README.md does.
 /// Run only the case with this seed.
 const SEED_VARIABLE: &str = "FUZZ_SEED";
 /// Far beyond what any case needs, on however busy a machine.

@@ -6,7 +6,7 @@
 //! - [`farm`] puts real masters and members on them, and inflicts faults.
 //! - [`locks`] and [`files`] are the two simulations, with their workloads and their checks.
 //!
-//! `docs/simulator.md` says how to run seeds and how to read a failure.
+//! `crates/sim/README.md` says how to run seeds and how to read a failure.
 
 pub mod devices;
 pub mod farm;

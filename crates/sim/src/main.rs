@@ -39,7 +39,7 @@ enum Arguments {
         seed: u64,
         // This shows a seed's whole history. Neither its gain nor its cost was measured. It is off
         // because the output is long. Turn it on when a failure's last moments do not explain it.
-        // No journal entry covers it; docs/simulator.md does.
+        // No journal entry covers it; crates/sim/README.md does.
         /// Print every request, call and write.
         #[arg(long)]
         verbose: bool,

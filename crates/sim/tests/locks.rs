@@ -1,4 +1,4 @@
-//! A short, fixed set of lock simulations. `docs/simulator.md` says how to run long ones.
+//! A short, fixed set of lock simulations. `crates/sim/README.md` says how to run long ones.
 
 mod common;
 

@@ -1,4 +1,4 @@
-//! The block store: a process that plays the shared disk. See `docs/block-store.md`.
+//! The block store: a process that plays the shared disk. See `docs/internals/store.md`.
 //!
 //! A few event [`loops`] share the clients. A request goes from its [`connection`] to the [`export`],
 //! which asks [`access`] whether it may, and has the [`volume`] do it. There is no clean shutdown:
@@ -56,7 +56,7 @@ pub struct StoreSettings {
     // This lets a test on one machine find a missing flush, by making a kill of the store a power
     // cut. Its gain was not measured, but 64 crash tests of xfstests ran with such a store
     // (journal/outside-suites.md). It is off because it throws writes away on purpose. Turn it on
-    // only in tests of crashes, as the audit does. docs/block-store.md describes it.
+    // only in tests of crashes, as the audit does. docs/internals/store.md describes it.
     /// For tests: keep unflushed writes in memory, so that they die with the store.
     pub lose_unflushed_writes: bool,
     // This tells an audit which nodes were fenced, so that it excuses only their losses

@@ -387,7 +387,7 @@ class Judge:
                 if not any(joined < t < done["t"] + .5 for t in cleared):
                     j.flag("locks leave a machine that has power and no proof", f"at {done['t'] - j.zero:.2f}: {done}")
 
-    # ---- The trace of lock modes, read as docs/trace.md says
+    # ---- The trace of lock modes, read as docs/internals/trace.md says
     def trace(j):
         j.ops.add("trace")
         events, holders, gone = [], collections.defaultdict(dict), set()

@@ -1,4 +1,4 @@
-"""Ties verdicts to the numbered promises of docs/numbered-promises.md."""
+"""Ties verdicts to the numbered promises of tests/promise-check/promises.md."""
 import re
 from spots import SPOTS
 from trials import TRIALS

@@ -1,5 +1,5 @@
 //! The audit on separate machines. Someone else runs the cluster, causes the faults, starts these
-//! commands and copies their folders together; `docs/separate-machines.md` tells how.
+//! commands and copies their folders together; `crates/audit/separate-machines.md` tells how.
 //!
 //! All that the machines send each other is the time, which a witness keeps ([`clock`]). Each has a
 //! folder on a disk that outlasts its faults:
@@ -61,13 +61,13 @@ pub enum Command {
         // This excuses other nodes' waits for a victim that cannot be fenced meanwhile. No gain was
         // measured. It is off because an excuse weakens the check. Turn it on for a fault that
         // takes away the disk, etcd's quorum or every master. No journal entry covers the flag;
-        // docs/separate-machines.md does, and journal/auditing-separate-machines.md has the runs.
+        // crates/audit/separate-machines.md does, and journal/auditing-separate-machines.md has the runs.
         /// Nobody can be fenced while it lasts
         #[arg(long)]
         prevents_fencing: bool,
         // This excuses a victim's own calls for the time that it stood still. No gain was measured.
         // It is off because an excuse weakens the check. Turn it on for a fault that freezes a
-        // whole machine. No journal entry covers the flag; docs/separate-machines.md does, and
+        // whole machine. No journal entry covers the flag; crates/audit/separate-machines.md does, and
         // journal/auditing-separate-machines.md has the runs.
         /// A victim's whole machine stands still
         #[arg(long)]
@@ -81,7 +81,7 @@ pub enum Command {
         text: String,
         // This brings a failure that the clients cannot see into the verdict. No gain was measured.
         // It is off because most notes only inform. Turn it on when a check by hand, such as
-        // `fsck`, has failed. No journal entry covers the flag; docs/separate-machines.md does.
+        // `fsck`, has failed. No journal entry covers the flag; crates/audit/separate-machines.md does.
         /// It fails the run, as a failed `fsck` must
         #[arg(long)]
         trouble: bool,

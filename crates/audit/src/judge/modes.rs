@@ -1,4 +1,4 @@
-//! Replays the traces of lock modes (`docs/trace.md`) in time order, looking for two holders,
+//! Replays the traces of lock modes (`docs/internals/trace.md`) in time order, looking for two holders,
 //! and for a host that does not have its inode's lock deferred.
 //!
 //! A hold ends when its holder lowers it, leaves cleanly, or is fenced by the store, and at no

@@ -1,4 +1,4 @@
-//! Reads the product's traces of lock modes and fences, as `docs/trace.md` describes them.
+//! Reads the product's traces of lock modes and fences, as `docs/internals/trace.md` describes them.
 
 use std::collections::HashMap;
 use std::fs::File;

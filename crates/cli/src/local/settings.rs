@@ -74,7 +74,7 @@ pub struct Settings {
     // planted double grant in the same millisecond (journal/planting-bugs-for-the-audit.md). It is
     // off because it costs a `write` for each change of mode, and its files keep growing. What that
     // costs in speed was not measured. Turn it on for an audit, or to see why a lock moves slowly.
-    // docs/trace.md describes it.
+    // docs/internals/trace.md describes it.
     /// Record every change of a lock's mode in DIR/trace
     #[arg(long)]
     trace: bool,

@@ -20,7 +20,7 @@ pub struct Arguments {
     // that a store whose disk is missing says so, and does not serve a blank one. Turn it on only
     // for a new cluster's first start. No journal entry covers the flag, but
     // journal/auditing-separate-machines.md records the refusal. See P141 in
-    // docs/numbered-promises.md.
+    // tests/promise-check/promises.md.
     /// Make a blank disk if the store's folder holds none
     #[arg(long)]
     create: bool,

@@ -19,7 +19,7 @@ pub enum AgentRefusal {
     CannotRun { program: String, error: io::Error },
     #[error(
         "{program} is not a fence agent: given action=metadata on its input, it printed no \
-         <resource-agent> ({answer}); name one of the package fence-agents, or see docs/san.md \
+         <resource-agent> ({answer}); name one of the package fence-agents, or see docs/fencing.md \
          for how to write one"
     )]
     NoMetadata { program: String, answer: String },

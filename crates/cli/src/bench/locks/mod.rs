@@ -71,8 +71,8 @@ pub struct Arguments {
     // This lets something outside check the clients' holds. Neither its gain nor its cost was
     // measured. It is off because the benchmark judges the same holds as they arrive
     // (journal/measuring-the-locks.md). Set it for an audit. No journal entry covers the flag;
-    // docs/trace.md does.
-    /// Write when each client held what to FOLDER/client-N.jsonl (see docs/trace.md)
+    // docs/internals/trace.md does.
+    /// Write when each client held what to FOLDER/client-N.jsonl (see docs/internals/trace.md)
     #[arg(long, value_name = "FOLDER")]
     record: Option<PathBuf>,
     /// Number the clients from here, to run beside another benchmark on the same locks
