@@ -243,6 +243,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Folders by topic, in one-way layers](folders-by-topic.md): the layers of `mount` and `fs`, and the list of what breaks them
 - [Lists that nobody edits](lists-that-nobody-edits.md)
 - [One queue for all tests](one-queue-for-all-tests.md)
+- [Rewriting the manual](rewriting-the-manual.md): from 75,000 words in one folder to pages for users, pages on the internals, and a generated reference
 - [The shape of the mount](shape-of-mount.md): three crates out of `mount`, named fields in place of `Deref`, and one record each of replies and of risk
 - [The mount in storeys](storeys.md)
 
