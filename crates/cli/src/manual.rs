@@ -136,7 +136,12 @@ mod tests {
 
     fn describe(command: &clap::Command, page: &mut String) {
         let name = command.get_bin_name().unwrap_or(command.get_name());
-        let help = command.clone().term_width(0).render_help().to_string();
+        let help = command
+            .clone()
+            .mut_args(|it| it.hide_env_values(true))
+            .term_width(0)
+            .render_help()
+            .to_string();
         let lines = help.lines().filter(|line| !line.trim_start().starts_with("-h, --help"));
         let help = lines.map(str::trim_end).collect::<Vec<_>>().join("\n");
         *page +=
