@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use glockworks_cluster::Incarnation;
-use glockworks_runtime::{Instant, now, yield_now};
+use glockworks_runtime::{Instant, now, sleep_until, yield_now};
 use tokio::sync::{Mutex, oneshot};
 
 use super::{Answer, Serial, Work};
+use crate::peers::watchers::Watchers;
 use crate::volume::Storage;
 
 /// A longer append gains little, and would be copied once more.
@@ -90,7 +91,12 @@ impl Gathering {
     }
 
     /// `appending` is held by whoever is writing at the log's end.
-    pub(super) async fn gather(&self, storage: &Storage, appending: &Mutex<()>) -> Vec<Follower> {
+    pub(super) async fn gather(
+        &self,
+        storage: &Storage,
+        appending: &Mutex<()>,
+        watchers: &Watchers,
+    ) -> Vec<Follower> {
         yield_now().await;
         let (commit, since) = self.oldest_awaited.get();
         if !storage.is_durable(commit) && since.elapsed() >= STALL {
@@ -98,6 +104,9 @@ impl Gathering {
         }
         // One group that goes on growing costs less than a queue of them.
         drop(appending.lock().await);
+        if let Some(due) = watchers.end_of_pause().filter(|&due| due > now()) {
+            sleep_until(due).await;
+        }
         self.group.take().unwrap_or_default().1
     }
 }

@@ -12,7 +12,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use glockworks_cluster::Mode;
-use glockworks_runtime::sleep;
+use glockworks_runtime::{now, sleep};
 
 use super::{Hosts, Site};
 use crate::interface::{Error, InodeId};
@@ -87,7 +87,7 @@ impl Hosts {
 impl Site<'_> {
     pub(super) fn propose(&self, size: u64) -> Proposal {
         let watchers = self.hosts.sizes.watchers(self.state);
-        let ticket = Some(watchers.propose(size));
+        let ticket = Some(watchers.propose(size, now()));
         Proposal { hosts: Rc::clone(self.hosts), inode: self.inode(), watchers, size, ticket }
     }
 

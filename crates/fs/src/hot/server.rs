@@ -40,8 +40,9 @@ impl Hosts {
         match deferred.gathering.join(caller, until, work) {
             Part::Alone => {}
             Part::Leader => {
+                let (storage, watchers) = (&self.node.storage, self.sizes.watchers(&state));
                 followers =
-                    deferred.gathering.gather(&self.node.storage, &deferred.appending).await;
+                    deferred.gathering.gather(storage, &deferred.appending, &watchers).await;
             }
             Part::Follower(placed) => {
                 if let Ok((answer, commit)) = placed.await {

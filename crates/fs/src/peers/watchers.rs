@@ -17,6 +17,10 @@ use crate::signal::{Queue, Signal, Ticket};
 /// The last of a race waits this long for a successor, for each call that one would save it.
 const PATIENCE_FOR_EACH: Duration = Duration::from_micros(250);
 const LONGEST_PATIENCE: Duration = Duration::from_millis(50);
+/// A busy log's readers are told at most once in this time for each of them, so that more appends share
+/// each call. With few appenders no more would come, so there is a limit for each of those too.
+const PAUSE_FOR_A_READER: Duration = Duration::from_millis(1);
+const PAUSE_FOR_AN_APPENDER: Duration = Duration::from_micros(50);
 /// A node counts as an active appender for one or two periods of this length.
 const PERIOD: Duration = Duration::from_secs(2);
 
@@ -51,6 +55,9 @@ pub(crate) struct Watchers {
     /// The sizes that changes are waiting to give the file. See `hot::proposals`.
     proposed: RefCell<Vec<u64>>,
     pub(crate) proposals: Queue,
+    last_proposal: Cell<Option<Instant>>,
+    /// A proposal has relieved a racer, and so its own change has raced.
+    has_relieved: Cell<bool>,
     activity: Cell<Activity>,
     /// How many changes that may have grown the file have not been answered.
     racers: Cell<u32>,
@@ -149,14 +156,24 @@ impl Watchers {
 
     /// How long the last of a race waits for another to take its place, before it tells everybody.
     pub(crate) fn patience(&self) -> Duration {
-        let [now, before] = self.activity.get().appenders;
-        let saved = now.max(before).min(self.members.borrow().len() as u32);
+        let saved = self.appenders().min(self.members.borrow().len() as u32);
         (PATIENCE_FOR_EACH * saved).min(LONGEST_PATIENCE)
+    }
+
+    /// When the next group of appends is due.
+    pub(crate) fn end_of_pause(&self) -> Option<Instant> {
+        let pause = PAUSE_FOR_A_READER * self.readers.borrow().len() as u32;
+        Some(self.last_proposal.get()? + pause.min(PAUSE_FOR_AN_APPENDER * self.appenders()))
+    }
+
+    fn appenders(&self) -> u32 {
+        let [now, before] = self.activity.get().appenders;
+        now.max(before)
     }
 
     /// Returns whether another is under way.
     pub(crate) fn begin_growth(&self) -> bool {
-        self.racers.replace(self.racers.get() + 1) > 0
+        (self.racers.replace(self.racers.get() + 1) > 0) | self.has_relieved.take()
     }
 
     pub(crate) fn end_growth(&self) {
@@ -174,7 +191,9 @@ impl Watchers {
         self.seen.get() >= size
     }
 
-    pub(crate) fn propose(&self, size: u64) -> Ticket {
+    pub(crate) fn propose(&self, size: u64, now: Instant) -> Ticket {
+        self.last_proposal.set(Some(now));
+        self.has_relieved.set(self.racers.get() > 0);
         self.proposed.borrow_mut().push(size);
         self.wanted.update(|wanted| wanted.max(size));
         self.moved_on.raise();
