@@ -15,6 +15,11 @@ enum { START = 4096 };
 #define REST() (map = mmap(0, START, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0))
 #define REACH() (map = mremap(map, START, SIZE, MREMAP_MAYMOVE))
 #define LEAVE() mremap(map, SIZE, START, 0)
+#elif defined BY_PASSTHROUGH
+enum { START = 0 };
+#define REST() (map = mmap(0, SIZE, PROT_READ | PROT_WRITE, MAP_SHARED, open(OTHER_NAME, O_RDWR), 0))
+#define REACH()
+#define LEAVE() 0
 #else
 enum { START = 0 };
 #define REST() (map = mmap(0, SIZE, at_rest, MAP_SHARED, file, 0))
@@ -31,8 +36,9 @@ int main(int count, char **words) {
     volatile struct { long turn, told, done[COUNT]; } *all = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     int at_rest = getenv("CONTROL") ? PROT_READ | PROT_WRITE : PROT_READ;
     char *map; REST();
+    if (map == MAP_FAILED) return 2;
     for (int me = 0; me < COUNT; me++) if (!(others[me] = fork())) {
-        char byte;
+        char byte; close(file);
         for (;; usleep(50)) if (all->done[me] != all->turn) {
             while (pread(reader, &byte, 1, PLACES[me]) != 1 || byte) usleep(50);
             REACH();

@@ -105,6 +105,7 @@ pub mod capability {
     pub const EXTENDED_INIT: u64 = 1 << 30;
     pub const EXPIRE_ONLY: u64 = 1 << 35;
     pub const MAP_DIRECT_HANDLES: u64 = 1 << 36;
+    pub const PASSTHROUGH: u64 = 1 << 37;
     pub const RESEND: u64 = 1 << 39;
 }
 

@@ -32,6 +32,8 @@ pub struct Kernel {
     /// Since Linux 6.6: a handle that bypasses the page cache can be mapped shared, and its reads and
     /// writes first have the dirty pages written back.
     pub maps_direct_handles: bool,
+    /// Since Linux 6.9: another FUSE mount can have the kernel open and map our files in place of its own.
+    pub passes_through: bool,
     /// Since Linux 6.9: requests that have been read can be sent again.
     pub resends: bool,
     /// Since Linux 6.5: a name can be made to expire without being detached.
@@ -72,6 +74,7 @@ pub fn answer(
     Ok(Kernel {
         writes_from_copies,
         maps_direct_handles: offered & capability::MAP_DIRECT_HANDLES != 0,
+        passes_through: offered & capability::PASSTHROUGH != 0,
         resends: offered & capability::RESEND != 0,
         expires_names: offered & capability::EXPIRE_ONLY != 0,
     })

@@ -13,7 +13,7 @@ use tokio::sync::{Semaphore, oneshot};
 use super::census;
 use super::procfs::{self, Unseen};
 use super::regions::Region;
-use crate::Detention;
+use crate::{Detention, Mappers};
 
 static TRACERS: Semaphore = Semaphore::const_new(1024);
 const STACK_BYTES: usize = 64 << 10;
@@ -102,17 +102,44 @@ fn resume_wait(thread: u32) {
 fn resume_wait(_thread: u32) {}
 
 /// See [`crate::Worker::mappers`].
-pub fn mappers(device: u64, inode: InodeId) -> Option<Vec<u32>> {
+pub fn mappers(device: u64, inode: InodeId, which: Mappers) -> Option<Vec<u32>> {
     // At any moment `mprotect` can make it writable, and `mremap` can make it reach any page.
     let can_store = |it: Region| it.is_shared && (it.device, it.inode) == (device, inode);
     let mut mappers = Vec::new();
     for process in census::processes().ok()? {
-        let maps = maps_of(process)?;
-        if String::from_utf8_lossy(&maps).lines().filter_map(Region::parse).any(can_store) {
+        // In this order, so that an `mmap` which ends meanwhile is seen by one or the other.
+        if which == Mappers::AndThoseInMmap && may_be_in_mmap(process, (device, inode))?
+            || String::from_utf8_lossy(&maps_of(process)?)
+                .lines()
+                .filter_map(Region::parse)
+                .any(can_store)
+        {
             mappers.extend(procfs::threads_of(process));
         }
     }
     Some(mappers)
+}
+
+/// That takes a descriptor for reading and writing, and a thread that is not in an interruptible sleep.
+fn may_be_in_mmap(process: u32, file: (u64, InodeId)) -> Option<bool> {
+    if process == std::process::id() {
+        return Some(false);
+    }
+    let look = |thread| -> Result<bool, Unseen> {
+        let [state] = procfs::status_of(thread, ["State:"])?;
+        if !state.starts_with(['R', 'D']) {
+            return Ok(false);
+        }
+        let descriptors = procfs::numbers_in(&format!("{thread}/task/{thread}/fd"))?;
+        Ok(descriptors.into_iter().any(|it| procfs::mappable_behind(thread, it) == Some(file)))
+    };
+    for thread in procfs::threads_of(process) {
+        match look(thread) {
+            Ok(false) | Err(Unseen::Ended) => {}
+            seen => return seen.ok(),
+        }
+    }
+    Some(false)
 }
 
 /// A first thread that has ended shows none, though the others live on.
@@ -126,4 +153,37 @@ fn maps_of(process: u32) -> Option<Vec<u8>> {
         }
     }
     Some(Vec::new())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::File;
+    use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+    use std::process::Command;
+
+    use super::super::mount_table::device_number;
+    use super::*;
+
+    #[test]
+    fn a_process_may_be_in_mmap_only_if_it_is_awake_and_can_write_the_file() {
+        let mut options = File::options();
+        options.read(true).write(true).custom_flags(libc::O_TMPFILE);
+        let both = options.open("/dev/shm").unwrap();
+        let about = both.metadata().unwrap();
+        let (major, minor) = (rustix::fs::major(about.dev()), rustix::fs::minor(about.dev()));
+        let file = (device_number(major.into(), minor.into()), InodeId(about.ino()));
+        let is_found = |script: &str, input: File, state: char| {
+            let mut child = Command::new("sh").args(["-c", script]).stdin(input).spawn().unwrap();
+            while !procfs::status_of(child.id(), ["State:"]).unwrap()[0].starts_with(state) {
+                thread::yield_now();
+            }
+            let found = may_be_in_mmap(child.id(), file);
+            child.kill().and_then(|()| child.wait()).unwrap();
+            found.unwrap()
+        };
+        let path = format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&both));
+        assert!(is_found("while :; do :; done", both.try_clone().unwrap(), 'R'));
+        assert!(!is_found("while :; do :; done", File::open(path).unwrap(), 'R'));
+        assert!(!is_found("kill -STOP $$", both, 'T'));
+    }
 }

@@ -18,6 +18,7 @@ pub mod machine;
 pub mod mount_table;
 pub mod own_mount;
 pub mod procfs;
+pub mod quiet;
 pub mod regions;
 mod shelves;
 pub mod stakes;

@@ -14,6 +14,7 @@ use std::path::PathBuf;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use glockworks_fs::interface::InodeId;
 use procfs_core::FromRead;
 use procfs_core::process::Stat;
 use rustc_hash::FxHashMap;
@@ -197,6 +198,19 @@ pub fn device_behind(thread: u32, descriptor: u32) -> io::Result<u64> {
     let path = format!("{thread}/task/{thread}/fd/{descriptor}");
     let found = statx(mount()?, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
     Ok(device_number(found.stx_dev_major.into(), found.stx_dev_minor.into()))
+}
+
+/// The device and the inode, if the descriptor can both read and write. This sends no request either.
+pub(super) fn mappable_behind(thread: u32, descriptor: u32) -> Option<(u64, InodeId)> {
+    let path = format!("{thread}/task/{thread}/fd/{descriptor}");
+    let about = |how, fields| statx(mount().ok()?, &path, how, fields).ok();
+    let link = about(AtFlags::SYMLINK_NOFOLLOW, StatxFlags::MODE)?;
+    Mode::from_raw_mode(link.stx_mode.into()).contains(Mode::RUSR | Mode::WUSR).then_some(())?;
+    let file = about(AtFlags::STATX_DONT_SYNC, StatxFlags::INO)?;
+    Some((
+        device_number(file.stx_dev_major.into(), file.stx_dev_minor.into()),
+        InodeId(file.stx_ino),
+    ))
 }
 
 pub(super) fn numbers_in(directory: &str) -> io::Result<Vec<u32>> {

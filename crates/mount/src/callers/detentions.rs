@@ -13,7 +13,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, Shared, join_all};
 use glockworks_fs::interface::InodeId;
-use glockworks_machine::{Detention, Lane, Worker, is_a_wait_for_a_page};
+use glockworks_machine::{Detention, Lane, Mappers, Worker, is_a_wait_for_a_page};
 use glockworks_runtime::timeout;
 use rustc_hash::FxHashMap;
 use tokio::sync::Mutex;
@@ -50,6 +50,10 @@ impl Stragglers {
     pub fn forget(&self) {
         self.0.take();
     }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.borrow().is_empty()
+    }
 }
 
 impl Callers {
@@ -67,7 +71,7 @@ impl Callers {
             let mut known = BTreeSet::from([spared]);
             // One may have started another before it was stopped.
             loop {
-                let mut threads = self.find_mappers(file).await?;
+                let mut threads = self.find_mappers(file, Mappers::AndThoseInMmap).await?;
                 threads.retain(|&thread| known.insert(thread));
                 if threads.is_empty() {
                     return Some(());
@@ -95,7 +99,8 @@ impl Callers {
         file: Mapped,
         spared: u32,
     ) -> Option<u64> {
-        let mappers = timeout(LONGEST_LOOK, self.find_mappers(file)).await.ok()??;
+        let mappers =
+            timeout(LONGEST_LOOK, self.find_mappers(file, Mappers::Present)).await.ok()??;
         let before = stragglers.0.borrow().clone();
         mappers.iter().all(|it| *it == spared || before.contains_key(it)).then_some(())?;
         let after = self.bytes_dirtied(before.keys().copied().collect()).await;
@@ -114,11 +119,11 @@ impl Callers {
         counts
     }
 
-    async fn find_mappers(&self, (device, inode): Mapped) -> Option<Vec<u32>> {
+    async fn find_mappers(&self, (device, inode): Mapped, which: Mappers) -> Option<Vec<u32>> {
         let turn = Arc::clone(&self.detentions.turn_to_search).lock_owned().await;
         let search = self.machine.start_in(Lane::Memory, async move |worker| {
             let _turn = turn;
-            worker.mappers(device, inode).await
+            worker.mappers(device, inode, which).await
         });
         search.await
     }

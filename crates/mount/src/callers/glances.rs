@@ -45,7 +45,12 @@ pub fn is_seen_in(machine: &dyn Machine, thread: u32, function: &str) -> bool {
     let has_it = |stack: Vec<u8>| {
         stack.split(|byte| b" +".contains(byte)).any(|word| word == function.as_bytes())
     };
-    !Deadline::current().has_passed() && machine.glance(thread, "stack").is_ok_and(has_it)
+    glance_at_stack(machine, thread).is_some_and(has_it)
+}
+
+/// For such a thread. It is empty or cut short if the thread has a processor.
+pub(super) fn glance_at_stack(machine: &dyn Machine, thread: u32) -> Option<Vec<u8>> {
+    (!Deadline::current().has_passed()).then(|| machine.glance(thread, "stack").ok())?
 }
 
 /// The `syscall` or `stack` of a thread that waits for our answer. `None` if it did not fall asleep.

@@ -1,20 +1,22 @@
 //! Telling apart requests that look the same, by the kernel's functions that their thread is in.
 //!
 //! `/proc` shows a sleeping thread's stack. That is slow to read, so it is done only while a
-//! name may have changed, for `execve`, and for a starved reader. A node mounts only if its
-//! kernel shows these functions. A look that fails all the same loses no data: it makes `getcwd` late,
-//! a call wait a little or give a false error, or a dynamic loader busy.
+//! name may have changed, for `execve`, for an open that can be mapped writable, and for a starved
+//! reader. A node mounts only if its kernel shows these functions. A look that fails all the same loses no
+//! data: it makes `getcwd` late, a call wait a little or give a false error, or a dynamic loader busy.
 
 use glockworks_machine::Worker;
 
 use super::call::Call;
-use super::glances::{Patience, read_once_asleep};
+use super::glances::{Patience, glance_at_stack, read_once_asleep};
 
 pub const LOADING: &str = "load_elf_binary";
 /// An `io_uring` has a thread do its work here, at the end of any call.
 pub const WORKING_FOR_A_RING: &str = "task_work_run";
 /// The end of the names of the functions that write to a file.
 pub const WRITING: &str = "_write_iter";
+/// The kernel opens a file here for another file system to pass its own through to.
+const STACKING: &str = "backing_file_open";
 /// Unlike other waits for a transfer, this one is interruptible.
 pub const WAITING_FOR_FUSE: &str = "request_wait_answer";
 
@@ -62,6 +64,21 @@ impl Call {
         text.contains(" fuse_permission") && !BEFORE_A_LOOKUP.iter().any(|it| text.contains(it))
     }
 
+    /// For an open: false only if it is seen not to be the kernel's own, for a file of another mount.
+    pub async fn may_open_for_another_mount(&self) -> bool {
+        let verdict = |stack: Vec<u8>| {
+            let text = String::from_utf8_lossy(&stack);
+            let is_whole = text.contains(" fuse_") && reaches_an_entry(&text);
+            is_whole.then(|| text.contains(STACKING))
+        };
+        let (machine, thread) = (&*self.machine, self.thread());
+        if let Some(verdict) = glance_at_stack(machine, thread).and_then(verdict) {
+            return verdict;
+        }
+        let stack = read_once_asleep(machine, thread, "stack", Patience::Full).await;
+        stack.ok().flatten().is_none_or(|it| String::from_utf8_lossy(&it).contains(STACKING))
+    }
+
     /// For a request for a list: whether the kernel wants it for a verdict, and no program will see it.
     pub async fn is_being_judged(&self) -> bool {
         let text = read_once_asleep(&*self.machine, self.thread(), "stack", Patience::Full).await;
@@ -73,6 +90,11 @@ impl Call {
     }
 }
 
+fn reaches_an_entry(stack: &str) -> bool {
+    let is_an_entry = |line: &str| [" entry_", " asm_", " el0"].iter().any(|it| line.contains(it));
+    stack.lines().next_back().is_some_and(is_an_entry)
+}
+
 pub async fn is_outside_any_read(worker: &dyn Worker, thread: u32) -> bool {
     is_outside(worker, thread, &["read", "seek", "splice", "filemap_"]).await
 }
@@ -82,8 +104,7 @@ pub async fn is_outside_any_read(worker: &dyn Worker, thread: u32) -> bool {
 pub async fn is_outside(worker: &dyn Worker, thread: u32, functions: &[&str]) -> bool {
     let Ok(stack) = worker.read_about_thread(thread, "stack").await else { return false };
     let text = String::from_utf8_lossy(&stack);
-    let is_an_entry = |line: &str| [" entry_", " asm_", " el0"].iter().any(|it| line.contains(it));
-    text.lines().next_back().is_some_and(is_an_entry)
+    reaches_an_entry(&text)
         && !functions.iter().any(|name| text.contains(name))
         && worker.read_about_thread(thread, "stack").await.is_ok_and(|again| again == stack)
 }

@@ -101,6 +101,8 @@ pub(super) struct OpenFile {
     broken_readers: usize,
     writable: usize,
     pub(super) mappable: usize,
+    /// Those of them that another mount may pass a file through to. Their mappings name only that mount.
+    stacked: BTreeSet<u64>,
     /// How many handles have each [`Claim`] that comes with an open.
     claims: [usize; 2],
     /// The handles behind [`Claim::Wal`], whether they can write or not.
@@ -178,6 +180,7 @@ impl Handles {
         file.handles.remove(&handle);
         file.doubted.remove(&handle);
         file.wal_users.remove(&handle);
+        file.stacked.remove(&handle);
         file.broken_readers -= usize::from(broken && access != Access::Write);
         file.writable -= usize::from(access != Access::Read);
         file.mappable -= usize::from(access == Access::Both);
@@ -419,6 +422,16 @@ impl Handles {
     /// A mapping keeps its handle open, even after `close`.
     pub fn is_mappable(&self, inode: InodeId) -> bool {
         self.files.get(&inode).is_some_and(|file| file.mappable > 0)
+    }
+
+    pub fn note_stacked(&mut self, number: u64) {
+        if let Some(handle) = self.handles.get(&number) {
+            self.files.entry(handle.inode).and_modify(|file| _ = file.stacked.insert(number));
+        }
+    }
+
+    pub fn may_be_mapped_by_another_name(&self, inode: InodeId) -> bool {
+        self.files.get(&inode).is_some_and(|file| !file.stacked.is_empty())
     }
 
     pub fn can_map(&self, handle: u64) -> bool {

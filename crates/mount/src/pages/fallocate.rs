@@ -186,11 +186,13 @@ impl<F: Operations> FileData<F> {
             punch.is_in_use.update(|was| was || !punch.has_reached(Phase::Held));
         }
         in_time(punch.reach(Phase::Held)).await?;
-        // A newcomer's store to a whole page would be counted, so plain readers share one search.
+        // A newcomer's store to a whole page would be counted, so plain readers share one search,
+        // unless that store could be taken for a straggler's.
         let needs_a_search = self.gate.fills_writable(inode)
             && (may_be_a_fault
                 || punch.has_an_edge_among(pages)
-                || punch.has_all_mappers.get().is_none());
+                || punch.has_all_mappers.get().is_none()
+                || punch.has_all_mappers.get() == Some(true) && !punch.stragglers.is_empty());
         if needs_a_search {
             let _or_it_waits_for_us = timeout(USUAL_WIPE, punch.reach(Phase::Over)).await;
         }
@@ -253,7 +255,8 @@ impl<F: Operations> FileData<F> {
         callers.detain(&sleepers, &mut detained).await;
         if needs_a_search {
             let file = (self.gateway.device.get(), inode);
-            let has_all = callers.detain_mappers(file, punch.thread, &mut detained).await;
+            let has_all = callers.detain_mappers(file, punch.thread, &mut detained).await
+                && self.can_find_every_mapper(inode);
             if punch.extends_from.is_none() {
                 callers.enrol(&detained, punch.thread, &punch.stragglers).await;
             }
@@ -273,6 +276,13 @@ impl<F: Operations> FileData<F> {
             }
             drop(detained);
         });
+    }
+
+    /// A mapping that is made after a search must bring another, by dropping the file's pages. It does
+    /// that only for a handle that bypasses the cache.
+    fn can_find_every_mapper(&self, inode: InodeId) -> bool {
+        self.gateway.kernel.get().maps_direct_handles
+            && !self.files.handles.borrow().may_be_mapped_by_another_name(inode)
     }
 
     /// Whether a punch lets these pages be handed out in this poll.

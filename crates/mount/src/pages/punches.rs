@@ -12,7 +12,7 @@
 //! see the punch, that store comes before the punch**, and is rightly wiped. Zeros are seen only through
 //! fills, but a new size is seen at once, so a zeroing that extends the file detains before it begins.
 //! The file's next sync fails if the wipe drops any other dirty page, or if an edge was handed out while
-//! some mapper could not be detained.
+//! some mapper could not be detained, or could not have been found.
 
 use std::cell::{Cell, RefCell};
 use std::ops::Range;

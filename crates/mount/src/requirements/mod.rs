@@ -66,6 +66,11 @@ pub enum Unfit {
          lost; use Linux 6.18 or later, or 6.15 or earlier"
     )]
     Tripwire,
+    #[error(
+        "this kernel cannot hide the node's own opens, so watchers would hear of false ones at every \
+         fault; use one with CONFIG_FANOTIFY_ACCESS_PERMISSIONS, or Linux 6.18 or later"
+    )]
+    QuietOpens,
     #[error("cannot try this kernel's FUSE ({0}); run as the machine's own root")]
     Trial(#[from] io::Error),
 }
@@ -100,6 +105,9 @@ pub fn check(mount_point: &std::path::Path, badge: Option<Badge>) -> Result<Fit,
     let writes_from_copies = counts_copies()?;
     if !passes_syncs_on && !writes_from_copies {
         return Err(Unfit::Tripwire);
+    }
+    if writes_from_copies && !glockworks_machine::linux::quiet::is_possible() {
+        return Err(Unfit::QuietOpens);
     }
     let features = [
         (kernel.maps_direct_handles, shortfalls::DIRECT_MAPPINGS),
