@@ -46,5 +46,4 @@ A zeroing that extends a file over pages that have been faulted on now searches 
 A call's store can still be wiped, and the next sync then fails, if it races a zeroing that extends the file, and its page was past the end or the range had never been faulted on. Such a store may have followed the zeroing.
 The same goes for [a mapper that cannot be detained, and a wipe that takes over 2.5 s](bugs/punch-beside-faults-gives-ebusy.md).
 
-By reading, one loss that used to be reported no longer is. It needs a detained call that makes a page dirty, and in the same wipe a store by a process that neither search finds:
-one that maps through an overlay, or that maps the range after the first search and unmaps it before the second. Stores to edges have that gap already.
+The rule could also excuse the store of a process that neither search finds. So it holds [only where the search is exact](bugs/unseen-mapper-loses-store-to-punch.md).

@@ -11,4 +11,9 @@ scripts = ["many-listings-are-refused"]
 
 Each directory can need two of the daemon's descriptors, and all need them at once after a fencing.
 
-**Next:** derive the limit from the descriptors that the daemon may have.
+**Next:** derive the limit from the descriptors that the daemon may have. By reading, that alone is unsafe, since four other things hold only for a few thousand guards:
+
+- Tags take the descriptor numbers from 16,384 on, so guards that reach those would fail programs' locks.
+- The vault is packed whole after every 64 guards, and its socket has room for some tens of thousands. After a fencing, a guard that does not fit would hold all calls for good.
+- Those guards are opened one at a time, while calls wait.
+- Each directory whose turn is elsewhere asks a master once a second.

@@ -23,6 +23,6 @@ After a writeback the daemon retained the pages through a handle of its own, and
 
 [`mapping-gives-false-close-event`](../../tests/bugs/wrong/mapping-gives-false-close-event.py), and [`later-store-gives-false-close-event`](../../tests/bugs/wrong/later-store-gives-false-close-event.py) for [a second open](../splicing-write-backs.md#the-second-open).
 
-## What is left
+## Older kernels
 
-The daemon [still opens files](daemon-opens-mapped-file.md) on older kernels.
+There the daemon still opens files, but [no watcher hears of it](daemon-opens-mapped-file.md).

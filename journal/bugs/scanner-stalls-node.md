@@ -21,6 +21,6 @@ To retain a page that was written back, the daemon opened the file through its o
 
 [`scanner-stalls-node`](../../tests/bugs/stuck/scanner-stalls-node.py) has a stand-in for the scanner. ClamAV has not been run since the fix.
 
-## What is left
+## Older kernels
 
-The daemon [still opens files](daemon-opens-mapped-file.md) on older kernels.
+There the daemon still opens files, but [no watcher hears of it](daemon-opens-mapped-file.md).

@@ -1,27 +1,46 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**A punch can wipe, with no error, a later store by a mapper that its node does not find:** one that maps the file through another FUSE mount's passthrough, or makes its mapping during the punch, above all before Linux 6.6. Do not punch pages that are in use."
-no_test_yet = "It was found by reading. It needs a FUSE server that passes the file through, or Linux 6.1 on two processors, and a store that lands between a punch's reply and its wipe."
+status = "fixed"
+about = "a clear error"
 +++
 
-# A punch can wipe the store of a mapper that it does not find
+# A punch wiped the store of a mapper that it did not find
 
-## How it shows
+## How it showed
 
-A process that the search for mappers has missed stores after the punch can be seen, and before the wipe. On an edge of the punch that store is lost in silence.
-Within the range the next sync fails, unless a detained call has made a page dirty in the same wipe: [the rule that ended a false `EIO`](../stores-before-a-punch.md) then takes both for that call's.
+A process that the search for mappers had missed stored after the punch could be seen, and before the wipe. On an edge that store was lost in silence.
+It was found by reading. The tests then lost 136 stores in 131 punches through another mount's passthrough, and 16 in 20 on Linux 6.1.
+
+## The rule
+
+**A search counts only where it is exact.** Elsewhere the mappers count as not detained, as under a debugger: the next sync gives `EIO` if an edge was handed out before the wipe, or the wipe dropped a dirty page.
+A punch whose pages nobody asks for meanwhile has neither a search nor an error.
 
 | The mapper | |
 |---|---|
-| Lengthens its mapping with `mremap` | Shown, and [fixed](punch-zeroes-store-after-mremap.md) |
+| Lengthens its mapping with `mremap` | [Found](punch-zeroes-store-after-mremap.md) |
 | Maps through an overlay | It cannot store. Linux 7.3 refused the volume as an upper layer, and a lower layer is never written |
-| Makes a new mapping, from Linux 6.6 on | That drops the file's pages, so the next fill searches again. By reading, it is missed only if it stands still within `mmap` for the whole of that search, on a kernel whose `maps` does not wait for it |
-| Makes a new mapping, before 6.6 | **Open.** No page is dropped |
-| Maps through another FUSE mount's passthrough | **Open.** Its `maps` names that mount |
+| Maps through another FUSE mount's passthrough | **An error.** The kernel opens a handle of ours for it, and the stack of that open shows so. A stack that cannot be read counts too |
+| Makes a new mapping, before Linux 6.6 | **An error.** No page is dropped, so nothing tells of it |
+| Makes a new mapping, from 6.6 on | That drops the file's pages, so the next fill searches again. Plain readers shared one search, and no longer do once a detained thread could excuse a dirty page |
+| Stands still in `mmap`, having dropped the pages | **Found.** The search adds each process that has a thread awake, and a descriptor for reading and writing |
 
-## What is left to try
+## The cost
 
-- Refuse a punch while the file can be mapped writable on its node. That is exact, but `fallocate(1)` opens with `O_RDWR`, so hardly any punch would work.
-- Recall the edges before the detained threads go on, and fail the next sync if one comes back dirty. That needs no search. The puncher's own next store must be told apart, and the case beside a detained call would remain.
-- Fail each writable fill until the wipe is over, and have the tracer swallow the `SIGBUS`, so that the instruction is tried again. No page could then be stored to early. Reads through the page cache would need another cure.
+Each `O_RDWR` open of an existing file reads its caller's stack, on a kernel that has passthrough. Before 6.6, or while a file is passed through, a mere read of an edge during a punch can fail the next sync.
+
+## Options
+
+None of these was built.
+
+| Option | Against it |
+|---|---|
+| Refuse a punch while the file can be mapped writable | `fallocate(1)` opens with `O_RDWR`, and one handle can be in any number of processes |
+| Recall the edges before the detained threads go on, and fail if one comes back dirty | It needs no search. But a detained call may have stored too, and to excuse that needs an exact search again |
+| Claim the greatest depth of stacking, so that the kernel refuses passthrough | It would refuse overlays too |
+| Detain whoever maps a file of any other FUSE mount | It stops programs that have nothing to do with the file |
+| Wait for each process's `mmap` to end, by reading its memory | That call may be waiting for the very fill that waits for the search |
+
+## The tests
+
+[`unseen-mapper-loses-store-to-punch`](../../tests/bugs/lost/unseen-mapper-loses-store-to-punch.py) and [`guest/punches`](../../tests/guest/punches.sh) fail without the fix.
+The last two rows of the first table are by reading: no test has lost a store in those ways. A unit test checks whom the search adds.
