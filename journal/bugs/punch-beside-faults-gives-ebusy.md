@@ -1,7 +1,7 @@
 +++
 status = "open"
 class = "false-errors"
-issue = "**A punch gives `EBUSY` while a mapping on its node is faulting on or near the range,** or a `sendfile` or `posix_fadvise` is fetching it through an `O_RDWR` descriptor. Under a debugger, or in a `read` into a mapping during a zeroing that extends the file, a store that comes too late for that can be wiped, and the next sync then fails. Before Linux 6.6, or if another FUSE mount passes the file through, even a read of a partly punched page during the punch can fail that sync. A punch or shrink that takes over 2.5 s can fail a fault or a read. Do not punch pages that are in use."
+issue = "**A punch gives `EBUSY` while a mapping on its node is faulting on or near the range,** or a `sendfile` or `posix_fadvise` is fetching it through an `O_RDWR` descriptor. Under a debugger, or in a `read` into a mapping during a zeroing that extends the file, a store that comes too late for that can be wiped, and the next sync then fails. Before Linux 6.6, or if another FUSE mount passes the file through, a store that races the punch can fail that sync though it is kept. A punch or shrink that takes over 2.5 s can fail a fault or a read. Do not punch pages that are in use."
 races = ["punch-beside-faults-gives-ebusy", "punch-beside-read-ahead-gives-ebusy"]
 +++
 

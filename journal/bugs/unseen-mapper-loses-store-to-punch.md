@@ -12,7 +12,7 @@ It was found by reading. The tests then lost 136 stores in 131 punches through a
 
 ## The rule
 
-**A search counts only where it is exact.** Elsewhere the mappers count as not detained, as under a debugger: the next sync gives `EIO` if an edge was handed out before the wipe, or the wipe dropped a dirty page.
+**A search counts only where it is exact.** Elsewhere the pages are asked: after the wipe, and before the detained threads go on, the edges are recalled. The next sync gives `EIO` if one is dirty, or if the wipe dropped a dirty page. No detained call excuses either.
 A punch whose pages nobody asks for meanwhile has neither a search nor an error.
 
 | The mapper | |
@@ -26,16 +26,17 @@ A punch whose pages nobody asks for meanwhile has neither a search nor an error.
 
 ## The cost
 
-Each `O_RDWR` open of an existing file reads its caller's stack, on a kernel that has passthrough. Before 6.6, or while a file is passed through, a mere read of an edge during a punch can fail the next sync.
+Each `O_RDWR` open of an existing file reads its caller's stack, on a kernel that has passthrough. Before 6.6, or while a file is passed through, a store that races a punch can fail the next sync though it was kept.
 
 ## Options
 
-None of these was built.
+Only the first was built.
 
 | Option | Against it |
 |---|---|
+| Fail the sync whenever an edge was handed out (877ce0f8) | A mere read then gave `EIO` on 6.1, in three of the first 34 seeds of `old-sizes`. We had guessed that it would be rare |
 | Refuse a punch while the file can be mapped writable | `fallocate(1)` opens with `O_RDWR`, and one handle can be in any number of processes |
-| Recall the edges before the detained threads go on, and fail if one comes back dirty | It needs no search. But a detained call may have stored too, and to excuse that needs an exact search again |
+| Go by dirty edges on every kernel, and read no stack | A detained call may have stored too, and to excuse that needs an exact search |
 | Claim the greatest depth of stacking, so that the kernel refuses passthrough | It would refuse overlays too |
 | Detain whoever maps a file of any other FUSE mount | It stops programs that have nothing to do with the file |
 | Wait for each process's `mmap` to end, by reading its memory | That call may be waiting for the very fill that waits for the search |

@@ -143,7 +143,8 @@ impl<F: Operations> FileData<F> {
                     None => true,
                 }
             };
-            if punch.may_zero_stores() || punch.may_drop_stores.get() && has_dropped_stores().await
+            if cache.pages.may_have_zeroed_stores(&punch).await
+                || punch.may_drop_stores.get() && has_dropped_stores().await
             {
                 tracing::warn!(inode = inode.0, "a punch has wiped stores that raced with it");
                 durability.borrow_mut().note_loss(inode, Errno::EIO);
@@ -192,7 +193,7 @@ impl<F: Operations> FileData<F> {
             && (may_be_a_fault
                 || punch.has_an_edge_among(pages)
                 || punch.has_all_mappers.get().is_none()
-                || punch.has_all_mappers.get() == Some(true) && !punch.stragglers.is_empty());
+                || punch.has_stopped_all_stores() && !punch.stragglers.is_empty());
         if needs_a_search {
             let _or_it_waits_for_us = timeout(USUAL_WIPE, punch.reach(Phase::Over)).await;
         }
@@ -249,14 +250,19 @@ impl<F: Operations> FileData<F> {
         let mut sleepers =
             Vec::from_iter(asker.into_iter().chain(needs_a_search.then_some(punch.thread)));
         sleepers.retain(|&thread| callers.may_await_a_fill(thread));
+        // The puncher's next store must not be taken for that of a mapper which was missed.
+        if needs_a_search && !self.can_find_every_mapper(inode) {
+            sleepers.retain(|&thread| thread != punch.thread);
+            sleepers.push(punch.thread);
+        }
         if sleepers.is_empty() && !needs_a_search {
             return;
         }
         callers.detain(&sleepers, &mut detained).await;
         if needs_a_search {
             let file = (self.gateway.device.get(), inode);
-            let has_all = callers.detain_mappers(file, punch.thread, &mut detained).await
-                && self.can_find_every_mapper(inode);
+            let has_all = callers.detain_mappers(file, punch.thread, &mut detained).await;
+            punch.may_miss_mappers.update(|may| may || !self.can_find_every_mapper(inode));
             if punch.extends_from.is_none() {
                 callers.enrol(&detained, punch.thread, &punch.stragglers).await;
             }

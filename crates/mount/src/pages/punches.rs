@@ -12,7 +12,8 @@
 //! see the punch, that store comes before the punch**, and is rightly wiped. Zeros are seen only through
 //! fills, but a new size is seen at once, so a zeroing that extends the file detains before it begins.
 //! The file's next sync fails if the wipe drops any other dirty page, or if an edge was handed out while
-//! some mapper could not be detained, or could not have been found.
+//! some mapper could not be detained. Where the search for mappers can miss one, it also fails if an edge
+//! turns out to be dirty before the others go on.
 
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
@@ -58,6 +59,10 @@ pub struct Punch {
     pub has_shown_an_edge: Cell<bool>,
     /// Whether all of the range's mappers could be detained, once that has been tried.
     pub has_all_mappers: Cell<Option<bool>>,
+    /// Only those that were found count for that, and there may be others.
+    pub may_miss_mappers: Cell<bool>,
+    /// An edge has been written back since one was handed out.
+    has_a_dirty_edge: Cell<bool>,
     /// Those that were detained before the punch could be seen.
     pub stragglers: Stragglers,
     /// How many fills have been let past the wipe.
@@ -81,7 +86,11 @@ impl Punch {
 
     /// The kernel keeps no count of these.
     pub fn may_zero_stores(&self) -> bool {
-        self.has_shown_an_edge.get() && self.has_all_mappers.get() != Some(true)
+        self.has_shown_an_edge.get() && !self.has_stopped_all_stores()
+    }
+
+    pub fn has_stopped_all_stores(&self) -> bool {
+        self.has_all_mappers.get() == Some(true) && !self.may_miss_mappers.get()
     }
 
     /// Whether a wipe that comes after other nodes' changes leaves these pages right.
@@ -120,6 +129,8 @@ impl PageCache {
             may_drop_stores: Cell::new(false),
             has_shown_an_edge: Cell::new(false),
             has_all_mappers: Cell::new(None),
+            may_miss_mappers: Cell::new(false),
+            has_a_dirty_edge: Cell::new(false),
             stragglers: Stragglers::default(),
             passes: Cell::new(0),
             owes_a_wipe: Cell::new(false),
@@ -143,11 +154,38 @@ impl PageCache {
         punch.enter(Phase::Over);
     }
 
+    /// Call for each write-back.
+    pub fn note_dirty_pages(&self, inode: InodeId, pages: &Range<u64>) {
+        let is_hit = |it: &Rc<Punch>| it.has_shown_an_edge.get() && it.has_an_edge_among(pages);
+        if let Some(punch) = self.punch_of(inode).filter(is_hit) {
+            punch.has_a_dirty_edge.set(true);
+            punch.changed.notify_waiters();
+        }
+    }
+
+    /// Call after the wipe, which leaves an edge dirty if it was, and before the detained threads go on.
+    pub async fn may_have_zeroed_stores(&self, punch: &Punch) -> bool {
+        if punch.may_zero_stores() && punch.has_all_mappers.get() == Some(true) {
+            let one_is_dirty = async {
+                while !punch.has_a_dirty_edge.get() {
+                    punch.changed.notified().await;
+                }
+            };
+            // The recall of a dirty page would wait for the punch's own lock.
+            tokio::select! {
+                biased;
+                () = one_is_dirty => {}
+                () = self.recall_pages(punch.inode, punch.pages.clone(), false) => {}
+            }
+            return punch.has_a_dirty_edge.get() || punch.has_all_mappers.get() != Some(true);
+        }
+        punch.may_zero_stores()
+    }
+
     /// Whether a wipe that has dropped so many dirty bytes may have taken a store that followed the punch.
     pub async fn may_have_wiped_later_stores(&self, punch: &Punch, dropped: u64) -> bool {
         // The threads of a released punch may have gone on to new calls.
-        let is_guarded =
-            || punch.has_all_mappers.get() == Some(true) && !punch.has_reached(Phase::Released);
+        let is_guarded = || punch.has_stopped_all_stores() && !punch.has_reached(Phase::Released);
         if dropped == 0 || !is_guarded() {
             return dropped > 0;
         }
