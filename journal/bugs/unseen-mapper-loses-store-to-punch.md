@@ -44,4 +44,5 @@ Only the first was built.
 ## The tests
 
 [`unseen-mapper-loses-store-to-punch`](../../tests/bugs/lost/unseen-mapper-loses-store-to-punch.py) and [`guest/punches`](../../tests/guest/punches.sh) fail without the fix.
+The first meets the dirty edge. The second's mapper is awake with a descriptor, so it is found, and its stores are kept.
 The last two rows of the first table are by reading: no test has lost a store in those ways. A unit test checks whom the search adds.
