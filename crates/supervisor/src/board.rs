@@ -33,6 +33,8 @@ const PURGE_TRUSTED: usize = 6;
 const OFFICE: usize = 7;
 /// A [`Farewell`].
 const FAREWELL: usize = 8;
+/// The request of the latest call that may be a `SEEK_END`, and whose reply the daemon had ready.
+const LAST_SEEK: usize = 9;
 /// The member that is being served, or zero once that is over.
 const MEMBER: usize = 10;
 /// An agent is to cut the power despite the farewell.
@@ -133,6 +135,14 @@ impl Board {
     /// The supervisor sets this before it takes a request or reads the rows.
     pub fn is_covering(&self) -> bool {
         self.words()[COVERING].load(SeqCst) != 0
+    }
+
+    pub fn note_seek(&self, unique: u64) {
+        self.words()[LAST_SEEK].store(unique, SeqCst);
+    }
+
+    pub fn last_seek(&self) -> Option<u64> {
+        Some(self.words()[LAST_SEEK].load(SeqCst)).filter(|&it| it != 0)
     }
 
     pub fn has_member(&self, member: Incarnation) -> bool {

@@ -48,7 +48,7 @@ use glockworks_machine::linux::abort_switch::AbortSwitch;
 use glockworks_machine::linux::background::BackgroundLimit;
 use glockworks_machine::linux::bell::{Bell, LastResort};
 use glockworks_machine::linux::machine::Linux;
-use glockworks_machine::linux::{blocking, mount_table, tags};
+use glockworks_machine::linux::{blocking, mount_table, starvation, tags};
 use glockworks_machine::{Machine, Requests};
 use glockworks_runtime::{block_on, now, sleep, sleep_until};
 use nix::errno::Errno;
@@ -172,6 +172,7 @@ async fn supervise_over(
     let linux = Linux::of_a_supervisor(device.clone(), LongPipe::as_long_as(&pipe)?)?;
     let machine: Rc<dyn Machine> = Rc::new(linux);
     let mut board = Board::open(&file, Rc::clone(&machine))?;
+    starvation::enter_loans_in(&file)?;
     board.doorstep.look_into(pipe.into())?;
     // It stays open, and so locked, after the switch has been used.
     let proof = Rc::new(Proof::from(proof));
@@ -425,7 +426,7 @@ impl Supervisor {
                         hide_at = Some(now() + ends::TIME_FOR_STATS);
                     }
                     files.iter().for_each(|&file| self.report(Report::Hidden(file)));
-                    hiding = ends::hide(&self.machine, files).boxed_local().fuse();
+                    hiding = ends::hide(&self.machine, &self.board, files, Duration::ZERO).boxed_local().fuse();
                 }
                 () = &mut hiding, if !hiding.is_terminated() => {}
                 barred = &mut killing, if !killing.is_terminated() => cover.bar(barred.unwrap_or_default()),

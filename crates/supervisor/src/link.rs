@@ -271,6 +271,12 @@ impl Link {
         !self.0.board.lease_left().is_zero()
     }
 
+    /// Has the request failed if it is unanswered when an end is hidden. Ask [`Self::has_caught_up`]
+    /// after this, and reply in the same poll.
+    pub fn note_seek(&self, unique: u64) {
+        self.0.board.note_seek(unique);
+    }
+
     pub fn list_open(&self, node: u64, handle: u64) -> Listing {
         self.list(node, &Row::Open { handle })
     }

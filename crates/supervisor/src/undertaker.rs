@@ -100,6 +100,7 @@ pub fn run(socket: UnixStream) -> io::Result<()> {
             .transpose()?;
         let board = Board::open(&file, Rc::clone(&machine))?;
         let loans = LoanBook::open(&file)?;
+        starvation::enter_loans_in(&file)?;
         await_deaths(&device, &board, &loans, &charge, charges.recv()).await;
         end_orphaned_loans(&device, &loans, charge.processes[0]);
         // Its number may belong to another mount by now.

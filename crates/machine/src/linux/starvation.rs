@@ -440,7 +440,7 @@ pub fn go_first() -> impl Sized {
     Precedence::give(0, LENDER)
 }
 
-/// Has the daemon's loans recorded on the supervisor's board.
+/// Has this process's loans recorded on the supervisor's board.
 pub fn enter_loans_in(board: &File) -> io::Result<()> {
     LoanBook::open(board).map(|book| drop(BOOK.set(book)))
 }

@@ -5,8 +5,6 @@
 //! kernel shows these functions. A look that fails all the same loses no data: it makes `getcwd` late,
 //! a call wait a little or give a false error, or a dynamic loader busy.
 
-use glockworks_machine::Worker;
-
 use super::call::Call;
 use super::glances::{Patience, read_once_asleep};
 
@@ -71,19 +69,4 @@ impl Call {
             .iter()
             .any(|it| String::from_utf8_lossy(&text).contains(it))
     }
-}
-
-pub async fn is_outside_any_read(worker: &dyn Worker, thread: u32) -> bool {
-    is_outside(worker, thread, &["read", "seek", "splice", "filemap_"]).await
-}
-
-/// For a thread that is waiting for a processor. One that has a processor shows no stack, and one that
-/// gets it during the look shows part of one. So it must be the same twice, and reach the kernel's entry.
-pub async fn is_outside(worker: &dyn Worker, thread: u32, functions: &[&str]) -> bool {
-    let Ok(stack) = worker.read_about_thread(thread, "stack").await else { return false };
-    let text = String::from_utf8_lossy(&stack);
-    let is_an_entry = |line: &str| [" entry_", " asm_", " el0"].iter().any(|it| line.contains(it));
-    text.lines().next_back().is_some_and(is_an_entry)
-        && !functions.iter().any(|name| text.contains(name))
-        && worker.read_about_thread(thread, "stack").await.is_ok_and(|again| again == stack)
 }

@@ -9,10 +9,10 @@ use glockworks_fs::interface::Deadline;
 use glockworks_fuse::device::Device;
 use glockworks_machine::linux::machine::Linux;
 use glockworks_machine::linux::procfs;
+use glockworks_machine::stretches::is_outside;
 use glockworks_machine::{Unseen, Worker};
 
 use crate::callers::intents::Arguments;
-use crate::callers::stacks::is_outside;
 use crate::callers::watches::{TICK, processor_time_in};
 
 const FUNCTION: &str = "sys_syncfs";

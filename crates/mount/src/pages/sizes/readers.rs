@@ -10,37 +10,25 @@
 //! machine's threads count as readers.
 
 use std::ops::RangeInclusive;
-use std::sync::Arc;
-use std::time::Duration;
 
-use futures::future::join_all;
 use glockworks_fs::interface::InodeId;
-use glockworks_machine::linux::blocking::Lane;
-use glockworks_machine::{Machine, Worker};
-use glockworks_runtime::{now, sleep, spawn};
+use glockworks_machine::stretches::{Stretch, TurnAtStacks};
+use glockworks_runtime::spawn;
 use rustc_hash::FxHashMap;
-use tokio::sync::{Mutex, oneshot};
+use tokio::sync::oneshot;
 
 use super::SizeCache;
-use crate::callers::stacks::is_outside_any_read;
-use crate::callers::watches::{Caller, Watch, processor_time_of};
+use crate::callers::watches::Caller;
 
 /// Stands for all of the machine's threads, among those that are awaited. No thread has this number.
 const EVERYONE: u32 = u32::MAX;
-/// Far more than a reader needs to get from its pages to the size, even if interrupts are billed to it.
-const ENOUGH_TIME: Duration = Duration::from_millis(1);
-/// It must not grow with the wait: a program that cuts its loans short needs hundreds of them.
-const PAUSE: Duration = Duration::from_millis(1);
-/// Any user who may read a file can starve a thread on purpose, and its writers on all nodes wait
-/// meanwhile. So a reader that takes longer than this is lent a processor.
-const USUAL_WAIT: Duration = Duration::from_millis(20);
+const READING: &[&str] = &["read", "seek", "splice", "filemap_"];
 
 #[derive(Default)]
 pub struct Readers {
     /// The threads that are being watched, each with those who have begun to wait for it since.
     awaited: FxHashMap<u32, Vec<oneshot::Sender<()>>>,
-    /// A process can block a look at its stacks, by stalling in an `exec`. So they go one at a time.
-    turn_at_stacks: Arc<Mutex<()>>,
+    turn_at_stacks: TurnAtStacks,
 }
 
 /// The part of an open file's record that is about its handles which read through the page cache.
@@ -80,26 +68,6 @@ impl CachedReads {
         if self.ends.as_ref() == Some(&seen) {
             self.ends = Some(size..=*seen.end()).filter(|ends| !ends.is_empty());
         }
-    }
-}
-
-struct Reader {
-    watch: Watch,
-    /// Its first two different processor times. The first may leave out some that it had had by then.
-    times: Vec<Duration>,
-}
-
-impl Reader {
-    /// [`Watch`] alone counts in ticks, which would take a hundred loans.
-    fn has_run(&mut self, machine: &dyn Machine) -> bool {
-        if self.watch.has_run(machine) {
-            return true;
-        }
-        let Ok(time) = processor_time_of(machine, self.watch.caller.thread) else { return false };
-        if self.times.len() < 2 && !self.times.contains(&time) {
-            self.times.push(time);
-        }
-        self.times.get(1).is_some_and(|&start| time >= start + ENOUGH_TIME)
     }
 }
 
@@ -145,10 +113,12 @@ impl SizeCache {
         if !is_watched {
             let cache = self.shared();
             spawn(async move {
+                let turn = cache.readers.borrow().turn_at_stacks.clone();
+                let read = Stretch { machine: &*cache.gateway.machine, functions: READING, turn };
                 while let Some(waiters) = cache.take_waiters(caller.thread) {
                     match caller.thread {
-                        EVERYONE => cache.outwait_everyone(caller).await,
-                        _ => cache.outwait(caller).await,
+                        EVERYONE => read.outwait_everyone(caller.may_block).await,
+                        _ => read.outwait(caller).await,
                     }
                     drop(waiters);
                 }
@@ -157,62 +127,11 @@ impl SizeCache {
         run
     }
 
-    async fn outwait_everyone(&self, caller: Caller) {
-        let find_awake = async |worker: &dyn Worker| {
-            let mut awake = Vec::new();
-            for thread in worker.threads().await {
-                // Only a sleeping thread shows a place.
-                let place = worker.read_about_thread(thread, "wchan").await.unwrap_or_default();
-                awake.extend(matches!(&place[..], b"" | b"0").then_some(thread));
-            }
-            awake
-        };
-        let mut awake = self.gateway.machine.start_in(Lane::Look, find_awake).await;
-        awake.retain(|&thread| !self.gateway.machine.is_our_thread(thread));
-        join_all(awake.into_iter().map(|thread| self.outwait(Caller { thread, ..caller }))).await;
-    }
-
-    async fn outwait(&self, caller: Caller) {
-        tokio::select! {
-            biased;
-            () = self.watch_reader(caller) => {}
-            () = self.see_outside_any_read(caller.thread) => {}
-        }
-    }
-
     /// `None` ends the watch.
     fn take_waiters(&self, thread: u32) -> Option<Vec<oneshot::Sender<()>>> {
         let awaited = &mut self.readers.borrow_mut().awaited;
         let waiters = awaited.remove(&thread).filter(|waiters| !waiters.is_empty())?;
         awaited.insert(thread, Vec::new());
         Some(waiters)
-    }
-
-    async fn see_outside_any_read(&self, thread: u32) {
-        loop {
-            sleep(USUAL_WAIT / 2).await;
-            let turns = Arc::clone(&self.readers.borrow().turn_at_stacks);
-            let turn = turns.lock_owned().await;
-            let look = async move |worker: &dyn Worker| {
-                let _turn = turn;
-                is_outside_any_read(worker, thread).await
-            };
-            if self.gateway.machine.start(look).await {
-                return;
-            }
-        }
-    }
-
-    /// It pauses on a timer, since every other user's calls need the threads that can block.
-    async fn watch_reader(&self, caller: Caller) {
-        let began = now();
-        let mut reader = Reader { watch: Watch::new(caller, began), times: Vec::new() };
-        let lend = async move |worker: &dyn Worker| worker.lend_a_processor(caller.thread).await;
-        while !reader.has_run(&*self.gateway.machine) {
-            sleep(PAUSE).await;
-            if began.elapsed() >= USUAL_WAIT {
-                self.gateway.machine.start_in(Lane::Look, lend).await;
-            }
-        }
     }
 }
