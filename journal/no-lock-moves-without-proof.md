@@ -50,5 +50,5 @@ For a new era on a farm with an agent, refusing every unlisted machine would hav
 
 ## What is left
 
-With no agent, a failed machine still answers [`FIONREAD`](bugs/dead-mount-gives-old-fionread.md) and [`getcwd`](bugs/getcwd-on-fenced-node.md) from memory, and a fenced node [still hides its ends](bugs/fenced-node-shows-false-size.md).
+With no agent, a failed machine still answers [`FIONREAD`](bugs/dead-mount-gives-old-fionread.md) and [`getcwd`](bugs/getcwd-on-fenced-node.md) from memory, and a fenced node [still hides its ends](hiding-ends-exactly.md).
 The search for readers missed some, and [the end of the superblock has replaced it](a-machine-in-use-loses-power.md).

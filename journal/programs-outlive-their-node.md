@@ -23,3 +23,4 @@ A node crashes or is fenced, and its kernel keeps the sizes of open files. `FION
 
 It ends P46, by which a fenced node's open files stay usable. It also kills any checker that has a file open on a failed node: of 30 scripts with faults, chosen at random, 7 were killed.
 The brief lets a cut-off node's calls fail, and says nothing of killing.
+The false size was ended [in another way](hiding-ends-exactly.md).

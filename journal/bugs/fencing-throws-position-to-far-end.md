@@ -24,7 +24,7 @@ With CONTROL=1 the pause lasts for 0.6 s.
 
 [A write at a hidden end fails](hidden-end-makes-huge-file.md), so the position stays right. For 25 s after an end was hidden, so does a write whose thread is in a `copy_file_range` from the same file.
 
-The cost is a look at each writer in that time, and [`EIO` for such a copy](fenced-node-shows-false-size.md) even if it met the true size. Breaking every writable handle of those files was the other way, but it kills their mappers.
+The cost is a look at each writer in that time, and [`EIO` for such a copy](fenced-node-fails-appends.md) even if it met the true size. Breaking every writable handle of those files was the other way, but it kills their mappers.
 
 ## The test
 

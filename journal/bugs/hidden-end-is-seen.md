@@ -60,7 +60,7 @@ A second reader checked this. The bound on the wait is looser, as the decision r
 
 ## The fix
 
-[A mere lapse no longer hides any end](../no-lock-moves-without-proof.md), since no lock moves without proof. That file has the cost. [A fencing still hides them](fenced-node-shows-false-size.md).
+[A mere lapse no longer hides any end](../no-lock-moves-without-proof.md), since no lock moves without proof. That file has the cost. [A fencing still hides them](../hiding-ends-exactly.md).
 
 ## The test
 

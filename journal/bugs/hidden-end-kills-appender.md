@@ -28,7 +28,7 @@ It needs a thread for each such file, and a descriptor that was opened before th
 
 ## The fix
 
-[A mere lapse no longer hides any end](../no-lock-moves-without-proof.md), since no lock moves without proof. That file has the cost. [A fencing still hides them](fenced-node-shows-false-size.md).
+[A mere lapse no longer hides any end](../no-lock-moves-without-proof.md), since no lock moves without proof. That file has the cost. [A fencing still hides them](../hiding-ends-exactly.md).
 
 ## The test
 

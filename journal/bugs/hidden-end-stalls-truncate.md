@@ -35,7 +35,7 @@ The first is the one to build. A cure for all handles would have to keep the fau
 
 ## The fix
 
-[A mere lapse no longer hides any end](../no-lock-moves-without-proof.md), since no lock moves without proof. That file has the cost. [A fencing still hides them](fenced-node-shows-false-size.md).
+[A mere lapse no longer hides any end](../no-lock-moves-without-proof.md), since no lock moves without proof. That file has the cost. [A fencing still hides them](../hiding-ends-exactly.md).
 
 ## The test
 
