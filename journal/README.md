@@ -33,6 +33,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Fencing in two stages](fencing-in-two-stages.md): which of a dead node's locks need no proof, and how the masters know
 - [Finding a lost lock's holders exactly](finding-holders-exactly.md)
 - [A link's health is its progress](health-is-progress.md)
+- [Hiding ends exactly](hiding-ends-exactly.md): why no call returns the size that hides a fenced node's ends, and why its programs still live
 - [Leases from the disk](leases-from-the-disk.md)
 - [No lock leaves a machine that has power](no-lock-leaves-a-machine-with-power.md)
 - [No lock moves without proof](no-lock-moves-without-proof.md): what a farm with no fence agent waits for, and why a lapse hides no ends
@@ -265,7 +266,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 **Stale or wrong data**
 - [Before Linux 6.16, the daemon opens a mapped file](bugs/daemon-opens-mapped-file.md)
 - [A failed append reaches `sendfile` late](bugs/failed-append-reaches-sendfile-late.md)
-- [With no fence agent, a fenced node's kernel goes by a false size](bugs/fenced-node-shows-false-size.md)
 - [`FIONREAD` on two nodes disagrees during a third's append](bugs/fionread-beside-growth.md)
 - [`FIONREAD` counts from an old size during another node's truncate](bugs/fionread-beside-truncate.md)
 - [`getcwd` gives `ENOENT`, and mounts beneath a directory are detached](bugs/getcwd-fails-beside-moves.md)
@@ -348,6 +348,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A call gives `EIO` before its 25 s](bugs/early-eio-in-outage.md)
 - [A damaged group map, or an outage of reads, can give a false `ENOSPC`](bugs/false-enospc-beside-damage.md)
 - [A write through an `io_uring` at 2^62 gives `EFBIG`](bugs/far-ring-write-gives-efbig.md)
+- [With no fence agent, an append fails on a fenced node](bugs/fenced-node-fails-appends.md)
 - [A lone mapper's first fault waits for the disk](bugs/first-fault-waits-for-disk.md)
 - [A full `/run` fails changes and locks](bugs/full-run-refuses-changes.md)
 - [A write gives `ENOSPC` though it has room](bugs/full-store-refuses-allocated-space.md)
@@ -524,6 +525,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [After a gateway is fenced, a file can give NFSv3 clients `EIO` for good](bugs/fenced-gateway-fails-file-for-good.md)
 - [`linkat` gave `ESTALE` through the handle of a file that was freed during a fencing](bugs/fenced-link-gives-estale.md)
 - [A node that was fenced keeps an old owner and list](bugs/fenced-node-keeps-old-list.md)
+- [With no fence agent, a `stat` or `SEEK_END` on a failing node gives 2^62](bugs/fenced-node-shows-false-size.md)
 - [`linkat` still gave `ESTALE` after a fencing, through `O_PATH` or into a removed directory](bugs/fenced-path-link-gives-estale.md)
 - [A program ran the bytes that were written over it while its node was fenced](bugs/fenced-program-runs-new-bytes.md)
 - [A rename gave `ESTALE` as its node was fenced](bugs/fenced-rename-gives-estale.md)
