@@ -115,8 +115,13 @@ impl Stretch<'_> {
 pub async fn is_outside(worker: &dyn Worker, thread: u32, functions: &[&str]) -> bool {
     let Ok(stack) = worker.read_about_thread(thread, "stack").await else { return false };
     let text = String::from_utf8_lossy(&stack);
-    let is_an_entry = |line: &str| ENTRIES.iter().any(|it| line.contains(it));
-    text.lines().next_back().is_some_and(is_an_entry)
+    reaches_an_entry(&text)
         && !functions.iter().any(|name| text.contains(name))
         && worker.read_about_thread(thread, "stack").await.is_ok_and(|again| again == stack)
+}
+
+/// False for a stack that was cut short, as its thread got a processor during the look.
+pub fn reaches_an_entry(stack: &str) -> bool {
+    let is_an_entry = |line: &str| ENTRIES.iter().any(|it| line.contains(it));
+    stack.lines().next_back().is_some_and(is_an_entry)
 }
