@@ -1,29 +1,32 @@
-//! Carrying rustls's handshake over a socket.
+//! The TLS handshake, which is all rustls's. It ends by handing the traffic keys to [`Records`].
 
 use std::io;
 use std::ops::Deref;
 
 use glockworks_runtime::Socket;
-use rustls::InvalidMessage;
 use rustls::client::{ClientConnectionData, UnbufferedClientConnection};
+use rustls::kernel::KernelConnection;
 use rustls::server::{ServerConnectionData, UnbufferedServerConnection};
 use rustls::unbuffered::{
     ConnectionState, EncodeError, EncodeTlsData, UnbufferedConnectionCommon, UnbufferedStatus,
 };
+use rustls::{Error, ExtractedSecrets, InvalidMessage};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::certificates::Identity;
-use crate::records::{HEADER_BYTES, record_bytes, refusal};
+use crate::records::{HEADER_BYTES, Records, record_bytes, refusal};
 use crate::secured::Secured;
 
 /// Twice the longest message that rustls takes. It does not count the headers of their records.
 const MOST_UNPROCESSED_BYTES: usize = 128 << 10;
 
 /// What a client and a server both do, for which rustls has no trait.
-pub trait Side: Send + 'static + Deref<Target = UnbufferedConnectionCommon<Self::Data>> {
-    type Data;
+pub trait Side: Deref<Target = UnbufferedConnectionCommon<Self::Data>> {
+    type Data: Send + 'static;
 
     fn process<'c, 'i>(&'c mut self, bytes: &'i mut [u8]) -> UnbufferedStatus<'c, 'i, Self::Data>;
+
+    fn finish(self) -> Result<(ExtractedSecrets, KernelConnection<Self::Data>), Error>;
 }
 
 macro_rules! side {
@@ -36,6 +39,10 @@ macro_rules! side {
                 bytes: &'i mut [u8],
             ) -> UnbufferedStatus<'c, 'i, $data> {
                 self.process_tls_records(bytes)
+            }
+
+            fn finish(self) -> Result<(ExtractedSecrets, KernelConnection<$data>), Error> {
+                self.dangerous_into_kernel_connection()
             }
         }
     };
@@ -64,7 +71,8 @@ pub async fn shake_hands(
         sent?;
         if is_done {
             let peer = side.peer_certificates().and_then(|chain| Identity::of(chain.first()?));
-            return Ok((Secured::new(socket, Box::new(side), buffer_bytes), peer));
+            let (secrets, schedule) = side.finish().map_err(refusal)?;
+            return Ok((Secured::new(socket, Records::new(secrets, schedule), buffer_bytes), peer));
         }
         let start = incoming.len();
         if start > MOST_UNPROCESSED_BYTES {

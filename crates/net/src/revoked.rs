@@ -1,20 +1,16 @@
 //! The certificates that are no longer good, and the end of the connections made with them.
 
 use std::collections::BTreeMap;
-use std::io::{self, IoSlice};
-use std::pin::Pin;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::task::{Context, Poll};
 use std::time::Duration;
 
-use glockworks_runtime::{Socket, sleep};
+use glockworks_runtime::sleep;
 use parking_lot::Mutex;
-use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
 
+use crate::Serial;
 use crate::certificates::Identity;
-use crate::stream::Duplex;
-use crate::{Serial, Stream};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -68,9 +64,8 @@ impl Revoked {
         self.flag(serial).load(Relaxed)
     }
 
-    /// Nothing more is read from the result once its peer's certificate is revoked.
-    pub(crate) fn guard(&self, stream: Stream, peer: Identity) -> Stream {
-        Box::new(RevocableStream { stream, peer, is_revoked: self.flag(peer.serial) })
+    pub(crate) fn watch(&self, peer: Identity) -> Peer {
+        Peer { is_only_a_node: peer.is_only_a_node, is_revoked: self.flag(peer.serial) }
     }
 
     fn flag(&self, serial: Serial) -> Arc<AtomicBool> {
@@ -78,81 +73,17 @@ impl Revoked {
     }
 }
 
-struct RevocableStream {
-    stream: Stream,
-    peer: Identity,
+/// The other end of a connection. Nothing more is read from it once its certificate is revoked.
+pub(crate) struct Peer {
+    pub is_only_a_node: bool,
     is_revoked: Arc<AtomicBool>,
 }
 
-impl RevocableStream {
-    fn readable(&mut self) -> io::Result<Pin<&mut Stream>> {
+impl Peer {
+    pub fn check(&self) -> io::Result<()> {
         match self.is_revoked.load(Relaxed) {
             true => Err(io::Error::other("the peer's certificate has been revoked")),
-            false => Ok(Pin::new(&mut self.stream)),
+            false => Ok(()),
         }
-    }
-}
-
-impl Duplex for RevocableStream {
-    fn socket(&mut self) -> &mut Socket {
-        self.stream.socket()
-    }
-
-    fn is_with_a_node(&self) -> bool {
-        self.peer.is_only_a_node
-    }
-
-    fn can_be_revoked(&self) -> bool {
-        true
-    }
-}
-
-impl AsyncRead for RevocableStream {
-    fn poll_read(
-        self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        self.get_mut().readable()?.poll_read(context, buffer)
-    }
-}
-
-impl AsyncBufRead for RevocableStream {
-    fn poll_fill_buf(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<&[u8]>> {
-        self.get_mut().readable()?.poll_fill_buf(context)
-    }
-
-    fn consume(mut self: Pin<&mut Self>, bytes: usize) {
-        Pin::new(&mut self.stream).consume(bytes);
-    }
-}
-
-impl AsyncWrite for RevocableStream {
-    fn poll_write(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(context, bytes)
-    }
-
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        parts: &[IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write_vectored(context, parts)
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        self.stream.is_write_vectored()
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(context)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(context)
     }
 }

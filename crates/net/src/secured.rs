@@ -16,29 +16,28 @@ use smallvec::SmallVec;
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::records::{Content, HEADER_BYTES, LONGEST_RECORD_BYTES, Records, record_bytes, refusal};
+use crate::revoked::Peer;
 use crate::stream::Duplex;
 
-/// With its type and its tag.
-const FULL_RECORD_BYTES: usize = HEADER_BYTES + (1 << 14) + 17;
 const MOST_SPARE_BUFFERS: usize = 4;
 /// As much as an outbox gives at a time.
 const LONGEST_WRITE_BYTES: usize = 512 << 10;
 
 thread_local! {
     static SPARE_INCOMING: RefCell<SmallVec<[Box<[u8]>; MOST_SPARE_BUFFERS]>> = RefCell::default();
-    static SPARE_OPENED: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
     static SPARE_OUTGOING: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
 }
 
 pub struct Secured {
     socket: Socket,
-    records: Box<dyn Records>,
-    /// Empty, or `buffer_bytes` long. Outside `unopened` it has other connections' bytes.
+    records: Records,
+    pub(crate) peer: Option<Peer>,
+    /// Empty, or `buffer_bytes` long. Outside the two ranges it has other connections' bytes.
     incoming: Box<[u8]>,
     buffer_bytes: usize,
     unopened: Range<usize>,
-    opened: Vec<u8>,
-    read_bytes: usize,
+    /// What is still to be read of the latest record, which was opened where it lay.
+    opened: Range<usize>,
     /// Why there is no more to read.
     end: Option<Result<(), Box<Error>>>,
     outgoing: Vec<u8>,
@@ -47,15 +46,15 @@ pub struct Secured {
 }
 
 impl Secured {
-    pub fn new(socket: Socket, records: Box<dyn Records>, buffer_bytes: usize) -> Self {
+    pub fn new(socket: Socket, records: Records, buffer_bytes: usize) -> Self {
         Self {
             socket,
             records,
+            peer: None,
             incoming: Box::default(),
             buffer_bytes: buffer_bytes.max(2 * LONGEST_RECORD_BYTES),
             unopened: 0..0,
-            opened: Vec::new(),
-            read_bytes: 0,
+            opened: 0..0,
             end: None,
             outgoing: Vec::new(),
             sent_bytes: 0,
@@ -75,11 +74,10 @@ impl Secured {
             return Err(Error::PeerSentOversizedRecord);
         }
         let Some(record) = unopened.get_mut(..length) else { return Ok(false) };
-        self.opened = SPARE_OPENED.take();
-        if let Content::End =
-            self.records.open(record, &mut self.opened).inspect_err(|_| self.opened.clear())?
-        {
-            self.end = Some(Ok(()));
+        let start = self.unopened.start + HEADER_BYTES;
+        match self.records.open(record)? {
+            Content::Data(bytes) => self.opened = start..start + bytes,
+            Content::End => self.end = Some(Ok(())),
         }
         self.unopened.start += length;
         self.give_back_if_empty();
@@ -107,8 +105,8 @@ impl Secured {
     }
 
     fn give_back_if_empty(&mut self) {
-        if self.unopened.is_empty() && !self.incoming.is_empty() {
-            self.unopened = 0..0;
+        if self.unopened.is_empty() && self.opened.is_empty() && !self.incoming.is_empty() {
+            (self.unopened, self.opened) = (0..0, 0..0);
             SPARE_INCOMING.with_borrow_mut(|spares| {
                 if spares.len() == MOST_SPARE_BUFFERS {
                     spares.remove(0);
@@ -122,7 +120,7 @@ impl Secured {
         while !self.outgoing.is_empty() {
             let unsent = &self.outgoing[self.sent_bytes..];
             // So several records go by `sendmsg`, which is how fault tests tell data from a request.
-            let (first, rest) = unsent.split_at(unsent.len().min(FULL_RECORD_BYTES));
+            let (first, rest) = unsent.split_at(unsent.len().min(LONGEST_RECORD_BYTES));
             let parts = &[first, rest].map(IoSlice::new)[..1 + usize::from(!rest.is_empty())];
             self.sent_bytes +=
                 ready!(Pin::new(&mut self.socket).poll_write_vectored(context, parts))?;
@@ -140,11 +138,20 @@ impl Duplex for Secured {
     fn socket(&mut self) -> &mut Socket {
         &mut self.socket
     }
+
+    fn is_with_a_node(&self) -> bool {
+        self.peer.as_ref().is_some_and(|peer| peer.is_only_a_node)
+    }
+
+    fn can_be_revoked(&self) -> bool {
+        self.peer.is_some()
+    }
 }
 
 impl AsyncBufRead for Secured {
     fn poll_fill_buf(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<&[u8]>> {
         let this = self.get_mut();
+        this.peer.as_ref().map_or(Ok(()), Peer::check)?;
         while this.opened.is_empty() {
             if this.end.is_some() {
                 return Poll::Ready(this.check().map(|()| &[][..]));
@@ -155,16 +162,12 @@ impl AsyncBufRead for Secured {
                 Err(error) => this.end = Some(Err(error.into())),
             }
         }
-        Poll::Ready(Ok(&this.opened[this.read_bytes..]))
+        Poll::Ready(Ok(&this.incoming[this.opened.clone()]))
     }
 
     fn consume(mut self: Pin<&mut Self>, bytes: usize) {
-        self.read_bytes += bytes;
-        if self.read_bytes == self.opened.len() {
-            self.read_bytes = 0;
-            self.opened.clear();
-            SPARE_OPENED.set(std::mem::take(&mut self.opened));
-        }
+        self.opened.start += bytes;
+        self.give_back_if_empty();
     }
 }
 
@@ -201,7 +204,7 @@ impl AsyncWrite for Secured {
         this.check()?;
         let length = pieces.iter().map(|piece| piece.len()).sum::<usize>().min(LONGEST_WRITE_BYTES);
         this.outgoing = SPARE_OUTGOING.take();
-        this.records.seal(pieces, length, &mut this.outgoing)?;
+        this.records.seal(pieces, length, &mut this.outgoing);
         let _a_flush_sends_the_rest = this.poll_send(context)?;
         Poll::Ready(Ok(length))
     }
@@ -218,7 +221,7 @@ impl AsyncWrite for Secured {
         let this = self.get_mut();
         if !std::mem::replace(&mut this.has_sealed_end, true) {
             this.check()?;
-            this.records.seal_end(&mut this.outgoing)?;
+            this.records.seal_end(&mut this.outgoing);
         }
         ready!(this.poll_send(context))?;
         Pin::new(&mut this.socket).poll_shutdown(context)

@@ -51,6 +51,7 @@ impl Tls {
             .with_client_auth_cert(chain.clone(), key.clone_key())?;
         // All peers share one name, so a ticket would nearly always be offered to the wrong one.
         client.resumption = Resumption::disabled();
+        client.enable_secret_extraction = true;
 
         let (authorities, revoked) = (roots.subjects(), Revoked::default());
         let usual =
@@ -61,6 +62,7 @@ impl Tls {
             .with_client_cert_verifier(Arc::new(verifier))
             .with_single_cert(chain, key)?;
         server.send_tls13_tickets = 0;
+        server.enable_secret_extraction = true;
 
         Ok(Self { client: Arc::new(client), server: Arc::new(server), revoked })
     }

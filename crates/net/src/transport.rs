@@ -114,12 +114,10 @@ impl Transport {
             return Ok(Box::new(BufReader::with_capacity(buffer_bytes, socket)));
         };
         let side = side(tls).map_err(refusal).map_err(NetError::Tls)?;
-        Ok(
-            match Box::pin(shake_hands(side, socket, buffer_bytes)).await.map_err(NetError::Tls)? {
-                (stream, Some(peer)) => tls.revoked.guard(Box::new(stream), peer),
-                (stream, None) => Box::new(stream),
-            },
-        )
+        let (mut stream, peer) =
+            Box::pin(shake_hands(side, socket, buffer_bytes)).await.map_err(NetError::Tls)?;
+        stream.peer = peer.map(|peer| tls.revoked.watch(peer));
+        Ok(Box::new(stream))
     }
 }
 

@@ -115,7 +115,7 @@ fn a_worn_key_is_renewed() {
         async |mut stream| {
             let renewals = (0..100).filter(|_| {
                 let mut sealed = Vec::new();
-                stream.records.seal(&[IoSlice::new(b"x")], 1, &mut sealed).unwrap();
+                stream.records.seal(&[IoSlice::new(b"x")], 1, &mut sealed);
                 record_bytes(sealed.first_chunk().unwrap()) < sealed.len()
             });
             assert!(renewals.count() >= 10);

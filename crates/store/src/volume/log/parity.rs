@@ -9,8 +9,12 @@ use super::BATCH_BYTES;
 use crate::buffer::{ALIGNMENT, Buffer};
 use crate::volume::ring::{Cursor, Found, HEADER_BYTES, Record, Ring};
 
+/// In words, since every commit waits for this and a guided build left it a loop over bytes.
 fn xor(target: &mut [u8], other: &[u8]) {
-    target.iter_mut().zip(other).for_each(|(byte, other)| *byte ^= other);
+    const { assert!(HEADER_BYTES.is_multiple_of(8)) };
+    for (word, other) in target.as_chunks_mut().0.iter_mut().zip(other.as_chunks().0) {
+        *word = (u64::from_ne_bytes(*word) ^ u64::from_ne_bytes(*other)).to_ne_bytes();
+    }
 }
 
 /// Fills the last block from those before it.
