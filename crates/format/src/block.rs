@@ -139,7 +139,7 @@ where
 
 /// Covers all but the first eight bytes, where every structure keeps its magic and its checksum.
 pub(crate) fn checksum(bytes: &[u8]) -> u32 {
-    crc32c::crc32c(&bytes[8..])
+    crc_fast::crc32_iscsi(&bytes[8..])
 }
 
 /// Gives a changed block its next version and its checksum.

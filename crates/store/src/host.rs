@@ -9,7 +9,6 @@ use std::path::Path;
 use std::sync::Once;
 use std::thread::{self, JoinHandle};
 
-use crc_fast::CrcAlgorithm;
 use glockworks_disk::bad_sectors::DAMAGE;
 use rustix::fs::{Advice, FallocateFlags, OFlags, fadvise, fallocate};
 use rustix::io::{Errno, ReadWriteFlags, preadv2};
@@ -231,7 +230,7 @@ pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'stat
 }
 
 pub fn checksum(bytes: &[u8]) -> u32 {
-    crc_fast::checksum(CrcAlgorithm::Crc32Iscsi, bytes) as u32
+    crc_fast::crc32_iscsi(bytes)
 }
 
 /// Replaces a small file, durably and all at once.

@@ -5,7 +5,6 @@
 
 use std::ops::{ControlFlow, Range};
 
-use crc_fast::CrcAlgorithm;
 use serde::{Deserialize, Serialize};
 
 use super::ItemKind;
@@ -34,8 +33,7 @@ impl Sum {
             block[..valid.len()].copy_from_slice(valid);
             return Self::of(&block);
         }
-        let crc = crc_fast::checksum(CrcAlgorithm::Crc32Iscsi, valid) as u32;
-        Self(crc.max(1).to_le_bytes())
+        Self(crc_fast::crc32_iscsi(valid).max(1).to_le_bytes())
     }
 
     /// Whether these can be the block's bytes within its file. Any can, if it has no sum.

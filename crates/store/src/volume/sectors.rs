@@ -235,7 +235,7 @@ impl Sectors {
     pub fn make_room(&self, range: Range<u64>) -> io::Result<()> {
         self.reserve.cover(Need::of_write(range.end - range.start), || {
             let granules = (!self.reserve.is_nearly_needed())
-                .then(|| self.with_those_ahead(numbers(&range, GRANULE_BYTES)));
+                .then(|| self.with_neighbours(numbers(&range, GRANULE_BYTES)));
             let taken = granules
                 .as_ref()
                 .map_or(range.clone(), |it| it.start * GRANULE_BYTES..it.end * GRANULE_BYTES);
@@ -251,14 +251,25 @@ impl Sectors {
         })
     }
 
-    /// A node fills its space in order, and a commit waits for each allocation. So a run takes the
-    /// rest of its stripe at once, but never over half as much again as it has.
-    fn with_those_ahead(&self, granules: Range<u64>) -> Range<u64> {
+    /// A commit waits for each allocation, so this takes what will be written soon as well.
+    ///
+    /// A node fills its space in order, so a run takes the rest of its stripe at once, but never over
+    /// half as much again as it has. A frame is filled in no order, so a stripe is taken whole once
+    /// over a quarter of it is needed, in more than one run.
+    fn with_neighbours(&self, granules: Range<u64>) -> Range<u64> {
         const PER_STRIPE: u64 = STRIPE_BYTES / GRANULE_BYTES;
         let allocated = self.allocated.lock();
-        let earlier = (0..granules.start).rev().take(2 * PER_STRIPE as usize);
-        let behind = earlier.take_while(|it| allocated.granules.contains(it)).count() as u64;
-        granules.start..(granules.end + behind / 2).min(granules.end.next_multiple_of(PER_STRIPE))
+        let has = |granule: &u64| allocated.granules.contains(granule);
+        let stripe_end = granules.end.next_multiple_of(PER_STRIPE);
+        let stripe = stripe_end - PER_STRIPE..stripe_end;
+        let needed = Vec::from_iter(stripe.clone().filter(|it| has(it) || granules.contains(it)));
+        let has_gaps = needed.windows(2).any(|pair| pair[0] + 1 < pair[1]);
+        if has_gaps && needed.len() as u64 > PER_STRIPE / 4 {
+            return granules.start.min(stripe.start)..stripe_end;
+        }
+        let behind =
+            (0..granules.start).rev().take(2 * PER_STRIPE as usize).take_while(has).count();
+        granules.start..(granules.end + behind as u64 / 2).min(stripe_end)
     }
 
     /// Within one stripe, and with `sums` already durable in the log. The data is durable on return.

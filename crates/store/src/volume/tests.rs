@@ -128,6 +128,22 @@ fn a_run_of_short_writes_takes_the_hosts_space_about_once_for_each_stripe() {
 }
 
 #[test]
+fn a_stripe_that_is_filled_in_no_order_is_taken_whole_but_not_at_once() {
+    const PIECE: usize = 64 << 10;
+    let directory = new_disk();
+    run(&directory, async |volume| {
+        let lacks_room =
+            |at: &usize| !volume.sectors.is_known_to_have_room(&(*at as u64..(at + PIECE) as u64));
+        let mut lacking = Vec::new();
+        for piece in [9, 2, 14, 6, 11] {
+            write(volume, MIB + piece * PIECE, PIECE, 1, Lane::Bulk).await;
+            lacking.push((0..3 * MIB).step_by(PIECE).filter(lacks_room).count());
+        }
+        assert_eq!(lacking, [47, 46, 45, 44, 32]);
+    });
+}
+
+#[test]
 fn the_log_restores_what_the_page_cache_lost_lap_after_lap() {
     const PIECE: usize = 200 << 10;
     let directory = new_disk();
