@@ -439,7 +439,8 @@ impl Volume {
         route: Option<Route>,
         lane: Lane,
     ) -> io::Result<u64> {
-        self.make_room(std::iter::once(offset..offset + data.len() as u64)).await?;
+        let range = offset..offset + data.len() as u64;
+        self.make_room([range.clone()]).await?;
         if let Some(route) = route
             && let Some(position) = Box::pin(self.try_write_unlogged(offset, data, route)).await?
         {
@@ -447,10 +448,10 @@ impl Volume {
         }
         let (place, record) =
             (self.sectors.stripes().place(offset), Record::Write { offset, data });
-        self.regions.begin_logged(place).await;
+        self.regions.begin_logged(place, &range).await;
         let room = self.log.reserve(lane, &record).await;
         let position = self.append(room, &record, offset, Content::Data(keep(data)));
-        self.regions.end_logged(place, position);
+        self.regions.end_logged(place, &range, position);
         Ok(position)
     }
 
@@ -473,8 +474,9 @@ impl Volume {
         // The write holds checkpoints back, so it must not wait for room in the log meanwhile.
         let room = self.log.reserve(Lane::Bulk, &intent).await;
         let append = || self.log.append(room, &intent);
+        let logged = (&self.pending, self.log.durable());
         let Some((route, position)) =
-            self.regions.try_begin_unlogged(place, &range, route, self.log.durable(), append)
+            self.regions.try_begin_unlogged(place, &range, route, logged, append)
         else {
             return Ok(None);
         };
@@ -509,7 +511,7 @@ impl Volume {
         self.regions.begin_discard(&range);
         let room = self.log.reserve(Lane::Bulk, &record).await;
         let position = self.append(room, &record, offset, Content::Zeros(length.into()));
-        self.regions.end_discard(range, position);
+        self.regions.end_discard(&range);
         position
     }
 

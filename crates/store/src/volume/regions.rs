@@ -1,9 +1,9 @@
 //! Decides where a long write may go straight to the disk, past the log.
 //!
-//! It may not where the log still holds an older change, which a replay would put back over it. Nor
-//! may one that skips the page cache run beside a cached write to the same folio, because the kernel
-//! then cannot drop the stale page. And no other may write its sectors meanwhile, or they could
-//! end up with the data of one change and the sums of the other.
+//! It may not where the log still holds an older change, which a replay would put back over it. No
+//! other may write its sectors meanwhile, or they could end up with the data of one change and the
+//! sums of the other. Nor may it skip the page cache beside a cached write to the same folio, a
+//! checkpoint's included, because the kernel then cannot drop the stale page.
 
 use std::ops::Range;
 
@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
+use super::pending::Pending;
 use super::stripes::{Place, Route};
 
 /// The largest folio.
@@ -25,9 +26,8 @@ pub struct Regions {
 #[derive(Default)]
 struct State {
     regions: FxHashMap<Place, Region>,
-    /// Ranges of the disk, with the log position after each. They can be too long to mark region
-    /// by region.
-    discards: Vec<(Range<u64>, u64)>,
+    /// The ranges of the changes that are on their way into the log.
+    logging: Vec<Range<u64>>,
     /// The ranges of the unlogged writes that are under way. Each has a log position from before its
     /// intent, until the files have its sums.
     unlogged: Vec<(Range<u64>, Option<u64>)>,
@@ -53,10 +53,12 @@ impl State {
     fn region(&mut self, place: Place) -> &mut Region {
         self.regions.entry(Place { offset: place.offset / REGION_BYTES, ..place }).or_default()
     }
-}
 
-/// The position of a discard that has none yet.
-const NOT_YET_LOGGED: u64 = u64::MAX;
+    fn end_logging(&mut self, range: &Range<u64>) {
+        let index = self.logging.iter().rposition(|it| it == range).expect("it has begun");
+        self.logging.swap_remove(index);
+    }
+}
 
 fn overlap(one: &Range<u64>, other: &Range<u64>) -> bool {
     one.start < other.end && other.start < one.end
@@ -64,8 +66,8 @@ fn overlap(one: &Range<u64>, other: &Range<u64>) -> bool {
 
 impl Regions {
     /// `range` is on the disk and starts at `place`. Returns the route to take, which is the
-    /// `preferred` one unless neighbours are under way on the other. No checkpoint passes `durable`
-    /// until the write has [landed](Self::note_landing).
+    /// `preferred` one unless its neighbours need the other. No checkpoint passes `durable` until the
+    /// write has [landed](Self::note_landing), so later neighbours in the log do not matter.
     ///
     /// `append` logs its intent, whose position is returned too. It runs under the lock, so that a
     /// discard which overlaps comes later in the log. A checkpoint could otherwise punch the data out
@@ -75,23 +77,27 @@ impl Regions {
         place: Place,
         range: &Range<u64>,
         preferred: Route,
-        durable: u64,
+        (pending, durable): (&Pending, u64),
         append: impl FnOnce() -> u64,
     ) -> Option<(Route, u64)> {
         let mut state = self.state.lock();
-        let is_busy = state.discards.iter().any(|(other, _)| overlap(range, other))
-            || state.unlogged.iter().any(|(other, _)| overlap(range, other));
-        let region = state.region(place);
-        if is_busy || region.is_logged() {
+        let is_busy = state.logging.iter().any(|other| overlap(range, other))
+            || state.unlogged.iter().any(|(other, _)| overlap(range, other))
+            || !pending.within(range.clone()).is_empty();
+        if is_busy {
             return None;
         }
-        if region.unlogged_writers == 0 {
-            region.route = Some(preferred);
-        }
+        let region = state.region(place);
+        let route = match (region.route.filter(|_| region.unlogged_writers > 0), region.is_logged())
+        {
+            (Some(Route::Direct), true) => return None,
+            (_, true) => Route::ThroughCache,
+            (taken, false) => taken.unwrap_or(preferred),
+        };
+        region.route = Some(route);
         region.unlogged_writers += 1;
-        let route = region.route;
         state.unlogged.push((range.clone(), Some(durable)));
-        route.map(|route| (route, append()))
+        Some((route, append()))
     }
 
     pub fn note_landing(&self, range: &Range<u64>) {
@@ -112,25 +118,30 @@ impl Regions {
         self.unlogged_write_ended.notify_waiters();
     }
 
-    /// Shuts out new unlogged writes at once, and waits for those under way.
-    pub async fn begin_logged(&self, place: Place) {
-        let mut arriving = 1;
+    /// Shuts out new unlogged writes of `range` at once, and waits for those under way.
+    pub async fn begin_logged(&self, place: Place, range: &Range<u64>) {
+        let is_overtaking = |state: &State| state.unlogged.iter().any(|it| overlap(range, &it.0));
+        {
+            let mut state = self.state.lock();
+            state.region(place).logged_writers += 1;
+            state.logging.push(range.clone());
+            if !is_overtaking(&state) {
+                return;
+            }
+        }
         loop {
             let ended = self.unlogged_write_ended.notified();
-            {
-                let mut state = self.state.lock();
-                let region = state.region(place);
-                region.logged_writers += std::mem::take(&mut arriving);
-                if region.unlogged_writers == 0 {
-                    return;
-                }
+            if !is_overtaking(&self.state.lock()) {
+                return;
             }
             ended.await;
         }
     }
 
-    pub fn end_logged(&self, place: Place, position: u64) {
+    /// The change must be [`Pending`] by now.
+    pub fn end_logged(&self, place: Place, range: &Range<u64>, position: u64) {
         let mut state = self.state.lock();
+        state.end_logging(range);
         let region = state.region(place);
         region.logged_writers -= 1;
         region.logged_until = region.logged_until.max(position);
@@ -138,19 +149,17 @@ impl Regions {
 
     /// Shuts out new unlogged writes. Those under way hold checkpoints back, so they land first.
     pub fn begin_discard(&self, range: &Range<u64>) {
-        self.state.lock().discards.push((range.clone(), NOT_YET_LOGGED));
+        self.state.lock().logging.push(range.clone());
     }
 
-    pub fn end_discard(&self, range: Range<u64>, position: u64) {
-        let (mut state, begun) = (self.state.lock(), (range, NOT_YET_LOGGED));
-        state.discards.iter_mut().rfind(|it| **it == begun).expect("it has begun").1 = position;
+    /// The discard must be [`Pending`] by now.
+    pub fn end_discard(&self, range: &Range<u64>) {
+        self.state.lock().end_logging(range);
     }
 
     /// Forgets the records that will never be replayed.
     pub fn retire(&self, checkpoint: u64) {
-        let mut state = self.state.lock();
-        state.discards.retain(|(_, position)| *position > checkpoint);
-        state.regions.retain(|_, region| {
+        self.state.lock().regions.retain(|_, region| {
             if region.logged_until <= checkpoint {
                 region.logged_until = 0;
             }

@@ -200,6 +200,22 @@ fn a_long_write_through_the_cache_is_cached_and_clean_and_not_logged() {
 }
 
 #[test]
+fn a_long_write_is_not_logged_for_the_sake_of_its_neighbours() {
+    const LONG: usize = MIB - 8192;
+    for route in [Route::Direct, Route::ThroughCache] {
+        let directory = new_disk();
+        run(&directory, async |volume| {
+            let before = write(volume, 0, 4096, 1, Lane::Bulk).await;
+            let short = write(volume, MIB - 4096, 4096, 3, Lane::Bulk);
+            futures::join!(short, write_long(volume, 4096, LONG, 2, route));
+            assert!(volume.witness().position - before < 64 << 10);
+        });
+        let expected = [vec![1; 4096], vec![2; LONG], vec![3; 4096]].concat();
+        assert!(recover(&directory)[..MIB] == expected);
+    }
+}
+
+#[test]
 fn neighbouring_long_writes_by_both_routes_leave_no_stale_page() {
     const PIECE: usize = 256 << 10;
     run(&new_disk(), async |volume| {
