@@ -56,10 +56,11 @@ fn advise_on_heap() {
     set(libc::M_TRIM_THRESHOLD, 2 * LONGEST_HEAP_BLOCK_BYTES);
 }
 
-/// For the whole huge pages within the range.
+/// For the whole huge pages within the range. One at a time, since a call ends at the first that it refuses.
 fn advise(start: *const u8, bytes: usize, advice: libc::c_int) {
-    let skipped = start.align_offset(HUGE_PAGE_BYTES);
-    let bytes = bytes.saturating_sub(skipped) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
-    // SAFETY: neither kind of advice changes any byte, or who may use it.
-    unsafe { libc::madvise(start.wrapping_add(skipped).cast_mut().cast(), bytes, advice) };
+    let places = (start.align_offset(HUGE_PAGE_BYTES)..).step_by(HUGE_PAGE_BYTES);
+    for at in places.take_while(|at| at + HUGE_PAGE_BYTES <= bytes) {
+        // SAFETY: neither kind of advice changes any byte, or who may use it.
+        unsafe { libc::madvise(start.wrapping_add(at).cast_mut().cast(), HUGE_PAGE_BYTES, advice) };
+    }
 }
