@@ -8,6 +8,8 @@ about = "rustls works in buffers that a thread's connections share; records of o
 **The problem.** A task is about 65 packets. Through `tokio-rustls`, each went through buffers of its connection's own, which are always cold. Long replies were taken 4 KiB at a time,
 into a buffer that was grown, zeroed and shrunk again. A profile gave all that 7% of a node's loop, and more of a master.
 
+[Records of our own](the-path-of-a-byte.md) have since replaced rustls's.
+
 **Chosen.** `net::secured` reads and writes in buffers that it borrows from its thread, and gives them back once they are empty. rustls seals and opens each record there, through its unbuffered interface.
 An idle connection to the store no longer holds 128 KiB.
 
