@@ -33,7 +33,7 @@ These are counted from the code. The kernel also zeroes each page that it takes 
 [They were left once](records-in-shared-buffers.md), for a gain of 2.5%. Now rustls shakes hands and makes every key, and `net::records` seals and opens with its provider. The wire is TLS 1.3 still, and the tests talk to rustls itself.
 A piece of 8 KiB or more is sealed from where it lies. The check of a revoked peer moved into the stream, which spares each message a layer.
 
-Guided builds ran side by side, as for [the huge pages](huge-pages.md). The new one had the old counts, so its changed functions had none. It also had the two changes to the store that are in the last columns.
+Two clusters of 6 nodes ran `render` at once, with one seed, on the same four cores of a crowded VM, at the peak's rate for each node. Both builds were guided. The new one had the old counts, so its changed functions had none. It also had the two changes to the store that are in the last columns.
 
 | ms a task | Nodes | The store's loops | Its log's writer, with the parity in words | Its workers, with room taken by the stripe |
 |---|---|---|---|---|
@@ -59,6 +59,17 @@ One core of an AMD EPYC with VAES and VPCLMULQDQ, the best of nine tight loops.
 | Eight sectors at once, by the `crc32` instruction | 48 | |
 
 Both already used the widest instructions. Metadata still went through `crc32c`, and now does not.
+
+## Huge pages, with no allocator of our own
+
+e59cd4b5 asked for huge pages for the code, and for a long block that it left free in glibc's heap. It was reverted for a form whose share of the heap follows the daemon's budget. These are the nodes' ms a task, measured as above.
+
+| | Without | With |
+|---|---|---|
+| The code | 6.44, 5.91, 6.82 | 6.30, 5.72, 6.55 |
+| The first 30 MiB of the main thread's heap | 7.19, 5.44 | 7.01, 5.20 |
+
+Two earlier runs of the heap's had a seed for each cluster, and so different jobs: -4% by glibc's tunables, and +2.4%. The block also ended a node's page faults, 7 a task, since glibc no longer gave its heap's end back.
 
 ## Bounded, and not built
 

@@ -142,9 +142,6 @@ pub fn main() -> ExitCode {
 fn run(command: &Command) -> Result<()> {
     system::raise_open_file_limit()?;
     system::end_quietly_when_output_closes();
-    if matches!(command, Command::Store(_) | Command::Master(_) | Command::Mount(_)) {
-        glockworks_runtime::use_huge_pages();
-    }
     match command {
         Command::Up(arguments) => local::up::run(arguments),
         Command::Down(arguments) => local::down::run(arguments),
