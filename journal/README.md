@@ -58,6 +58,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [The store's processor time](the-stores-processor-time.md)
 - [The store's threads, and their priority](the-stores-threads.md)
 - [Which cryptography, and how it is fed](tls-provider.md)
+- [What the store writes, and what a commit waits for](what-the-store-writes.md): why the store wrote 2.7 times the job's data, long writes that were logged by mistake, and what a forced write waits for
 
 **On disk**
 - [A witness for each group](a-witness-for-each-group.md)
@@ -189,6 +190,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Streaming one file](streaming-one-file.md)
 - [Syncing a tile by its pages' locks](syncing-a-tile.md): why release 0.6.0 collapsed at the peak
 - [The first second, again](the-first-second.md): what a cold node does in its first tasks, and what was cured
+- [The path of a byte](the-path-of-a-byte.md): every copy and checksum between the store's page cache and the kernel; TLS records of our own; what the event loop could still save
 - [The peak, as the hot path was redesigned](the-peak-after-the-redesign.md): every run at full size while the hot path was redesigned, and where a task's time then went
 - [The thin path](thin-path.md)
 - [Tiles in a backlog](tiles-in-a-backlog.md): three cures that lost, and what is left
