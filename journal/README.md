@@ -260,13 +260,11 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A SAN device that has gone back by a moment is believed](bugs/device-goes-back-unnoticed.md)
 - [A replica of the disk that lags by a moment is believed after a crash of everything](bugs/recent-replica-of-disk-believed.md)
 - [An `msync` of a job's own pages hides another node's loss in them](bugs/shared-page-hides-loss.md)
-- [A punch can wipe the store of a mapper that it does not find](bugs/unseen-mapper-loses-store-to-punch.md)
 
 **Two holders of one lock**
 - [A lease (`F_SETLEASE`) can have a holder on each node](bugs/lease-two-holders.md)
 
 **Stale or wrong data**
-- [Before Linux 6.16, the daemon opens a mapped file](bugs/daemon-opens-mapped-file.md)
 - [A failed append reaches `sendfile` late](bugs/failed-append-reaches-sendfile-late.md)
 - [`FIONREAD` on two nodes disagrees during a third's append](bugs/fionread-beside-growth.md)
 - [`FIONREAD` counts from an old size during another node's truncate](bugs/fionread-beside-truncate.md)
@@ -470,6 +468,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`grow` blanked the map that guards live groups, so a second `grow` wiped them](bugs/cut-growth-wipes-live-groups.md)
 - [A lock moves some 20 s before its holder on a cut-off node is killed](bugs/cut-off-holder-dies-late.md)
 - [A daemon that has given up root goes on after it has lost its lock](bugs/daemon-escapes-lost-lock.md)
+- [Watchers heard of the daemon's own opens](bugs/daemon-opens-mapped-file.md)
 - [A backup with a damaged journal can be neither adopted nor repaired](bugs/damaged-backup-cannot-be-adopted.md)
 - [A damaged journal header kept a dead member from being recovered](bugs/damaged-header-stops-replay.md)
 - [One bad bit in the group map made an empty volume full](bugs/damaged-map-gives-enospc.md)
@@ -1002,6 +1001,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A removal that was not recognised was refused by a new mode and an old name](bugs/unrecognised-removal-is-refused.md)
 - [With no descriptors left, a read into a mapping was lost in silence](bugs/unretained-page-loses-read.md)
 - [A fencing never ends if its node missed the rescan of a grown device](bugs/unscanned-node-blocks-fencing.md)
+- [A punch wiped the store of a mapper that it did not find](bugs/unseen-mapper-loses-store-to-punch.md): a clear error
 - [A store that is still getting its checksums could give a torn sector](bugs/unsummed-read-is-torn.md)
 - [Other users can read three files in the folder of `up`](bugs/up-leaves-readable-files.md)
 - [`glockworks up` fails after 90 s while a master is drained](bugs/up-waits-for-drained-master.md)
