@@ -37,7 +37,7 @@ I had designed the third, and nearly gave early answers up for its gaps. It also
 ## How it works
 
 - **No mark on the disk is needed.** A new host already called every holder of the deferred lock, to tell it the size. Now it asks for their tails first. No other mode is granted until each holder has had its tail committed.
-- **The seventeenth append waits for a commit**, and so does a group of more than four, and any append while a node has the log open to read. A saturated log thus falls back on group commits by itself.
+- **The seventeenth append waits for a commit**, and so does a group of more than four, and any append while a node has the log open to read. A saturated log thus falls back on group commits by itself. [All three have since changed](telling-readers-first.md).
 - **An appender's open gets the tail too**, since its kernel needs the size. A `stat`, a read, a telling and a sync all commit first, so what has been seen is never undone.
 - **The host commits within 500 ms**, and says so in a message that has no answer. A keeper that hears nothing for 2 s asks, and so finds a new host if it must.
 - **The new host takes no page locks** to put a tail back. Their holders may be waiting for it, and none can have those pages, since a fill would have committed the tail.

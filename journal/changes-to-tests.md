@@ -1524,3 +1524,11 @@ This is a model's reading, up to 57dd9180. It had written none of these. It ran 
 | Change | Why |
 |---|---|
 | `a_revoked_machine_is_shut_out_for_good…` waits until `status` names the machine only as absent. It waited until it was not named | Out of date, and it failed every time. The new form also fails if `status` itself does. It was not read independently |
+
+## With a host that tells readers first
+
+| Change | Why |
+|---|---|
+| `failed-append-reaches-sendfile-late` has a reader on each node, and each must get the true size back | Stricter. It guards a fix now, and still fails on the build before it |
+| `crashed-host-leaves-old-end` also looks at the kernel's size on the reader that was told | Its append no longer happens, so the old verdict alone would have been idle |
+| `tails::checks` records an append before it asks whether that may be early | It follows the code. The verdicts are the same |

@@ -35,7 +35,7 @@ Only the last was built. The others were reasoned about.
   On a hot file it tells the host instead, which is one call at its first open. A new host is given all the holders of the deferred lock, and asks each once.
 - **An exclusive holder tells first, and then grows the file**, so a crash cannot come between. It tries the change first, and undoes it, so that
   it tells no size that a full volume would refuse.
-- **A host commits first, and then tells**, once for a group of appends. A watcher that heard sooner would take the host's answers for a shrink.
+- **A host committed first, and then told**, [until level 16](telling-readers-first.md), once for a group of appends. A watcher that heard sooner would take the host's answers for a shrink.
   Every answer that shows the size waits, or a third node could see the growth, and signal a program that then faults.
 - **The grower's own kernel** takes a write's size in only when the writer next runs. So we raise it before the lock leaves, and before a direct read shows the bytes.
 - **A watcher that only appends** is told [only by the last of a race](appenders-and-the-last-of-a-race.md).

@@ -66,7 +66,7 @@ These are of 48 nodes that each append 21 times a second, and read after one app
 | While there are readers, every group is written at once | 20.6 | 22 |
 
 An append now waits for the commit under way, for its own, and for the readers to be told the size.
-Telling the readers a tail in place of a commit would spare both commits. But each reader's open and `fstat` would then wait for one, so by reasoning the p99 would not gain. It was not built.
+Telling the readers a tail in place of a commit would spare both commits. But each reader's open and `fstat` would then wait for one, so by reasoning the p99 would not gain. It was not built, but [telling them first](telling-readers-first.md) since has been.
 
 ## What is left
 
