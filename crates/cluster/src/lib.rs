@@ -20,8 +20,6 @@ mod fencing;
 mod fuzz;
 mod gauge;
 mod hold;
-#[allow(missing_docs)]
-pub mod lab;
 mod lease;
 mod ledger;
 mod master;

@@ -23,9 +23,6 @@ pub(crate) fn start_serving(reaper: &Rc<Reaper>) {
         let reaper = reaper.upgrade();
         async move {
             let mut is_unblemished = false;
-            if glockworks_cluster::lab::OUT.is_some() && request[0] != 0 {
-                glockworks_cluster::lab!("M {}", request[0]);
-            }
             let reply: Reply = match (reaper, postcard::from_bytes::<Message<Work>>(&request)) {
                 (Some(reaper), Ok(message)) if !message.is_well_formed(&reaper.node.geometry) => {
                     Err(Error::Invalid.into())

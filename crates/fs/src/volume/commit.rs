@@ -182,23 +182,11 @@ impl<'a> Committer<'a> {
             first.append(&mut second);
             second.append(&mut third);
         }
-        let sz = |w: &Vec<(u64, Bytes)>| w.iter().map(|it| it.1.len()).sum::<usize>();
-        let t0 = glockworks_runtime::now();
-        let z = (sz(&first), sz(&second), sz(&third));
         self.disk.write_in_steps(Steps { first, second, is_stream }).await?;
         if !third.is_empty() {
             self.disk.write_in_steps(Steps { first: third, is_stream, ..Steps::default() }).await?;
         }
 
-        glockworks_cluster::lab!(
-            "K {} {} {} {} {data_bytes} {} {}",
-            t0.elapsed().as_micros(),
-            z.0,
-            z.1,
-            z.2,
-            record.len(),
-            placing.len()
-        );
         storage.buffer.borrow_mut().note_written();
         let mut cache = storage.cache.borrow_mut();
         placing.into_iter().for_each(|address| cache.note_placed(address));

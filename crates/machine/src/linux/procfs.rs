@@ -119,7 +119,6 @@ pub fn open_about_thread(thread: u32, file: &str) -> io::Result<File> {
 }
 
 pub fn read_about_thread(thread: u32, file: &str) -> Result<Vec<u8>, Unseen> {
-    glockworks_cluster::lab!("P w-{file} {thread}");
     let mut text = Vec::with_capacity(USUAL_TEXT_BYTES);
     let length =
         open_about_thread(thread, file)?.take(LONGEST_TEXT_BYTES).read_to_end(&mut text)?;
