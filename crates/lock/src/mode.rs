@@ -92,7 +92,7 @@ pub enum Deferral {
     /// As `Refuse`, and the master forgets that the lock was hot.
     Cool,
     /// As `Accept`, for a [change of names](crate::rivalry::Use::ChangeOfNames), or for stores to a mapping,
-    /// which heat a lock in the same way.
+    /// which heat a lock in the same way. With the shared mode, it is for a reader that is about to write.
     Invite,
 }
 

@@ -31,7 +31,7 @@ impl HeatMap {
         let heat = self.touch(lock, context);
         let kind = match (waiter.ask.mode, waiter.ask.deferral) {
             (Mode::Exclusive, Deferral::Invite) => Use::ChangeOfNames,
-            (Mode::Exclusive, _) => Use::Write,
+            (Mode::Exclusive, _) | (_, Deferral::Invite) => Use::Write,
             _ => Use::Read,
         };
         if heat.rivalry.note(waiter.member, kind) && !heat.hot {

@@ -133,3 +133,33 @@ fn refusing_keeps_the_heat_and_cooling_forgets_it() {
         assert_eq!(touch(&mut rig, B, EX, Accept), afterwards);
     }
 }
+
+#[test]
+fn writers_that_give_the_lock_back_unasked_heat_it_all_the_same() {
+    for (second, pause, expected) in [(B, 1, DF), (B, 3, SH), (A, 1, SH)] {
+        let mut rig = Rig::new(2);
+        touch(&mut rig, A, SH, Invite);
+        assert_eq!(touch(&mut rig, A, EX, Invite), EX);
+        rig.on_node(A, |node| node.release(LOCK));
+        rig.run();
+        rig.pass(seconds(pause));
+        assert_eq!(touch(&mut rig, second, SH, Invite), expected);
+        rig.finish();
+    }
+}
+
+#[test]
+fn two_readers_that_are_about_to_write_are_deferred_at_the_first_handoff() {
+    for (second, expected) in [(Invite, DF), (Accept, SH)] {
+        let mut rig = Rig::new(3);
+        rig.hold(A, EX);
+        for (node, deferral) in [(B, Invite), (C, second)] {
+            rig.ask_with(node, SH, deferral);
+            rig.run();
+        }
+        rig.unhold(A);
+        rig.run();
+        assert_eq!([B, C].map(|node| rig.holders(node)), [[expected]; 2]);
+        rig.finish();
+    }
+}

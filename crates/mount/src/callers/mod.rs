@@ -17,6 +17,7 @@ mod writers;
 use std::cell::{OnceCell, RefCell};
 use std::rc::Rc;
 
+use glockworks_fs::interface::Motive;
 use glockworks_machine::Machine;
 use rustc_hash::FxHashSet;
 
@@ -34,6 +35,8 @@ pub struct Callers {
     looks: Turns,
     detentions: Detentions,
     pub writers: Writers,
+    /// The threads whose last walk through a hot directory was for an open that writes, and may create.
+    opening_outputs: RefCell<FxHashSet<u32>>,
     /// On a gateway's mount, every caller is this.
     pub file_server: OnceCell<FileServer>,
 }
@@ -41,8 +44,17 @@ pub struct Callers {
 impl Callers {
     pub fn new(machine: Rc<dyn Machine>) -> Self {
         let (answered, looks, detentions, writers, file_server) = Default::default();
-        let replies = Replies::new(Rc::clone(&machine));
-        Self { machine, answered, replies, looks, detentions, writers, file_server }
+        let (replies, opening_outputs) = (Replies::new(Rc::clone(&machine)), RefCell::default());
+        Self {
+            machine,
+            answered,
+            replies,
+            looks,
+            detentions,
+            writers,
+            opening_outputs,
+            file_server,
+        }
     }
 
     pub fn note_answer(&self, thread: u32) {
@@ -54,7 +66,28 @@ impl Callers {
         self.answered.take()
     }
 
+    /// With no `flags`, the thread has been seen in some other call, or not at all.
+    pub fn note_open(&self, thread: u32, flags: Option<u32>) {
+        let is_of_an_output = |flags: u32| {
+            flags as i32 & (libc::O_CREAT | libc::O_EXCL) == libc::O_CREAT
+                && flags as i32 & libc::O_ACCMODE != libc::O_RDONLY
+        };
+        match flags.is_some_and(is_of_an_output) {
+            true => self.opening_outputs.borrow_mut().insert(thread),
+            false => self.opening_outputs.borrow_mut().remove(&thread),
+        };
+    }
+
+    /// For its next lookup: what the thread probably wants of a file that it finds.
+    pub fn take_motive(&self, thread: u32) -> Motive {
+        match self.opening_outputs.borrow_mut().remove(&thread) {
+            true => Motive::Write,
+            false => Motive::Unknown,
+        }
+    }
+
     pub fn sweep(&self) {
+        self.opening_outputs.borrow_mut().clear();
         self.looks.sweep();
         self.writers.sweep();
     }

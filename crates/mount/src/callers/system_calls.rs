@@ -5,6 +5,7 @@ use std::ops::Range;
 use glockworks_fs::interface::Error;
 use glockworks_machine::{Machine, Unseen};
 
+use super::Callers;
 use super::call::Call;
 use super::glances::{Patience, glance_at_sleeper, is_seen_in, read_on_a_worker, read_once_asleep};
 
@@ -90,6 +91,13 @@ impl SystemCall {
     }
 }
 
+/// `None` unless the text is of an `openat`.
+fn flags_of_open(text: &[u8]) -> Option<u32> {
+    let mut fields = std::str::from_utf8(text).ok()?.split_ascii_whitespace();
+    fields.next().filter(|number| number.parse() == Ok(libc::SYS_openat))?;
+    Some(u64::from_str_radix(fields.nth(2)?.strip_prefix("0x")?, 16).ok()? as u32)
+}
+
 impl Call {
     pub async fn system_call(&self) -> Result<SystemCall, Error> {
         let text = read_once_asleep(&*self.machine, self.thread(), "syscall", Patience::Brief);
@@ -120,9 +128,10 @@ impl Call {
     }
 
     /// For a request for attributes: whether no program is going to see them.
-    pub async fn only_checks_permission(&self) -> bool {
+    pub async fn only_checks_permission(&self, callers: &Callers) -> bool {
         let is_no_stat = |call: SystemCall| !call.may_be(SystemCall::Stat);
         let glanced = glance_at_sleeper(&*self.machine, self.thread(), "syscall");
+        callers.note_open(self.thread(), glanced.as_deref().and_then(flags_of_open));
         // The stack costs twice as much. But it needs no wait for the thread to leave the run queue,
         // and a `stat` that is only passing through is spared the host.
         glanced.as_deref().and_then(SystemCall::parse).is_some_and(is_no_stat)

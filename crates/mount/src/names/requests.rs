@@ -176,11 +176,13 @@ impl<F: Operations> Names<F> {
         let (mut may_spare, mut checked) = (true, None);
         let (mut system_call, mut is_checking, mut arrived) = (None, None, None);
         let mut freezes_left = MOST_FREEZES;
+        let motive = self.gateway.callers.take_motive(thread);
         // An answer must be given in the poll in which it was read, so each wait is followed by
         // another look.
         loop {
-            let look =
-                async |caller: &_| self.cx.filesystem.lookup(caller, call.inode, &name).await;
+            let look = async |caller: &_| {
+                self.cx.filesystem.lookup_for(motive, caller, call.inode, &name).await
+            };
             let began = self.gateway.number();
             let found = self.cx.on_behalf_of(call, &[call.inode], look).await?;
             let child = found.value.as_ref().map(|child| &child.value);

@@ -80,6 +80,7 @@ impl Drop for File {
 impl Thread {
     /// `mode` is for a new file.
     pub(crate) async fn open(&self, path: &Path, flags: i32, mode: u32) -> Result<File> {
+        self.activity.open_flags.set(flags);
         // A file whose open fails is let go only as the call returns, and keeps its dentry until then.
         let abandoned = Cell::new(None);
         with_one_retry(Trust::Cached, async |trust| {

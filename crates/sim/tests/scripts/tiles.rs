@@ -1,13 +1,15 @@
 //! Tiles of a sparse hot frame, whose host advances it blocks by the stretch, through real mounts.
 
+use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
-use glockworks_cluster::{Kind, LockId};
+use glockworks_cluster::{Kind, LockId, Mode};
 use glockworks_fs::interface::PAGE_BYTES as PAGE;
 use glockworks_sim::files::races::{Actor, Stage};
 use glockworks_sim::files::{Simulation, Upper};
 use glockworks_sim::kernel::{Answer, Call, Temper};
-use glockworks_sim::world::{self, Detail};
+use glockworks_sim::world::{self, Detail, world};
 use libc::{FALLOC_FL_KEEP_SIZE, O_CREAT, O_RDWR};
 use nix::errno::Errno;
 
@@ -17,6 +19,7 @@ use crate::stage::{ROOMY, seconds};
 /// As the simulator has it.
 const STRETCH: u64 = 128 * PAGE;
 const STRETCHES: u64 = 4;
+const SPAN_PAGES: u64 = 32;
 /// For the frame's tree, and its first page.
 const OVERHEAD: u64 = 4 * PAGE;
 
@@ -88,6 +91,11 @@ impl Frame {
             |&node: &usize| self.stage.mount(node).life.member().unwrap().tenure(lock).is_some();
         let host = (0..3).find(is_host).expect("the frame is not hot");
         [0, 1, 2].map(|step| (host + step) % 3)
+    }
+
+    fn mode_of_span(&self, node: usize, page: u64) -> Mode {
+        let span = LockId::new(Kind::Span, self.inode, page - page % SPAN_PAGES);
+        self.stage.mount(node).life.member().unwrap().cached_mode(span)
     }
 
     async fn crash(&self, victims: &[usize]) {
@@ -230,5 +238,154 @@ fn painters_outlast_their_hosts_crash_at_any_moment() {
             assert_eq!(frame.does(&collector, Call::Read(offset)).await, Answer::Number(offset));
         }
         frame.does(&collector, Call::Close).await;
+    });
+}
+
+/// Plays `script` with two nodes that are not the host, and whose kernels read whole spans around a fault.
+fn play_neighbours(script: impl AsyncFn(&Frame, [usize; 2]) + Copy + 'static) {
+    thread_local!(static PLAYED: Cell<u32> = const { Cell::new(0) });
+    play(72, async move |frame, _| {
+        let [_, nodes @ ..] = frame.roles();
+        for node in nodes {
+            let painter = frame.paint(node, 400 * PAGE).await;
+            let is_whole = frame.mode_of_span(node, 400) == Mode::Exclusive;
+            frame.does(&painter, Call::Close).await;
+            if !is_whole {
+                return;
+            }
+            world().sleep(Duration::from_millis(300)).await;
+        }
+        script(frame, nodes).await;
+        PLAYED.set(PLAYED.get() + 1);
+    });
+    assert!(PLAYED.get() >= 4);
+}
+
+#[test]
+fn a_neighbour_waits_for_a_tile_to_be_closed_and_gets_its_spans_whole() {
+    play_neighbours(async |frame, [first, second]| {
+        let (early, late) = (200 * PAGE, 204 * PAGE);
+        let neighbour = frame.map(second).await;
+        let painter = frame.paint(first, early).await;
+        let finish = async {
+            world().sleep(Duration::from_millis(15)).await;
+            frame.does(&painter, Call::Close).await;
+        };
+        futures::join!(finish, frame.does(&neighbour, Call::Store(late, late)));
+        assert_eq!(frame.mode_of_span(second, 204), Mode::Exclusive);
+        assert_eq!(frame.does(&neighbour, Call::Load(early)).await, Answer::Number(early));
+        frame.does(&neighbour, Call::Close).await;
+    });
+}
+
+#[test]
+fn a_painter_that_stays_shares_its_spans_soon_and_keeps_its_page() {
+    play_neighbours(async |frame, [first, second]| {
+        let (early, late) = (200 * PAGE, 204 * PAGE);
+        let painter = frame.paint(first, early).await;
+        let began = world().now();
+        let neighbour = frame.paint(second, late).await;
+        assert!(world().now() - began < Duration::from_millis(400));
+        let page = LockId::new(Kind::Page, frame.inode, 200);
+        let member = frame.stage.mount(first).life.member().unwrap();
+        assert_eq!(member.cached_mode(page), Mode::Exclusive);
+        for (actor, offset) in [(&painter, late), (&neighbour, early)] {
+            assert_eq!(frame.does(actor, Call::Load(offset)).await, Answer::Number(offset));
+            frame.does(actor, Call::Close).await;
+        }
+    });
+}
+
+/// The dead node's last span is the first of the window, but the page lies in the next.
+#[test]
+fn a_dead_painters_spans_hold_up_only_faults_on_their_own_pages() {
+    play_neighbours(async |frame, [first, second]| {
+        let (beside, within) = (260 * PAGE, 240 * PAGE);
+        let neighbour = frame.map(second).await;
+        frame.paint(first, 200 * PAGE).await;
+        assert_eq!(frame.mode_of_span(first, 255), Mode::Exclusive);
+        assert_eq!(frame.mode_of_span(first, 256), Mode::Unlocked);
+        let host = frame.stage.mount(first).life.host;
+        let farm = &frame.stage.simulation.farm;
+        let pause_and_kill = async {
+            world().pause(frame.stage.mount(first).life.process);
+            let began = world().now();
+            frame.does(&neighbour, Call::Store(beside, beside)).await;
+            assert!(world().now() - began < Duration::from_secs(1));
+            farm.kill(host);
+            farm.start(host);
+            frame.does(&neighbour, Call::Store(within, within)).await;
+        };
+        farm.episode(vec![host], true, pause_and_kill).await;
+        for offset in [beside, within] {
+            assert_eq!(frame.does(&neighbour, Call::Read(offset)).await, Answer::Number(offset));
+        }
+        let _may_report_the_death = frame.stage.call(&neighbour, Call::Close).await;
+    });
+}
+
+/// Each gives the lock back with its loans, so none is ever called back.
+#[test]
+fn a_frame_turns_hot_though_its_painters_never_meet() {
+    play(6, async |frame, _| {
+        let (stage, path) = (&frame.stage, || "/frames/new".to_string());
+        let actors = [0, 1, 2].map(|node| stage.cast(node, 0, Temper::PROMPT));
+        frame.does(&actors[0], Call::MakeDirectory("/frames".into(), 0o777)).await;
+        for (name, actor) in actors.iter().cycle().take(9).enumerate() {
+            let create = Call::OpenAndClose(format!("/frames/{name}"), O_CREAT | O_RDWR, 0o666);
+            frame.does(actor, create).await;
+        }
+        let mut inode = 0;
+        for (node, tile) in [0, 1, 2].into_iter().zip(1..) {
+            let painter = stage.cast(node, 0, Temper::PROMPT);
+            frame.does(&painter, Call::Open(path(), O_CREAT | O_RDWR, 0o666)).await;
+            if node == 0 {
+                frame.does(&painter, Call::Truncate(STRETCHES * STRETCH)).await;
+            }
+            if let Answer::Status(status) = frame.does(&painter, Call::StatFile).await {
+                inode = status.inode;
+            }
+            // The page that is only read keeps its loan until the close.
+            let (stored, read) = (tile * STRETCH, tile * STRETCH + 64 * PAGE);
+            for call in [Call::Map, Call::Store(stored, 1), Call::Load(read), Call::Close] {
+                frame.does(&painter, call).await;
+            }
+            world().sleep(Duration::from_millis(300)).await;
+        }
+        let member = stage.mount(2).life.member().unwrap();
+        assert_eq!(member.cached_mode(LockId::new(Kind::Inode, inode, 0)), Mode::Deferred);
+    });
+}
+
+/// A `stat` of the directory would stop its reservations, and a create would then take two calls.
+#[test]
+fn a_first_walk_through_a_directory_that_has_turned_hot_slows_no_create() {
+    play(6, async |frame, _| {
+        let actors = [0, 1, 2].map(|node| frame.stage.cast(node, 0, Temper::PROMPT));
+        let create = async |node: usize, name: u32| {
+            let create = Call::OpenAndClose(format!("/shot/{name}"), O_CREAT | O_RDWR, 0o666);
+            frame.does(&actors[node], create).await;
+        };
+        let walk = || frame.stage.call(&actors[2], Call::OpenAndClose("/shot/x".into(), 0, 0));
+        frame.does(&actors[2], Call::MakeDirectory("/shot".into(), 0o777)).await;
+        let Answer::Status(shot) = frame.does(&actors[2], Call::Stat("/shot".into())).await else {
+            panic!("the directory has no status");
+        };
+        for name in 0..8 {
+            create(name as usize % 2, name).await;
+        }
+        let member = |node| frame.stage.mount(node).life.member().unwrap();
+        let host_lock = LockId::new(Kind::Host, shot.inode, 0);
+        let maker = usize::from(member(0).tenure(host_lock).is_some());
+        seconds(1).await;
+        create(maker, 8).await;
+
+        assert_eq!(walk().await, Err(Errno::ENOENT));
+        let calls = || member(maker).observer().totals().calls_to_hosts;
+        let before = calls();
+        for name in 10..20 {
+            create(maker, name).await;
+        }
+        assert!(calls() - before < 15, "{} calls", calls() - before);
     });
 }

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use glockworks_cluster::{Kind, Mode};
+use glockworks_cluster::{Deferral, Kind, Mode};
 
 use super::Names;
 use super::scout::Scout;
@@ -12,8 +12,8 @@ use crate::access::Credentials;
 use crate::calls::checks::check_stored;
 use crate::coherence::InodeState;
 use crate::hot::{Work, answer};
-use crate::interface::{Attributes, Cacheable, Error, InodeId, Listed};
-use crate::node::lock_of;
+use crate::interface::{Attributes, Cacheable, Error, InodeId, Listed, Motive};
+use crate::node::{lock_of, patient};
 use crate::setback::{Attempt, Setback};
 use crate::volume::entries::{self, Child, check_name};
 
@@ -129,6 +129,7 @@ impl Names {
 
     pub(crate) async fn lookup(
         self: &Rc<Self>,
+        motive: Motive,
         caller: &Credentials,
         parent: InodeId,
         name: &[u8],
@@ -150,7 +151,10 @@ impl Names {
             {
                 self.note_cold_lookup(&directory);
             }
-            let held = self.locks.lock(child.inode, Mode::Shared).await?;
+            let is_an_output = motive == Motive::Write && child.parts().1 == libc::S_IFREG;
+            let deferral = if is_an_output { Deferral::Invite } else { Deferral::Accept };
+            let request = patient(Mode::Shared).with_deferral(deferral);
+            let held = self.locks.acquire_inode(child.inode, request).await?;
             let seen = held
                 .deferred()
                 .and_then(|it| it.last_seen.of_plain_file().or(it.last_seen.of_directory()));

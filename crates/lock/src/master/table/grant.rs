@@ -13,6 +13,7 @@ impl Table {
             self.heat.forget(lock);
         }
         if scope.granting {
+            self.note_invitation(lock, &waiter, scope);
             let queue = self.queues.get(&lock);
             let mode = self.mode_for(lock, &waiter, scope);
             if queue.is_none_or(|queue| queue.waiters.is_empty())
@@ -25,6 +26,17 @@ impl Table {
             }
         }
         self.queues.entry(lock).or_default().enter(waiter, scope.context.now);
+    }
+
+    /// A reader that is about to write counts as it comes, so that those ahead of it are deferred with it.
+    /// It may call nobody back, since a node that has mapped a sparse file gives its lock up at the close.
+    fn note_invitation(&mut self, lock: LockId, waiter: &Waiter, scope: &mut Scope) {
+        if (waiter.ask.mode, waiter.ask.deferral) == (Mode::Shared, Deferral::Invite)
+            && scope.context.settings.policy == HotPolicy::Defer
+            && self.held.get(&lock).is_none_or(|holders| holders.mode() != Mode::Deferred)
+        {
+            self.heat.note_handoff(lock, waiter, scope.context);
+        }
     }
 
     /// Grants all that can be granted, and calls back whoever blocks the rest. It runs after every
