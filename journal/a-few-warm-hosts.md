@@ -5,7 +5,7 @@ about = "which node hosts a new hot inode, and the news of a tail's commit"
 
 # A few warm hosts
 
-**Conclusion.** In a farm of 12 nodes or more, the oldest node in each 24 is a *foster*. A node that finds no host for an inode asks a foster to try for the host lock (`fs::hot::adoption`).
+**Conclusion.** Whoever first needs a host becomes it. For a while the oldest node in each 24 was a *foster*, which was asked first to try for the host lock. [That lost at full size](#why-they-went), and was deleted. 04b9ae2b has it, in `fs::hot::adoption`.
 The news that a tail is durable waits up to 100 ms for the next answer to its keeper, and shares that packet.
 
 ## The problem
@@ -58,3 +58,22 @@ The random scenarios have at most 10 nodes. They passed once with the least size
 ## The price
 
 Two nodes that share a hot file now both call a third, where one of them used to be the host. Its first call waits for three more round trips.
+
+## Why they went
+
+These are guided builds on 96 nodes and 32 cores, three runs each, in turn. 851f0a51 has neither fosters nor [deputies](splitting-a-storm-of-creates.md), which the main job never uses.
+
+| | With, 04b9ae2b | Without, 851f0a51 |
+|---|---|---|
+| The peak: p99, ms | 9,101 (it missed 4,263 tasks), 313, 1,372 | 1,500, 295, 549 |
+| Median, ms | 2,202, 90, 201 | 93, 69, 102 |
+| Processor, ms a task | 17.9, 12.2, 12.2 | 13.4, 12.0, 12.1 |
+| Flat out, tasks/s | 2,120, 2,041, 1,782 | 2,039, 2,000, 2,231 |
+| One directory: creates/s | 51,056, 56,348, 53,977 | 43,620, 35,986, 38,850 |
+| Its p99, ms | 56, 56, 55 | 23, 33, 31 |
+| Its longest, ms | 342, 488, 278 | 93, 122, 233 |
+
+Fosters saved no processor time, and were slower in each pair at the peak. A likely reason is that four threads then carry all the hosting, so one that waits for a core holds up a quarter of the farm. That was not traced.
+The last three rows cannot part fosters from deputies. They are put down to the deputies, which stay.
+
+The stories of a foster's choice, pause, load and waiver went with it. The two about a host's death are now in `large_farms`, and kill whichever node hosts most.

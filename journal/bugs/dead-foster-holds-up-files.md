@@ -25,3 +25,5 @@ A node with no watchdog has one stage and no waivers. All its locks wait for pro
 ## The test
 
 `a_foster_holds_up_no_file_that_it_has_never_opened` in `dead_controllers` fails without the fix. `a_page_that_a_foster_has_mapped_since_does_not_change` guards the retraction. Neither has been run on real mounts.
+
+Both went when [fosters were deleted](../a-few-warm-hosts.md#why-they-went). A host is now always one of the file's users.

@@ -93,9 +93,6 @@ pub(crate) fn start_serving(reaper: &Rc<Reaper>) {
                 (Some(reaper), Ok(Message::ReadChunk(inode, bytes))) => {
                     return encode(&Box::pin(reaper.peers.read_as_home(inode, bytes)).await);
                 }
-                (Some(node), Ok(Message::Adopt(inode))) => {
-                    return encode(&Box::pin(node.hosts.adopt(inode)).await);
-                }
                 (Some(reaper), Ok(Message::Deputise(split, taken))) => {
                     return encode(&reaper.hosts.claims.deputy.begin(
                         &reaper.node.tasks,

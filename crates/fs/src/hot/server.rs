@@ -36,7 +36,6 @@ impl Hosts {
             self.outwait_handover(inode, tenure).await;
             return Err(Setback::NotHost);
         };
-        self.note_load(inode, &deferred, work);
         let (until, mut followers) = (Instant::from_nanoseconds(until), Vec::new());
         match deferred.gathering.join(caller, until, work) {
             Part::Alone => {}

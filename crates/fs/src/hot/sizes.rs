@@ -214,7 +214,7 @@ impl Sizes {
         Rc::clone(&known.get_or_insert_with(from_the_grant).1)
     }
 
-    /// For a hot file's appender or foster. A kernel with no handle that can read shows nothing of it.
+    /// For an append to a hot file. A kernel with no handle that can read shows nothing of it.
     pub(crate) fn waive_if_unread(&self, inode: InodeId, deferred: &Deferred) {
         if deferred.standing.waiving.get().is_none()
             && self.node.member.may_be_fenced_in_stages()

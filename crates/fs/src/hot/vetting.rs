@@ -102,7 +102,6 @@ impl Message<Work> {
             | Self::ReportTail(inode)
             | Self::Durable { inode, .. }
             | Self::Shrunk(inode)
-            | Self::Adopt(inode)
             | Self::SendStores(inode)
             | Self::ReportStores(inode)
             | Self::Removing(inode)

@@ -63,8 +63,6 @@ pub(crate) enum Message<W> {
     Recall(Recall),
     /// For the home of these bytes in the [shared cache](super::shared_cache).
     ReadChunk(InodeId, Range<u64>),
-    /// For a foster, from `hot::adoption`. The answer is the host, if it knows one. From level 16.
-    Adopt(InodeId),
     /// For a deputy, with the names that it must refuse. Each of these two is answered by whether it is
     /// granted. From level 16.
     Deputise(SplitId, Vec<NameKey>),

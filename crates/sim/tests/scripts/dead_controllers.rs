@@ -14,7 +14,6 @@ use glockworks_sim::world::{self, Detail, world};
 use libc::{O_APPEND, O_CREAT, O_RDONLY, O_RDWR, O_WRONLY};
 
 use crate::followers::pause;
-use crate::fosters::FARM;
 use crate::stage::{ROOMY, seconds};
 
 const NODES: usize = 4;
@@ -227,64 +226,5 @@ fn a_watchdog_frees_the_files_too() {
         stage.simulation.freeze(frozen);
         stage.call(&writer, Call::Write(0, 2)).await.unwrap();
         routes.iter().for_each(|&route| farm.links.mend(route));
-    });
-}
-
-/// The script is given a large farm's foster, which is to fail, and two users of a file that it hosts.
-fn play_with_a_foster(flags: i32, script: impl AsyncFn(&Stage, usize, &[Actor]) + Copy + 'static) {
-    for seed in 0..3 {
-        let replay = format!("run this test again; it failed with seed {seed}");
-        world::run(seed, replay, Detail::OnFailure, async move {
-            let simulation =
-                Simulation::start_with_agent(Upper::RealMount, FARM, SLOW_WATCHDOG).await;
-            let (farm, count) = (&simulation.farm, usize::from(FARM.nodes));
-            seconds(3).await;
-            let age = |life: &Rc<Life>| {
-                let member = life.member().unwrap();
-                (member.view().members[&member.incarnation()].joined_epoch, member.incarnation())
-            };
-            let oldest = farm.lives.unfinished().into_iter().min_by_key(age).unwrap().host;
-            let foster = (0..count).find(|&it| host(it) == oldest).unwrap();
-            farm.set_controller(oldest, false);
-            let (stage, mut users) = (Stage::new(&simulation, String::new()), Vec::new());
-            for node in [foster + 1, foster + 2] {
-                users.push(open(&stage, node % count, "/file", flags).await);
-            }
-            for actor in users.iter().cycle().take(16) {
-                stage.call(actor, Call::Write(0, 1)).await.unwrap();
-            }
-            script(&stage, foster, &users).await;
-            farm.set_controller(oldest, true);
-            farm.until_whole().await;
-            seconds(20).await;
-            simulation.stop().await;
-        });
-    }
-}
-
-#[test]
-fn a_foster_holds_up_no_file_that_it_has_never_opened() {
-    for flags in [APPENDING, O_CREAT | O_RDWR] {
-        play_with_a_foster(flags, async |stage, foster, users| {
-            stage.simulation.freeze(host(foster));
-            for actor in users {
-                for call in [Call::Write(WORD, 2), Call::Close] {
-                    stage.call(actor, call).await.expect("a foster holds the file up");
-                }
-            }
-        });
-    }
-}
-
-#[test]
-fn a_page_that_a_foster_has_mapped_since_does_not_change() {
-    play_with_a_foster(O_CREAT | O_RDWR, async |stage, foster, users| {
-        let mapper = open(stage, foster, "/file", O_RDONLY).await;
-        for call in [Call::Map, Call::Load(0)] {
-            stage.call(&mapper, call).await.unwrap();
-        }
-        stage.simulation.freeze(host(foster));
-        let changed = stage.call(&users[0], Call::Write(0, 2)).await;
-        assert!(changed.is_err(), "the write is done, and a machine shows what was there before");
     });
 }
