@@ -28,9 +28,9 @@ This is one warm task's order. Only what is in brackets is not waited for. The t
 | CREATE, GETATTR, WRITE, FSYNC, FLUSH, (RELEASE) | A commit, 1.7 ms |
 | Four GETATTRs, two LOOKUPs, RENAME | `Claim`, 1.1 ms |
 
-A whole task made 9.2 calls and read 28 files of `/proc`. Its commits wrote 102 KB of data, 4 KB of other blocks, and 16 KB of records, which are 8 KB twice.
+A whole task made 10.3 calls to hosts, and read 28 files of `/proc`. Its commits wrote 102 KB of data, 4 KB of other blocks, and 16 KB of records, which are 8 KB twice.
 
-**Leads that were not there.** The frames' directory turns hot at its second create and stays so, and nothing recalls it again. The roll call of `/proc` hardly ran.
+**Leads that were not there.** The frames' directory turns hot at its second create and stays so, and nothing recalls it again. The roll call of `/proc` made 0.7 of those reads.
 
 ## A new file's way to hot
 
@@ -53,8 +53,6 @@ A lookup does not say whose it is. But each walk through a hot directory has jus
 To show a hot directory's times, its host recalls every reservation, and grants none for a second. A walk gets an outline instead, but only if its node had one already.
 So the first walk of a node that had known the directory before it turned hot counted as a `stat`. One such request, 0.4 s into the job, doubled the calls of every publish until 1.4 s. The node now fetches the outline first.
 
-A node's first create also waited for its gate, and then for its first inodes' locks. It now asks for both at once. That was not measured by itself.
-
 ## What each gave
 
 Single runs, of the first 1.5 s. The machine was shared, so the counts say more than the times.
@@ -72,6 +70,7 @@ Single runs, of the first 1.5 s. The machine was shared, so the counts say more 
 |---|---|
 | Tell near from far by the quickest renewal of the lease | A third of the nodes took the disk for far, since their only loads of blocks came at the busy start. They then prepare each window twice. I built this, but a renewal takes 190 to 430 µs, and the limit is 250 |
 | Send `Prepare` beside the request for spans, and only once | The layout must be from after the grant. Only clocks could show that, and a wrong one is a stale page |
+| A node's first create asks for its gate and its first inodes' locks at once | It saves one trip, once. It was in the last column above, and was taken out unmeasured. It moved every story's dice, and `a_home_that_fails_costs_one_short_wait` then took 609 ms more where it allows 600, so that story has little room |
 | Let `Withdraw`'s answer share a packet | It saves under one wake of a task's 84 |
 | Have the kernel keep a hot directory's mode, but not its times | It would save ten requests. But a reply renews everything, and a `stat` could come before any notification that followed |
 | Query the mapping for `msync` without a job | The query can wait for the program's own lock on its memory |

@@ -1,12 +1,10 @@
 //! A machine freezes with its kernel still answering, and its power controller is dead.
 
-use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
 use glockworks_runtime::timeout;
 use glockworks_sim::devices::Host;
-use glockworks_sim::farm::Life;
 use glockworks_sim::files::races::{Actor, Stage};
 use glockworks_sim::files::{SLOW_WATCHDOG, Shape, Simulation, Upper};
 use glockworks_sim::kernel::{Answer, Call, Temper};

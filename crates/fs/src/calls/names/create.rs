@@ -122,9 +122,8 @@ impl Names {
         if new.link_target.len() >= inline::BYTES_MAX {
             return Err(Error::NameTooLong.into());
         }
-        // First, so that a node's first create waits for both of their masters at once.
-        let inode = self.node.next_inode().await?;
         let _gate = self.pass_gate(parent).await?;
+        let inode = self.node.next_inode().await?;
         // Nobody else knows of this lock, so it is outside the order.
         let held = self.locks.lock_exactly(inode, Mode::Exclusive).await?;
         let directory = self.locks.lock(parent, Mode::Exclusive).await?;
