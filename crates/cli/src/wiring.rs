@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -176,7 +177,12 @@ impl Wiring {
                 !agent.is_alone || agent.machines.contains_key(name),
                 "{name} could not be fenced; list it under [fence_agent.machines]"
             );
-            environment.fence_agent = Some(Rc::new(CommandAgent::new(agent)));
+            let path = self.config.path();
+            let agent = CommandAgent::new(agent).following(Arc::new(move || {
+                let config = Config::load(&path).map_err(|error| format!("{error:#}"))?;
+                Ok(config.agent().ok_or("it names no fence agent now")?.machines)
+            }));
+            environment.fence_agent = Some(Rc::new(agent));
         }
         let uptime = ClockId::CLOCK_BOOTTIME.now()?.into();
         environment.end_of_boots = Some(now() + settings.timing.boot.saturating_sub(uptime));

@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use futures::future::{LocalBoxFuture, join_all};
 use glockworks_lock::Incarnation;
-use tokio::sync::Mutex;
+use glockworks_runtime::timeout;
+use tokio::sync::{Mutex, oneshot};
 
 use self::process::Answer;
 pub use self::trial::AgentRefusal;
@@ -45,7 +46,18 @@ pub trait FenceAgent {
 
     /// The machines that it knows by name. If there are any, no other may mount.
     fn machines(&self) -> Vec<String>;
+
+    /// Learns of the machines that have been listed since. If it fails, it keeps those that it knew.
+    fn reread(&self) -> LocalBoxFuture<'_, Result<(), String>> {
+        Box::pin(std::future::ready(Ok(())))
+    }
 }
+
+/// Reads the list of machines from where the operator keeps it. It may block.
+pub type ListReader = Arc<dyn Fn() -> Result<BTreeMap<String, AgentOptions>, String> + Send + Sync>;
+
+/// A reader looks up the servers' names too, and a fencing must not wait for a name server.
+const READING_PATIENCE: Duration = Duration::from_secs(1);
 
 pub type AgentOptions = BTreeMap<String, String>;
 
@@ -98,18 +110,25 @@ impl AgentSettings {
 /// Runs a program as those of the fence-agents project expect to be run: with lines of
 /// `name=value` as its input. The member is also described in `GLOCKWORKS_*` variables.
 pub struct CommandAgent {
-    settings: AgentSettings,
+    settings: RefCell<AgentSettings>,
+    read_list: Option<ListReader>,
     /// For each machine. A run holds it until its last process has been reaped.
     turns: RefCell<BTreeMap<String, Arc<Mutex<()>>>>,
 }
 
 impl CommandAgent {
     pub fn new(settings: AgentSettings) -> Self {
-        Self { settings, turns: RefCell::default() }
+        Self { settings: settings.into(), read_list: None, turns: RefCell::default() }
+    }
+
+    /// So that a machine can be added to the farm without restarting the others.
+    #[must_use]
+    pub fn following(self, read_list: ListReader) -> Self {
+        Self { read_list: Some(read_list), ..self }
     }
 
     fn command_about(&self, machine: &str) -> Command {
-        let mut command = Command::new(&self.settings.program);
+        let mut command = Command::new(&self.settings.borrow().program);
         command.env("GLOCKWORKS_NODE", machine);
         command
     }
@@ -123,7 +142,7 @@ impl CommandAgent {
     ) -> impl Future<Output = std::io::Result<Answer>> + use<> {
         let input = options.iter().map(|(name, value)| format!("{name}={value}\n")).collect();
         let turn = Arc::clone(self.turns.borrow_mut().entry(machine.to_owned()).or_default());
-        let time_limit = self.settings.time_limit;
+        let time_limit = self.settings.borrow().time_limit;
         async move { process::run(command, input, time_limit, leash, turn.lock_owned().await).await }
     }
 }
@@ -135,9 +154,10 @@ impl FenceAgent for CommandAgent {
         member: Option<(Incarnation, &MemberEntry)>,
         leash: Option<Leash>,
     ) -> LocalBoxFuture<'static, Result<(), String>> {
+        let settings = self.settings.borrow();
         // With only the common options, an agent might act on the wrong machine and report success.
-        if self.settings.is_alone && !self.settings.machines.contains_key(machine) {
-            let why = "this node's configuration does not list that machine; restart this node";
+        if settings.is_alone && !settings.machines.contains_key(machine) {
+            let why = "this node's configuration does not list that machine; add it there";
             return Box::pin(std::future::ready(Err(why.to_owned())));
         }
         let mut command = self.command_about(machine);
@@ -148,7 +168,7 @@ impl FenceAgent for CommandAgent {
                 command.env("GLOCKWORKS_CAUSE", cause.to_string());
             }
         }
-        let run = self.run(machine, command, &self.settings.options_for(machine), leash);
+        let run = self.run(machine, command, &settings.options_for(machine), leash);
         Box::pin(async move {
             match run.await {
                 Ok(answer) if answer.status.success() => Ok(()),
@@ -171,14 +191,28 @@ impl FenceAgent for CommandAgent {
     }
 
     fn stops_writes(&self) -> bool {
-        self.settings.is_alone
+        self.settings.borrow().is_alone
     }
 
     fn cuts_power(&self) -> bool {
-        self.settings.cuts_power
+        self.settings.borrow().cuts_power
     }
 
     fn machines(&self) -> Vec<String> {
-        self.settings.machines.keys().cloned().collect()
+        self.settings.borrow().machines.keys().cloned().collect()
+    }
+
+    fn reread(&self) -> LocalBoxFuture<'_, Result<(), String>> {
+        Box::pin(async {
+            let Some(read) = self.read_list.clone() else { return Ok(()) };
+            let (finished, answer) = oneshot::channel();
+            let reader = std::thread::Builder::new().name("fence-list".into());
+            reader.spawn(move || finished.send(read())).map_err(|error| error.to_string())?;
+            let Ok(Ok(list)) = timeout(READING_PATIENCE, answer).await else {
+                return Err("reading it takes too long; put its servers in /etc/hosts".into());
+            };
+            self.settings.borrow_mut().machines = list?;
+            Ok(())
+        })
     }
 }

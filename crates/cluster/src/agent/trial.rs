@@ -48,7 +48,8 @@ pub enum AgentRefusal {
 
 impl CommandAgent {
     pub(super) async fn stand_trial(&self, machine: &str) -> Result<(), AgentRefusal> {
-        let program = self.settings.program.clone();
+        let settings = self.settings.borrow().clone();
+        let program = settings.program.clone();
         let cannot_run = |error| AgentRefusal::CannotRun { program: program.clone(), error };
 
         // No machine is named yet: a program that ignores its input would power it off.
@@ -58,19 +59,19 @@ impl CommandAgent {
         let Some(cuts_power) = cuts_power(&answer.output) else {
             return Err(AgentRefusal::NoMetadata { program, answer: answer.to_string() });
         };
-        if self.settings.cuts_power && !cuts_power {
-            let opt_out = match self.settings.is_alone {
+        if settings.cuts_power && !cuts_power {
+            let opt_out = match settings.is_alone {
                 true => "cuts_power = false under [fence_agent]",
                 false => "fence_agent = \"none\", since this disk fences by itself",
             };
             return Err(AgentRefusal::CutsNoPower { program, opt_out });
         }
 
-        let mut question = self.settings.options_for(machine);
+        let mut question = settings.options_for(machine);
         question.insert("action", "status".into());
         let answer = self.run(machine, self.command_about(machine), &question, None);
         let (answer, machine) = (answer.await.map_err(cannot_run)?, machine.to_owned());
-        let listed = &self.settings.machines;
+        let listed = &settings.machines;
         match answer.status.code() {
             Some(0) if !listed.is_empty() && !listed.contains_key(&machine) => {
                 Err(AgentRefusal::Unlisted(machine))

@@ -235,6 +235,11 @@ impl Fencer {
         if !may_have_caches && !may_write {
             return Ok(());
         }
+        // An old list could leave out a machine that still shows the last era's pages.
+        agent
+            .reread()
+            .await
+            .map_err(|error| format!("cannot read the list of machines: {error}"))?;
         let mut machines = agent.machines();
         machines.retain(|name| !turn.powered_off.borrow().contains(name));
         let is_in = |name: &str| self.life.view.borrow().has_clean_mount_on(name);
@@ -287,6 +292,9 @@ impl Fencer {
     ) -> Result<(), RunOut> {
         let attempts = async {
             loop {
+                if let Err(error) = agent.reread().await {
+                    tracing::warn!(error, "cannot read the list of machines; using the last one");
+                }
                 tracing::warn!(node, "running the fence agent");
                 let Err(error) = agent.fence(node, member, self.leash()).await else {
                     turn.powered_off.borrow_mut().insert(node.to_owned());
