@@ -114,7 +114,7 @@ mod tests {
             ("lease = 5", "disk_silence must be"),
             ("disk_outage = 601", "disk_outage must be"),
             ("master_silence = 1", "master_silence must be"),
-            ("node_silence = 4", "node_silence must be"),
+            ("node_silence = 2.4", "node_silence must be"),
             ("node_silence = 21", "node_silence and lease"),
             ("disk_silence = 21", "disk_silence and lease"),
         ] {

@@ -212,6 +212,7 @@ impl Pulse {
         deeds(self) != deeds(before)
             || self.recovered != before.recovered
             || refusals(self) != refusals(before)
+            || self.lost_masters.len() > before.lost_masters.len()
             || (self.wish == Wish::Join && self.epoch != before.epoch)
             || (before.renewals == 0 && self.renewals > 0)
     }

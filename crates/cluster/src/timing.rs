@@ -36,8 +36,9 @@ pub const NOTING: Duration = milliseconds(250);
 /// Silence that is worth mentioning, though nothing is done about it yet.
 pub const LATE: Duration = milliseconds(1_500);
 
-/// A master loses its shards when most members have not heard it for this long.
-pub const MASTER_SILENCE: Duration = milliseconds(3_000);
+/// A master loses its shards when most members have not heard it for this long, and have heard another.
+/// It is also the least that a farm can choose: one pulse, and the time that a busy master needs to answer.
+pub const MASTER_SILENCE: Duration = milliseconds(1_250);
 /// A master that lost its shards asks for them again no sooner than this.
 pub const PROBATION: Duration = milliseconds(3_000);
 /// How long a master that is told to stop spends on handing over.
@@ -45,7 +46,7 @@ pub const RETIREMENT: Duration = milliseconds(1_200);
 /// A standby master that nobody can reach is dropped from the view.
 pub const FORGET_MASTER: Duration = milliseconds(300_000);
 
-/// After this much silence, towards a master or the disk, a member is served a notice.
+/// After this much silence, towards a master or the disk, a member is served a notice, by default.
 pub const NOTICE: Duration = milliseconds(2_000);
 /// A master accuses a member that it has not heard for this long.
 pub const NODE_SILENCE: Duration = milliseconds(5_000);
@@ -72,7 +73,7 @@ pub const CONVALESCENCE: Duration = milliseconds(5_000);
 pub const PROBING: Duration = milliseconds(25);
 /// How long the other members get to test their links to the disk, when one's is bad.
 pub const COMPARISON: Duration = milliseconds(1_750);
-/// When many members are in the same trouble, the cause is probably not theirs, and the limits
+/// When most members are in the same trouble, the cause is probably not theirs, and the limits
 /// on silence are multiplied by this.
 pub const CROWD_PATIENCE: u32 = 3;
 
@@ -132,11 +133,11 @@ pub enum TimingError {
          its locks for that long"
     )]
     LongOutage,
-    #[error("master_silence must be at least 2 s, or one late heartbeat would move shards")]
+    #[error("master_silence must be at least 1.25 s, or one late heartbeat would move shards")]
     HastyWithMasters,
     #[error(
-        "node_silence must be at least 2 s more than master_silence, or a master's bad link would \
-         get nodes fenced"
+        "node_silence must be at least 1.25 s more than master_silence, or a master's bad link \
+         would get nodes fenced"
     )]
     HastyWithNodes,
     #[error(
@@ -171,9 +172,9 @@ impl Timing {
         let faults = [
             (self.lease < 2 * PULSE, TimingError::ShortLease),
             (self.disk_outage > 20 * DISK_OUTAGE, TimingError::LongOutage),
-            (self.master_silence < notable, TimingError::HastyWithMasters),
+            (self.master_silence < MASTER_SILENCE, TimingError::HastyWithMasters),
             (
-                self.node_silence.saturating_sub(self.master_silence) < notable,
+                self.node_silence.saturating_sub(self.master_silence) < MASTER_SILENCE,
                 TimingError::HastyWithNodes,
             ),
             (self.disk_silence.saturating_sub(self.lease) < notable, TimingError::HastyWithDisk),
@@ -185,7 +186,12 @@ impl Timing {
 
     /// A master loses its shards when even one member, otherwise in touch, has not heard it for this long.
     pub fn bad_link(self) -> Duration {
-        (self.master_silence + self.node_silence) / 2
+        self.node_silence.saturating_sub(2 * PULSE)
+    }
+
+    /// The silence after which a member is served a notice, so that its lease is over when it is accused.
+    pub fn notice(self) -> Duration {
+        self.node_silence.saturating_sub(self.lease + PULSE).clamp(2 * PULSE, NOTICE)
     }
 }
 

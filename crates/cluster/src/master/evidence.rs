@@ -11,10 +11,10 @@ use glockworks_runtime::Instant;
 use super::notes::LatestRenewals;
 use crate::fencing::lease_end;
 use crate::gauge::{Gauge, Grade};
-use crate::protocol::{MOST_COMPARED_PLACES, Progress, Pulse, Wish};
+use crate::protocol::{Loss, MOST_COMPARED_PLACES, Progress, Pulse, Wish};
 use crate::timing::{
     ABANDONED, COMPARISON, CONVALESCENCE, CROWD_PATIENCE, DISK_SILENCE, JUDGEMENT,
-    LASTING_SLIGHT_LAG, LASTING_TROUBLE, LATE, LONGEST_RESET, NOTICE, PROBATION,
+    LASTING_SLIGHT_LAG, LASTING_TROUBLE, LATE, LONGEST_RESET, PROBATION,
 };
 use crate::view::{Candidate, HandBack};
 use crate::{Cause, Duty, Timing, View};
@@ -78,6 +78,8 @@ pub struct Witness {
     is_member: bool,
     /// The start of an unbroken run of contact in both directions, and the last sign of it.
     contact: Option<(Instant, Instant)>,
+    /// When it last said that it had lost this master.
+    missed_me_at: Option<Instant>,
     renewed_at: Option<Instant>,
     /// Weighted: it grows slowly while many are in the same trouble.
     silence: Duration,
@@ -106,6 +108,16 @@ pub struct Witness {
 impl Witness {
     pub fn is_heard(&self, now: Instant) -> bool {
         self.linked && self.contact.is_some_and(|(_, last)| now - last < LATE)
+    }
+
+    fn is_steady(&self, now: Instant) -> bool {
+        self.is_heard(now) && self.contact.is_some_and(|(since, _)| now - since >= STEADY)
+    }
+
+    /// The part of another master's silence in which it has heard this one. Masters that were held up
+    /// together, as on one busy machine, must not be benched by the first to run again.
+    pub fn silence_beside_me(&self, loss: &Loss, now: Instant) -> Duration {
+        self.missed_me_at.map_or(loss.silence, |at| loss.silence.min(now - at))
     }
 
     pub fn has_disk(&self, now: Instant) -> bool {
@@ -161,8 +173,8 @@ impl Witness {
         })
     }
 
-    pub fn deserves_notice(&self) -> bool {
-        self.silence.max(self.disk_silence) >= NOTICE
+    pub fn deserves_notice(&self, timing: Timing) -> bool {
+        self.silence.max(self.disk_silence) >= timing.notice()
     }
 
     /// What one master's word is not enough for, since the fault may be in its own link.
@@ -287,6 +299,8 @@ impl Evidence {
             let since = witness.contact.filter(|_| was_heard).map_or(now, |(since, _)| since);
             witness.contact = Some((since, now));
             witness.silence = Duration::ZERO;
+        } else {
+            witness.missed_me_at = Some(now);
         }
         if pulse.renewals != witness.pulse.renewals {
             witness.renewed_at = Some(now);
@@ -350,8 +364,7 @@ impl Evidence {
         if let Some(witness) = self.witnesses.get_mut(&member)
             && witness.is_heard(now)
             && !(witness.pulse.anchoring && matches!(cause, Cause::NoReport(_)))
-            && (matches!(cause, Cause::ConflictingReport(_))
-                || witness.contact.is_some_and(|(since, _)| now - since >= STEADY))
+            && (matches!(cause, Cause::ConflictingReport(_)) || witness.is_steady(now))
         {
             witness.blamed = Some((cause, now));
         }
@@ -460,6 +473,9 @@ impl Evidence {
         let live = || self.witnesses.iter().filter(|(id, _)| view.is_live(**id)).map(|(_, it)| it);
         let heard = live().filter(|witness| witness.is_heard(now)).count();
         let silent = live().filter(|witness| !witness.is_heard(now) && !witness.refused).count();
+        // On an overloaded machine or network the others falter too. If most do not, the silent have failed.
+        let steady = live().filter(|witness| witness.is_steady(now)).count();
+        let is_crowd = silent >= 2 && silent * 3 > heard && steady * 2 <= heard + silent;
         let with_disk = self.heard(now).filter(|(_, witness)| witness.has_disk(now)).count();
         self.wants_comparison =
             live().any(|it| it.disk_link_bad_since.is_some_and(|since| now - since < COMPARISON));
@@ -479,8 +495,7 @@ impl Evidence {
         let weight = |anyone_well: bool, crowd: bool, patient| {
             anyone_well.then_some(if crowd { patient } else { passed })
         };
-        let silence =
-            weight(self.heard(now).next().is_some(), silent >= 2 && silent * 3 > heard, patient);
+        let silence = weight(self.heard(now).next().is_some(), is_crowd, patient);
         let with_bad_links = live().filter(|it| it.disk_link_bad_since.is_some()).count();
         let disk_silence = weight(
             with_disk > 0,

@@ -4,7 +4,6 @@
 //! bench a master, but it takes most masters to condemn a member that they cannot hear.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use glockworks_lock::{Incarnation, MasterId};
@@ -179,8 +178,8 @@ impl Hearing<'_> {
                 .flat_map(|voter| voter.pulse.lost_masters.iter().map(move |loss| (voter, loss)))
                 .filter(|(_, loss)| loss.master == master)
                 .collect();
-            let most_say = |claim: &dyn Fn(&Loss) -> bool| {
-                losses.iter().filter(|(_, loss)| claim(loss)).count() * 2 > voters.len()
+            let most_say = |claim: &dyn Fn(&Witness, &Loss) -> bool| {
+                losses.iter().filter(|(voter, loss)| claim(voter, loss)).count() * 2 > voters.len()
             };
             // A member that has lost most masters is the one at fault, and they will say so.
             let bad_link = losses.iter().any(|(voter, loss)| {
@@ -207,12 +206,14 @@ impl Hearing<'_> {
                     it.is_heard(self.now) && it.pulse.masters_to_relieve.contains(&master)
                 });
             if !entry.serving {
-                if most_say(&|loss| loss.silence >= FORGET_MASTER) {
+                if most_say(&|_, loss| loss.silence >= FORGET_MASTER) {
                     self.draft.push(Change::RemoveMaster(master));
                 }
             } else if bad_link
                 || wants_relief
-                || most_say(&|loss| loss.refused || loss.silence >= timing.master_silence)
+                || most_say(&|voter, loss| {
+                    loss.refused || voter.silence_beside_me(loss, self.now) >= timing.master_silence
+                })
             {
                 self.draft.push(Change::Bench(master));
             }
@@ -416,7 +417,8 @@ impl Hearing<'_> {
 
 /// Each member that may soon be marked dead, with the survivor who would then fence it.
 pub fn suspects(view: &View, evidence: &Evidence, now: Instant) -> Vec<(Incarnation, Incarnation)> {
-    let suspects = evidence.all().filter(|&(id, it)| it.deserves_notice() && view.is_live(id));
+    let suspects =
+        evidence.all().filter(|&(id, it)| it.deserves_notice(evidence.timing) && view.is_live(id));
     choose_fencers(suspects.map(|(id, _)| id).collect(), view, evidence, now)
 }
 
@@ -430,8 +432,8 @@ fn choose_fencers(
     victims.into_iter().zip(choose_survivors(duties, view, evidence, now)).collect()
 }
 
-/// For each duty, the least burdened member among the fit ones that have failed at it least. Masters
-/// with the same evidence choose alike, before a death and after it.
+/// For each duty, one of the fit members that have failed at it least: the next after the victim, by their
+/// numbers. So whoever posted a notice also gets the fencing, in whatever order others die.
 fn choose_survivors(
     duties: Vec<Duty>,
     view: &View,
@@ -446,22 +448,19 @@ fn choose_survivors(
         view.members.get(&id).is_some_and(trusted) && witness.has_disk(now)
     };
     // One whose links are in trouble would be slow about it, and may be the next to go.
-    let handicap = |Witness { pulse, .. }: &Witness| {
-        let is_troubled = pulse.disk_link != Grade::Good || pulse.has_trouble_with_most(view);
-        usize::from(is_troubled) * view.members.len()
+    let is_troubled = |Witness { pulse, .. }: &Witness| {
+        pulse.disk_link != Grade::Good || pulse.has_trouble_with_most(view)
     };
     let fit = evidence.heard(now).filter(|&(id, it)| fit(id, it));
-    let mut load: BTreeMap<Incarnation, usize> = fit.map(|(id, it)| (id, handicap(it))).collect();
-    for recoverer in view.dead().filter_map(|(victim, _)| view.holder_of(Duty::Fence(victim))) {
-        load.entry(recoverer).and_modify(|count| *count += 1);
-    }
+    let fit = Vec::from_iter(fit.map(|(id, it)| (id, is_troubled(it))));
     let choose = |duty| {
         // The view has yet to count the failure of one that is handing it back.
         let holder = view.holder_of(duty);
-        let rank = |id, load| (holder == Some(id), view.failures_at(duty, id), load);
-        let (&survivor, count) = load.iter_mut().min_by_key(|(id, count)| rank(**id, **count))?;
-        *count += 1;
-        Some(survivor)
+        let victim = if let Duty::Fence(victim) = duty { victim.0 } else { 0 };
+        let rank = |&&(id, is_troubled): &&(Incarnation, bool)| {
+            (holder == Some(id), view.failures_at(duty, id), is_troubled, id.0.wrapping_sub(victim))
+        };
+        fit.iter().min_by_key(rank).map(|it| it.0)
     };
     duties.into_iter().map_while(choose).collect()
 }

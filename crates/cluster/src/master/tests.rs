@@ -136,6 +136,8 @@ fn a_silent_member_is_marked_dead_after_five_seconds_and_not_before() {
 #[test]
 fn a_lost_master_holds_the_farm_up_until_its_shards_have_moved() {
     let mut farm = Farm::of(8);
+    // By default they move with the first report.
+    farm.masters.iter_mut().for_each(|(_, evidence)| evidence.timing.master_silence = 2 * LATE);
     for (seconds, is_held_up) in [(0.5, false), (2.0, true), (2.0, false)] {
         farm.pass(seconds, |_, master| master == 1, nobody);
         assert_eq!(farm.masters[0].1.is_held_up(&farm.view, farm.now), is_held_up);
@@ -188,6 +190,20 @@ fn a_crowd_of_late_members_gets_longer() {
 }
 
 #[test]
+fn a_third_that_falls_silent_gets_longer_only_if_the_others_falter_too() {
+    let mut farm = Farm::of(9);
+    farm.pass(5.25, |member, _| member < 3, nobody);
+    assert_eq!(farm.dead().len(), 3);
+
+    let mut farm = Farm::of(9);
+    for _ in 0..2 {
+        farm.pass(2.0, |member, _| member < 6, nobody);
+        farm.pass(2.0, |member, _| !(3..6).contains(&member), nobody);
+    }
+    assert_eq!(farm.dead(), []);
+}
+
+#[test]
 fn a_disk_that_answers_nobody_is_nobodys_fault() {
     let mut farm = Farm::of(8);
     farm.pass(120.0, no_link, |_| true);
@@ -223,12 +239,12 @@ fn an_elder_that_waits_to_anchor_is_not_blamed_for_its_late_report() {
 fn a_second_survivor_is_told_to_stop_the_first() {
     let mut farm = Farm::of(8);
     farm.pass(6.0, |member, _| member == 3, nobody);
-    farm.pass(6.0, |member, _| member == 3 || member == 0, nobody);
+    farm.pass(6.0, |member, _| member == 3 || member == 4, nobody);
     let MemberState::Dead { displaced, recoverer, .. } = &farm.view.members[&Incarnation(3)].state
     else {
         panic!("it is alive")
     };
-    assert_eq!(displaced, &[Incarnation(0)]);
+    assert_eq!(displaced, &[Incarnation(4)]);
     assert!(farm.view.is_live(recoverer.unwrap()));
 }
 

@@ -11,13 +11,13 @@ use futures::future::{AbortHandle, abortable};
 use glockworks_disk::hearsay::Sighting;
 use glockworks_lock::{DEFAULT_WAIT, LockId, MasterId, ShardId, ToClient};
 use glockworks_net::{Connection, NetError, Sender, Service};
-use glockworks_runtime::{Instant, beat, next_beat, random, timeout, timeout_at};
+use glockworks_runtime::{Instant, beat, next_beat, now, random, timeout, timeout_at};
 
 use super::{Core, Life};
 use crate::clock::AttentiveClock;
 use crate::gauge::{Gauge, Grade, SlightDelay};
 use crate::protocol::{Echo, Loss, Opening, ToMaster, ToMember, Wish, is_refusal};
-use crate::timing::{ATTEMPT, Backoff, LATE, PULSE};
+use crate::timing::{ATTEMPT, Backoff, LATE, MASTER_SILENCE, PULSE};
 use crate::view::{Kinship, Update};
 use crate::{Timing, View, read_view};
 
@@ -40,6 +40,8 @@ struct Link {
     epoch: Option<u64>,
     /// Only an echo counts, since only that shows both directions to work.
     heard_at: Instant,
+    /// When the oldest pulse since then was sent.
+    asked_at: Option<Instant>,
     refused: bool,
     /// Grades the way there. The master's echoes bring the grade of the way back.
     gauge: Gauge,
@@ -60,6 +62,14 @@ impl Drop for Link {
 impl Link {
     fn is_in_touch(&self, now: Instant) -> bool {
         self.epoch.is_some() && now - self.heard_at < LATE
+    }
+
+    /// When it counts as lost, unless an echo comes. A member whose own pulse was late waits for longer.
+    fn lost_at(&self) -> Instant {
+        let latest = self.heard_at + LATE;
+        let unanswered = |asked_at: Instant| asked_at + (MASTER_SILENCE - PULSE);
+        self.asked_at
+            .map_or(latest, |it| unanswered(it).clamp(self.heard_at + MASTER_SILENCE, latest))
     }
 
     fn grade(&self) -> Grade {
@@ -202,7 +212,21 @@ impl Masters {
             silence: now - link.heard_at,
             refused: link.refused,
         };
-        self.links.borrow().iter().map(loss).filter(|it| it.refused || it.silence >= LATE).collect()
+        let links = self.links.borrow();
+        links.iter().filter(|(_, it)| it.refused || it.lost_at() <= now).map(loss).collect()
+    }
+
+    /// Call with each pulse.
+    pub fn await_echoes(&self) {
+        let now = self.clock.now();
+        self.links.borrow_mut().values_mut().for_each(|link| _ = link.asked_at.get_or_insert(now));
+    }
+
+    /// The next beat, or sooner if a master will be lost by then.
+    fn next_pulse(&self) -> Instant {
+        let (links, attentive) = (self.links.borrow(), self.clock.now());
+        let losses = links.values().map(Link::lost_at).filter(|&at| at > attentive);
+        losses.map(|at| now() + (at - attentive)).fold(next_beat(PULSE), Instant::min)
     }
 }
 
@@ -224,6 +248,7 @@ impl Core {
                     sender: None,
                     epoch: None,
                     heard_at,
+                    asked_at: None,
                     refused: false,
                     gauge: if is_admitted {
                         Gauge::default()
@@ -239,6 +264,9 @@ impl Core {
             });
         }
         drop(links);
+        for loss in self.life.masters.losses().iter().filter(|it| !view.is_serving(it.master)) {
+            self.calling.relay_broken(loss.master, None);
+        }
         // The others do it at a master's next echo, if it is still behind.
         let members = view.members.len() as u64;
         if members <= HERALDS || random() % members < HERALDS {
@@ -301,7 +329,8 @@ impl Core {
     /// After a cut has healed, TCP may stay silent for as long again. A new connection does not.
     /// The old one is kept meanwhile, since replacing it means reporting every lock again.
     async fn redial_when_silent(&self, master: MasterId, address: SocketAddr) -> Connection {
-        let silent = || self.life.masters.losses().iter().any(|loss| loss.master == master);
+        let is_silent = |it: &Loss| it.master == master && (it.refused || it.silence >= LATE);
+        let silent = || self.life.masters.losses().iter().any(is_silent);
         loop {
             beat(PULSE).await;
             if silent()
@@ -399,13 +428,13 @@ impl Core {
     fn note_echo(&self, master: MasterId, echo: Echo) {
         let now = self.life.masters.clock.now();
         self.life.masters.edit(master, |link| {
-            if !link.is_in_touch(now) {
+            if !link.is_in_touch(now) || link.lost_at() <= now {
                 self.life.news.notify_one();
             }
             link.epoch = link.epoch.max(Some(echo.epoch));
             link.way_back = echo.grade;
             link.wants_relief = echo.wants_relief;
-            link.heard_at = now;
+            (link.heard_at, link.asked_at) = (now, None);
             link.refused = false;
         });
         self.life.environment.network.revoked().inspect(|it| it.note_whole_list());
@@ -423,7 +452,7 @@ impl Core {
             self.life.flush_for_comparison();
             self.calling.watch_peers();
             self.give_up_unheard_records();
-            let _ = timeout_at(next_beat(PULSE), self.life.news.notified()).await;
+            let _ = timeout_at(self.life.masters.next_pulse(), self.life.news.notified()).await;
         }
     }
 

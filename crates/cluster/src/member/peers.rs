@@ -19,12 +19,12 @@ use super::{CallError, Calling, Core};
 use crate::View;
 use crate::gauge::{Gauge, Grade, SlightDelay};
 use crate::protocol::{CallFrame, CallOpening, ToMaster};
-use crate::timing::{ABANDONED, ATTEMPT, Backoff, MASTER_SILENCE, PULSE};
+use crate::timing::{ABANDONED, ATTEMPT, Backoff, PULSE};
 
 /// How long calls wait for a connection before they go through a master.
 const DIAL_PATIENCE: Duration = Duration::from_secs(1);
 /// A route that answers no ping for this long is given up.
-const ROUTE_SILENCE: Duration = MASTER_SILENCE;
+const ROUTE_SILENCE: Duration = ATTEMPT;
 /// Or for this long, if the peer has meanwhile answered through a master.
 const BAD_LINK_SILENCE: Duration = Duration::from_millis(1250);
 /// A node with this many bad links tests all its others, or a call could meet them one by one.

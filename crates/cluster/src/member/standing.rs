@@ -9,6 +9,7 @@ use super::calls::Calling;
 use super::life::Life;
 use super::{Anchor, Duties, Health, Locking};
 use crate::protocol::{Pulse, ToMaster, Wish};
+use crate::timing::ATTEMPT;
 use crate::{TraceEvent, View};
 
 /// The lowest part that can end the incarnation.
@@ -93,6 +94,7 @@ impl Standing {
             swept: self.duties.has_swept(),
             saw_fork: self.anchor.saw_fork.get(),
         }));
+        self.life.masters.await_echoes();
         for back in self.duties.handed_back() {
             self.life.masters.broadcast(&ToMaster::HandBack(back));
         }
@@ -104,7 +106,7 @@ impl Standing {
             return false;
         }
         let (reached, serving) = (self.life.masters.in_touch(view).len(), view.serving().count());
-        let waited = self.life.masters.age() >= self.life.timing.master_silence;
+        let waited = self.life.masters.age() >= self.life.timing.master_silence.max(ATTEMPT);
         // After a crash of everything the first master takes every shard, and may have lost its notes.
         let is_cold_start = view.live().next().is_none() && view.dead().next().is_some();
         let has_all = reached == serving && !(is_cold_start && self.life.masters.lacks_an_echo());

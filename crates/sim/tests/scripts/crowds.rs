@@ -9,6 +9,7 @@ use glockworks_sim::devices::Host;
 use glockworks_sim::farm::Fault;
 use glockworks_sim::files::call::Call;
 use glockworks_sim::files::{Shape, Volume};
+use glockworks_sim::world::world;
 
 use crate::stage::{Node, ROOMY, bytes, heat, seconds, tell_once};
 
@@ -27,6 +28,27 @@ fn a_crowd_keeps_its_files_when_the_view_store_goes_back_or_the_power_fails() {
             let reader = Node::on(simulation, Host::Node(20)).await;
             assert_eq!(reader.read(file).await, bytes(round, 100));
         }
+    });
+}
+
+#[test]
+fn a_third_of_the_nodes_frozen_cost_what_one_does() {
+    tell_once(CROWD, async |simulation, _| {
+        let nodes = join_all((0..14).map(|at| Node::on(simulation, Host::Node(at)))).await;
+        let (farm, (survivor, victims)) = (&simulation.farm, nodes.split_last().unwrap());
+        let files = join_all(victims.iter().map(|it| it.make_file(it.host, bytes(1, 1)))).await;
+        join_all(victims.iter().zip(&files).map(|(node, &it)| node.does(Call::Sync(it)))).await;
+        seconds(4).await;
+        let freeze = |it: &Node| Fault::Pause(it.host).inflict(farm, Duration::from_secs(20));
+        let trouble = join_all(victims.iter().map(freeze));
+        let work = async {
+            seconds(1).await;
+            let start = world().now();
+            join_all(files.iter().map(|&file| survivor.read(file))).await;
+            let waited = world().now() - start;
+            assert!((3_000..5_000).contains(&waited.as_millis()), "it took {waited:?} more");
+        };
+        join(farm.episode(victims.iter().map(|it| it.host).collect(), true, trouble), work).await;
     });
 }
 

@@ -58,6 +58,40 @@ fn so_do_masters_that_come_back_as_standbys() {
 }
 
 #[test]
+fn a_frozen_master_costs_a_call_little_more_than_its_silence() {
+    tell(ROOMY, async |simulation, [a, b, _]| {
+        let farm = &simulation.farm;
+        farm.links.stop_straggling();
+        seconds(5).await;
+        let work = async {
+            let (start, mut longest) = (world().now(), Duration::ZERO);
+            for name in (0..).take_while(|_| world().now() - start < Duration::from_secs(8)) {
+                let began = world().now();
+                b.read(a.make_file(name, bytes(1, 10)).await).await;
+                longest = longest.max(world().now() - began);
+            }
+            assert!((500..1_600).contains(&longest.as_millis()), "a call took {longest:?}");
+        };
+        join!(farm.suffer(Fault::Pause(Host::Master(1)), Duration::from_secs(4)), work);
+    });
+}
+
+#[test]
+fn masters_that_stand_still_together_are_not_benched_by_the_first_to_run_again() {
+    tell(ROOMY, async |simulation, [a, ..]| {
+        let farm = &simulation.farm;
+        seconds(5).await;
+        let shards = || a.mount.life.member().expect("it is running").view().shards.clone();
+        let before = shards();
+        let pause = |(master, length)| Fault::Pause(master).inflict(farm, length);
+        let lengths = [3_500, 3_900, 3_900].map(Duration::from_millis);
+        farm.episode(Vec::new(), false, join_all(farm.masters().zip(lengths).map(pause))).await;
+        seconds(2).await;
+        assert_eq!(shards(), before);
+    });
+}
+
+#[test]
 fn a_node_whose_link_was_once_bad_outlasts_a_restart_of_all_the_masters() {
     tell(ROOMY, async |simulation, _| {
         let farm = &simulation.farm;

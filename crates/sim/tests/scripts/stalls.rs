@@ -69,6 +69,28 @@ fn a_silent_nodes_lease_runs_out_while_the_masters_wait_for_it() {
     costs_under(5_800, &[Fault::Isolate(VICTIM)]);
 }
 
+/// Its callers used to give up on it after 4 s, and then sit out 2 s more.
+#[test]
+fn a_host_that_waits_for_a_frozen_reader_is_in_no_doubt_once_that_is_fenced() {
+    tell(ROOMY, async |simulation, [a, b, c]| {
+        simulation.farm.links.stop_straggling();
+        let log = b.make_file("log", bytes(1, 100)).await;
+        heat(log, [&b, &c]).await;
+        a.does(Call::Open(log)).await;
+        a.read(log).await;
+        let append = async |node: &Node| {
+            world().sleep(Duration::from_millis(201)).await;
+            let start = world().now();
+            node.append(log, bytes(2, 10)).await.unwrap();
+            let waited = world().now() - start;
+            assert!((4_000..5_700).contains(&waited.as_millis()), "it took {waited:?}");
+        };
+        let freeze = simulation.farm.suffer(Fault::Pause(VICTIM), Duration::from_secs(20));
+        futures::join!(freeze, append(&b), append(&c));
+        assert_eq!(b.read(log).await.len(), 120);
+    });
+}
+
 #[test]
 fn so_does_the_lease_of_one_that_still_reaches_the_disk() {
     const fn cut(master: u8) -> Fault {
