@@ -93,6 +93,11 @@ impl Gauge {
         self.grade
     }
 
+    /// By the latest reading.
+    pub fn round_trip(&self) -> Duration {
+        self.last.map_or(Duration::ZERO, |reading| reading.round_trip)
+    }
+
     /// On the latest connection.
     pub fn delivered_bytes(&self) -> u64 {
         self.last.map_or(0, |reading| reading.delivered_bytes)

@@ -84,6 +84,19 @@ pub enum ToMaster {
     },
     /// From level 16. See [`View::watchdog_of`]. It comes before each pulse until the view has it.
     Watchdog(Duration),
+    /// From level 16. It comes before each pulse of a member that is at all slow.
+    Lag(Lag),
+    /// From level 16. These members have long left its calls unanswered. It comes with each pulse.
+    KeptWaitingBy(Vec<Incarnation>),
+}
+
+/// What a member knows of its own slowness.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Lag {
+    /// How late this pulse is.
+    pub pause: Duration,
+    /// Its shortest round trip to a master.
+    pub distance: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

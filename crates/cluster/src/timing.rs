@@ -69,6 +69,15 @@ pub const LASTING_SLIGHT_LAG: Duration = milliseconds(4_000);
 /// Links that were in trouble together recover at different times, and the last must not be blamed.
 /// So each counts as being in trouble for this much longer.
 pub const CONVALESCENCE: Duration = milliseconds(5_000);
+/// A member lags if its pulse is this late, or if all its round trips take this long.
+pub const LONG_PAUSE: Duration = milliseconds(500);
+pub const FAR: Duration = milliseconds(25);
+/// From these it reports that it falters. The gap keeps a member from standing out on a machine or a
+/// network where all are near the limit.
+pub const SHORT_PAUSE: Duration = milliseconds(125);
+pub const NEAR: Duration = milliseconds(10);
+/// A member that has lagged hosts for no other until it has been prompt for this long.
+pub const PAROLE: Duration = milliseconds(30_000);
 /// How often a link in trouble is probed.
 pub const PROBING: Duration = milliseconds(25);
 /// How long the other members get to test their links to the disk, when one's is bad.

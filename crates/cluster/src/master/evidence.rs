@@ -5,16 +5,17 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use glockworks_disk::hearsay::{Hearsay, Sighting};
-use glockworks_lock::{Incarnation, MasterId};
+use glockworks_lock::{Incarnation, LockId, MasterId};
 use glockworks_runtime::Instant;
 
 use super::notes::LatestRenewals;
+use super::toll::{Condition, Toll};
 use crate::fencing::lease_end;
 use crate::gauge::{Gauge, Grade};
-use crate::protocol::{Loss, MOST_COMPARED_PLACES, Progress, Pulse, Wish};
+use crate::protocol::{Lag, Loss, MOST_COMPARED_PLACES, Progress, Pulse, Wish};
 use crate::timing::{
     ABANDONED, COMPARISON, CONVALESCENCE, CROWD_PATIENCE, DISK_SILENCE, JUDGEMENT,
-    LASTING_SLIGHT_LAG, LASTING_TROUBLE, LATE, LONGEST_RESET, PROBATION,
+    LASTING_SLIGHT_LAG, LASTING_TROUBLE, LATE, LONG_PAUSE, LONGEST_RESET, PROBATION, PULSE,
 };
 use crate::view::{Candidate, HandBack};
 use crate::{Cause, Duty, Timing, View};
@@ -73,6 +74,7 @@ pub struct Witness {
     pub is_condemned: bool,
     /// Grades the link from this master to it.
     pub gauge: Gauge,
+    pub toll: Toll,
     linked: bool,
     /// It is live in the view, or awaits replay.
     is_member: bool,
@@ -110,8 +112,24 @@ impl Witness {
         self.linked && self.contact.is_some_and(|(_, last)| now - last < LATE)
     }
 
+    pub fn has_been_heard_for(&self, time: Duration, now: Instant) -> bool {
+        self.is_heard(now) && self.contact.is_some_and(|(since, _)| now - since >= time)
+    }
+
     fn is_steady(&self, now: Instant) -> bool {
-        self.is_heard(now) && self.contact.is_some_and(|(since, _)| now - since >= STEADY)
+        self.has_been_heard_for(STEADY, now)
+    }
+
+    fn condition(&self, me: MasterId, view: &View, now: Instant) -> Condition {
+        if self.link(me) == Grade::Bad && self.pulse.has_trouble_with_most(view)
+            || self.has_a_bad_disk_link(now)
+        {
+            Condition::BadLink
+        } else if self.contact.is_some_and(|(_, last)| now - last < PULSE + JUDGEMENT) {
+            Condition::Prompt
+        } else {
+            Condition::Quiet
+        }
     }
 
     /// The part of another master's silence in which it has heard this one. Masters that were held up
@@ -206,6 +224,8 @@ pub struct Evidence {
     sign_of_life: (u64, Instant),
     last_served_at: Option<Instant>,
     lacked_store_at: Option<Instant>,
+    /// When most members last had trouble with one and the same master, or with the disk.
+    server_troubled_at: Option<Instant>,
     /// A live member's link to the disk has just gone bad.
     pub wants_comparison: bool,
     /// A live member's flush has stalled.
@@ -233,6 +253,7 @@ impl Evidence {
             sign_of_life: (view.disk_serial, now),
             last_served_at: None,
             lacked_store_at: None,
+            server_troubled_at: None,
             wants_comparison: false,
             wants_flush: false,
             compared_places: Vec::new(),
@@ -295,6 +316,7 @@ impl Evidence {
     pub fn pulse(&mut self, member: Incarnation, pulse: Pulse, now: Instant) -> bool {
         let Some(witness) = self.witnesses.get_mut(&member) else { return false };
         let was_heard = witness.is_heard(now);
+        witness.toll.note_pulse();
         if pulse.lost_masters.iter().all(|loss| loss.master != self.me) {
             let since = witness.contact.filter(|_| was_heard).map_or(now, |(since, _)| since);
             witness.contact = Some((since, now));
@@ -317,6 +339,68 @@ impl Evidence {
         }
         let before = std::mem::replace(&mut witness.pulse, pulse);
         witness.pulse.is_news_after(&before) || witness.is_heard(now) != was_heard
+    }
+
+    /// Returns whether it is news.
+    pub fn note_lag(&mut self, member: Incarnation, lag: Lag, now: Instant) -> bool {
+        self.witnesses.entry(member).or_default().toll.note_lag(lag, now);
+        lag.pause >= LONG_PAUSE
+    }
+
+    pub fn note_caller(&mut self, awaited: &[Incarnation], now: Instant) {
+        for member in awaited {
+            self.witnesses.entry(*member).and_modify(|it| it.toll.note_caller(now));
+        }
+    }
+
+    /// Asks only about the members that may be slow, which are seldom any.
+    pub fn note_wanted_locks(
+        &mut self,
+        view: &View,
+        wanted_from: impl Fn(Incarnation) -> Vec<LockId>,
+        now: Instant,
+    ) {
+        for (&id, witness) in self.witnesses.iter_mut().filter(|(id, _)| view.is_live(**id)) {
+            let may_be_slow =
+                view.is_lagging(id) || witness.condition(self.me, view, now) != Condition::Prompt;
+            witness.toll.note_wanted(if may_be_slow { wanted_from(id) } else { Vec::new() }, now);
+        }
+    }
+
+    fn charge_tolls(&mut self, view: &View, passed: Duration, now: Instant) {
+        let live = || self.witnesses.iter().filter(|(id, _)| view.is_live(**id)).map(|(_, it)| it);
+        let is_slow = |it: &&Witness| {
+            it.toll.has_faltered(now) || it.condition(self.me, view, now) != Condition::Prompt
+        };
+        // One of them is the suspect, and at most a third of the others may be like it.
+        let (slow, members) = (live().filter(is_slow).count(), live().count());
+        let is_shared = slow.saturating_sub(1) * 3 > members.saturating_sub(1);
+
+        let well_served =
+            || live().map(|it| &it.pulse).filter(|it| !it.has_trouble_with_most(view));
+        let most =
+            |doubts: &dyn Fn(&&Pulse) -> bool| well_served().filter(doubts).count() * 2 > members;
+        let is_poor = |pulse: &Pulse, master| {
+            pulse.grade_of(master) != Grade::Good
+                && pulse.lost_masters.iter().all(|loss| loss.master != master)
+        };
+        if most(&|it| it.disk_link != Grade::Good)
+            || view.masters.keys().any(|&master| most(&|it| is_poor(it, master)))
+        {
+            self.server_troubled_at = Some(now);
+        }
+
+        for (_, witness) in self.witnesses.iter_mut().filter(|(id, _)| view.is_live(**id)) {
+            witness.toll.tick(passed, witness.condition(self.me, view, now), now);
+            if is_shared {
+                witness.toll.forgive();
+            }
+        }
+    }
+
+    /// If so, a member whose links are bad may only be sharing that server's machine or switch.
+    pub fn is_a_server_in_trouble(&self, now: Instant) -> bool {
+        self.server_troubled_at.is_some_and(|at| now - at < CONVALESCENCE)
     }
 
     pub fn saw(&mut self, member: Incarnation, sighting: Sighting) {
@@ -470,6 +554,7 @@ impl Evidence {
                 }
             }
         }
+        self.charge_tolls(view, passed, now);
         let live = || self.witnesses.iter().filter(|(id, _)| view.is_live(**id)).map(|(_, it)| it);
         let heard = live().filter(|witness| witness.is_heard(now)).count();
         let silent = live().filter(|witness| !witness.is_heard(now) && !witness.refused).count();

@@ -13,7 +13,7 @@ use glockworks_runtime::Instant;
 use super::evidence::{Evidence, Trouble, Witness};
 use crate::gauge::Grade;
 use crate::protocol::{Loss, Progress, Wish};
-use crate::timing::FORGET_MASTER;
+use crate::timing::{FORGET_MASTER, LATE, PAROLE};
 use crate::view::{Change, Draft};
 use crate::{Cause, Duty, View};
 
@@ -75,6 +75,7 @@ impl Judge {
         hearing.obey_orders();
         hearing.consider_serving();
         hearing.judge_members();
+        hearing.judge_laggards();
         hearing.admit();
         hearing.judge_power(view);
         hearing.assign_recoveries();
@@ -327,7 +328,11 @@ impl Hearing<'_> {
             };
             let accused = entry.accusers.contains(&by);
             let others = entry.accusers.len() - usize::from(accused);
-            let slow_if = |is_bad: bool| is_bad.then_some(Cause::SlowLink);
+            // A bad link would hold others up sooner or later, so it is not left to run up a toll, unless
+            // it may be a server's. Fencing would then cure nothing, and might cut that server's power.
+            let is_its_own =
+                self.view().level < LEVEL_OF_0_7 || !self.evidence.is_a_server_in_trouble(self.now);
+            let slow_if = |is_bad: bool| (is_bad && is_its_own).then_some(Cause::SlowLink);
             let conviction = (witness.conviction(self.evidence.timing, self.now))
                 .or_else(|| slow_if(self.has_a_bad_disk_link(member, witness)))
                 .or_else(|| self.is_cut_off_alone(member, witness).then_some(Cause::LostDisk))
@@ -345,6 +350,38 @@ impl Hearing<'_> {
                 (None, _) => continue,
             };
             self.draft.push(change);
+        }
+    }
+
+    /// Whether at most a third of the others have been at all slow, or are silent.
+    fn lags_alone(&self, member: Incarnation) -> bool {
+        let others = || self.live().filter(|&(id, _)| id != member).map(|(_, it)| it);
+        let slow = others().filter(|it| it.toll.has_faltered(self.now) || !it.is_heard(self.now));
+        others().next().is_some() && slow.count() * 3 <= others().count()
+    }
+
+    /// A member that lags first loses its hosting. It is fenced only if others still wait for it.
+    fn judge_laggards(&mut self) {
+        if self.view().level < LEVEL_OF_0_7 || !self.view().is_serving(self.me) {
+            return;
+        }
+        for (member, witness) in self.evidence.all() {
+            let has_lagged = |within| witness.toll.has_lagged_within(within, self.now);
+            let is_marked = self.view().is_lagging(member);
+            if !self.view().is_live(member) {
+                continue;
+            } else if has_lagged(LATE) && self.lags_alone(member) {
+                if !is_marked {
+                    self.draft.push(Change::Lagging(member, true));
+                } else if witness.toll.total() >= self.evidence.timing.node_silence {
+                    self.draft.push(Change::MarkDead { member, cause: Cause::HeldOthersUp });
+                }
+            } else if is_marked
+                && !has_lagged(PAROLE)
+                && witness.has_been_heard_for(PAROLE, self.now)
+            {
+                self.draft.push(Change::Lagging(member, false));
+            }
         }
     }
 

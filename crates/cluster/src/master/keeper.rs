@@ -200,6 +200,12 @@ fn log(change: &Change, before: &View, after: &View) {
         Change::Watchdog(member, time) => {
             tracing::info!(epoch, node = node(member), %member, ?time, "member has a watchdog");
         }
+        Change::Lagging(member, true) => {
+            tracing::warn!(epoch, node = node(member), %member, "member lags; its hosting moves");
+        }
+        Change::Lagging(member, false) => {
+            tracing::info!(epoch, node = node(member), %member, "member is prompt again");
+        }
         Change::Forget(node) => tracing::info!(epoch, node, "a fenced machine has been off"),
         Change::RaiseLevel(level) => tracing::info!(epoch, level, "the protocol's level is raised"),
         Change::Proof(duty) => tracing::info!(epoch, ?duty, "the dead have left no old pages"),

@@ -218,6 +218,12 @@ fn handle(server: &Server, state: &mut State, member: Incarnation, message: ToMa
         }
         ToMaster::Pageless { .. } => {}
         ToMaster::Watchdog(time) => state.evidence.note_watchdog(member, time),
+        ToMaster::Lag(lag) => {
+            if state.evidence.note_lag(member, lag, server.clock.now()) {
+                server.news.notify_one();
+            }
+        }
+        ToMaster::KeptWaitingBy(peers) => state.evidence.note_caller(&peers, server.clock.now()),
         ToMaster::ServedNothing => state.evidence.note_proof(Duty::Fence(member), &state.view),
         ToMaster::CannotReach(place) => {
             state.evidence.cannot_reach(member, place, server.clock.now())

@@ -13,6 +13,7 @@ mod notebook;
 mod notes;
 #[cfg(test)]
 mod tests;
+mod toll;
 
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
@@ -294,6 +295,8 @@ impl Server {
         loop {
             {
                 let state = &mut *self.state.borrow_mut();
+                let wanted_from = |member| state.locks.wanted_from(member);
+                state.evidence.note_wanted_locks(&state.view, wanted_from, self.clock.now());
                 state.evidence.tick(&state.view, self.clock.now());
                 self.note_lack_of_store(state);
                 state.locks.set_disk_away(state.evidence.is_disk_away(self.clock.now()));

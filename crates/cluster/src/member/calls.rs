@@ -99,6 +99,18 @@ impl Calls {
         slow.chain(late_hosts.iter().filter_map(|it| it.upgrade().as_deref().copied())).collect()
     }
 
+    /// The peers whose answers have been awaited for `long`, and are still wanted.
+    pub fn awaited_for(&self, long: Duration) -> Vec<Incarnation> {
+        let is_late = |peer: &Peer| {
+            let mut old = peer.unanswered.0.values().take_while(|it| it.0.elapsed() >= long);
+            old.any(|(.., caller)| !caller.is_closed())
+        };
+        let peers = self.peers.borrow();
+        let mut late = Vec::from_iter(peers.iter().filter(|it| is_late(it.1)).map(|it| *it.0));
+        late.sort_unstable();
+        late
+    }
+
     pub fn note_late_host(&self, inode: u64, host: Incarnation) -> LateHost {
         let (entry, mut late_hosts) = (Rc::new((Some(inode), host)), self.late_hosts.borrow_mut());
         late_hosts.retain(|it| it.strong_count() > 0);

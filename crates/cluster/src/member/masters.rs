@@ -16,7 +16,7 @@ use glockworks_runtime::{Instant, beat, next_beat, now, random, timeout, timeout
 use super::{Core, Life};
 use crate::clock::AttentiveClock;
 use crate::gauge::{Gauge, Grade, SlightDelay};
-use crate::protocol::{Echo, Loss, Opening, ToMaster, ToMember, Wish, is_refusal};
+use crate::protocol::{Echo, Lag, Loss, Opening, ToMaster, ToMember, Wish, is_refusal};
 use crate::timing::{ATTEMPT, Backoff, LATE, MASTER_SILENCE, PULSE};
 use crate::view::{Kinship, Update};
 use crate::{Timing, View, read_view};
@@ -31,6 +31,8 @@ pub struct Masters {
     born_at: Instant,
     /// Since when the view has had no serving master.
     unserved_since: Cell<Option<Instant>>,
+    /// On the real clock.
+    pulsed_at: Cell<Instant>,
 }
 
 /// One for each master in the view, connected or not.
@@ -42,6 +44,8 @@ struct Link {
     heard_at: Instant,
     /// When the oldest pulse since then was sent.
     asked_at: Option<Instant>,
+    /// How long the last pulse took to be answered.
+    echo_time: Duration,
     refused: bool,
     /// Grades the way there. The master's echoes bring the grade of the way back.
     gauge: Gauge,
@@ -81,7 +85,7 @@ impl Masters {
     pub fn new() -> Self {
         let clock = AttentiveClock::new(PULSE);
         let (wish, links, unserved_since) = Default::default();
-        Self { wish, links, born_at: clock.now(), clock, unserved_since }
+        Self { wish, links, born_at: clock.now(), clock, unserved_since, pulsed_at: now().into() }
     }
 
     pub fn age(&self) -> Duration {
@@ -216,10 +220,15 @@ impl Masters {
         links.iter().filter(|(_, it)| it.refused || it.lost_at() <= now).map(loss).collect()
     }
 
-    /// Call with each pulse.
-    pub fn await_echoes(&self) {
-        let now = self.clock.now();
-        self.links.borrow_mut().values_mut().for_each(|link| _ = link.asked_at.get_or_insert(now));
+    /// Call once for each pulse.
+    pub fn note_pulse(&self) -> Lag {
+        let pause = (now() - self.pulsed_at.replace(now())).saturating_sub(PULSE);
+        let (mut links, now) = (self.links.borrow_mut(), self.clock.now());
+        links.values_mut().for_each(|link| _ = link.asked_at.get_or_insert(now));
+        // A busy process delays an echo, and TCP holds back an acknowledgement. Only the network does both.
+        let in_touch = links.values().filter(|link| link.is_in_touch(now));
+        let distance = in_touch.map(|link| link.echo_time.min(link.gauge.round_trip())).min();
+        Lag { pause, distance: distance.unwrap_or_default() }
     }
 
     /// The next beat, or sooner if a master will be lost by then.
@@ -249,6 +258,7 @@ impl Core {
                     epoch: None,
                     heard_at,
                     asked_at: None,
+                    echo_time: Duration::ZERO,
                     refused: false,
                     gauge: if is_admitted {
                         Gauge::default()
@@ -434,6 +444,7 @@ impl Core {
             link.epoch = link.epoch.max(Some(echo.epoch));
             link.way_back = echo.grade;
             link.wants_relief = echo.wants_relief;
+            link.echo_time = link.asked_at.map_or(link.echo_time, |at| now - at);
             (link.heard_at, link.asked_at) = (now, None);
             link.refused = false;
         });

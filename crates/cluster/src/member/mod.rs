@@ -251,6 +251,12 @@ impl Member {
         self.core.calling.is_member(who)
     }
 
+    /// Whether this member should take over what `host` hosts. See [`View::is_lagging`].
+    pub fn should_relieve(&self, host: Incarnation) -> bool {
+        let view = self.core.life.view.borrow();
+        view.is_lagging(host) && !view.is_lagging(self.incarnation())
+    }
+
     /// By live members, or by dead ones that are not yet removed.
     pub fn slots_in_use(&self) -> Vec<u32> {
         self.core.life.view.borrow().members.values().filter_map(|entry| entry.slot).collect()

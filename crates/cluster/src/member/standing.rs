@@ -8,8 +8,8 @@ use glockworks_net::LEVEL_OF_0_7;
 use super::calls::Calling;
 use super::life::Life;
 use super::{Anchor, Duties, Health, Locking};
-use crate::protocol::{Pulse, ToMaster, Wish};
-use crate::timing::ATTEMPT;
+use crate::protocol::{Lag, Pulse, ToMaster, Wish};
+use crate::timing::{ATTEMPT, JUDGEMENT, NEAR, SHORT_PAUSE};
 use crate::{TraceEvent, View};
 
 /// The lowest part that can end the incarnation.
@@ -78,6 +78,10 @@ impl Standing {
         {
             self.life.masters.broadcast(&ToMaster::Watchdog(time));
         }
+        let lag = self.life.masters.note_pulse();
+        if view.level >= LEVEL_OF_0_7 {
+            self.report_slowness(lag);
+        }
         self.life.masters.broadcast(&ToMaster::Pulse(Pulse {
             epoch: view.epoch,
             wish,
@@ -94,9 +98,19 @@ impl Standing {
             swept: self.duties.has_swept(),
             saw_fork: self.anchor.saw_fork.get(),
         }));
-        self.life.masters.await_echoes();
         for back in self.duties.handed_back() {
             self.life.masters.broadcast(&ToMaster::HandBack(back));
+        }
+    }
+
+    /// Its own, and that of its peers. While all is well there is nothing to send.
+    fn report_slowness(&self, lag: Lag) {
+        if lag.pause >= SHORT_PAUSE || lag.distance >= NEAR {
+            self.life.masters.broadcast(&ToMaster::Lag(lag));
+        }
+        let awaited = self.calling.calls.awaited_for(JUDGEMENT + lag.pause);
+        if !awaited.is_empty() {
+            self.life.masters.broadcast(&ToMaster::KeptWaitingBy(awaited));
         }
     }
 

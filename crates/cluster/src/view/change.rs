@@ -72,6 +72,8 @@ pub enum Change {
     Watchdog(Incarnation, Duration),
     /// From level 16. This machine has been off, so it will not come back with files open.
     Forget(String),
+    /// From level 16. See [`View::is_lagging`].
+    Lagging(Incarnation, bool),
 }
 
 impl Change {
@@ -169,12 +171,15 @@ impl View {
                 self.members.remove(&member);
                 self.rota.forget_member(member);
                 self.stages.forget_member(member);
+                self.laggards.remove(&member);
             }
             Change::Replayed(member) => {
                 self.roster_epoch = self.epoch;
                 self.stages.replayed.insert(member);
             }
             Change::Watchdog(member, time) => _ = self.stages.watchdogs.insert(member, time),
+            Change::Lagging(member, true) => _ = self.laggards.insert(member),
+            Change::Lagging(member, false) => _ = self.laggards.remove(&member),
             Change::Forget(ref name) => _ = self.rota.absentees.remove(name),
             Change::RaiseLevel(level) => {
                 self.level = level;

@@ -17,7 +17,7 @@ struct FirstFields(#[serde(deserialize_with = "View::deserialize")] View);
 impl Serialize for View {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match self.level >= LEVEL_OF_0_7 {
-            true => (FirstFieldsOf(self), &self.stages).serialize(serializer),
+            true => (FirstFieldsOf(self), (&self.stages, &self.laggards)).serialize(serializer),
             false => (FirstFieldsOf(self),).serialize(serializer),
         }
     }
@@ -42,7 +42,7 @@ impl<'de> Visitor<'de> for Parts {
         let missing = |count| A::Error::invalid_length(count, &self);
         let FirstFields(mut view) = parts.next_element()?.ok_or_else(|| missing(0))?;
         if view.level >= LEVEL_OF_0_7 {
-            view.stages = parts.next_element()?.ok_or_else(|| missing(1))?;
+            (view.stages, view.laggards) = parts.next_element()?.ok_or_else(|| missing(1))?;
         }
         Ok(view)
     }

@@ -10,7 +10,7 @@ mod origin;
 mod shards;
 mod stages;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -71,6 +71,8 @@ pub struct View {
     rota: Rota,
     #[serde(skip)]
     stages: Stages,
+    #[serde(skip)]
+    laggards: BTreeSet<Incarnation>,
 }
 
 /// What a member says about itself when it asks to join.
@@ -155,6 +157,8 @@ pub enum Cause {
     Ordered,
     SlowLink,
     StalledFlushes,
+    /// From level 16.
+    HeldOthersUp,
 }
 
 impl fmt::Display for Cause {
@@ -167,6 +171,9 @@ impl fmt::Display for Cause {
                 formatter.write_str("its network link is slow or loses packets, and others' do not")
             }
             Self::StalledFlushes => formatter.write_str("its flushes stall, and others' do not"),
+            Self::HeldOthersUp => {
+                formatter.write_str("it keeps pausing or its link is bad, and others wait for it")
+            }
             Self::GaveUp => formatter.write_str("it gave up; its own log says why"),
             Self::LeftDuringRebuild => formatter.write_str("it left while shards were moving"),
             Self::Ordered => formatter.write_str("an operator asked for it"),
@@ -209,6 +216,7 @@ impl View {
             history: History::new(),
             rota: Rota::default(),
             stages: Stages::default(),
+            laggards: BTreeSet::new(),
         }
     }
 
@@ -221,6 +229,12 @@ impl View {
 
     pub fn is_live(&self, member: Incarnation) -> bool {
         self.members.get(&member).is_some_and(MemberEntry::is_live)
+    }
+
+    /// Whether it has lately paused or been slow to reach, while the others were not. They then
+    /// take over whatever it hosts.
+    pub fn is_lagging(&self, member: Incarnation) -> bool {
+        self.laggards.contains(&member)
     }
 
     pub fn live(&self) -> impl Iterator<Item = (Incarnation, &MemberEntry)> {

@@ -61,7 +61,7 @@ impl Load {
 /// The oldest members, since no join changes those, and a machine that keeps failing is never one.
 /// Nodes whose views disagree lose only speed.
 fn foster_of(inode: InodeId, view: &View) -> Option<Incarnation> {
-    let mounts = view.live().filter(|(_, entry)| entry.slot.is_some());
+    let mounts = view.live().filter(|&(id, entry)| entry.slot.is_some() && !view.is_lagging(id));
     let mut by_age = Vec::from_iter(mounts.map(|(id, entry)| (entry.joined_epoch, id)));
     if view.level < LEVEL_OF_0_7 || by_age.len() < SMALLEST_FARM {
         return None;

@@ -130,6 +130,11 @@ impl Master {
         dumps
     }
 
+    /// The locks that others are waiting for `member` to give up.
+    pub fn wanted_from(&self, member: Incarnation) -> Vec<LockId> {
+        self.shards.values().flat_map(|shard| shard.glocks.called_back_from(member)).collect()
+    }
+
     /// Leaves out the inodes that have no host, and those of other masters.
     pub fn hosts(&self, inodes: &[u64]) -> Vec<(u64, Incarnation)> {
         let host = |&inode: &u64| {

@@ -21,6 +21,7 @@ mod going_back;
 mod growing;
 mod guesses;
 mod hostile_peers;
+mod laggards;
 mod late_replies;
 mod late_writes;
 mod libraries;
