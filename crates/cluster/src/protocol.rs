@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use glockworks_disk::hearsay::{Milestone, Sighting};
-use glockworks_lock::{Incarnation, MasterId};
+use glockworks_lock::{Epoch, Incarnation, LockId, MasterId};
 use glockworks_net::MAX_FRAME_BYTES;
 use serde::{Deserialize, Serialize};
 
@@ -88,6 +88,12 @@ pub enum ToMaster {
     Lag(Lag),
     /// From level 16. These members have long left its calls unanswered. It comes with each pulse.
     KeptWaitingBy(Vec<Incarnation>),
+    /// From level 16. The locks belong to one shard, which the member knows by this epoch.
+    WhoHolds {
+        number: u64,
+        locks: [LockId; 3],
+        epoch: Epoch,
+    },
 }
 
 /// What a member knows of its own slowness.
@@ -150,6 +156,8 @@ pub enum ToMember {
         member: Incarnation,
         inode: u64,
     },
+    /// From level 16. Answers [`ToMaster::WhoHolds`] of that number, if the shard is granting.
+    Holders(u64, Option<Vec<Incarnation>>),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -85,6 +85,9 @@ pub(crate) fn start_serving(reaper: &Rc<Reaper>) {
                 (Some(reaper), Ok(Message::Count(orphans))) => {
                     return encode(&reaper.answer_census(orphans).await);
                 }
+                (Some(reaper), Ok(Message::CountAll(orphans))) => {
+                    return encode(&Box::pin(reaper.count_for_another(orphans)).await);
+                }
                 (Some(reaper), Ok(Message::Recall(recall))) => {
                     return encode(
                         &Box::pin(reaper.hosts.claims.recaller.answer(&reaper.hosts, recall)).await,

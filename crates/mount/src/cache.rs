@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, join_all};
-use glockworks_fs::interface::{InodeId, Interest, MovedDirectory, UpperCache};
+use glockworks_fs::interface::{InodeId, Interest, Memory, MovedDirectory, UpperCache};
 use glockworks_machine::Machine;
 use glockworks_machine::linux::background::BackgroundLimit;
 use glockworks_runtime::sleep;
@@ -200,6 +200,14 @@ impl UpperCache for KernelCache {
 
     fn is_in_use(&self, inode: InodeId) -> bool {
         self.metadata.follower.is_held(inode)
+    }
+
+    fn memory_of(&self, inode: InodeId) -> Memory {
+        self.metadata.follower.memory_of(inode)
+    }
+
+    fn remembers_anything(&self) -> bool {
+        self.metadata.protections.borrow().inodes().next().is_some()
     }
 
     fn interest(&self, inode: InodeId) -> Interest {

@@ -202,6 +202,7 @@ impl Snapshot {
             Kind::Inode => self.path_or_number(object),
             Kind::Watch => format!("the watch lock of {}", self.path_or_number(object)),
             Kind::Waiver => format!("a waiver of {}", self.path_or_number(object)),
+            Kind::Open if object == 0 => "the lock of nodes that hear of every change".to_owned(),
             Kind::Open => format!("the open lock of {}", self.path_or_number(object)),
             Kind::Host => format!("the host lock of {}", self.path_or_number(object)),
             Kind::Page => format!("page {index} of {}", self.path_or_number(object)),

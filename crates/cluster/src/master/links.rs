@@ -224,6 +224,11 @@ fn handle(server: &Server, state: &mut State, member: Incarnation, message: ToMa
             }
         }
         ToMaster::KeptWaitingBy(peers) => state.evidence.note_caller(&peers, server.clock.now()),
+        ToMaster::WhoHolds { number, locks, epoch } => {
+            let each: Option<Vec<_>> =
+                locks.iter().map(|&lock| state.locks.holders_of(lock, epoch)).collect();
+            state.links[&member].send(&ToMember::Holders(number, each.map(|it| it.concat())));
+        }
         ToMaster::ServedNothing => state.evidence.note_proof(Duty::Fence(member), &state.view),
         ToMaster::CannotReach(place) => {
             state.evidence.cannot_reach(member, place, server.clock.now())

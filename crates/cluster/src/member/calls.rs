@@ -78,6 +78,10 @@ impl Unanswered {
         }
     }
 
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn oldest(&self) -> Option<Instant> {
         self.0.values().next().map(|&(since, ..)| since)
     }

@@ -13,6 +13,7 @@ use glockworks_lock::{DEFAULT_WAIT, LockId, MasterId, ShardId, ToClient};
 use glockworks_net::{Connection, NetError, Sender, Service};
 use glockworks_runtime::{Instant, beat, next_beat, now, random, timeout, timeout_at};
 
+use super::holders::Questions;
 use super::{Core, Life};
 use crate::clock::AttentiveClock;
 use crate::gauge::{Gauge, Grade, SlightDelay};
@@ -27,6 +28,7 @@ const HERALDS: u64 = 16;
 pub struct Masters {
     pub wish: Cell<Wish>,
     links: RefCell<BTreeMap<MasterId, Link>>,
+    pub questions: Questions,
     pub clock: AttentiveClock,
     born_at: Instant,
     /// Since when the view has had no serving master.
@@ -84,8 +86,16 @@ impl Link {
 impl Masters {
     pub fn new() -> Self {
         let clock = AttentiveClock::new(PULSE);
-        let (wish, links, unserved_since) = Default::default();
-        Self { wish, links, born_at: clock.now(), clock, unserved_since, pulsed_at: now().into() }
+        let (wish, links, questions, unserved_since) = Default::default();
+        Self {
+            wish,
+            links,
+            questions,
+            born_at: clock.now(),
+            clock,
+            unserved_since,
+            pulsed_at: now().into(),
+        }
     }
 
     pub fn age(&self) -> Duration {
@@ -399,6 +409,9 @@ impl Core {
                 }
                 ToMember::Inquire { member, inode } => {
                     held_back.spawn(Rc::clone(&self.fencer).inquire(master, member, inode));
+                }
+                ToMember::Holders(number, holders) => {
+                    self.life.masters.questions.take_answer(number, holders)
                 }
                 ToMember::TryToReach(place) => self.life.probe_for_comparison(place),
                 ToMember::RevokedCertificates(serials) => {

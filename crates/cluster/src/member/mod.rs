@@ -10,7 +10,7 @@
 //! | `Standing` | `health` (grading the links), `lease`, `bridge`, `anchor` (the ledger), `holding` |
 //! | `Locking` | `locks`, `records`, `inspect` |
 //! | `Calling` | `calls`, `peers` |
-//! | `Life` | `life`, `flushes`, `reach` |
+//! | `Life` | `life`, `flushes`, `reach`, `holders` |
 
 mod anchor;
 mod bridge;
@@ -21,6 +21,7 @@ mod duties;
 mod flushes;
 mod health;
 mod hindsight;
+mod holders;
 mod holding;
 mod inspect;
 mod join;
@@ -322,6 +323,12 @@ impl Member {
 
     pub fn tenure(&self, lock: LockId) -> Option<Tenure> {
         self.core.locking.locks.client.borrow().tenure(lock).filter(|_| !self.core.life.is_over())
+    }
+
+    /// Every member that has had one of these locks since before this was called, and perhaps others.
+    /// They must belong to one object. `None` if their master cannot say so promptly.
+    pub async fn holders_of(&self, locks: [LockId; 3]) -> Option<Vec<Incarnation>> {
+        self.core.life.holders_of(locks).await
     }
 
     /// See [`glockworks_lock::Client::first_host`].

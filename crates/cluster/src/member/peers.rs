@@ -34,6 +34,8 @@ const MEMBERS_OF_A_SMALL_FARM: usize = 128;
 const GREETING_GAP: Duration = Duration::from_millis(10);
 /// A handshake costs about as much as a master spends on passing this many calls on.
 const CALLS_WORTH_A_CONNECTION: u32 = 16;
+/// A call of this size is worth a connection by itself, since bulk would hold up a master's grants.
+const BULK_BYTES: usize = 8 << 10;
 /// In a large farm, a peer that has not been called for this long is forgotten.
 const IDLE_PEER_LIFE: Duration = Duration::from_secs(30);
 
@@ -93,13 +95,19 @@ impl Peer {
         self.is_in_use = true;
         if let Some(recent) = &mut self.recent_calls {
             *recent = RecentCalls { count: recent.count.saturating_add(1), last: now() };
-            let is_frequent = recent.count >= CALLS_WORTH_A_CONNECTION;
-            if self.route.is_none()
+            let is_bulk =
+                matches!(&frame, CallFrame::Request { body, .. } if body.len() >= BULK_BYTES);
+            let is_worth_it = is_bulk || recent.count >= CALLS_WORTH_A_CONNECTION;
+            // It waits for the connection, unless that would let it overtake another call.
+            if is_bulk && self.dialler.is_none() && self.unanswered.count() <= 1 {
+                self.route = None;
+            } else if self.route.is_none()
+                && self.backlog.is_empty()
                 && let Some(relay) = core.good_relay()
             {
                 self.take_route(core, to, Path::Through(relay));
             }
-            if self.dialler.is_none() && (is_frequent || self.route.is_none()) {
+            if self.dialler.is_none() && (is_worth_it || self.route.is_none()) {
                 self.dialler = Some(core.start_dialler(to, None));
             }
         }

@@ -11,6 +11,7 @@ use super::Calls;
 use super::attributes::{Audience, Untold};
 use crate::access::{AccessList, Credentials, ListKind, Protection};
 use crate::coherence::InodeState;
+use crate::coherence::acquaintances::Class;
 use crate::hot::{Work, answer};
 use crate::interface::{Error, InodeId};
 use crate::setback::{Attempt, Setback};
@@ -95,8 +96,12 @@ impl Calls {
             Ok(Protection::from(&attributes_of(&change.inode(inode)?)))
         });
         let is_news = before.must_announce(&after.await?) && !held.only_here.get();
-        let untold =
-            Untold::new(self, inode, if is_news { Audience::Everybody } else { Audience::Nobody });
+        let audience = if is_news {
+            Audience::Acquaintances(Class::of(before.mode))
+        } else {
+            Audience::Nobody
+        };
+        let untold = Untold::new(self, inode, audience);
         self.commit_for(caller).await?;
         Ok(untold)
     }

@@ -10,6 +10,7 @@ use glockworks_runtime::timeout;
 
 use super::{Calls, GUESS_PATIENCE};
 use crate::access::{Credentials, Rights};
+use crate::coherence::acquaintances::Class;
 use crate::coherence::{ALL_PAGES, Held, InodeState};
 use crate::hot::{Work, answer};
 use crate::interface::{
@@ -33,7 +34,7 @@ pub(crate) enum Audience {
     /// The file has become shorter.
     Watchers(Vec<Incarnation>),
     /// The inode has new owners or permissions.
-    Everybody,
+    Acquaintances(Class),
 }
 
 /// A change stands even if its call then runs out of time, so its audience is told when this is dropped.
@@ -46,7 +47,7 @@ pub(crate) struct Untold {
 impl Untold {
     pub(super) fn new(calls: &Rc<Calls>, inode: InodeId, audience: Audience) -> Self {
         // The call will not return for a while, and this node's kernel must not go on by the old rights.
-        if matches!(audience, Audience::Everybody) {
+        if matches!(audience, Audience::Acquaintances(_)) {
             calls.locks.upper.refresh_attributes(inode);
         }
         Self { calls: Rc::clone(calls), inode, audience }
@@ -181,7 +182,7 @@ impl Calls {
         let is_news =
             !resizes && !held.state.only_here.get() && before.must_announce(&(&attributes).into());
         let audience = if is_news {
-            Audience::Everybody
+            Audience::Acquaintances(Class::of(before.mode))
         } else if resizes && attributes.size < old_size && !watchers.is_empty() {
             Audience::Watchers(watchers)
         } else {
@@ -197,7 +198,7 @@ impl Calls {
         match audience {
             Audience::Nobody => Ok(()),
             Audience::Watchers(watchers) => self.sizes.announce_shrink(inode, watchers).await,
-            Audience::Everybody => self.peers.announce_protection(inode).await,
+            Audience::Acquaintances(class) => self.peers.announce_protection(inode, *class).await,
         }
     }
 

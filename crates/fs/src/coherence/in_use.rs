@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::join;
+use futures::future::join3;
 use glockworks_cluster::{Holder, Kind, LockError, LockId, Mode};
 use glockworks_runtime::sleep;
 
@@ -36,6 +36,16 @@ pub(crate) struct Lingering {
     has_ended: Cell<bool>,
 }
 
+impl Lingering {
+    pub(super) fn has_room(&self) -> bool {
+        self.inodes.borrow().len() < MOST_LINGERING
+    }
+
+    pub(super) fn has_ended(&self) -> bool {
+        self.has_ended.get()
+    }
+}
+
 impl Locks {
     /// Call only for an inode that has no name, or whose lock is away or leaving.
     pub(crate) fn is_in_use(&self, state: &InodeState) -> bool {
@@ -45,21 +55,22 @@ impl Locks {
     /// Takes the locks that stand for this node's programs while it is without the inode's lock.
     pub(crate) async fn protect_if_in_use(&self, state: &InodeState) -> Result<()> {
         let is_open = || state.opens.get() > 0;
-        let has_room = self.lingering.inodes.borrow().len() < MOST_LINGERING;
+        let has_room = self.lingering.has_room();
         let is_in_use = || is_open() || has_room && self.is_in_use(state);
         let is_watched = || is_open() && self.upper.is_watching(state.id);
-        let (open, watch) = join(
+        let (acquaintance, open, watch) = join3(
+            self.stay_acquainted(state.id),
             self.hold_while(lock_of(Kind::Open, state.id), &state.open_holder, is_in_use),
             self.hold_while(lock_of(Kind::Watch, state.id), &state.watch_holder, is_watched),
         )
         .await;
         self.linger_if_closed(state);
-        open.and(watch)
+        open.and(watch).and(acquaintance)
     }
 
     /// Only a holder of the inode's lock ever keeps such a lock from us, so this cannot wait on
     /// a node that is waiting for the caller.
-    async fn hold_while(
+    pub(super) async fn hold_while(
         &self,
         lock: LockId,
         place: &RefCell<Option<Holder>>,
@@ -118,6 +129,7 @@ impl Locks {
     /// For a node that is leaving.
     pub(crate) fn end_all_uses(&self) {
         self.lingering.has_ended.set(true);
+        self.acquaintances.end();
         for state in self.inodes.all() {
             state.opens.set(0);
             drop((state.open_holder.take(), state.watch_holder.take()));

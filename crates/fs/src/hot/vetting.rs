@@ -87,7 +87,9 @@ impl Message<Work> {
             Self::Recall(recall) => {
                 is_inode(recall.directory, geometry) && recall.claimant.slot < geometry.slots()
             }
-            Self::Count(orphans) => orphans.iter().all(|&it| is_inode(it, geometry)),
+            Self::Count(orphans) | Self::CountAll(orphans) => {
+                orphans.iter().all(|&it| is_inode(it, geometry))
+            }
             Self::ReadChunk(inode, bytes) => is_inode(*inode, geometry) && is_within_a_chunk(bytes),
             Self::Deputise(..) | Self::Reserve(..) => true,
             Self::Grown(growth) => growth.is_well_formed(),

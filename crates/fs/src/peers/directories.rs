@@ -1,4 +1,4 @@
-//! Telling the other nodes that a directory is about to move, or has been removed.
+//! Telling the nodes that know a directory that it is about to move, or has been removed.
 //!
 //! A program can ask its kernel where its working directory is without taking any lock, so no recall
 //! would do. Both messages are sent while the directory's lock is held.
@@ -26,6 +26,7 @@ use glockworks_runtime::timeout;
 use super::Peers;
 use super::messages::Message;
 use crate::coherence::LockSet;
+use crate::coherence::acquaintances::Class;
 use crate::interface::{InodeId, MovedDirectory, Result};
 use crate::setback::Attempt;
 use crate::signal::Signal;
@@ -70,6 +71,7 @@ impl Peers {
         if !is_known_elsewhere(locks, child) {
             return;
         }
+        let audience = Box::pin(self.audience_of(locks, child.inode)).await;
         let (directory, name) = (child.inode, Bytes::copy_from_slice(to.1));
         let moving = Message::Moving {
             from: (from.0, Bytes::copy_from_slice(from.1)),
@@ -84,7 +86,7 @@ impl Peers {
                 node.listeners.settle(debt);
             });
         }
-        for (peer, answer) in Box::pin(self.tell_everyone(moving, None)).await {
+        for (peer, answer) in Box::pin(self.tell_each(audience, moving, None)).await {
             if let Ok(Some(receipt)) = postcard::from_bytes(&answer) {
                 let message = Message::<()>::HeardInTime { directory, receipt };
                 drop(self.tell_until_heard(peer, message.encode(), Some(directory)));
@@ -103,7 +105,8 @@ impl Peers {
     /// Call before `child` may lose its name. Does nothing for a file.
     pub(crate) async fn warn_of_removal(self: &Rc<Self>, locks: &LockSet, child: Child) {
         if is_known_elsewhere(locks, child) {
-            Box::pin(self.tell_everyone(Message::Removing(child.inode), None)).await;
+            let audience = Box::pin(self.audience_of(locks, child.inode)).await;
+            Box::pin(self.tell_each(audience, Message::Removing(child.inode), None)).await;
         }
     }
 
@@ -123,15 +126,16 @@ impl Peers {
         if !is_known_elsewhere(locks, child) {
             return Ok(());
         }
+        let audience = Box::pin(self.audience_of(locks, child.inode)).await;
         let removed = Message::Removed(child.inode);
         for (peer, _) in self.node.member.view().dead().filter(|&(id, _)| self.is_to_lose_power(id))
         {
             drop(self.tell_until_heard(peer, removed.encode(), Some(child.inode)));
         }
-        if !self.listeners().is_empty() {
+        if !audience.is_empty() {
             // This node's kernel would otherwise go on showing a path after the others had stopped.
             let here = timeout(PATIENCE, self.locks.upper.directory_removed(child.inode));
-            let there = self.tell_everyone(removed, Some(child.inode));
+            let there = self.tell_each(audience, removed, Some(child.inode));
             let _all = Box::pin(join(there, here)).await;
         }
         Ok(())
@@ -172,6 +176,24 @@ impl Peers {
         others.map(|(id, _)| id).collect()
     }
 
+    /// The [`Self::listeners`] whose kernels may know the inode.
+    pub(super) async fn listeners_to(&self, inode: InodeId, class: Class) -> Vec<Incarnation> {
+        let Some(acquainted) = self.locks.acquainted_with(inode, class).await else {
+            return self.listeners();
+        };
+        let (acquainted, mut listeners) = (BTreeSet::from_iter(acquainted), self.listeners());
+        listeners.retain(|it| acquainted.contains(it));
+        listeners
+    }
+
+    async fn audience_of(&self, locks: &LockSet, directory: InodeId) -> Vec<Incarnation> {
+        // Any node can come to know it at any moment.
+        if locks.get(directory).is_deferred() {
+            return self.listeners();
+        }
+        self.listeners_to(directory, Class::Directories).await
+    }
+
     /// For one that is dead.
     fn is_to_lose_power(&self, peer: Incarnation) -> bool {
         let view = self.node.member.view();
@@ -179,8 +201,9 @@ impl Peers {
     }
 
     /// Returns the answers that came in time. The others are still owed, if the message has a `subject`.
-    async fn tell_everyone(
+    async fn tell_each(
         self: &Rc<Self>,
+        audience: Vec<Incarnation>,
         message: Message<()>,
         subject: Option<InodeId>,
     ) -> Vec<(Incarnation, Bytes)> {
@@ -196,7 +219,7 @@ impl Peers {
                 Some((peer, answer.ok()?.ok()?))
             }
         };
-        join_all(self.listeners().into_iter().map(tell)).await.into_iter().flatten().collect()
+        join_all(audience.into_iter().map(tell)).await.into_iter().flatten().collect()
     }
 
     /// Goes on by itself, until `peer` has answered or is out.

@@ -21,7 +21,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(20);
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Message<W> {
     Call(Call<W>),
-    /// For every node. Its answer is empty.
+    /// For each node that knows the inode. Its answer is empty.
     ProtectionChanged(InodeId),
     /// For a watcher, which answers with a [`Word`].
     Grown(Growth),
@@ -69,6 +69,8 @@ pub(crate) enum Message<W> {
     /// granted. From level 16.
     Deputise(SplitId, Vec<NameKey>),
     Reserve(SplitId, NameKey),
+    /// As `Count`, for the elder, which answers for every node. From level 16.
+    CountAll(Vec<InodeId>),
 }
 
 impl<W: Serialize> Message<W> {

@@ -135,6 +135,13 @@ impl Master {
         self.shards.values().flat_map(|shard| shard.glocks.called_back_from(member)).collect()
     }
 
+    /// Who has `lock` in any mode. `None` unless this master is granting its shard in that epoch.
+    pub fn holders_of(&self, lock: LockId, epoch: Epoch) -> Option<Vec<Incarnation>> {
+        let shard = self.shards.get(&lock.shard()).filter(|it| it.epoch() == epoch)?;
+        let holders = || shard.glocks.dump(lock, self.context.now).holders;
+        shard.is_granting().then(|| holders().into_iter().map(|it| it.0).collect())
+    }
+
     /// Leaves out the inodes that have no host, and those of other masters.
     pub fn hosts(&self, inodes: &[u64]) -> Vec<(u64, Incarnation)> {
         let host = |&inode: &u64| {

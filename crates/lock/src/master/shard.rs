@@ -49,6 +49,10 @@ impl Shard {
         }
     }
 
+    pub fn is_granting(&self) -> bool {
+        self.rebuild.is_none()
+    }
+
     pub fn epoch(&self) -> Epoch {
         self.epoch
     }

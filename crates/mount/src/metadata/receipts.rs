@@ -137,6 +137,10 @@ impl NameCache {
         self.await_receipt_of(caller, |answer| answer.describes = Some(inode));
     }
 
+    pub(super) fn may_yet_be_described(&self, inode: InodeId) -> bool {
+        self.receipts.awaited.borrow().values().any(|it| it.describes == Some(inode))
+    }
+
     /// Whether a lookup's reply with a timeout for these attributes may not have been taken in yet.
     pub(crate) fn may_arrive_with_attributes(&self, inode: InodeId) -> bool {
         let brings_it =

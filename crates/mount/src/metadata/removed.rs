@@ -1,13 +1,13 @@
 //! Inodes that lose their last name while a program here may be holding them.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::Shared;
-use glockworks_fs::interface::{InodeId, MovedDirectory};
+use glockworks_fs::interface::{InodeId, Memory, MovedDirectory};
 use glockworks_runtime::{Instant, now, sleep, spawn, timeout};
 use rustc_hash::FxHashMap;
 
@@ -27,6 +27,7 @@ const USUAL_REMOVAL: Duration = Duration::from_secs(1);
 pub(crate) struct Holds {
     all: RefCell<FxHashMap<InodeId, Hold>>,
     is_examining: Cell<bool>,
+    can_prune: OnceCell<bool>,
 }
 
 /// The directories that a call here has renamed on the volume, with that call and its reply.
@@ -52,6 +53,23 @@ impl Holds {
 }
 
 impl Follower {
+    pub(crate) fn memory_of(&self, inode: InodeId) -> Memory {
+        let Some((shown, _)) = self.names.protections.borrow().get(inode) else {
+            return Memory::Forgotten;
+        };
+        let prune = || self.gateway.machine.prune(self.gateway.node_of(inode)).is_ok();
+        if shown.mode & libc::S_IFMT == libc::S_IFDIR {
+            Memory::Directory
+        } else if !self.holds.can_prune.get_or_init(prune) {
+            Memory::AnyFile
+        } else if self.names.may_yet_be_described(inode) {
+            // The kernel cannot drop what it has yet to take in.
+            Memory::File
+        } else {
+            Memory::FileWhileInUse
+        }
+    }
+
     /// Whether the kernel keeps the inode even when it is asked to drop it. One that is too old to
     /// be asked would keep every inode that it has seen.
     pub(crate) fn is_held(&self, inode: InodeId) -> bool {

@@ -13,7 +13,8 @@ use glockworks_sim::world::world;
 
 use crate::stage::{Node, ROOMY, bytes, heat, seconds, tell_once};
 
-const CROWD: Shape = Shape { nodes: 40, volume: Volume { slots: 64, ..Volume::ROOMY }, ..ROOMY };
+pub const CROWD: Shape =
+    Shape { nodes: 40, volume: Volume { slots: 64, ..Volume::ROOMY }, ..ROOMY };
 
 #[test]
 fn a_crowd_keeps_its_files_when_the_view_store_goes_back_or_the_power_fails() {
@@ -100,6 +101,14 @@ fn nodes_of_a_large_farm_are_connected_only_while_they_call_often() {
         assert_eq!(connections_for(20).await, 0, "those in use are kept");
         seconds(31).await;
         assert_eq!(connections_for(20).await, 139, "the idle ones were closed");
+
+        seconds(31).await;
+        let (peer, _) = view.live().find(|&(peer, _)| peer != member.incarnation()).unwrap();
+        member.call(peer, Bytes::new()).await.unwrap();
+        simulation.farm.links.traffic.take();
+        member.call(peer, bytes(0xff, 1 << 20)).await.unwrap();
+        let sent = simulation.farm.links.traffic.take().frame_bytes;
+        assert!(sent < 3 << 19, "{sent} bytes were sent, so a master has passed them on");
     });
 }
 

@@ -2,6 +2,7 @@
 //!
 //! After each, everything is deleted, the space must come back, and fsck must find nothing.
 
+mod audiences;
 mod bad_links;
 mod births;
 mod bridges;

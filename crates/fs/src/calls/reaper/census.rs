@@ -3,6 +3,9 @@
 //! A node takes one census at a time, which answers all the calls that came before it began. A
 //! pause between two bounds what `df` in a loop costs the farm, and makes it slower, not staler.
 //! A node that does not answer is taken at what it last wrote to the disk.
+//!
+//! In a large farm the elder takes the census for all. So however many nodes run `df`, the farm pays
+//! for one, and a node that asks needs one call and one connection.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -11,7 +14,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::channel::oneshot;
 use glockworks_cluster::Incarnation;
-use glockworks_runtime::{Instant, now, sleep_until, timeout_at};
+use glockworks_net::LEVEL_OF_0_7;
+use glockworks_runtime::{Instant, now, sleep_until, timeout, timeout_at};
 use serde::{Deserialize, Serialize};
 
 use super::Reaper;
@@ -24,19 +28,23 @@ use crate::volume::{Transaction, View};
 /// So a node sends at most 2,000 questions a second, and gets as many if every node does.
 const PAUSE_FOR_EACH_NODE: Duration = Duration::from_micros(500);
 const PATIENCE: Duration = Duration::from_secs(1);
+/// With fewer other nodes, the elder would only add a round trip.
+const LARGE_FARM: usize = 12;
+const MOST_ORPHANS_OF_OTHERS: usize = 4096;
 
 #[derive(Default)]
 pub(crate) struct Census {
     not_before: Instant,
     /// With this node's number from when it began.
     latest: Option<(u64, Usage)>,
+    latest_for_others: Option<(u64, Vec<Count>)>,
     /// A node is not asked again until it has answered, or questions would pile up for a silent one.
     /// With the time from which it counts as silent.
     unanswered: BTreeMap<Incarnation, (oneshot::Receiver<Bytes>, Instant)>,
 }
 
 /// One node's answer.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Count {
     slot: u32,
     blocks: i64,
@@ -52,20 +60,16 @@ impl Reaper {
         if let Some((_, usage)) = census.latest.filter(|&(began, _)| began > asked) {
             return Ok(usage);
         }
-        if now() < census.not_before {
-            sleep_until(census.not_before).await;
-        }
-        let began = self.node.next_number();
-        census.not_before = now() + PAUSE_FOR_EACH_NODE * self.peers.listeners().len() as u32;
-
+        let began = self.await_turn(&mut census).await;
         let orphans = self.node.inspect(View::Current, |at| self.orphans_in_doubt(at)).await?;
         let (mut told, mut unused) = (Counts::new(), BTreeSet::from_iter(orphans.clone()));
-        for answer in self.ask_around(&mut census, orphans).await {
-            if let Ok(Some(Count { slot, blocks, inodes, in_use })) = postcard::from_bytes(&answer)
-            {
-                told.insert(slot, (blocks, inodes));
-                in_use.iter().for_each(|orphan| _ = unused.remove(orphan));
-            }
+        let counts = match self.ask_elder(&mut census, &orphans).await {
+            Some(counts) => counts,
+            None => self.ask_around(&mut census, orphans).await,
+        };
+        for Count { slot, blocks, inodes, in_use } in counts {
+            told.insert(slot, (blocks, inodes));
+            in_use.iter().for_each(|orphan| _ = unused.remove(orphan));
         }
         let freed = |at: &mut Transaction| self.about_to_be_freed(at, |it| unused.contains(&it));
         let usage = self.node.usage_given(&told, freed).await?;
@@ -73,7 +77,59 @@ impl Reaper {
         Ok(usage)
     }
 
-    async fn ask_around(self: &Rc<Self>, census: &mut Census, orphans: Vec<InodeId>) -> Vec<Bytes> {
+    fn pause(&self) -> Duration {
+        PAUSE_FOR_EACH_NODE * self.peers.listeners().len() as u32
+    }
+
+    /// Returns a number from when the census may begin.
+    async fn await_turn(&self, census: &mut Census) -> u64 {
+        if now() < census.not_before {
+            sleep_until(census.not_before).await;
+        }
+        census.not_before = now() + self.pause();
+        self.node.next_number()
+    }
+
+    async fn ask_elder(&self, census: &mut Census, orphans: &[InodeId]) -> Option<Vec<Count>> {
+        let (view, listeners) = (self.node.member.view(), self.peers.listeners());
+        let is_of_use =
+            |elder: &_| listeners.contains(elder) && !census.unanswered.contains_key(elder);
+        let elder = view.elder().filter(is_of_use)?;
+        if view.level < LEVEL_OF_0_7 || listeners.len() < LARGE_FARM {
+            return None;
+        }
+        let question = Message::<()>::CountAll(orphans.to_vec()).encode();
+        let mut answer = self.peers.tell_until_heard(elder, question, None);
+        // It may have to finish one census, and then take another.
+        let Ok(bytes) = timeout(2 * PATIENCE + self.pause(), &mut answer).await else {
+            census.unanswered.insert(elder, (answer, now()));
+            return None;
+        };
+        postcard::from_bytes(&bytes.ok()?).ok()?
+    }
+
+    /// The elder's side. `None` leaves it to the node that asked.
+    pub(crate) async fn count_for_another(
+        self: &Rc<Self>,
+        orphans: Vec<InodeId>,
+    ) -> Option<Vec<Count>> {
+        if self.others_orphans.borrow().len() + orphans.len() > MOST_ORPHANS_OF_OTHERS {
+            return None;
+        }
+        self.others_orphans.borrow_mut().extend(orphans);
+        let asked = self.node.next_number();
+        let mut census = self.census.lock().await;
+        if census.latest_for_others.as_ref().is_none_or(|it| it.0 < asked) {
+            let began = self.await_turn(&mut census).await;
+            let orphans = Vec::from_iter(self.others_orphans.take());
+            let mut counts = self.ask_around(&mut census, orphans.clone()).await;
+            counts.extend(self.answer_census(orphans).await);
+            census.latest_for_others = Some((began, counts));
+        }
+        census.latest_for_others.as_ref().map(|it| it.1.clone())
+    }
+
+    async fn ask_around(self: &Rc<Self>, census: &mut Census, orphans: Vec<InodeId>) -> Vec<Count> {
         let (question, unanswered) =
             (Message::<()>::Count(orphans).encode(), &mut census.unanswered);
         // A census that was abandoned leaves questions with nodes that are not silent at all.
@@ -89,7 +145,8 @@ impl Reaper {
         let ask = |&peer| (peer, (self.peers.tell_until_heard(peer, question.clone(), None), end));
         unanswered.extend(asked.iter().map(ask));
         for (_, (answer, _)) in unanswered.iter_mut().filter(|(peer, _)| asked.contains(peer)) {
-            answers.extend(timeout_at(end, answer).await.ok().and_then(Result::ok));
+            let bytes = timeout_at(end, answer).await.ok().and_then(Result::ok);
+            answers.extend(bytes.and_then(|it| postcard::from_bytes::<Option<Count>>(&it).ok()?));
         }
         answers
     }

@@ -64,6 +64,8 @@ pub(crate) struct Reaper {
     open_elsewhere: RefCell<BTreeSet<InodeId>>,
     damaged_orphans: RefCell<BTreeSet<InodeId>>,
     census: tokio::sync::Mutex<Census>,
+    /// What the next census for other nodes is to ask about.
+    others_orphans: RefCell<BTreeSet<InodeId>>,
     /// As caretaker. It sits out one round, in which every other node tries for the post.
     has_stepped_down: Cell<bool>,
     /// In the caretaker's present round.
@@ -81,6 +83,7 @@ impl Reaper {
             open_elsewhere: Default::default(),
             damaged_orphans: Default::default(),
             census: Default::default(),
+            others_orphans: Default::default(),
             has_stepped_down: Cell::new(false),
             has_failed: Cell::new(false),
         })
