@@ -37,7 +37,8 @@ fn a_third_of_the_nodes_frozen_cost_what_one_does() {
     tell_once(CROWD, async |simulation, _| {
         let nodes = join_all((0..14).map(|at| Node::on(simulation, Host::Node(at)))).await;
         let (farm, (survivor, victims)) = (&simulation.farm, nodes.split_last().unwrap());
-        let files = join_all(victims.iter().map(|it| it.make_file(it.host, bytes(1, 1)))).await;
+        let folder = survivor.make_directory("frames").await;
+        let files = join_all(victims.iter().map(|it| it.create(folder, it.host))).await;
         join_all(victims.iter().zip(&files).map(|(node, &it)| node.does(Call::Sync(it)))).await;
         seconds(4).await;
         let freeze = |it: &Node| Fault::Pause(it.host).inflict(farm, Duration::from_secs(20));

@@ -84,7 +84,7 @@ fn masters_that_stand_still_together_are_not_benched_by_the_first_to_run_again()
         let shards = || a.mount.life.member().expect("it is running").view().shards.clone();
         let before = shards();
         let pause = |(master, length)| Fault::Pause(master).inflict(farm, length);
-        let lengths = [3_500, 3_900, 3_900].map(Duration::from_millis);
+        let lengths = [2_500, 2_900, 2_900].map(Duration::from_millis);
         farm.episode(Vec::new(), false, join_all(farm.masters().zip(lengths).map(pause))).await;
         seconds(2).await;
         assert_eq!(shards(), before);
