@@ -1,22 +1,21 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**A node on the store's or a master's machine can be fenced for a slow link** when that machine's link is overloaded. Keep nodes off the servers' machines."
-cannot_show = "It was seen only on 100 separate machines that were joined by tunnels, and has not been traced."
+status = "fixed"
 +++
 
 # Nodes on the servers' machines were fenced with no fault caused
 
-## How it shows
+## How it showed
 
 In [the runs on separate machines](../where-the-time-goes.md#machines-were-fenced-with-no-fault-caused), four mounts were marked dead because "its network link is slow or loses packets, and others' do not".
 All were on the store's or a master's machine. One was writing 1 GiB, got `EIO`, and stayed out for 72 s.
 
 ## The cause
 
-It has not been traced. In the same minutes most of the 96 other nodes logged a slow link to the store or to a master, so those machines' tunnels were probably late.
-The guess is that such a node, whose link is its server's, is blamed for what all the others see of that server. Fencing it then cures nothing.
+In the same minutes most of the 96 other nodes logged a slow link to the store or to a master. A node on that machine has bad links to every other server, and the others' links to those are good. So it stands out.
+The simulator shows that. The runs themselves were not traced, and have not been repeated.
 
-## The next step
+## The fix
 
-Put a node and the store in one network namespace, shape that link, and load it from other nodes.
+While most nodes have trouble with one server, a bad link alone fences nobody. Such a node is fenced only [if others wait for it](../what-a-node-costs-others.md).
+
+The test is `a_node_on_a_servers_machine_is_not_fenced_for_that_machines_link`, in the simulator.

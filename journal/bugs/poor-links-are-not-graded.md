@@ -1,7 +1,7 @@
 +++
 status = "open"
 class = "hangs"
-issue = "**A poor link slows the farm, and nobody is fenced,** if it is under 70 ms late, drops only packets over 16 KiB, is a SAN's and takes under a second, or spoils only a data connection that is never quiet. A master's link that drops large packets costs its one wait only when the first is sent. Watch `glockworks top`, and fence or drain by hand."
+issue = "**A poor link slows the farm, and nobody is fenced,** if it is under 70 ms late, drops only packets over 16 KiB, is a SAN's and takes under a second, or spoils only a data connection that is never quiet. A node that is 25 ms late loses its hosting, but not its locks. A master's link that drops large packets costs its one wait only when the first is sent. Watch `glockworks top`, and fence or drain by hand."
 races = ["slightly-slow-node-is-kept", "poor-link-is-not-graded"]
 stories = ["bad_links::a_master_that_can_send_only_small_packets_stands_by_before_a_large_one_is_needed"]
 +++
@@ -19,6 +19,8 @@ Links are graded by what TCP sees, against fixed limits.
 The background is in [A link's health is its progress](../health-is-progress.md).
 
 ## What was tried
+
+A node that is 25 ms further away than the others now [loses its hosting](../what-a-node-costs-others.md), which was most of its cost. [`slow-host-keeps-hosting`](../../tests/bugs/stuck/slow-host-keeps-hosting.py) tests that. It is still not fenced.
 
 [A quiet data connection, a path that takes over a second, and a master that is over 50 ms late](slow-data-connection-is-kept.md) are now graded.
 For a node, a lower limit trades a slow farm for lost work: TCP holds an acknowledgement back for up to 40 ms on a sound link.

@@ -13,7 +13,7 @@ use glockworks_runtime::Instant;
 use super::evidence::{Evidence, Trouble, Witness};
 use crate::gauge::Grade;
 use crate::protocol::{Loss, Progress, Wish};
-use crate::timing::{FORGET_MASTER, LATE, PAROLE};
+use crate::timing::{ATTEMPT, FORGET_MASTER, LATE, PAROLE};
 use crate::view::{Change, Draft};
 use crate::{Cause, Duty, View};
 
@@ -173,6 +173,12 @@ impl Hearing<'_> {
     fn judge_masters(&mut self, view: &View) {
         let voters = self.evidence.voters(view, self.now);
         let (serving, timing) = (view.serving().count(), self.evidence.timing);
+        // Shards that move wait for every dead or silent member. Haste would then gain nothing, and a
+        // false alarm would cost more than a rebuild.
+        let all_are_heard =
+            self.live().filter(|it| it.1.is_heard(self.now)).count() == view.members.len();
+        let silence =
+            if all_are_heard { timing.master_silence } else { timing.master_silence.max(ATTEMPT) };
         for (&master, entry) in view.masters.iter().filter(|&(&master, _)| master != self.me) {
             let losses: Vec<(&Witness, &Loss)> = (voters.iter().copied())
                 .filter(|voter| voter.is_heard(self.now))
@@ -213,7 +219,7 @@ impl Hearing<'_> {
             } else if bad_link
                 || wants_relief
                 || most_say(&|voter, loss| {
-                    loss.refused || voter.silence_beside_me(loss, self.now) >= timing.master_silence
+                    loss.refused || voter.silence_beside_me(loss, self.now) >= silence
                 })
             {
                 self.draft.push(Change::Bench(master));

@@ -145,6 +145,20 @@ fn a_lost_master_holds_the_farm_up_until_its_shards_have_moved() {
 }
 
 #[test]
+fn a_silent_master_gets_longer_while_a_rebuild_would_wait_for_a_dead_member() {
+    let mut farm = Farm::of(8);
+    farm.pass(1.5, |_, master| master == 1, nobody);
+    assert_eq!(farm.serving(), [0, 2]);
+
+    let mut farm = Farm::of(8);
+    farm.pass(6.0, |member, _| member == 3, nobody);
+    for (seconds, serving) in [(2.75, 3), (0.5, 2)] {
+        farm.pass(seconds, |member, master| member == 3 || master == 1, nobody);
+        assert_eq!(farm.serving().len(), serving);
+    }
+}
+
+#[test]
 fn one_bad_link_benches_its_master_until_it_heals() {
     let mut farm = Farm::of(8);
     farm.pass(4.25, |member, master| (member, master) == (3, 1), nobody);
