@@ -38,7 +38,7 @@ The mark needs no witness, since it costs the node nothing. A single pause of a 
 
 ## Distance
 
-TCP's average round trip includes up to 40 ms for an acknowledgement that is held back, and the time of an echo includes a busy process. The lesser of the two, over all masters, has neither. So 25 ms can be told from nothing, where the gauge needs 50.
+TCP's average round trip includes up to 40 ms for an acknowledgement that is held back, and the time of an echo includes a busy process. The lesser of the two, over all masters, has neither. My first form took 9 s to find 30 ms on an idle link, since the average rises slowly, so it is now doubled. So 25 ms can be told from nothing, where the gauge needs 50.
 
 Distance runs up no toll. A far node that waits in turn, for a hung node or its own write-back, would be charged for all of that wait. And a machine would lose its power for being 30 ms away.
 
@@ -47,6 +47,7 @@ Distance runs up no toll. A far node that waits in turn, for a hung node or its 
 The aim was one rule in place of the grading of links. The gauges have to stay as its senses, and they also move calls and shards off bad links.
 But a bad link could have been left to run up a toll like any other. That breaks P79: such a node would be kept while it held nothing, and cost its one wait at any later time, or stall the next rebuild.
 So a bad link on a sound network still fences at once. Only while most nodes have trouble with one server does the toll alone decide.
+At first the simulator still fenced a node on the store's machine, because an idle node tests its link to the store only every 4 s. The masters now ask for that test when a node is far from them and near the disk.
 
 A node that is fenced for its toll is not kept out afterwards. With no agent its joining is the proof that frees its locks, so keeping it out would turn a stall into a stop.
 

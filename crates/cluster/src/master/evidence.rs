@@ -226,7 +226,7 @@ pub struct Evidence {
     lacked_store_at: Option<Instant>,
     /// When most members last had trouble with one and the same master, or with the disk.
     server_troubled_at: Option<Instant>,
-    /// A live member's link to the disk has just gone bad.
+    /// A live member's link to the disk has just gone bad, or is its only good one.
     pub wants_comparison: bool,
     /// A live member's flush has stalled.
     pub wants_flush: bool,
@@ -562,8 +562,17 @@ impl Evidence {
         let steady = live().filter(|witness| witness.is_steady(now)).count();
         let is_crowd = silent >= 2 && silent * 3 > heard && steady * 2 <= heard + silent;
         let with_disk = self.heard(now).filter(|(_, witness)| witness.has_disk(now)).count();
-        self.wants_comparison =
-            live().any(|it| it.disk_link_bad_since.is_some_and(|since| now - since < COMPARISON));
+        // One that is far from every master and near the disk may be on the store's machine. Idle members
+        // would take seconds to notice that their links to that are as bad.
+        let is_beside_the_disk = |it: &Witness| {
+            it.toll.is_far(now)
+                && it.pulse.has_trouble_with_most(view)
+                && it.pulse.disk_link == Grade::Good
+        };
+        self.wants_comparison = live().any(|it| {
+            it.disk_link_bad_since.is_some_and(|since| now - since < COMPARISON)
+                || is_beside_the_disk(it)
+        });
         self.wants_flush = live().any(|it| it.is_heard(now) && it.pulse.has_stalled_flush);
         self.compared_places =
             live().filter_map(|it| it.silent_place(now)).take(MOST_COMPARED_PLACES).collect();

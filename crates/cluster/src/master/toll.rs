@@ -44,6 +44,10 @@ impl Toll {
         self.faltered_at.is_some_and(|at| now - at < CONVALESCENCE)
     }
 
+    pub fn is_far(&self, now: Instant) -> bool {
+        self.far.is_some_and(|(_, last)| now - last <= REPORT_LIFE)
+    }
+
     pub fn has_lagged_within(&self, time: Duration, now: Instant) -> bool {
         self.lagged_at.is_some_and(|at| now - at < time)
     }
@@ -64,7 +68,7 @@ impl Toll {
     /// Its own word, which comes just before a pulse.
     pub fn note_lag(&mut self, Lag { pause, distance }: Lag, now: Instant) {
         self.faltered_at = Some(now);
-        let run = self.far.filter(|&(_, last)| now - last <= REPORT_LIFE);
+        let run = self.far.filter(|_| self.is_far(now));
         self.far = (distance >= FAR).then(|| (run.map_or(now, |(first, _)| first), now));
         if pause >= LONG_PAUSE {
             self.total += std::mem::take(&mut self.unassigned);

@@ -236,8 +236,9 @@ impl Masters {
         let (mut links, now) = (self.links.borrow_mut(), self.clock.now());
         links.values_mut().for_each(|link| _ = link.asked_at.get_or_insert(now));
         // A busy process delays an echo, and TCP holds back an acknowledgement. Only the network does both.
+        // TCP's figure is an average, which takes seconds to rise on an idle link, so half is enough.
         let in_touch = links.values().filter(|link| link.is_in_touch(now));
-        let distance = in_touch.map(|link| link.echo_time.min(link.gauge.round_trip())).min();
+        let distance = in_touch.map(|link| link.echo_time.min(2 * link.gauge.round_trip())).min();
         Lag { pause, distance: distance.unwrap_or_default() }
     }
 

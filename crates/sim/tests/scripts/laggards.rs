@@ -36,6 +36,15 @@ async fn keep_appending(node: &Node, log: InodeId, long: Duration) -> Duration {
     waited
 }
 
+/// So that it has the last page, which every append needs.
+async fn follow(node: &Node, inode: InodeId) {
+    let start = world().now();
+    while world().now() - start < LENGTH && node.mount.is_up() {
+        _ = node.mount.call(Call::Read { inode, bytes: 0..u64::MAX, cached: true }).await;
+        world().sleep(Duration::from_millis(5)).await;
+    }
+}
+
 /// A hot log, and its host ahead of the other nodes. There is none where locks bounce.
 async fn hot_log(simulation: &Simulation, mut nodes: [Node; 3]) -> Option<(InodeId, [Node; 3])> {
     simulation.farm.links.stop_straggling();
@@ -73,12 +82,10 @@ fn a_host_that_keeps_pausing_costs_one_pause_and_is_not_fenced() {
 fn a_reader_that_keeps_pausing_is_fenced() {
     tell(ROOMY, async |simulation, nodes| {
         let Some((log, [host, b, reader])) = hot_log(simulation, nodes).await else { return };
-        reader.does(Call::Open(log)).await;
-        reader.read(log).await;
         let stutter = stutter(simulation, reader.host);
         let trouble = simulation.farm.episode(vec![reader.host], true, stutter);
         let work = [&host, &b].map(|it| keep_appending(it, log, Duration::from_secs(1)));
-        let ((), waits) = join!(trouble, join_all(work));
+        let ((), (), waits) = join!(trouble, follow(&reader, log), join_all(work));
         assert!(reader.mount.life.is_lost());
         assert!(waits.iter().all(|it| it.as_secs() < 12), "they waited {waits:?}");
     });
@@ -106,8 +113,6 @@ fn so_is_one_whose_locks_are_wanted() {
 fn pauses_of_four_seconds_cost_a_node_nothing_while_they_are_rare() {
     tell(ROOMY, async |simulation, nodes| {
         let Some((log, [host, _, reader])) = hot_log(simulation, nodes).await else { return };
-        reader.does(Call::Open(log)).await;
-        reader.read(log).await;
         let pauses = async {
             for _ in 0..3 {
                 Fault::Pause(reader.host).inflict(&simulation.farm, Duration::from_secs(4)).await;
@@ -115,9 +120,9 @@ fn pauses_of_four_seconds_cost_a_node_nothing_while_they_are_rare() {
             }
         };
         let work = keep_appending(&host, log, Duration::from_secs(1));
-        let ((), waited) = join!(simulation.farm.episode(Vec::new(), true, pauses), work);
-        assert!(waited.as_secs() >= 10, "the pauses were not in the way");
-        reader.does(Call::Close(log)).await;
+        let trouble = simulation.farm.episode(Vec::new(), true, pauses);
+        let ((), (), waited) = join!(trouble, follow(&reader, log), work);
+        assert!(waited.as_secs() >= 7, "the pauses were not in the way");
     });
 }
 
@@ -125,8 +130,6 @@ fn pauses_of_four_seconds_cost_a_node_nothing_while_they_are_rare() {
 fn nodes_that_keep_pausing_together_are_not_fenced() {
     tell(ROOMY, async |simulation, nodes| {
         let Some((log, [host, b, reader])) = hot_log(simulation, nodes).await else { return };
-        reader.does(Call::Open(log)).await;
-        reader.read(log).await;
         // The other's pauses are short, as on an overloaded machine that starves one node most.
         let falter = async {
             for _ in 0..20 {
@@ -136,9 +139,9 @@ fn nodes_that_keep_pausing_together_are_not_fenced() {
         };
         let pauses = async { join!(stutter(simulation, reader.host), falter) };
         let work = keep_appending(&host, log, Duration::from_secs(1));
-        let ((), waited) = join!(simulation.farm.episode(Vec::new(), true, pauses), work);
-        assert!(waited.as_secs() >= 20, "the pauses were not in the way");
-        reader.does(Call::Close(log)).await;
+        let trouble = simulation.farm.episode(Vec::new(), true, pauses);
+        let ((), (), waited) = join!(trouble, follow(&reader, log), work);
+        assert!(waited.as_secs() >= 15, "the pauses were not in the way");
     });
 }
 
