@@ -35,6 +35,7 @@ The mark is in the view, so that every node passes a marked foster over. A calle
 If the host resigned instead, its own next call would take the lock back. A marked node still hosts what nobody else calls, so no work is left without a host.
 
 The mark needs no witness, since it costs the node nothing. A single pause of a second sets it.
+At first any master that had seen no lag for 30 s cleared it. Where a link was bad to one master only, two then set and cleared it hundreds of times a second, until a node lost track of the view. An old story of the simulator found that. A master now also leaves a mark for 30 s after it first sees it.
 
 ## Distance
 

@@ -112,12 +112,8 @@ impl Witness {
         self.linked && self.contact.is_some_and(|(_, last)| now - last < LATE)
     }
 
-    pub fn has_been_heard_for(&self, time: Duration, now: Instant) -> bool {
-        self.is_heard(now) && self.contact.is_some_and(|(since, _)| now - since >= time)
-    }
-
     fn is_steady(&self, now: Instant) -> bool {
-        self.has_been_heard_for(STEADY, now)
+        self.is_heard(now) && self.contact.is_some_and(|(since, _)| now - since >= STEADY)
     }
 
     fn condition(&self, me: MasterId, view: &View, now: Instant) -> Condition {
@@ -269,6 +265,7 @@ impl Evidence {
     pub fn follow(&mut self, view: &View, now: Instant) {
         for (&member, witness) in &mut self.witnesses {
             witness.is_member = false;
+            witness.toll.note_mark(view.is_lagging(member), now);
             witness.handed_back.retain(|&duty, _| view.holder_of(duty) == Some(member));
             witness.progress.retain(|it| view.holder_of(Duty::Fence(it.0)) == Some(member));
         }

@@ -13,7 +13,7 @@ use glockworks_runtime::Instant;
 use super::evidence::{Evidence, Trouble, Witness};
 use crate::gauge::Grade;
 use crate::protocol::{Loss, Progress, Wish};
-use crate::timing::{ATTEMPT, FORGET_MASTER, LATE, PAROLE};
+use crate::timing::{ATTEMPT, FORGET_MASTER};
 use crate::view::{Change, Draft};
 use crate::{Cause, Duty, View};
 
@@ -372,20 +372,16 @@ impl Hearing<'_> {
             return;
         }
         for (member, witness) in self.evidence.all() {
-            let has_lagged = |within| witness.toll.has_lagged_within(within, self.now);
             let is_marked = self.view().is_lagging(member);
             if !self.view().is_live(member) {
                 continue;
-            } else if has_lagged(LATE) && self.lags_alone(member) {
+            } else if witness.toll.lags(self.now) && self.lags_alone(member) {
                 if !is_marked {
                     self.draft.push(Change::Lagging(member, true));
                 } else if witness.toll.total() >= self.evidence.timing.node_silence {
                     self.draft.push(Change::MarkDead { member, cause: Cause::HeldOthersUp });
                 }
-            } else if is_marked
-                && !has_lagged(PAROLE)
-                && witness.has_been_heard_for(PAROLE, self.now)
-            {
+            } else if is_marked && witness.toll.has_recovered(self.now) {
                 self.draft.push(Change::Lagging(member, false));
             }
         }

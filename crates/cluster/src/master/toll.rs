@@ -13,7 +13,7 @@ use glockworks_lock::LockId;
 use glockworks_runtime::Instant;
 
 use crate::protocol::Lag;
-use crate::timing::{CONVALESCENCE, FAR, JUDGEMENT, LONG_PAUSE, PULSE};
+use crate::timing::{CONVALESCENCE, FAR, JUDGEMENT, LATE, LONG_PAUSE, PAROLE, PULSE};
 
 /// For so long must every pulse have said that its round trips are long.
 const LASTING_DISTANCE: Duration = Duration::from_secs(1);
@@ -32,6 +32,8 @@ pub struct Toll {
     far: Option<(Instant, Instant)>,
     faltered_at: Option<Instant>,
     lagged_at: Option<Instant>,
+    /// Since when this master has seen the view say that it lags.
+    marked_at: Option<Instant>,
 }
 
 impl Toll {
@@ -48,8 +50,17 @@ impl Toll {
         self.far.is_some_and(|(_, last)| now - last <= REPORT_LIFE)
     }
 
-    pub fn has_lagged_within(&self, time: Duration, now: Instant) -> bool {
-        self.lagged_at.is_some_and(|at| now - at < time)
+    pub fn lags(&self, now: Instant) -> bool {
+        self.lagged_at.is_some_and(|at| now - at < LATE)
+    }
+
+    /// Masters can disagree, so each leaves another's mark alone for as long as its own.
+    pub fn has_recovered(&self, now: Instant) -> bool {
+        self.marked_at.is_some_and(|at| now - self.lagged_at.unwrap_or(at).max(at) >= PAROLE)
+    }
+
+    pub fn note_mark(&mut self, is_marked: bool, now: Instant) {
+        self.marked_at = is_marked.then(|| self.marked_at.unwrap_or(now));
     }
 
     /// Another member's call has long had no answer from it.
