@@ -27,7 +27,7 @@ All of these were reasoned about, and only the last was built.
 
 Callers report the peers that have kept them waiting for 0.25 s, and a master sees which locks are wanted. The node's next pulse says how late it is, and only then are those waits charged. None of this is sent while all is well.
 
-On an overloaded machine many nodes are a little late. So a node reports from 125 ms and counts from 500, and every toll is forgiven while over a third of the others report.
+On an overloaded machine many nodes are a little late. So a node reports from 125 ms and counts from 500, and every toll is forgiven while over a third of the others report, or have links in doubt.
 
 ## Moving the hosting
 

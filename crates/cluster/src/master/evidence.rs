@@ -367,7 +367,10 @@ impl Evidence {
     fn charge_tolls(&mut self, view: &View, passed: Duration, now: Instant) {
         let live = || self.witnesses.iter().filter(|(id, _)| view.is_live(**id)).map(|(_, it)| it);
         let is_slow = |it: &&Witness| {
-            it.toll.has_faltered(now) || it.condition(self.me, view, now) != Condition::Prompt
+            it.toll.has_faltered(now)
+                || it.condition(self.me, view, now) != Condition::Prompt
+                || it.had_lately(Trouble::Disk, now)
+                || it.had_lately(Trouble::MostMasters, now)
         };
         // One of them is the suspect, and at most a third of the others may be like it.
         let (slow, members) = (live().filter(is_slow).count(), live().count());
