@@ -50,4 +50,16 @@ So one `statfs` still costs a call to each node. But all that overlap share it, 
 
 Past 128 members, a pair's first 15 calls went through a master, tiles too. A call of 8 KiB now dials and waits for that, unless a smaller one is still out by way of a master. A large answer to a small call still takes the call's route.
 
-FIGURES
+## Figures
+
+Packets in the whole farm for each call, above idle, before and after. One other node has seen the inode. Quick builds on four busy cores, one run of 20 calls each, so a heartbeat more or less shows.
+
+| Mounts | 8 | 32 | 128 |
+|---|---|---|---|
+| `rmdir` | 39, 23 | 140, 36 | 524, 25 |
+| A directory's rename | 37, 27 | 82, 26 | 277, 54 |
+| `chown` | 18, 10 | 68, 8 | 256, 8 |
+| An unlink and one `statfs` | 19, 20 | 75, 79 | 270, 276 |
+| `statfs` on every node at once | 133, 144 | 2,007, 333 | 34,988, 1,708 |
+
+**It has a cost.** The pause between two censuses is now the farm's, and not each node's. On 128 mounts, a `statfs` that closely follows another node's took 65 ms, where it had taken 12. On 1,000 it would take up to 0.5 s.
