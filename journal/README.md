@@ -41,8 +41,11 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Proof by a watchdog](proof-by-a-watchdog.md): how a silent machine's locks move with no power controller
 - [Running a cluster on one machine](running-a-cluster-on-one-machine.md)
 - [Shortening the stall](shortening-the-stall.md)
+- [Shorter silences](shorter-silences.md): a frozen master, a third of the nodes frozen, and a host that waits for a dead node
 - [Testing the two stages](testing-the-two-stages.md): what a model that had not written them tried on the stages, the watchdog and long timeouts
 - [What a backlog costs](what-a-backlog-costs.md): kills at the peak; a late task costs no more; one new host for all of a stalled one's callers
+- [Grading a node by what it costs others](what-a-node-costs-others.md): nodes that keep pausing or are far away lose their hosting, and are fenced only for their toll
+- [What one failure costs](what-one-failure-costs.md)
 - [When etcd, or the disk, comes back from the past](when-etcd-forgets.md)
 - [Who writes the view, and how it spreads](who-writes-the-view.md)
 
@@ -87,6 +90,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [A rename in doubt](renames-in-doubt.md)
 - [Scans in stretches](scans-in-stretches.md)
 - [Searching a full volume](searching-a-full-volume.md)
+- [Telling only those who know](telling-only-those-who-know.md): `chown`, `rmdir`, a directory's rename and `statfs` no longer cost each caller a call to every node
 - [Times of access](times-of-access.md)
 - [Transactions that never wait](transactions-that-never-wait.md)
 - [What a host's answer waits for](what-a-hosts-answer-waits-for.md): every answer waits for its commit, unless it opts out
@@ -327,7 +331,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Stores to a mapping under a snapshot stop their node's commits](bugs/stores-under-snapshot-stop-node.md)
 - [A thread's first call can outlast 30 s on a crowded machine](bugs/stranger-is-overtaken-in-a-crowd.md)
 - [Others get `EIO` while a node with one stuck recall is excused](bugs/stuck-holder-is-excused.md)
-- [A node that keeps pausing is never fenced](bugs/stuttering-node-is-kept.md)
 - [Some tests fail now and then on a busy machine](bugs/suite-fails-now-and-then.md)
 - [On a detached or read-only mount point, `syncfs` and a truncate can wait for each other until `EIO`](bugs/syncfs-deadlocks-truncate.md)
 - [A new era switches off a machine that had unmounted](bugs/unmounted-machine-is-off-in-new-era.md)
@@ -369,7 +372,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A mount by NFS 4.2 is refused](bugs/nfs-4-2-is-refused.md)
 - [A listing by libnfs and NFS 4 fails if a name goes during it](bugs/nfs-4-listing-gives-estale.md)
 - [NFS refuses everybody a file whose mask gives less than others have](bugs/nfs-refuses-narrow-mask.md)
-- [Nodes on the servers' machines were fenced with no fault caused](bugs/nodes-beside-servers-are-fenced.md)
 - [Before Linux 6.18, a detached mount with only read-only users is still ended](bugs/old-kernels-end-read-only-detached-mount.md)
 - [A long cached write is cut short](bugs/old-kernels-long-write-is-cut.md)
 - [A missed page fails syncs, though it was not pinned](bugs/old-kernels-miss-fails-sync.md)
@@ -712,6 +714,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`nice rm` of a cached file got the node fenced](bugs/nice-rm-fences-node.md)
 - [With no fence agent, a failed machine can show old data](bugs/no-fence-agent.md)
 - [Some calls gave false errors on a kernel that shows no stacks](bugs/no-stacks-give-false-errors.md)
+- [Nodes on the servers' machines were fenced with no fault caused](bugs/nodes-beside-servers-are-fenced.md)
 - [A short pause while the disk's flushes stalled got a node fenced](bugs/notice-in-a-stall-fences-node.md)
 - [`format` waited for good on dm-multipath over NVMe](bugs/nvme-multipath-waits-for-good.md)
 - [A lock that outlived its close when a node was slow](bugs/ofd-lock-outlives-close.md)
@@ -945,6 +948,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A user who blocked its own list of mappings stopped all of another user's changes](bugs/stuck-maps-stop-others-writes.md)
 - [A rename gave `EINVAL` while its kernel could not follow another node's move](bugs/stuck-move-gives-einval.md)
 - [`sendfile` stopped at an old end while a frozen daemon's purge was stuck](bugs/stuck-purge-leaves-old-ends.md)
+- [A node that kept pausing was never fenced](bugs/stuttering-node-is-kept.md)
 - [A fault just after another node's large `fallocate` sets no room aside](bugs/sudden-fill-loses-store.md)
 - [One bad bit in the superblock lost the volume](bugs/superblock-has-no-copy.md)
 - [A node that lost its supervisor in a short outage was killed](bugs/supervisor-dies-in-short-outage.md)
