@@ -70,20 +70,22 @@ impl KernelCache {
         })
     }
 
-    /// The kernel has dropped this inode, though it may have looked it up again since.
-    pub fn forgotten(&self, inode: InodeId, lookups: u64) {
+    /// The kernel has dropped this inode, though it may have looked it up again since. Returns whether
+    /// pages have gone with it.
+    pub fn forgotten(&self, inode: InodeId, lookups: u64) -> bool {
         self.metadata.protections.borrow_mut().forget(inode, lookups);
         if self.metadata.protections.borrow().get(inode).is_none() {
             self.gateway.generations.forget(self.gateway.node_of(inode));
             self.sizes.forget_size(inode);
             self.metadata.follower.forget(inode);
         }
-        if self.pages.has_pages(inode)
+        let have_gone = self.pages.has_pages(inode)
             && self.gateway.machine.invalidate_attributes(self.gateway.node_of(inode))
-                == Err(Errno::ENOENT)
-        {
+                == Err(Errno::ENOENT);
+        if have_gone {
             self.pages.pages_gone(inode);
         }
+        have_gone
     }
 
     pub fn sweep(&self) {

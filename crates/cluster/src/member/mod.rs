@@ -328,6 +328,11 @@ impl Member {
         self.core.locking.locks.client.borrow().watchers(lock).to_vec()
     }
 
+    /// See [`glockworks_lock::Client::note_pages`].
+    pub fn note_pages(&self, lock: LockId, has_pages: bool) {
+        self.core.locking.locks.client.borrow_mut().note_pages(lock, has_pages);
+    }
+
     /// See [`glockworks_lock::Client::take_value`].
     pub fn take_value(&self, lock: LockId) -> Option<Told> {
         self.core.locking.locks.client.borrow_mut().take_value(lock)

@@ -24,6 +24,8 @@ pub(super) struct Context {
     pub called_back: BTreeMap<LockId, Instant>,
     /// Glocks in a demote to `Unlocked`, which need no evicting.
     pub departing: usize,
+    /// Glocks that [cover pages](super::Client::note_pages).
+    pub with_pages: usize,
     /// Each lasts until it is taken, or its glock's mode changes.
     pub values: FxHashMap<LockId, Told>,
     /// Only a hint. Each lasts until its glock's mode changes.
@@ -45,6 +47,7 @@ impl Context {
             alarms: BTreeSet::new(),
             called_back: BTreeMap::new(),
             departing: 0,
+            with_pages: 0,
             values: FxHashMap::default(),
             popular: FxHashSet::default(),
             handoffs: RecentHandoffs::default(),

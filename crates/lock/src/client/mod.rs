@@ -36,7 +36,8 @@ const MOST_DEPARTING: usize = 256;
 
 #[derive(Clone, Copy, Debug)]
 pub struct ClientSettings {
-    /// Beyond this many, the idle locks that were used longest ago are given back.
+    /// Beyond this many, the idle locks that were used longest ago are given back. Those that
+    /// [cover pages](Client::note_pages) are passed over, while they are at most three quarters of this.
     pub max_cached_locks: usize,
     /// The longest that a lock in use is kept after its first use, against a callback.
     pub max_hold: Duration,
@@ -209,6 +210,14 @@ impl Client {
         self.glocks.to_back(&lock)?.visit(&mut self.context)
     }
 
+    /// Says whether losing a cached lock would empty a cache of pages. That costs far more than the
+    /// lock, so such locks are evicted last. It holds until the lock has left.
+    pub fn note_pages(&mut self, lock: LockId, has_pages: bool) {
+        if let Some(glock) = self.glocks.get_mut(&lock) {
+            glock.note_pages(has_pages, &mut self.context);
+        }
+    }
+
     /// Withdraws a waiter. False means too late: its outcome is among the actions already.
     pub fn cancel(&mut self, lock: LockId, ticket: Ticket, now: Instant) -> bool {
         self.update(lock, now, |glock, context| glock.cancel(ticket, context)).unwrap_or(false)
@@ -250,7 +259,7 @@ impl Client {
         self.shed(usize::MAX, now);
     }
 
-    /// Gives back up to `count` idle locks, the least recently used first.
+    /// Gives back up to `count` idle locks: first those without pages, and the least recently used.
     pub fn shed(&mut self, count: usize, now: Instant) {
         self.shed_where(count, None, now);
     }
@@ -393,13 +402,18 @@ impl Client {
     }
 
     fn evict_over_budget(&mut self) {
-        let mut skipped = 0;
-        while self.glocks.len() - self.context.departing > self.context.settings.max_cached_locks
+        let (most, mut skipped) = (self.context.settings.max_cached_locks, 0);
+        while self.glocks.len() - self.context.departing > most
             && skipped < EVICTION_SKIPS
             && let Some((&lock, glock)) = self.glocks.front()
         {
             let idle = glock.is_idle() && lock.kind.is_evictable();
+            // The last quarter is for everything else, so each eviction passes three on average.
+            let is_spared = glock.has_pages() && self.context.with_pages <= most / 4 * 3;
             self.glocks.to_back(&lock);
+            if is_spared {
+                continue;
+            }
             if idle {
                 self.update(lock, self.context.now, Glock::evict);
             } else {
@@ -410,7 +424,8 @@ impl Client {
 
     fn shed_where(&mut self, count: usize, master: Option<MasterId>, now: Instant) {
         let links = &self.context.links;
-        let victims = (self.glocks.iter())
+        let those = |has_pages| self.glocks.iter().filter(move |it| it.1.has_pages() == has_pages);
+        let victims = (those(false).chain(those(true)))
             .filter(|(lock, glock)| glock.is_idle() && (self.leaving || lock.kind.is_evictable()))
             .map(|(&lock, _)| lock)
             .filter(|lock| master.is_none() || links.master(lock.shard()) == master)

@@ -1,6 +1,8 @@
 //! The races that other cached-lock managers have met in production, one script each.
 //! Those that need a second master are in `remastering`.
 
+use std::rc::Rc;
+
 use glockworks_lock::{ClientSettings, Kind, LockError, LockId, MasterSettings, Request, Wait};
 
 use crate::rig::*;
@@ -283,6 +285,28 @@ fn demoter_evicts() {
     rig.deliver_all();
     assert_eq!(rig.nodes[A].holders, [(page(2), EX)], "it did not wait for the eviction");
     assert_eq!(rig.nodes[A].demotes, [(LOCK, SH), (page(1), UN)].into());
+    rig.finish();
+}
+
+#[test]
+fn a_scan_evicts_locks_with_pages_only_past_their_share() {
+    let tight = ClientSettings { max_cached_locks: 8, ..ClientSettings::default() };
+    let mut rig = Rig::with(1, tight, MasterSettings::default());
+    let read = |rig: &mut Rig, indices: std::ops::Range<u64>, has_pages| {
+        for index in indices {
+            rig.cache(A, page(index), SH);
+            Rc::make_mut(&mut rig.nodes[A]).client.note_pages(page(index), has_pages);
+            rig.run();
+        }
+        (0..100).filter(|&index| rig.nodes[A].client.cached_mode(page(index)) == SH).count()
+    };
+    assert_eq!(read(&mut rig, 0..6, true), 6);
+    assert_eq!(read(&mut rig, 100..140, false), 6);
+    assert_eq!(read(&mut rig, 6..30, true), 8);
+    assert_eq!(read(&mut rig, 140..180, false), 6, "the rest must have room too");
+    (0..100)
+        .for_each(|index| Rc::make_mut(&mut rig.nodes[A]).client.note_pages(page(index), false));
+    assert_eq!(read(&mut rig, 180..200, false), 0);
     rig.finish();
 }
 
