@@ -15,7 +15,7 @@ use std::time::Duration;
 use glockworks_machine::linux::blocking::Lane;
 use glockworks_machine::linux::futexes::{Waiter, waiters_in};
 use glockworks_machine::linux::{census, procfs};
-use glockworks_runtime::{block_on, now, sleep, sleep_until};
+use glockworks_runtime::{block_on, now, random, sleep, sleep_until};
 use tokio::sync::Notify;
 
 use super::{channel, reap, start_as};
@@ -82,6 +82,8 @@ pub async fn tend(
     let mut search_at = now();
     loop {
         departures.await_any(open_for).await;
+        // A slow second makes files old on every node of a crowd, whose searches would then prolong it.
+        search_at = search_at.max(now() + census::rest() / 1024 * (random() % 1024) as u32);
         let (mut searches_owed, mut pause, mut known) = (SEARCHES, SHORTEST_PAUSE, BTreeSet::new());
         while searches_owed > 0 {
             sleep(pause).await;

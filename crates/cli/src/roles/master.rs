@@ -53,6 +53,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         )
     })?;
     super::become_daemon(&name);
+    super::use_huge_pages_of(config.masters.memory.0);
     block_on(async {
         let store = wiring.view_store()?;
         let network = wiring.network();

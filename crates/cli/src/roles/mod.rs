@@ -15,9 +15,15 @@ use crate::{logging, system};
 fn become_daemon(name: &str) {
     logging::start("info");
     system::keep_new_files_private();
+    glockworks_runtime::run_from_huge_pages();
     system::raise_priority();
     let (version, pid) = (env!("CARGO_PKG_VERSION"), std::process::id());
     tracing::info!(version, pid, "{name} is starting");
+}
+
+/// Call on the loop's thread, with the daemon's whole budget.
+fn use_huge_pages_of(memory_bytes: u64) {
+    glockworks_runtime::allocate_from_huge_pages((memory_bytes / 16).min(32 << 20) as usize);
 }
 
 /// Starting a role twice is a common slip. It gets one line, before the log has begun.

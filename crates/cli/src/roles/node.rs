@@ -95,6 +95,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     ensure!(can_reach, "{address} cannot reach the server at {server}; leave out --address");
     let wiring = Wiring::for_any_machine(&config, Some(address))?;
     super::become_daemon(&name);
+    super::use_huge_pages_of(config.nodes.memory.0);
 
     block_on(async {
         let (mut environment, member) = wiring.membership(&name).await?;

@@ -124,6 +124,10 @@ impl Calls {
         self.lock_ahead(self.sweeps.note_change(inode, self.furthest_ahead()));
     }
 
+    pub(super) fn is_sweeping(&self) -> bool {
+        self.sweeps.0.borrow().iter().any(|it| it.run() >= SHORTEST_RUN)
+    }
+
     /// A guess must not push what is really in use out of the cache.
     fn furthest_ahead(&self) -> usize {
         FURTHEST_AHEAD.min(self.node.settings.cached_locks() / 16)

@@ -97,6 +97,39 @@ fn neighbouring_inodes_that_no_master_has_are_read_together() {
 }
 
 #[test]
+fn a_walk_that_follows_its_listings_has_each_fetched_whole_and_one_that_only_lists_has_not() {
+    tell_once(ROOMY, async |simulation, [a, _, _]| {
+        let mut directories = Vec::new();
+        for name in 0..4 {
+            directories.push(make_library(&a, name).await.0);
+        }
+        let a = restart(simulation).await;
+        let look_up_all = async |directory| {
+            let before = simulation.farm.disk.reads();
+            for number in 0..FILES {
+                a.does(Call::Lookup(Name::new(directory, number.to_string()))).await;
+            }
+            simulation.farm.disk.reads() - before
+        };
+        let mut reads = Vec::new();
+        a.does(Call::List(directories[0])).await;
+        look_up_all(directories[0]).await;
+        for &directory in &directories[1..] {
+            a.does(Call::Stat(directory)).await;
+            let before = simulation.farm.disk.reads();
+            a.does(Call::List(directory)).await;
+            world().sleep(Duration::from_millis(50)).await;
+            reads.push(simulation.farm.disk.reads() - before);
+            if directory == directories[1] {
+                assert_eq!(look_up_all(directory).await, 0, "the listing was not fetched");
+            }
+        }
+        assert!(reads[0] <= 10, "{reads:?}");
+        assert!(look_up_all(directories[3]).await > 0, "nobody had followed the last listing");
+    });
+}
+
+#[test]
 fn a_guess_that_was_never_used_shows_nothing_old() {
     tell(ROOMY, async |_, [a, b, c]| {
         let (directory, files) = make_library(&a, "library").await;

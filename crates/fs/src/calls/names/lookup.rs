@@ -218,7 +218,9 @@ impl Names {
         limit: usize,
     ) -> Attempt<Vec<Listed>> {
         let held = self.locks.lock(directory, Mode::Shared).await?;
-        held.notes.get::<Scout>().note_listing(position);
+        if position == 0 {
+            self.note_new_listing(&held.state);
+        }
         let work = Work::List { position, limit: limit.min(4096) };
         let listed = answer!(Listed, self.hosts.perform(&held, work).await?);
         self.calls.note_listing(directory, position, &listed);

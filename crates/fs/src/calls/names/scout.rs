@@ -6,16 +6,19 @@
 //! locks are only tried, so that no node that is using one is disturbed for a mere guess. A writer that
 //! has long finished many is asked to share, since each file's first reader would otherwise wait for it.
 //!
+//! A program that has just followed one listing will follow the next, so that batch waits for no miss.
+//!
 //! `find` and `du` go through a large directory in another order than its listing. There a batch
 //! would leave the cache before it was wanted, so the first that goes unused is the last.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use glockworks_cluster::{Deferral, Kind, Mode, Request, Wait};
-use glockworks_runtime::sleep;
+use glockworks_runtime::{Instant, now, sleep};
 
 use super::Names;
 use crate::coherence::{Held, InodeState};
@@ -38,6 +41,13 @@ const GUESS_COST: Duration = Duration::from_micros(8);
 const LEAST_TO_SHARE: usize = 32;
 /// A writer needs about three to put its inodes in place and say so, and few are the quickest.
 const ROUND_TRIPS_TO_SHARE: u32 = 8;
+
+/// Between one directory and the next, for a program that walks a tree.
+const LONGEST_STEP: Duration = Duration::from_millis(100);
+
+/// The scout that last fetched a listing, and when it had.
+#[derive(Default)]
+pub(super) struct LatestWalk(RefCell<Option<(Rc<Scout>, Instant)>>);
 
 #[derive(Default)]
 pub(super) struct Scout {
@@ -64,14 +74,6 @@ impl Scout {
         if names.node.is_far() { (by_wait as u32).clamp(1, by_work) } else { by_work }
     }
 
-    pub(super) fn note_listing(&self, position: u64) {
-        if position == 0 {
-            self.position.set(0);
-            self.is_listed.set(true);
-            self.lookups_owed.set(0);
-        }
-    }
-
     pub(super) fn note_lookup(&self) {
         self.lookups_owed.update(|owed| owed.saturating_sub(1));
     }
@@ -83,6 +85,24 @@ impl Scout {
 }
 
 impl Names {
+    pub(super) fn note_new_listing(self: &Rc<Self>, directory: &Rc<InodeState>) {
+        let scout = directory.notes.get::<Scout>();
+        scout.position.set(0);
+        scout.is_listed.set(true);
+        scout.lookups_owed.set(0);
+        let is_followed = self.latest_walk.0.take().is_some_and(|(last, fetched_at)| {
+            !last.has_lost_the_trail() && fetched_at.elapsed() < LONGEST_STEP
+        });
+        // A sweep takes the same locks exclusively.
+        if is_followed
+            && !self.calls.is_sweeping()
+            && !directory.is_deferred()
+            && !scout.is_out.get()
+        {
+            self.send_out(scout, directory);
+        }
+    }
+
     /// A lookup in `directory` found an inode that this node knew nothing of.
     pub(super) fn note_cold_lookup(self: &Rc<Self>, directory: &Rc<InodeState>) {
         let scout = directory.notes.get::<Scout>();
@@ -98,6 +118,10 @@ impl Names {
         if scout.has_lost_the_trail() && directory.entries.get() > self.lasting_guesses() {
             return scout.is_listed.set(false);
         }
+        self.send_out(scout, directory);
+    }
+
+    fn send_out(self: &Rc<Self>, scout: Rc<Scout>, directory: &Rc<InodeState>) {
         scout.is_out.set(true);
         let (node, directory) = (Rc::clone(self), Rc::clone(directory));
         self.node.tasks.spawn(async move {
@@ -131,11 +155,14 @@ impl Names {
         }
         let mut unknown: Vec<_> = listed.iter().map(|entry| entry.inode).collect();
         unknown.retain(|&inode| self.locks.inodes.get(inode).is_none());
-        scout.lookups_owed.set(unknown.len() as u32 / BATCHED_PER_MISS);
+        scout.lookups_owed.set((unknown.len() as u32).div_ceil(BATCHED_PER_MISS));
         if is_a_walk {
-            let fetch =
-                async |&inode| self.fetch(self.locks.lock(inode, Mode::Shared).await?).await;
-            join_all(unknown.iter().map(fetch)).await;
+            if !unknown.is_empty() {
+                self.latest_walk.0.replace(Some((scout, now())));
+            }
+            let take = |&inode| self.locks.lock(inode, Mode::Shared).map(drop);
+            join_all(unknown.iter().map(take)).await;
+            self.fetch_granted(unknown).await;
             return Ok(());
         }
         let refused = self.guess(unknown).await;
@@ -149,10 +176,17 @@ impl Names {
 
     /// Most guesses are never used, so one that its master can answer in full gets no state here
     /// besides its glock. Returns those whose locks were refused.
-    async fn guess(self: &Rc<Self>, mut inodes: Vec<InodeId>) -> Vec<InodeId> {
+    async fn guess(self: &Rc<Self>, inodes: Vec<InodeId>) -> Vec<InodeId> {
         let lock = |&inode: &InodeId| lock_of(Kind::Inode, inode);
         let asks_to_share = self.node.is_far() || inodes.len() >= LEAST_TO_SHARE;
         self.node.member.prefetch(inodes.iter().map(lock), asks_to_share).await;
+        self.fetch_granted(inodes).await
+    }
+
+    /// Call when every master has answered, so that neighbouring inodes share a read. Returns those
+    /// whose locks are not here.
+    async fn fetch_granted(self: &Rc<Self>, mut inodes: Vec<InodeId>) -> Vec<InodeId> {
+        let lock = |&inode: &InodeId| lock_of(Kind::Inode, inode);
         inodes.retain(|&inode| !self.node.has_all_in_value(inode));
         let (granted, refused): (Vec<_>, _) = inodes
             .into_iter()

@@ -1,14 +1,18 @@
-//! A few freed blocks of each size, kept for an event loop in front of the system's allocator.
+//! A few freed blocks of each size, kept for an event loop in front of the [`arena`] and the system's allocator.
 //!
 //! Nearly all that a request allocates is freed before the next one. Handing the same blocks out
 //! again is a few inlined instructions, and they are the ones most likely to be in the cache.
-//! Everything else, and so how much memory the process holds, is still up to the system.
 
 #![expect(unsafe_code, reason = "an allocator deals in raw memory")]
+
+mod arena;
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 use std::ptr::{self, NonNull};
+
+use self::arena::ARENA;
+pub use self::arena::allocate_from_huge_pages;
 
 /// What the system gives to every block anyway.
 const ALIGNMENT: usize = 16;
@@ -91,8 +95,8 @@ impl Class {
         SHELVES.with(|shelves| {
             let shelf = &shelves[self.index];
             let Some(room) = shelf.room.get().checked_sub(1) else {
-                // SAFETY: blocks of a class come from the system, with this layout.
-                return unsafe { System.dealloc(block, self.layout()) };
+                // SAFETY: blocks of a class come from there, with this layout.
+                return unsafe { ARENA.dealloc(block, self.layout()) };
             };
             shelf.room.set(room);
             // SAFETY: the smallest block is large and aligned enough for a link.
@@ -111,8 +115,8 @@ pub(crate) fn open() {
 pub(crate) fn close() {
     for class in Class::all() {
         while let Some(block) = class.take() {
-            // SAFETY: blocks of a class come from the system, with this layout.
-            unsafe { System.dealloc(block.as_ptr(), class.layout()) };
+            // SAFETY: blocks of a class come from there, with this layout.
+            unsafe { ARENA.dealloc(block.as_ptr(), class.layout()) };
         }
         SHELVES.with(|shelves| shelves[class.index].room.set(0));
     }
@@ -122,7 +126,7 @@ fn system_layout(layout: Layout) -> Layout {
     Class::for_layout(layout).map_or(layout, Class::layout)
 }
 
-// SAFETY: every block comes from the system with `system_layout` of what was asked, which is at
+// SAFETY: every block comes from `ARENA` with `system_layout` of what was asked, which is at
 // least as large and as aligned, and goes back with the same. A shelf is its blocks' only owner.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
@@ -130,7 +134,7 @@ unsafe impl GlobalAlloc for Allocator {
         match Class::for_layout(layout).and_then(Class::take) {
             Some(block) => block.as_ptr(),
             // SAFETY: the size is not zero, since the caller's is not.
-            None => unsafe { System.alloc(system_layout(layout)) },
+            None => unsafe { ARENA.alloc(system_layout(layout)) },
         }
     }
 
@@ -140,7 +144,7 @@ unsafe impl GlobalAlloc for Allocator {
         unsafe {
             match Class::for_layout(layout) {
                 Some(class) => class.keep(block),
-                None => System.dealloc(block, layout),
+                None => ARENA.dealloc(block, layout),
             }
         }
     }
@@ -149,7 +153,7 @@ unsafe impl GlobalAlloc for Allocator {
         // SAFETY: as in `alloc`, and a block from a shelf has at least that size.
         unsafe {
             let Some(block) = Class::for_layout(layout).and_then(Class::take) else {
-                return System.alloc_zeroed(system_layout(layout));
+                return ARENA.alloc_zeroed(system_layout(layout));
             };
             block.write_bytes(0, layout.size());
             block.as_ptr()
@@ -161,7 +165,7 @@ unsafe impl GlobalAlloc for Allocator {
         unsafe {
             let new = Layout::from_size_align_unchecked(new_bytes, old.align());
             match (Class::for_layout(old), Class::for_layout(new)) {
-                (None, None) => System.realloc(block, old, new_bytes),
+                (None, None) if !ARENA.has(block) => System.realloc(block, old, new_bytes),
                 (Some(from), Some(to)) if from.index == to.index => block,
                 _ => {
                     let moved = self.alloc(new);
@@ -198,9 +202,9 @@ mod tests {
     #[test]
     fn contents_survive_growing_shrinking_and_changing_threads() {
         let churn = |mut blocks: Vec<Vec<u8>>| {
-            for _ in 0..20_000 {
+            for _ in 0..5_000 {
                 let index = rand::random_range(0..blocks.len());
-                let length = rand::random_range(0..2_usize << rand::random_range(0..16));
+                let length = rand::random_range(0..2_usize << rand::random_range(0..19));
                 let block = &mut blocks[index];
                 assert!(block.iter().all(|&byte| byte == index as u8));
                 assert!(vec![0_u8; length].iter().all(|&byte| byte == 0));
@@ -209,9 +213,15 @@ mod tests {
             }
             blocks
         };
+        // The churn outgrows it.
+        allocate_from_huge_pages(4 << 20);
         let blocks = crate::block_on(async { churn(vec![Vec::new(); 200]) });
         assert!(Class::all().all(|class| class.take().is_none()));
-        let blocks = std::thread::spawn(move || churn(blocks)).join().unwrap();
-        crate::block_on(async { churn(blocks) });
+        let (theirs, ours) = (blocks, crate::block_on(async { churn(vec![Vec::new(); 200]) }));
+        let has_huge_pages = std::fs::exists("/sys/kernel/mm/transparent_hugepage").unwrap();
+        assert_eq!(theirs.iter().any(|it| ARENA.has(it.as_ptr().cast_mut())), has_huge_pages);
+        let elsewhere = std::thread::spawn(move || churn(theirs));
+        crate::block_on(async { churn(ours) });
+        crate::block_on(async { churn(elsewhere.join().unwrap()) });
     }
 }
