@@ -16,7 +16,7 @@ const PAUSE: Duration = Duration::from_millis(20);
 pub fn run_from_huge_pages() {
     // This advice would override the machine's setting.
     let setting = std::fs::read_to_string("/sys/kernel/mm/transparent_hugepage/enabled");
-    if !setting.is_ok_and(|it| !it.contains("[never]")) || std::env::var_os("GW_NOTEXT").is_some() {
+    if !setting.is_ok_and(|it| !it.contains("[never]")) {
         return;
     }
     let maps = std::fs::read_to_string("/proc/self/maps").unwrap_or_default();

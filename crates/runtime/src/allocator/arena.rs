@@ -1,4 +1,4 @@
-//! A few huge pages, from which one thread takes its blocks until they run out.
+//! A few huge pages, from which one thread takes its small blocks until they run out.
 //!
 //! A daemon wakes with nothing in the processor's table of translations, and a request touches
 //! a hundred small pages. In a virtual machine each of those misses is dearer than one in the cache.
@@ -10,12 +10,9 @@ use std::ptr::{self, NonNull};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicPtr, AtomicUsize};
 
-use super::{ALIGNMENT, Class};
+use super::{CLASSES, Class};
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
-/// Holds the table of a few thousand inodes, or the reply to a read.
-const LARGEST_BYTES: usize = 256 << 10;
-const CLASSES: usize = Class::of(LARGEST_BYTES).index + 1;
 
 /// The arena for its owner, and the system's allocator for all that it cannot give.
 pub(super) struct Arena {
@@ -36,7 +33,6 @@ pub(super) static ARENA: Arena = Arena {
 thread_local! {
     /// How many of its bytes have ever been given out. Only the owner has this.
     static USED: Cell<Option<usize>> = const { Cell::new(None) };
-    static LIMIT: Cell<usize> = const { Cell::new(LARGEST_BYTES) };
 }
 
 /// Makes this thread allocate from up to so many bytes of huge pages. It uses one at first.
@@ -45,10 +41,7 @@ thread_local! {
 pub fn allocate_from_huge_pages(bytes: usize) {
     let length = bytes - bytes % HUGE_PAGE_BYTES;
     let Ok(layout) = Layout::from_size_align(length, HUGE_PAGE_BYTES) else { return };
-    if std::env::var_os("GW_SMALL").is_some() {
-        LIMIT.set(18 << 10);
-    }
-    if length == 0 || std::env::var_os("GW_NOHEAP").is_some() {
+    if length == 0 {
         return;
     }
     // SAFETY: the size is not zero. The advice changes no contents, and is for memory of our own.
@@ -71,9 +64,7 @@ impl Arena {
     }
 
     fn take(&self, layout: Layout) -> Option<*mut u8> {
-        let fits = layout.size() <= LIMIT.get() && layout.align() <= ALIGNMENT;
-        let used = USED.get().filter(|_| fits)?;
-        let class = Class::of(layout.size());
+        let (used, class) = (USED.get()?, Class::for_layout(layout)?);
         // SAFETY: a freed block has a link, and keeps it until this thread takes the block.
         let next = |top: *mut u8| (!top.is_null()).then(|| unsafe { top.cast::<*mut u8>().read() });
         self.freed[class.index].fetch_update(Acquire, Acquire, next).ok().or_else(|| {

@@ -165,7 +165,7 @@ unsafe impl GlobalAlloc for Allocator {
         unsafe {
             let new = Layout::from_size_align_unchecked(new_bytes, old.align());
             match (Class::for_layout(old), Class::for_layout(new)) {
-                (None, None) if !ARENA.has(block) => System.realloc(block, old, new_bytes),
+                (None, None) => System.realloc(block, old, new_bytes),
                 (Some(from), Some(to)) if from.index == to.index => block,
                 _ => {
                     let moved = self.alloc(new);
@@ -202,9 +202,9 @@ mod tests {
     #[test]
     fn contents_survive_growing_shrinking_and_changing_threads() {
         let churn = |mut blocks: Vec<Vec<u8>>| {
-            for _ in 0..5_000 {
+            for _ in 0..20_000 {
                 let index = rand::random_range(0..blocks.len());
-                let length = rand::random_range(0..2_usize << rand::random_range(0..19));
+                let length = rand::random_range(0..2_usize << rand::random_range(0..16));
                 let block = &mut blocks[index];
                 assert!(block.iter().all(|&byte| byte == index as u8));
                 assert!(vec![0_u8; length].iter().all(|&byte| byte == 0));
@@ -214,7 +214,7 @@ mod tests {
             blocks
         };
         // The churn outgrows it.
-        allocate_from_huge_pages(4 << 20);
+        allocate_from_huge_pages(2 << 20);
         let blocks = crate::block_on(async { churn(vec![Vec::new(); 200]) });
         assert!(Class::all().all(|class| class.take().is_none()));
         let (theirs, ours) = (blocks, crate::block_on(async { churn(vec![Vec::new(); 200]) }));
