@@ -30,6 +30,7 @@ A word that has changed and changed back wakes nobody. For a mutex that means a 
 ## The cost
 
 A wake-up from another node takes from 10 ms to about 2 s. A process's first takes longer where a search of the machine takes over 10 ms, since searches get a hundredth of a processor, and where more than eight nodes share a machine.
+There each node puts even its first search off, by a random part of its rest. One slow second of the main job used to start 96 searches of 4,000 processes at once, which took 20 to 30% of the nodes' time for two more.
 Searches run only while writable pages are being recalled, and three more times. Only [a file that has been open for a second](../syncing-a-tile.md) counts, which can add 1.25 s to a wake-up in that second. Idle waiters on two nodes pass their page to and fro once a second. `inotify` sees the waker open and close the file.
 [Some kinds of wait](priority-mutex-stays-on-its-node.md) are not covered.
 
