@@ -9,10 +9,12 @@ use glockworks_sim::devices::Host;
 use glockworks_sim::farm::Fault;
 use glockworks_sim::files::call::Call;
 use glockworks_sim::files::{Shape, Volume};
+use glockworks_sim::world::world;
 
 use crate::stage::{Node, ROOMY, bytes, heat, seconds, tell_once};
 
-const CROWD: Shape = Shape { nodes: 40, volume: Volume { slots: 64, ..Volume::ROOMY }, ..ROOMY };
+pub const CROWD: Shape =
+    Shape { nodes: 40, volume: Volume { slots: 64, ..Volume::ROOMY }, ..ROOMY };
 
 #[test]
 fn a_crowd_keeps_its_files_when_the_view_store_goes_back_or_the_power_fails() {
@@ -27,6 +29,28 @@ fn a_crowd_keeps_its_files_when_the_view_store_goes_back_or_the_power_fails() {
             let reader = Node::on(simulation, Host::Node(20)).await;
             assert_eq!(reader.read(file).await, bytes(round, 100));
         }
+    });
+}
+
+#[test]
+fn a_third_of_the_nodes_frozen_cost_what_one_does() {
+    tell_once(CROWD, async |simulation, _| {
+        let nodes = join_all((0..14).map(|at| Node::on(simulation, Host::Node(at)))).await;
+        let (farm, (survivor, victims)) = (&simulation.farm, nodes.split_last().unwrap());
+        let folder = survivor.make_directory("frames").await;
+        let files = join_all(victims.iter().map(|it| it.create(folder, it.host))).await;
+        join_all(victims.iter().zip(&files).map(|(node, &it)| node.does(Call::Sync(it)))).await;
+        seconds(4).await;
+        let freeze = |it: &Node| Fault::Pause(it.host).inflict(farm, Duration::from_secs(20));
+        let trouble = join_all(victims.iter().map(freeze));
+        let work = async {
+            seconds(1).await;
+            let start = world().now();
+            join_all(files.iter().map(|&file| survivor.read(file))).await;
+            let waited = world().now() - start;
+            assert!((3_000..5_000).contains(&waited.as_millis()), "it took {waited:?} more");
+        };
+        join(farm.episode(victims.iter().map(|it| it.host).collect(), true, trouble), work).await;
     });
 }
 
@@ -78,6 +102,14 @@ fn nodes_of_a_large_farm_are_connected_only_while_they_call_often() {
         assert_eq!(connections_for(20).await, 0, "those in use are kept");
         seconds(31).await;
         assert_eq!(connections_for(20).await, 139, "the idle ones were closed");
+
+        seconds(31).await;
+        let (peer, _) = view.live().find(|&(peer, _)| peer != member.incarnation()).unwrap();
+        member.call(peer, Bytes::new()).await.unwrap();
+        simulation.farm.links.traffic.take();
+        member.call(peer, bytes(0xff, 1 << 20)).await.unwrap();
+        let sent = simulation.farm.links.traffic.take().frame_bytes;
+        assert!(sent < 3 << 19, "{sent} bytes were sent, so a master has passed them on");
     });
 }
 

@@ -2,6 +2,7 @@
 //!
 //! After each, everything is deleted, the space must come back, and fsck must find nothing.
 
+mod audiences;
 mod bad_links;
 mod births;
 mod bridges;
@@ -21,6 +22,7 @@ mod going_back;
 mod growing;
 mod guesses;
 mod hostile_peers;
+mod laggards;
 mod late_replies;
 mod late_writes;
 mod libraries;
