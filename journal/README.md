@@ -179,6 +179,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Fewer requests for each task](fewer-requests-for-each-task.md)
 - [Guessing without waiters](guessing-without-waiters.md): why a directory's locks are guessed in cheap batches, and there is no lock for a run of inodes
 - [Hot means several writers](hot-means-several-writers.md): one writer that others watch
+- [Huge pages for a daemon](huge-pages-for-a-daemon.md): code and small blocks in huge pages save 7 to 9% of the nodes' time, more than any request's own code costs
 - [Locks ahead of a sweep](locks-ahead-of-a-sweep.md): `rm -r` and `chmod -R` on another node's files
 - [Long timeouts, from first sight](long-timeouts.md)
 - [Looks from the event loop](looks-from-the-event-loop.md)
@@ -494,6 +495,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [After a repair had discarded a journal, a file held another user's bytes](bugs/discarded-journal-shows-other-file.md)
 - [A burst of discards stalled the block store, leases included](bugs/discards-stall-leases.md)
 - [`down` and `umount -f` cut a long purge short](bugs/down-cuts-purge-short.md)
+- [One `du` empties a node's page cache](bugs/du-empties-the-page-cache.md)
 - [Earlier bugs, which have no file of their own](bugs/earlier-bugs.md)
 - [A create in a hot directory can give `EEXIST` for a name that its host's failure undoes](bugs/eexist-for-a-name-that-is-undone.md)
 - [`FIONREAD` missed all growth after a node had been without its lease](bugs/end-stays-hidden-after-lapse.md)
