@@ -2,6 +2,7 @@
 //!
 //! After each, everything is deleted, the space must come back, and fsck must find nothing.
 
+mod audiences;
 mod bad_links;
 mod births;
 mod bridges;
@@ -20,6 +21,7 @@ mod going_back;
 mod growing;
 mod guesses;
 mod hostile_peers;
+mod laggards;
 mod large_farms;
 mod late_replies;
 mod late_writes;
