@@ -194,6 +194,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Splitting a storm of creates](splitting-a-storm-of-creates.md): one directory's reservations, shared among several nodes
 - [Streaming one file](streaming-one-file.md)
 - [Syncing a tile by its pages' locks](syncing-a-tile.md): why release 0.6.0 collapsed at the peak
+- [The first second of a frame](the-first-second-of-a-frame.md): every event of a tile and a publish, and three waits that only a job's start has
 - [The first second, again](the-first-second.md): what a cold node does in its first tasks, and what was cured
 - [The path of a byte](the-path-of-a-byte.md): every copy and checksum between the store's page cache and the kernel; TLS records of our own; what the event loop could still save
 - [The peak, as the hot path was redesigned](the-peak-after-the-redesign.md): every run at full size while the hot path was redesigned, and where a task's time then went
@@ -201,6 +202,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Tiles in a backlog](tiles-in-a-backlog.md): three cures that lost, and what is left
 - [Timing the work for 0.7.0](timing-0-7.md): the main job on 96 nodes beside releases 0.5.0 and 0.6.0, and through a killed node, master and store
 - [Timing release 0.5.0](timing-release-0-5.md): every run of f5e8b610, in turn with two earlier releases, the floor and a local disk
+- [Waiting for a neighbour's tile](waiting-for-a-neighbours-tile.md): the holder of a span decides how long its neighbour waits
 - [Waiting only for a page's own writes](waiting-only-for-a-pages-own-writes.md): a tile's tail on a slow disk
 - [What a tile and the textures cost](what-a-tile-costs.md): every event of a tile and of a task's texture reads, and six changes that gained little
 - [What an append costs](what-an-append-costs.md): the calls, notices and commits of the main job's two appends, and why a node cannot batch its appends
