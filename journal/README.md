@@ -41,8 +41,11 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Proof by a watchdog](proof-by-a-watchdog.md): how a silent machine's locks move with no power controller
 - [Running a cluster on one machine](running-a-cluster-on-one-machine.md)
 - [Shortening the stall](shortening-the-stall.md)
+- [Shorter silences](shorter-silences.md): a frozen master, a third of the nodes frozen, and a host that waits for a dead node
 - [Testing the two stages](testing-the-two-stages.md): what a model that had not written them tried on the stages, the watchdog and long timeouts
 - [What a backlog costs](what-a-backlog-costs.md): kills at the peak; a late task costs no more; one new host for all of a stalled one's callers
+- [Grading a node by what it costs others](what-a-node-costs-others.md): nodes that keep pausing or are far away lose their hosting, and are fenced only for their toll
+- [What one failure costs](what-one-failure-costs.md)
 - [When etcd, or the disk, comes back from the past](when-etcd-forgets.md)
 - [Who writes the view, and how it spreads](who-writes-the-view.md)
 
@@ -87,6 +90,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [A rename in doubt](renames-in-doubt.md)
 - [Scans in stretches](scans-in-stretches.md)
 - [Searching a full volume](searching-a-full-volume.md)
+- [Telling only those who know](telling-only-those-who-know.md): `chown`, `rmdir`, a directory's rename and `statfs` no longer cost each caller a call to every node
 - [Times of access](times-of-access.md)
 - [Transactions that never wait](transactions-that-never-wait.md)
 - [What a host's answer waits for](what-a-hosts-answer-waits-for.md): every answer waits for its commit, unless it opts out
@@ -175,6 +179,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Fewer requests for each task](fewer-requests-for-each-task.md)
 - [Guessing without waiters](guessing-without-waiters.md): why a directory's locks are guessed in cheap batches, and there is no lock for a run of inodes
 - [Hot means several writers](hot-means-several-writers.md): one writer that others watch
+- [Huge pages for a daemon](huge-pages-for-a-daemon.md): code and small blocks in huge pages save 7 to 9% of the nodes' time, more than any request's own code costs
 - [Locks ahead of a sweep](locks-ahead-of-a-sweep.md): `rm -r` and `chmod -R` on another node's files
 - [Long timeouts, from first sight](long-timeouts.md)
 - [Looks from the event loop](looks-from-the-event-loop.md)
@@ -189,6 +194,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Splitting a storm of creates](splitting-a-storm-of-creates.md): one directory's reservations, shared among several nodes
 - [Streaming one file](streaming-one-file.md)
 - [Syncing a tile by its pages' locks](syncing-a-tile.md): why release 0.6.0 collapsed at the peak
+- [The first second of a frame](the-first-second-of-a-frame.md): every event of a tile and a publish, and three waits that only a job's start has
 - [The first second, again](the-first-second.md): what a cold node does in its first tasks, and what was cured
 - [The path of a byte](the-path-of-a-byte.md): every copy and checksum between the store's page cache and the kernel; TLS records of our own; what the event loop could still save
 - [The peak, as the hot path was redesigned](the-peak-after-the-redesign.md): every run at full size while the hot path was redesigned, and where a task's time then went
@@ -196,6 +202,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Tiles in a backlog](tiles-in-a-backlog.md): three cures that lost, and what is left
 - [Timing the work for 0.7.0](timing-0-7.md): the main job on 96 nodes beside releases 0.5.0 and 0.6.0, and through a killed node, master and store
 - [Timing release 0.5.0](timing-release-0-5.md): every run of f5e8b610, in turn with two earlier releases, the floor and a local disk
+- [Waiting for a neighbour's tile](waiting-for-a-neighbours-tile.md): the holder of a span decides how long its neighbour waits
 - [Waiting only for a page's own writes](waiting-only-for-a-pages-own-writes.md): a tile's tail on a slow disk
 - [What a tile and the textures cost](what-a-tile-costs.md): every event of a tile and of a task's texture reads, and six changes that gained little
 - [What an append costs](what-an-append-costs.md): the calls, notices and commits of the main job's two appends, and why a node cannot batch its appends
@@ -327,7 +334,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Stores to a mapping under a snapshot stop their node's commits](bugs/stores-under-snapshot-stop-node.md)
 - [A thread's first call can outlast 30 s on a crowded machine](bugs/stranger-is-overtaken-in-a-crowd.md)
 - [Others get `EIO` while a node with one stuck recall is excused](bugs/stuck-holder-is-excused.md)
-- [A node that keeps pausing is never fenced](bugs/stuttering-node-is-kept.md)
 - [Some tests fail now and then on a busy machine](bugs/suite-fails-now-and-then.md)
 - [On a detached or read-only mount point, `syncfs` and a truncate can wait for each other until `EIO`](bugs/syncfs-deadlocks-truncate.md)
 - [A new era switches off a machine that had unmounted](bugs/unmounted-machine-is-off-in-new-era.md)
@@ -369,7 +375,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A mount by NFS 4.2 is refused](bugs/nfs-4-2-is-refused.md)
 - [A listing by libnfs and NFS 4 fails if a name goes during it](bugs/nfs-4-listing-gives-estale.md)
 - [NFS refuses everybody a file whose mask gives less than others have](bugs/nfs-refuses-narrow-mask.md)
-- [Nodes on the servers' machines were fenced with no fault caused](bugs/nodes-beside-servers-are-fenced.md)
 - [Before Linux 6.18, a detached mount with only read-only users is still ended](bugs/old-kernels-end-read-only-detached-mount.md)
 - [A long cached write is cut short](bugs/old-kernels-long-write-is-cut.md)
 - [A missed page fails syncs, though it was not pinned](bugs/old-kernels-miss-fails-sync.md)
@@ -407,6 +412,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A purge of an aborted mount counted as proof](bugs/abort-during-purge-counts-as-proof.md)
 - [Mappings show old data for good](bugs/aborted-connection-stale-mapping.md)
 - [A retired machine doubled the cost of syncs for good](bugs/absent-node-doubles-syncs.md)
+- [A machine that was added while the farm ran could not be fenced](bugs/added-machine-is-never-fenced.md)
 - [`snapshot adopt` took a volume from nodes that were waiting for their store](bugs/adopt-takes-live-volume.md)
 - [A long append was torn after one that had ended early](bugs/append-after-a-fault-is-torn.md)
 - [The file position was wrong after an append](bugs/append-position-is-wrong.md): the file position was wrong after an append that followed another node's
@@ -492,6 +498,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [After a repair had discarded a journal, a file held another user's bytes](bugs/discarded-journal-shows-other-file.md)
 - [A burst of discards stalled the block store, leases included](bugs/discards-stall-leases.md)
 - [`down` and `umount -f` cut a long purge short](bugs/down-cuts-purge-short.md)
+- [One `du` empties a node's page cache](bugs/du-empties-the-page-cache.md)
 - [Earlier bugs, which have no file of their own](bugs/earlier-bugs.md)
 - [A create in a hot directory can give `EEXIST` for a name that its host's failure undoes](bugs/eexist-for-a-name-that-is-undone.md)
 - [`FIONREAD` missed all growth after a node had been without its lease](bugs/end-stays-hidden-after-lapse.md)
@@ -712,6 +719,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`nice rm` of a cached file got the node fenced](bugs/nice-rm-fences-node.md)
 - [With no fence agent, a failed machine can show old data](bugs/no-fence-agent.md)
 - [Some calls gave false errors on a kernel that shows no stacks](bugs/no-stacks-give-false-errors.md)
+- [Nodes on the servers' machines were fenced with no fault caused](bugs/nodes-beside-servers-are-fenced.md)
 - [A short pause while the disk's flushes stalled got a node fenced](bugs/notice-in-a-stall-fences-node.md)
 - [`format` waited for good on dm-multipath over NVMe](bugs/nvme-multipath-waits-for-good.md)
 - [A lock that outlived its close when a node was slow](bugs/ofd-lock-outlives-close.md)
@@ -945,6 +953,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A user who blocked its own list of mappings stopped all of another user's changes](bugs/stuck-maps-stop-others-writes.md)
 - [A rename gave `EINVAL` while its kernel could not follow another node's move](bugs/stuck-move-gives-einval.md)
 - [`sendfile` stopped at an old end while a frozen daemon's purge was stuck](bugs/stuck-purge-leaves-old-ends.md)
+- [A node that kept pausing was never fenced](bugs/stuttering-node-is-kept.md)
 - [A fault just after another node's large `fallocate` sets no room aside](bugs/sudden-fill-loses-store.md)
 - [One bad bit in the superblock lost the volume](bugs/superblock-has-no-copy.md)
 - [A node that lost its supervisor in a short outage was killed](bugs/supervisor-dies-in-short-outage.md)

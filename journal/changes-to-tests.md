@@ -1532,3 +1532,9 @@ This is a model's reading, up to 57dd9180. It had written none of these. It ran 
 | `failed-append-reaches-sendfile-late` has a reader on each node, and each must get the true size back | Stricter. It guards a fix now, and still fails on the build before it |
 | `crashed-host-leaves-old-end` also looks at the kernel's size on the reader that was told | Its append no longer happens, so the old verdict alone would have been idle |
 | `tails::checks` records an append before it asks whether that may be early | It follows the code. The verdicts are the same |
+## With the end of fosters
+
+| Change | Why |
+|---|---|
+| Three stories in `fosters`, and the two about fosters in `dead_controllers`, are deleted | [What they tested is gone](a-few-warm-hosts.md#why-they-went) |
+| The other two are in `large_farms`. They kill the node that hosts most logs, where they killed the foster | Their limits and checks are the same. The first asserts that this node hosts at least half. Not read independently |

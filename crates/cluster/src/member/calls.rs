@@ -78,6 +78,10 @@ impl Unanswered {
         }
     }
 
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn oldest(&self) -> Option<Instant> {
         self.0.values().next().map(|&(since, ..)| since)
     }
@@ -97,6 +101,18 @@ impl Calls {
         });
         let late_hosts = self.late_hosts.borrow();
         slow.chain(late_hosts.iter().filter_map(|it| it.upgrade().as_deref().copied())).collect()
+    }
+
+    /// The peers whose answers have been awaited for `long`, and are still wanted.
+    pub fn awaited_for(&self, long: Duration) -> Vec<Incarnation> {
+        let is_late = |peer: &Peer| {
+            let mut old = peer.unanswered.0.values().take_while(|it| it.0.elapsed() >= long);
+            old.any(|(.., caller)| !caller.is_closed())
+        };
+        let peers = self.peers.borrow();
+        let mut late = Vec::from_iter(peers.iter().filter(|it| is_late(it.1)).map(|it| *it.0));
+        late.sort_unstable();
+        late
     }
 
     pub fn note_late_host(&self, inode: u64, host: Incarnation) -> LateHost {

@@ -21,7 +21,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(20);
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Message<W> {
     Call(Call<W>),
-    /// For every node. Its answer is empty.
+    /// For each node that knows the inode. Its answer is empty.
     ProtectionChanged(InodeId),
     /// For a watcher, which answers with a [`Word`].
     Grown(Growth),
@@ -63,12 +63,12 @@ pub(crate) enum Message<W> {
     Recall(Recall),
     /// For the home of these bytes in the [shared cache](super::shared_cache).
     ReadChunk(InodeId, Range<u64>),
-    /// For a foster, from `hot::adoption`. The answer is the host, if it knows one. From level 16.
-    Adopt(InodeId),
     /// For a deputy, with the names that it must refuse. Each of these two is answered by whether it is
     /// granted. From level 16.
     Deputise(SplitId, Vec<NameKey>),
     Reserve(SplitId, NameKey),
+    /// As `Count`, for the elder, which answers for every node. From level 16.
+    CountAll(Vec<InodeId>),
 }
 
 impl<W: Serialize> Message<W> {

@@ -2,6 +2,7 @@
 //!
 //! After each, everything is deleted, the space must come back, and fsck must find nothing.
 
+mod audiences;
 mod bad_links;
 mod births;
 mod bridges;
@@ -14,13 +15,14 @@ mod deputies;
 mod directory_locks;
 mod economy;
 mod followers;
-mod fosters;
 mod full;
 mod full_store;
 mod going_back;
 mod growing;
 mod guesses;
 mod hostile_peers;
+mod laggards;
+mod large_farms;
 mod late_replies;
 mod late_writes;
 mod libraries;
